@@ -113,10 +113,14 @@ impl Spill {
     ) -> Outcome<Vec<Copied>> {
         let (catalog, sizes) = (context.catalog(), &context.services.bulk);
         let mut written = transaction.written_bytes_by_table();
-        written.retain(|storage, _| !staged.contains(storage));
+        written.retain(|storage, _| *storage >= TableId::FIRST_FOR_USERS && !staged.contains(storage));
         let mut left_bytes: usize = written.values().sum();
         let fitting_bytes = match self {
             Spill::Staged => return Ok(Vec::new()),
+            // The rest is changes of schema, which no copy would take out of the write set.
+            Spill::Overflow if left_bytes <= sizes.changed_bytes && transaction.check_size().is_ok() => {
+                return Ok(Vec::new());
+            }
             Spill::Overflow => sizes.changed_bytes - sizes.buffer_bytes.min(sizes.changed_bytes / 2),
             Spill::FailedCommit => 0,
         };
