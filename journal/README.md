@@ -108,6 +108,8 @@ A page tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITEC
 ## Testing and measuring
 
 - [The simulator](the-simulator.md): and what it found
+- [All mutants in one build](all-mutants-in-one-build.md): and the ten that had survived
+- [A replica that is behind must gain on the writes](a-laggard-that-never-caught-up.md): one stall with six causes
 - [The fault test](the-fault-test.md): holding real processes to the promises
 - [One time limit for a read](one-limit-for-a-read.md): a read that waited as a write does, and writers that waited for a dead replica
 - [Answers that came too late](answers-that-came-too-late.md): storage that asked again for ever, and never caught up

@@ -91,9 +91,7 @@ We first blamed the test for the full journals, and stopped its clock while they
 that is short of room now asks storage to flush. We made the same mistake for slow copies (9801a04), and a review rejected it: a longer limit is a weaker test. The 30 s hold for every seed again.
 A page of missed changes was as small as a scan's turn, and is now as large as any page.
 
-Some seeds still miss the limit, about one `loads` seed in 200. None gives a wrong answer. A replica that has fallen behind is replayed to more slowly than the scenario
-writes, and never catches up: because of the router's throttle (1,825,356,117 on b7c3acd, and 671,698,468, which still fails), or because a router with 28 KB of memory replays 460 bytes
-for each round trip (3,246,678,534 on a4a5eda). Nothing slows the writers for the sake of one replica.
+About one `loads` seed in 200 still missed the limit after that, for [six reasons](a-laggard-that-never-caught-up.md).
 
 ## What the mutants taught
 
@@ -112,7 +110,7 @@ These are the number of the first failing seed, one run each, so read them as or
 passing seeds say little about a rule until its mutant dies: a storm of independent faults almost never builds the three
 steps that the rules for old disks exist for.
 
-The list has since grown to 85. On 82865fc all 85 were caught, the most stubborn at seed 5,022.
+The list has since grown to 85. On 82865fc all 85 were caught, the most stubborn at seed 5,022. It now has over 200, which are [planted in one build](all-mutants-in-one-build.md).
 
 Two mutants were dropped from the list, uncaught: that a restarted replica takes the highest term as voted in, and
 that a leader forgets what a follower held in an earlier life. With three voters and one lost disk we could not

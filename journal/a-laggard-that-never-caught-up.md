@@ -1,0 +1,37 @@
+# A replica that is behind must gain on the writes
+
+**The problem.** Under bulk loads, about one simulator seed in 200 never recovered: a storage replica was replayed to more slowly than the writes came.
+**The decision.** A replay's quota grows with the writes, large chunks are not evicted while they are read, and a replica that stays behind for a minute skips to the present.
+**The number.** LOADSLINE
+
+We took it for one bug. It was six, and each showed only once those before it were mended. Each row is one seed, and the times are simulated, for the whole seed.
+"Never" means not within the 30 s that a seed allows for recovery.
+
+| seed | cause | fix | before | after |
+|---|---|---|---|---|
+| `loads` 671,698,468 | The router's quota was 107 kB/s, and the writes were faster. As shipped it is 64 MB/s, which a bulk load can also outrun | Each live byte earns the replay two. Each appended byte earns a journal one for each router | never | passes |
+| `loads` 286,173,569 | A full journal got room only after three timers in a row: storage's flush, its report, and the sequencer's notice. It took one commit in 880 ms | Each of the three now follows at once from the one before | never | 6.0 s |
+| `loads` 1,405,615,693 | Two laggards were each inside an epoch that was larger than the replay's memory. Each evicted the other's chunk, which was merged again for every batch | No chunk is begun while those that are being read fill half of the memory | never | 12.9 s |
+| `loads` 708,888,716 | One replica took the stream at two thirds of its rate. It needed 27 s to fall behind by the 10 s that the journals keep | The limit now also counts the time since the replica last kept up | 37.6 s | 24.2 s |
+| `migrations` 1,337,910,562 | A statement that gave way in a lock cycle waited for the row, won it, and gave it back to the next rival, 32 times | It keeps a row that it has waited for twice | never | 5.3 s |
+| `loads` 963,463,436 | Expired leases were looked for in the first page of a scan. A page ends with its range, and placement had split one among the leases | The scan goes on. So does the one for retired storage, which had the same flaw | never | own test |
+
+A fix sends its seed down another path, so a pass proves little. The first, third and last have tests of their own, in the router's stories and in `session`'s `loads.rs`.
+Without its fix, the first has 62 of 2,500 sales where it should have all, and the third replays 6.1 MB for two epochs of 1.1.
+
+## Options for a replica that loses ground
+
+| option | verdict |
+|---|---|
+| Slow the writers | No. That one laggard holds nobody back is the point of the design |
+| No quota at all | Not tried. After a restart of everything, replay would compete with commits without any bound |
+| Skip to the present whenever the lag grows | Unsafe if the replica decides alone. Should all three skip, none has the rows that the others need. Only the sequencer knows that two are durable |
+| Estimate whether it gains | One noisy report would trim its history for good |
+| **Bound the time that it may be behind** | Built. It needs no new constant |
+
+Our first guess was that trimming alone would cure it. But in the first seed two replicas were behind, so nothing could be trimmed, and only a faster replay helped.
+
+## What is left
+
+A replica that is slower than even the live stream falls behind again after each skip. Journals keep 10 s for everyone, so one that hovers within that is
+neither trimmed nor ready. Both need a replica that cannot do its share of the work, and `status` shows it.
