@@ -344,10 +344,12 @@ impl Run {
         if !self.copies_found.insert((id, keys.clone())) || self.stage.damaged_stores.borrow().contains(&id) {
             return;
         }
-        let (plan, disk) = (&self.cluster.plan, self.cluster.disks[&id].copy());
+        // As after any restart, it takes on the present ranges. One that was split off later needs no old digest.
+        let (topology, disk) = (self.cluster.topology(), self.cluster.disks[&id].copy());
+        let keys = keys.intersection(&topology.ranges.get(&keys.start).0).expect("they share a first key");
         let engine = disk.rows().expect("it is a storage node").open();
         let mut node =
-            storage::Storage::new(id, plan.topology.clone(), engine, plan.settings.storage.clone());
+            storage::Storage::new(id, topology, engine, self.cluster.plan.settings.storage.clone());
         let mut context = Context::new(id, 0, Waker::noop().clone());
         node.tick(&mut context).expect("a sound disk can be opened");
         node.receive(id, GetLoad { large_bytes: u64::MAX }.into(), &mut context);
