@@ -2,7 +2,7 @@
 
 **The problem.** Under bulk loads, about one simulator seed in 200 never recovered: a storage replica was replayed to more slowly than the writes came.
 **The decision.** A replay's quota grows with the writes, large chunks are not evicted while they are read, and a replica that stays behind for a minute skips to the present.
-**The number.** LOADSLINE
+**The number.** Of 1,700 fresh `loads` seeds after the last of these fixes, one failed to recover, for another reason. One more outlasted the limit on real time, and passed without it.
 
 We took it for one bug. It was six, and each showed only once those before it were mended. Each row is one seed, and the times are simulated, for the whole seed.
 "Never" means not within the 30 s that a seed allows for recovery.
@@ -31,7 +31,18 @@ Without its fix, the first has 62 of 2,500 sales where it should have all, and t
 
 Our first guess was that trimming alone would cure it. But in the first seed two replicas were behind, so nothing could be trimmed, and only a faster replay helped.
 
+## Two stalls that storms found later
+
+**A tail lost its credit.** Slices from a journal to a router were lost, and the twin made up for their entries. So the router saw no gap and kept its session, while the journal counted
+those bytes against it for ever. Once the twin died, nothing was committed again (storm 2,912,968,128). A session now notices a gap among its own slices.
+
+**A slot and a dead node waited for each other.** A dead storage node stays listed while a slot may need its row log. The live replicas had trimmed theirs past the slot, so the reader
+waited for the dead one, and the slot never moved: about one storm in 1,000. A reader that is told that it has outrun the log's bounds now gives up on silent nodes that are being drained.
+If every holder of the log is destroyed instead, it still waits, until an operator drops the slot.
+
 ## What is left
+
+A load fails again and again if renewals of its lease wait for room in a full journal for longer than the lease (`loads` 2,694,717,501, with a lease of 200 ms).
 
 A replica that is slower than even the live stream falls behind again after each skip. Journals keep 10 s for everyone, so one that hovers within that is
 neither trimmed nor ready. Both need a replica that cannot do its share of the work, and `status` shows it.
