@@ -56,6 +56,7 @@ A page tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITEC
 - [The row log](the-row-log.md): logical replication from storage, so that a slow consumer costs only disk
 - [Unknown is not empty](unknown-is-not-empty.md): why placement moved ranges for ever during a large load
 - [Copies must be earned](copies-must-be-earned.md): the other reason, and a bound on what heat may move
+- [Three hundred gigabytes](three-hundred-gigabytes.md): a tenth of the customer's data, on 74 cores
 - [Beyond memory](beyond-memory.md): copies as sorted files, reads that wait for the disk elsewhere, and Zstandard
 - [Saved snapshots](saved-snapshots.md): a fork of the store, rewound, so that a long dump survives restarts
 - [Placement](placement.md): one stateless planner, and slivers before replicas

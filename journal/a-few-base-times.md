@@ -42,7 +42,7 @@ A size that was measured for a reason of its own kept its number, such as the st
 ## What stayed
 
 **The budget of packets by cores, and direct links only up to 16 journals.** Together they took the median commit from 75 ms to 54 [on 91 machines](the-price-of-the-shorter-path.md#what-else-filled), on hosts that were also calmer.
-Neither has been measured alone.
+Neither had been measured alone. [Both went](too-many-packets.md) once they were.
 
 **The cap on a switch's waits at three round trips.** It is what keeps a wrong budget from slowing a fast network. With four machines on loopback and 300 commits a second, three runs each, taking turns, the medians in ms:
 

@@ -81,4 +81,6 @@ We have not measured a pause of just the journal beside a gateway, nor the sprea
 
 - [Fewer wake-ups](fewer-wake-ups.md) made the direct line cheaper, and stopped sending a gateway its stream for every cut.
 - [Hand-over by preview](hand-over-by-preview.md) took the p99 on the bad network to 92 ms.
+- At 111f91d, on a quiet machine, that p99 was 88, 89 and 87 ms for writes, and 36, 34 and 33 for reads. The counts of round trips were 1.9 for a read, 1.1 for a refusal, 4.3 for a checkout, 3.3 for a lone `UPDATE` and 3.2 for a contested row's hold.
+- [Too many packets](too-many-packets.md) has the runs on separate machines in which the shorter path at last showed.
 - [The price of the shorter path](the-price-of-the-shorter-path.md) has the later runs on real machines.
