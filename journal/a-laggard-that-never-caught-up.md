@@ -31,7 +31,11 @@ Without its fix, the first has 62 of 2,500 sales where it should have all, and t
 
 Our first guess was that trimming alone would cure it. But in the first seed two replicas were behind, so nothing could be trimmed, and only a faster replay helped.
 
-## Two stalls that storms found later
+## Three stalls that storms found later
+
+**A laggard that could not hear starved the others.** No chunk is begun while large ones are being read, and a chunk counted as being read whenever we sent from it. A storage node behind a one-way partition
+opened one session after another, and was sent the same first batch for ever (storm 2,280 at 3544bd9). A reader now counts only once it has said that a batch arrived. With that change the seed runs the same up to
+the stall, and passes. We did not manage to provoke it in a story, so only the storms guard it.
 
 **A tail lost its credit.** Slices from a journal to a router were lost, and the twin made up for their entries. So the router saw no gap and kept its session, while the journal counted
 those bytes against it for ever. Once the twin died, nothing was committed again (storm 2,912,968,128). A session now notices a gap among its own slices.

@@ -182,7 +182,7 @@ impl Replay {
         // Two laggards in two large epochs would evict each other's chunk, and build it again for every batch.
         let is_being_read = |chunk: &&Run| {
             let mut readers = sessions.laggards(ring).filter(|it| chunk.has_next(it.place.epoch, &it.span));
-            readers.any(|reader| context.now < reader.served_at + config.replica_patience)
+            readers.any(|reader| reader.is_reading(config.replica_patience, context.now))
         };
         let busy_bytes: u64 = self.chunks.iter().filter(is_being_read).map(|chunk| chunk.size_bytes).sum();
         if busy_bytes > config.replay_bytes() / 2 {

@@ -10,6 +10,7 @@ use protocol::message::stream::{Batch, FromRouter, Place, Stride, Subscribe};
 use protocol::{Context, Epoch, KeyRange, NodeId, Time, Topology, limits};
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 /// Beyond this many, new sessions are ignored, and their subscribers try the twin.
 const MOST_SESSIONS: usize = limits::LONG_QUEUE;
@@ -20,7 +21,9 @@ pub struct Cursor {
     pub span: KeyRange,
     pub place: Place,
     /// When it was last sent a batch.
-    pub served_at: Time,
+    served_at: Time,
+    /// It has said that a batch of this session reached it.
+    has_consumed: bool,
     credit: credit::Sender,
     may_replay: bool,
     stride: Stride,
@@ -32,6 +35,12 @@ pub struct Cursor {
 impl Cursor {
     pub fn has_credit(&self) -> bool {
         self.credit.has_credit()
+    }
+
+    /// Whether it has been taking batches within the last `period`. That we send them does not show it: a subscriber
+    /// that can send but not hear opens one session after another, and is sent the same first batches for ever.
+    pub fn is_reading(&self, period: Duration, now: Time) -> bool {
+        self.has_consumed && now < self.served_at + period
     }
 }
 
@@ -72,6 +81,7 @@ impl Sessions {
             span,
             place: after,
             served_at: Time::ZERO,
+            has_consumed: false,
             credit: credit::Sender::new(credit),
             is_storage,
             may_replay,
@@ -81,6 +91,7 @@ impl Sessions {
         });
         cursor.place = cursor.place.max(after);
         cursor.credit.update(credit);
+        cursor.has_consumed |= credit.consumed_bytes > 0;
         cursor.may_replay = may_replay;
         cursor.stride = stride;
         cursor.topology_version = topology_version;
