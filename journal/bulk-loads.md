@@ -113,6 +113,13 @@ clock. With real sizes that caps a load at 2 GiB for each journal in 20 s. Count
 **Ingesting sorted files** was designed and not built. An epoch's share of a load is far too small for a file, so storage would gather rows for some seconds. But every
 epoch is a snapshot that can be read for five minutes, and those from before the ingestion would need the gathered rows kept in memory for as long.
 
+## From 179 ms to about 167
+
+A load's rows no longer look at the cache one by one, and RocksDB's write buffer has lost its Bloom filter, whose one cache miss for each key was 4% of all the time. An index is built in batches four times as large.
+We had hoped for far more. On two million rows and six noisy cores, storage went from 3.5 times the gateway's processor time to 2.8, and an index from 5.2 s to about 3. On five million and a quiet machine, three loads
+cost 264, 163 and 170 ms for each MB, and the index is no quicker than it was. We have not found what the first of those spent its time on. A hint for the skip list's inserts, larger batches for loads and more lanes showed no gain.
+What losing the filter costs a read that misses the cache has not been measured.
+
 ## Huge updates
 
 The aim was ordinary transactions of 4 GB.
@@ -142,6 +149,10 @@ it wants all reads to hold at any snapshot that a commit is judged from. We kept
 **"Timed out waiting for storage", for a query by a new index.** It looks up 300,000 rows in some 150 exchanges, and failed if any one took 2 s. We could not bring that about by starving processors: on two cores
 at a load of 55, ten such queries took 5 to 18 s and none failed. So what stalled storage that day is not known. The error is what is promised for such a stall, but no dump of terabytes can depend on there being none. We first let
 any query that had already run for 2 s wait as long as a write does (7199b39). That changed a promise for clients who had not asked, so it is now a setting, `ledgerline.patient_reads`.
+
+Then it happened twice more, to a `count(*)` in the fault test and to a `pg_dump` of 10 GB. A scan asks for a page of every bucket at once, up to 64 MB, and the last of those 256 lookups has the same 2 s as the first.
+Storage's scanning threads run at a low priority, so they are the first to starve. Starving them alone failed six such counts of six. Now a scan's waves shrink when they are slow, and storage answers a scan that has queued
+for long with what it has. Four counts of four then got through, in 9 to 19 s. Both cures went in together. Neither helps a wave of lookups by key, which the first failure may have been.
 
 ## What remains
 
