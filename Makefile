@@ -1,6 +1,6 @@
 # Everything uses the release profile, so that RocksDB is compiled only once.
 
-.PHONY: build dist demo test lint audit simulate mutants
+.PHONY: build dist demo test test-slow-bugs lint audit simulate mutants
 
 build:
 	@scripts/install-packages build
@@ -16,9 +16,15 @@ demo: build
 test: lint
 	cargo test --release --locked --workspace --no-fail-fast
 	tests/clients/run
+	tests/bugs/run --quick
+
+# The reproductions that take long, judge a time, take gigabytes or depend on a race. Give them an idle machine.
+test-slow-bugs: build
+	tests/bugs/run --slow
 
 lint:
 	@scripts/install-packages test
+	scripts/list-known-issues --check
 	cargo fmt --all --check
 	cargo clippy --release --locked --workspace --all-targets -- --deny warnings
 

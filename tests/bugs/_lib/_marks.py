@@ -1,0 +1,33 @@
+"""What a reproduction's file says about itself: its class, its summary, whether its bug is open, and whether it is slow."""
+import ast
+import re
+import sys
+from pathlib import Path
+
+HOME = Path(__file__).resolve().parent.parent
+WORST_FIRST = ("S1", "S3", "S2", "S4", "S5")
+TAKES_LONG, JUDGES_A_TIME, TAKES_GIGABYTES, DEPENDS_ON_A_RACE = REASONS = ("takes long", "judges a time", "takes gigabytes", "depends on a race")
+
+
+class Reproduction:
+    def __init__(self, path):
+        source = path.read_text(encoding="utf-8")
+        self.path, self.name = path, f"{path.parent.name}/{path.stem}"
+        # The summary runs to the first line that ends a sentence.
+        opening = re.match(r"(S[1-5]): (.*?)(?:(?<=\.)\n|\n\n|\Z)", ast.get_docstring(ast.parse(source, path)) or "", re.DOTALL)
+        if not opening:
+            sys.exit(f"{path}: its docstring must begin with a class, such as `S2: `")
+        self.severity, self.summary = opening[1], " ".join(opening[2].split())
+        self.is_open = re.search(r"^# Expected to fail", source, re.MULTILINE) is not None
+        self.slow_because = [reason for line in re.findall(r"^# Slow set: (.*?)\.?$", source, re.MULTILINE) for reason in line.split(", ")]
+        if not set(self.slow_because) <= set(REASONS):
+            sys.exit(f"{path}: after `# Slow set: ` come only these, parted by commas: {', '.join(REASONS)}")
+
+
+def reproductions(places=(HOME,)):
+    """Those in the given files and folders, worst first."""
+    if missing := [str(place) for place in places if not place.exists()]:
+        sys.exit(f"not found: {', '.join(missing)}")
+    paths = {path.resolve() for place in places for path in ([place] if place.is_file() else place.rglob("*.py"))}
+    found = [Reproduction(path) for path in paths if path.name != "rig.py" and not path.name.startswith("_")]
+    return sorted(found, key=lambda it: (WORST_FIRST.index(it.severity), it.name))
