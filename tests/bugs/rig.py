@@ -126,7 +126,8 @@ def free_ports(count=8):
             reservation = held.enter_context(socket.socket(socket.AF_UNIX))
             reservation.bind(f"\0ledgerline-ports-{first}")
             for port in range(first, first + count):
-                held.enter_context(socket.socket()).bind(("127.0.0.1", port))
+                # As the servers bind, with SO_REUSEADDR. Otherwise a port would count as taken for a minute after its last connection.
+                held.enter_context(socket.create_server(("127.0.0.1", port)))
             _reservations.append(reservation.dup())
             return first
     raise RuntimeError("no block of ports is free")
