@@ -68,7 +68,7 @@ fn definition(schema: &Schema, table: &Table, name: &str) -> String {
         names.join(".") + if column.ty.element().is_some() { "[]" } else { "" }
     };
     let columns = table.visible().map(|(_, column)| {
-        let collation = column.collation.map(|it| format!(" COLLATE {}", quote_identifier(it.name())));
+        let collation = column.collation.map(|it| format!(" COLLATE {}", quote_identifier(&it.name())));
         format!("{} {}{}", quote_identifier(&column.name), type_name(column), collation.unwrap_or_default())
     });
     let key = table.indexes[0].keys.iter().filter_map(|key| match key.source {

@@ -11,6 +11,7 @@
 mod object;
 mod oids;
 mod password;
+pub mod release_0_3;
 pub mod system;
 
 use std::any::Any;

@@ -57,7 +57,7 @@ pub struct Locale {
 
 impl Default for Locale {
     fn default() -> Locale {
-        let name = Collation::DEFAULT.name();
+        let name = Collation::DEFAULT_LOCALE;
         Locale { collate: name.into(), ctype: name.into(), icu: None }
     }
 }
@@ -542,7 +542,7 @@ impl IndexKey {
     }
 }
 
-mod collation_as_name {
+pub(crate) mod collation_as_name {
     use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
     use types::Collation;
 
@@ -560,7 +560,8 @@ mod collation_as_name {
         name.map(|name| Collation::named(&name).map_err(de::Error::custom)).transpose()
     }
 }
-mod type_as_oid {
+
+pub(crate) mod type_as_oid {
     use serde::{Deserialize, Deserializer, Serializer, de};
     use types::Type;
 

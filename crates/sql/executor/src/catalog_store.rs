@@ -7,10 +7,10 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use catalog::{CATALOG, Catalog, Oid, RETIRED, corrupt};
+use catalog::{CATALOG, Catalog, Object, Oid, RETIRED, Rights, corrupt, release_0_3};
 use protocol::message::read::Scan;
 use protocol::row::{self, Cell};
-use protocol::{Key, KeyRange, TableId};
+use protocol::{Key, KeyRange, TableId, codec};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use transaction::{Reading, Transaction};
@@ -20,6 +20,8 @@ use crate::failure::Outcome;
 
 /// Follows the oid in the key of a row of rights.
 const RIGHTS_SUFFIX: u8 = b'r';
+/// The second cell of a row, which says how the first is encoded. Those of release 0.3 have none.
+const FORM: i64 = 1;
 
 /// The catalog of `database` at the transaction's snapshot, with the transaction's own changes.
 pub async fn load(transaction: &Transaction, database: Oid) -> Outcome<Catalog> {
@@ -65,9 +67,10 @@ pub fn from_rows(stored: impl IntoIterator<Item = (Key, Bytes)>, database: Oid) 
     for (key, row) in rows {
         match key.columns().split_first_chunk() {
             Some((oid, [RIGHTS_SUFFIX])) => {
-                rights.extend(decode(&row)?.map(|found| (Oid::from_be_bytes(*oid), found)));
+                let found = decode::<Rights, release_0_3::Rights>(&row)?;
+                rights.extend(found.map(|found| (Oid::from_be_bytes(*oid), found)));
             }
-            _ => objects.extend(decode(&row)?),
+            _ => objects.extend(decode::<Object, release_0_3::Object>(&row)?),
         }
     }
     Catalog::from_stored(database, objects, rights)
@@ -124,16 +127,18 @@ pub(crate) fn rights_key(oid: Oid) -> Key {
 
 pub(crate) fn encode(value: &impl Serialize) -> Bytes {
     let bytes = postcard::to_stdvec(value).expect("the catalog can be serialized");
-    row::from_cells([Cell::Bytes(&bytes)])
+    row::from_cells([Cell::Bytes(&bytes), Cell::integer(FORM)])
 }
 
 /// `None` for the row that hides one of a new cluster's.
-fn decode<T: DeserializeOwned>(mut row: &[u8]) -> types::Result<Option<T>> {
-    match Cell::take(&mut row) {
-        Ok(Cell::Null) => Ok(None),
-        Ok(Cell::Bytes(bytes)) if let Ok(value) = postcard::from_bytes(bytes) => Ok(Some(value)),
-        _ => Err(corrupt("the catalog cannot be read")),
-    }
+fn decode<T: DeserializeOwned, Old: DeserializeOwned + Into<T>>(mut row: &[u8]) -> types::Result<Option<T>> {
+    let decoded = match Cell::take(&mut row) {
+        Ok(Cell::Null) => return Ok(None),
+        Ok(Cell::Bytes(bytes)) if row.is_empty() => codec::decode::<Old>(bytes).map(Old::into),
+        Ok(Cell::Bytes(bytes)) if Cell::take(&mut row) == Ok(Cell::integer(FORM)) => codec::decode(bytes),
+        _ => Err(codec::Malformed),
+    };
+    decoded.map(Some).map_err(|_| corrupt("the catalog cannot be read"))
 }
 
 /// Lists `storage` as no longer used, so that it is emptied in the background.

@@ -43,6 +43,26 @@ fn sort_keys_stay_as_they_were_stored() {
     assert_eq!(types::Collation::from_sort_key(&key), "Äb1".into());
 }
 
+/// The catalog stores these names, and any process must be able to read any number of them.
+#[test]
+fn a_collations_name_means_the_same_however_many_have_been_used() {
+    let regions = || ('A'..='Z').flat_map(|first| ('A'..='Z').map(move |second| format!("{first}{second}")));
+    let languages =
+        types::Collation::listed().filter_map(|name| Some(name.strip_suffix("-x-icu")?.to_owned()));
+    let languages = languages.filter(|language| language.len() == 2).take(40);
+    let regional =
+        languages.flat_map(|language| regions().map(move |region| format!("{language}-{region}-x-icu")));
+    let others = ["C.UTF-8", "de_DE.UTF-8", "sr-Latn-RS-x-icu", "de-u-co-phonebk-kf-upper-kn-false-x-icu"];
+    for name in regional.chain(types::Collation::listed()).chain(others.map(String::from)) {
+        let collation = types::Collation::named(&name).unwrap();
+        assert_eq!(collation.name(), name);
+        collation.sort_key(&"a".into()).unwrap();
+    }
+    let key = |name, text: &str| types::Collation::named(name).unwrap().sort_key(&text.into()).unwrap();
+    assert!(key("de-u-co-phonebk-x-icu", "äb").text() > key("de-u-co-phonebk-x-icu", "ac").text());
+    assert!(key("de-x-icu", "äb").text() < key("de-x-icu", "ac").text());
+}
+
 #[test]
 fn a_copy_of_a_template_has_its_rows_and_rules_and_then_goes_its_own_way() {
     let mut world = World::new();

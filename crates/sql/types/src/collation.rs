@@ -2,19 +2,22 @@
 //!
 //! Invariant: two strings are equal only if their bytes are, under every collation. So equality, hashing and grouping
 //! need none, and ordering needs only [`Collation::sort_key`], whose results are compared as any others are.
+//!
+//! A collation is a small plain value, and not an entry in a table that clients could fill. So what a name means never
+//! depends on which names the process has seen before, and a catalog that one process wrote any other can read.
 
-use std::collections::BTreeMap;
-use std::sync::Mutex;
+use std::cell::RefCell;
+use std::sync::Arc;
 
 use icu_casemap::CaseMapper;
-use icu_collator::CollatorBorrowed;
 use icu_collator::options::{CollatorOptions, Strength};
-use icu_locale_core::{LanguageIdentifier, Locale};
+use icu_collator::preferences::{CollationCaseFirst, CollationNumericOrdering, CollationType};
+use icu_collator::{CollatorBorrowed, CollatorPreferences};
+use icu_locale_core::Locale;
+use icu_locale_core::subtags::{Language, Region, Script};
 
 use crate::{Category, Error, Field, Result, Type, Value, array, code};
 
-/// Each collation that has been used is kept for the life of the process, and takes under a kilobyte.
-const MOST_COLLATIONS: usize = 16_384;
 /// ISO 639-1.
 const LANGUAGES: &str = "af ak am ar as az be bg bm bn bo br bs ca ce cs cy da de dz ee el en eo es et eu fa ff fi fo \
     fr fy ga gd gl gu gv ha he hi hr hu hy ia id ig ii is it ja jv ka ki kk kl km kn ko ks ku kw ky lb lg ln lo lt lu \
@@ -23,34 +26,64 @@ const LANGUAGES: &str = "af ak am ar as az be bg bm bn bo br bs ca ce cs cy da d
 /// Ends the part of a sort key that ICU made, and is below every character of that part.
 const END_OF_WEIGHTS: char = '\u{1}';
 
-#[derive(Clone, Copy)]
-pub struct Collation(&'static Rules);
+/// The names for the order of the bytes with ASCII's letters.
+const PLAIN_NAMES: [&str; 3] = ["C", "POSIX", "ucs_basic"];
+/// What may follow a locale of the C library. Any other mix of cases is spelled like the last.
+const ENCODINGS: [&str; 5] = ["", ".utf8", ".utf-8", ".UTF8", ".UTF-8"];
+const COLLATORS_KEPT: usize = 32;
 
-struct Rules {
-    name: &'static str,
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Collation {
     /// `None` for the order of the bytes, which is that of the code points.
-    collator: Option<CollatorBorrowed<'static>>,
+    order: Option<Order>,
     letters: Letters,
+    spelling: Spelling,
+}
+
+/// All of a locale that ICU4X's order depends on.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Order {
+    language: Language,
+    script: Option<Script>,
+    region: Option<Region>,
+    kind: Option<CollationType>,
+    case_first: Option<CollationCaseFirst>,
+    numeric: Option<CollationNumericOrdering>,
 }
 
 /// Which characters are letters, and how they change case.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Letters {
     Ascii,
     /// As in a UTF-8 locale of the C library: each character by itself.
     Unicode,
     /// By the rules of a language, where `ß` becomes `SS`.
-    Icu(LanguageIdentifier),
+    Icu(Language),
 }
 
-static C: Rules = Rules { name: "C", collator: None, letters: Letters::Ascii };
-static C_UTF8: Rules = Rules { name: "C.UTF-8", collator: None, letters: Letters::Unicode };
-static KNOWN: Mutex<BTreeMap<String, Collation>> = Mutex::new(BTreeMap::new());
+/// How it was named. As in PostgreSQL, two names are two collations even if they order alike.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Spelling {
+    Database,
+    /// With a place in [`PLAIN_NAMES`].
+    Plain(u8),
+    /// With a place in [`ENCODINGS`].
+    Libc(u8),
+    Icu,
+}
+
+thread_local! {
+    /// The latest collators, newest last. When it is full, the oldest goes.
+    static COLLATORS: RefCell<Vec<(Order, Arc<CollatorBorrowed<'static>>)>> = const { RefCell::new(Vec::new()) };
+}
 
 impl Collation {
-    pub const C: Collation = Collation(&C);
+    pub const C: Collation = Collation { order: None, letters: Letters::Ascii, spelling: Spelling::Plain(0) };
     /// That of a database for which none was chosen. It sorts as fast as C does, and knows all letters.
-    pub const DEFAULT: Collation = Collation(&C_UTF8);
+    pub const DEFAULT: Collation =
+        Collation { order: None, letters: Letters::Unicode, spelling: Spelling::Database };
+    /// The locale that gives a database [`Self::DEFAULT`].
+    pub const DEFAULT_LOCALE: &str = "C.UTF-8";
 
     /// The names that are listed in `pg_collation`. Any region may be added to a language.
     pub fn listed() -> impl Iterator<Item = String> {
@@ -63,79 +96,85 @@ impl Collation {
 
     /// What `COLLATE "name"` means: a locale of the C library, or one of ICU if it ends in `-x-icu`.
     pub fn named(name: &str) -> Result<Collation> {
-        let rules = || match name.strip_suffix("-x-icu") {
-            Some(tag) => icu_locale(tag).map(|locale| (Some(locale.clone()), Letters::Icu(locale.id))),
-            None => libc_locale(if name == "ucs_basic" { "C" } else { name }),
-        };
         let missing = || {
             Error::new(
                 code::UNDEFINED_OBJECT,
                 format!("collation \"{name}\" for encoding \"UTF8\" does not exist"),
             )
         };
-        Self::intern(name, || rules().ok_or_else(missing))
+        match name.strip_suffix("-x-icu") {
+            Some(tag) => Self::of_icu(tag),
+            None => Self::of_libc(name),
+        }
+        .ok_or_else(missing)
     }
 
     /// That of a database with this `LC_COLLATE` and `LC_CTYPE`, or else with this `ICU_LOCALE`.
     pub fn of_database(collate: &str, ctype: &str, icu: Option<&str>) -> Result<Collation> {
-        if [collate, ctype] == [C_UTF8.name; 2] && icu.is_none() {
-            return Ok(Self::DEFAULT);
-        }
         let invalid =
             |name: &str| Error::new(code::WRONG_OBJECT_TYPE, format!("invalid locale name: \"{name}\""));
-        Self::intern(&format!("default ({collate}, {ctype}, {})", icu.unwrap_or("libc")), || {
-            let [order, letters] =
-                [collate, ctype].map(|name| libc_locale(name).ok_or_else(|| invalid(name)));
-            let of_libc = (order?.0, letters?.1);
-            let Some(tag) = icu else { return Ok(of_libc) };
-            let locale = icu_locale(tag)
+        let locale = |name| Self::of_libc(name).filter(|_| name != "ucs_basic").ok_or_else(|| invalid(name));
+        let mut collation = Collation { order: locale(collate)?.order, ..locale(ctype)? };
+        if let Some(tag) = icu {
+            collation = Self::of_icu(tag)
                 .ok_or_else(|| Error::unsupported(format_args!("the ICU locale \"{tag}\"")))?;
-            Ok((Some(locale.clone()), Letters::Icu(locale.id)))
-        })
+        }
+        Ok(Collation { spelling: Spelling::Database, ..collation })
     }
 
-    fn intern(name: &str, rules: impl FnOnce() -> Result<(Option<Locale>, Letters)>) -> Result<Collation> {
-        let mut known = KNOWN.lock().expect("nothing panics while it holds the collations");
-        if let Some(collation) = known.get(name).copied().or((name == C.name).then_some(Self::C)) {
-            return Ok(collation);
-        }
-        if known.len() >= MOST_COLLATIONS {
-            return Err(Error::new(code::PROGRAM_LIMIT_EXCEEDED, "too many collations are in use"));
-        }
-        let (locale, letters) = rules()?;
-        let mut options = CollatorOptions::default();
-        options.strength = Some(Strength::Tertiary);
-        let collator = locale.map(|locale| CollatorBorrowed::try_new(locale.into(), options)).transpose();
-        let collator = collator.map_err(|_| Error::unsupported(format_args!("collation \"{name}\"")))?;
-        let collation =
-            Collation(Box::leak(Box::new(Rules { name: name.to_owned().leak(), collator, letters })));
-        known.insert(name.into(), collation);
-        Ok(collation)
+    fn of_icu(tag: &str) -> Option<Collation> {
+        let order = Order::named(tag)?;
+        Some(Collation { order: Some(order), letters: Letters::Icu(order.language), spelling: Spelling::Icu })
     }
 
-    pub fn name(self) -> &'static str {
-        self.0.name
+    /// The order of the C library's locales differs from one system to the next. Here it is ICU's for the same language.
+    fn of_libc(name: &str) -> Option<Collation> {
+        if let Some(place) = PLAIN_NAMES.iter().position(|plain| *plain == name) {
+            return Some(Collation { spelling: Spelling::Plain(place as u8), ..Self::C });
+        }
+        let (locale, encoding) = name.split_at(name.find('.').unwrap_or(name.len()));
+        let place = ENCODINGS.iter().position(|known| *known == encoding).or_else(|| {
+            ENCODINGS.iter().any(|known| known.eq_ignore_ascii_case(encoding)).then_some(ENCODINGS.len() - 1)
+        })?;
+        let order = match locale {
+            "C" => None,
+            _ if locale.len() == "en_US".len() && locale.contains('_') => Some(Order::named(locale)?),
+            _ => return None,
+        };
+        Some(Collation { order, letters: Letters::Unicode, spelling: Spelling::Libc(place as u8) })
+    }
+
+    /// A name that [`Self::named`] takes for it, unless it is a database's.
+    pub fn name(self) -> String {
+        let tag = || self.order.map_or_else(|| "C".into(), Order::tag);
+        match self.spelling {
+            Spelling::Database => "default".into(),
+            Spelling::Plain(place) => PLAIN_NAMES[usize::from(place)].into(),
+            Spelling::Libc(place) => tag().replace('-', "_") + ENCODINGS[usize::from(place)],
+            Spelling::Icu => tag() + "-x-icu",
+        }
     }
 
     /// Itself, unless it orders text as its bytes are ordered anyway.
     pub fn if_it_orders(self) -> Option<Collation> {
-        self.0.collator.as_ref().map(|_| self)
+        self.order.map(|_| self)
     }
 
     /// A value whose plain order is this collation's order of `value`. A string's key is a string, which ends in
     /// the original. So it needs no type of its own, and breaks ties by the bytes as PostgreSQL does.
     pub fn sort_key(self, value: &Value) -> Result<Value> {
-        let Some(collator) = &self.0.collator else { return Ok(value.clone()) };
+        let Some(order) = self.order else { return Ok(value.clone()) };
         Ok(match value {
             Value::Text(text) | Value::Char(text) => {
                 let text = if matches!(value, Value::Char(_)) { crate::value::unpadded(text) } else { text };
+                let collator = order.collator();
                 if text.len() < crate::large::OFFLOADED_BYTES / 16 {
                     governor::work(text.len());
-                    return Ok(weighed(collator, text).into());
+                    return Ok(weighed(&collator, text).into());
                 }
                 crate::large::check_size(text.len(), 8)?;
                 let text = text.to_owned();
-                governor::offload(8 * text.len(), move || weighed(collator, &text)).into()
+                governor::offload(8 * text.len(), move || weighed(&collator, &text)).into()
             }
             Value::Array(_) => array::map(value, &mut |element| self.sort_key(element))?,
             Value::Record(fields) => {
@@ -160,8 +199,8 @@ impl Collation {
         }
     }
 
-    pub(crate) fn letters(self) -> &'static Letters {
-        &self.0.letters
+    pub(crate) fn letters(self) -> Letters {
+        self.letters
     }
 }
 
@@ -172,37 +211,63 @@ fn weighed(collator: &CollatorBorrowed, text: &str) -> String {
     weights.iter().map(character).chain([END_OF_WEIGHTS]).chain(text.chars()).collect()
 }
 
-/// Only the keywords that ICU4X applies are accepted: the kind of collation, the order of cases, and numbers.
-fn icu_locale(tag: &str) -> Option<Locale> {
-    let tag = tag.strip_suffix(".UTF-8").unwrap_or(tag).replace('_', "-");
-    let locale: Locale = if tag.is_empty() { "und" } else { &tag }.parse().ok()?;
-    let is_known = LANGUAGES.split_whitespace().any(|known| known == locale.id.language.as_str());
-    let keywords = &locale.extensions.unicode.keywords;
-    let is_plain = locale.id.variants.is_empty()
-        && keywords.iter().all(|(key, _)| ["co", "kf", "kn"].contains(&key.as_str()));
-    (is_known && is_plain).then_some(locale)
-}
+impl Order {
+    /// Only the keywords that ICU4X applies are accepted: the kind of collation, the order of cases, and numbers.
+    fn named(tag: &str) -> Option<Order> {
+        let tag = tag.strip_suffix(".UTF-8").unwrap_or(tag).replace('_', "-");
+        let locale: Locale = if tag.is_empty() { "und" } else { &tag }.parse().ok()?;
+        let is_known = LANGUAGES.split_whitespace().any(|known| known == locale.id.language.as_str());
+        let keywords = &locale.extensions.unicode.keywords;
+        let is_plain = locale.id.variants.is_empty()
+            && keywords.iter().all(|(key, _)| ["co", "kf", "kn"].contains(&key.as_str()));
+        let preferences = CollatorPreferences::from(&locale);
+        (is_known && is_plain).then_some(Order {
+            language: locale.id.language,
+            script: locale.id.script,
+            region: locale.id.region,
+            kind: preferences.collation_type,
+            case_first: preferences.case_first,
+            numeric: preferences.numeric_ordering,
+        })
+    }
 
-/// The order of the C library's locales differs from one system to the next. Here it is ICU's for the same language.
-fn libc_locale(name: &str) -> Option<(Option<Locale>, Letters)> {
-    let (place, encoding) =
-        name.split_once('.').map_or((name, None), |(place, encoding)| (place, Some(encoding)));
-    let is_utf8 = |encoding: &str| ["utf8", "utf-8"].contains(&encoding.to_ascii_lowercase().as_str());
-    match (place, encoding) {
-        ("C" | "POSIX", None) => Some((None, Letters::Ascii)),
-        (_, Some(encoding)) if !is_utf8(encoding) => None,
-        ("C", _) => Some((None, Letters::Unicode)),
-        _ if place.len() == "en_US".len() && place.contains('_') => {
-            Some((Some(icu_locale(place)?), Letters::Unicode))
-        }
-        _ => None,
+    fn tag(self) -> String {
+        let keywords = [
+            ("co", self.kind.map(|it| it.as_str())),
+            ("kf", self.case_first.map(|it| it.as_str())),
+            ("kn", self.numeric.map(|it| it.as_str())),
+        ];
+        let mut parts = vec![self.language.as_str()];
+        parts.extend(self.script.as_ref().map(Script::as_str));
+        parts.extend(self.region.as_ref().map(Region::as_str));
+        parts.extend(keywords.iter().any(|(_, value)| value.is_some()).then_some("u"));
+        parts.extend(keywords.into_iter().filter_map(|(key, value)| Some([key, value?])).flatten());
+        parts.join("-")
+    }
+
+    fn collator(self) -> Arc<CollatorBorrowed<'static>> {
+        COLLATORS.with_borrow_mut(|kept| {
+            if let Some((_, collator)) = kept.iter().rfind(|(order, _)| *order == self) {
+                return collator.clone();
+            }
+            let locale: Locale = self.tag().parse().expect("its parts come from a locale");
+            let mut options = CollatorOptions::default();
+            options.strength = Some(Strength::Tertiary);
+            let collator = CollatorBorrowed::try_new(locale.into(), options);
+            let collator = Arc::new(collator.expect("a locale without data falls back to the root's"));
+            if kept.len() == COLLATORS_KEPT {
+                kept.remove(0);
+            }
+            kept.push((self, collator.clone()));
+            collator
+        })
     }
 }
 
 impl Letters {
     pub fn lower(&self, text: &str) -> String {
         match self {
-            Letters::Icu(language) => CaseMapper::new().lowercase_to_string(text, language).into(),
+            Letters::Icu(language) => CaseMapper::new().lowercase_to_string(text, &(*language).into()).into(),
             Letters::Unicode if !text.is_ascii() => {
                 text.chars().map(|it| CaseMapper::new().simple_lowercase(it)).collect()
             }
@@ -212,7 +277,7 @@ impl Letters {
 
     pub fn upper(&self, text: &str) -> String {
         match self {
-            Letters::Icu(language) => CaseMapper::new().uppercase_to_string(text, language).into(),
+            Letters::Icu(language) => CaseMapper::new().uppercase_to_string(text, &(*language).into()).into(),
             Letters::Unicode if !text.is_ascii() => {
                 text.chars().map(|it| CaseMapper::new().simple_uppercase(it)).collect()
             }
@@ -231,7 +296,7 @@ impl Letters {
             let title = |word| {
                 CaseMapper::new().titlecase_segment_with_only_case_data_to_string(
                     word,
-                    language,
+                    &(*language).into(),
                     Default::default(),
                 )
             };
@@ -257,16 +322,8 @@ impl Type {
     }
 }
 
-impl PartialEq for Collation {
-    fn eq(&self, other: &Collation) -> bool {
-        std::ptr::eq(self.0, other.0)
-    }
-}
-
-impl Eq for Collation {}
-
 impl std::fmt::Debug for Collation {
     fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
-        formatter.write_str(self.name())
+        formatter.write_str(&self.name())
     }
 }

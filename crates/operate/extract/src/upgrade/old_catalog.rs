@@ -1,14 +1,14 @@
-//! The catalog as releases 0.1 and 0.2 stored it, and its translation into today's.
+//! The catalog as releases 0.1 and 0.2 stored it, and its translation into today's, by way of 0.3's.
 //!
 //! These types must never change, since they are encoded by position. Those that are taken from `catalog` have not
 //! changed since 0.1. Whoever changes one of them must leave a copy here, or the test of old backups fails.
 
 use anyhow::{Context, Result, bail};
 use backup::{Release, Rows};
+use catalog::release_0_3::{self as newer, KeySource, Sequence};
 use catalog::{
     Catalog, ColumnState, Definition, EVERYONE, FIRST_DATABASE, ForeignKey, Generated, IndexKind,
-    IndexMethod, KeySource, OID_COUNTER, Object, Oid, PUBLIC_SCHEMA, Privileges, Sequence, UserType,
-    ViewSource,
+    IndexMethod, OID_COUNTER, Object, Oid, PUBLIC_SCHEMA, Privileges, UserType, ViewSource,
 };
 use protocol::row::{self, Cell};
 use protocol::{Key, codec};
@@ -164,12 +164,13 @@ impl<D: Into<Oid>, C: Into<Comments>> OldObject<D, C> {
             OldObject::Schema { oid, database, name, comment } => {
                 catalog::Schema { comment, ..catalog::Schema::new(oid, database.into(), &name) }.into()
             }
-            OldObject::Table(table) => table.translate()?.into(),
+            OldObject::Table(table) => newer::Object::Table(table.translate()?).into(),
             OldObject::View(View { oid, schema, name, query, columns, sources, comment }) => {
                 let columns = translate_columns(columns)?;
-                catalog::View { oid, schema, name, query, columns, sources, comment }.into()
+                newer::Object::View(newer::View { oid, schema, name, query, columns, sources, comment })
+                    .into()
             }
-            OldObject::Sequence(sequence) => sequence.into(),
+            OldObject::Sequence(sequence) => newer::Object::Sequence(sequence).into(),
             OldObject::Enum { oid, schema, name, labels, comment } => {
                 UserType { oid, schema, name, definition: Definition::Enum(labels), comment }.into()
             }
@@ -180,15 +181,15 @@ impl<D: Into<Oid>, C: Into<Comments>> OldObject<D, C> {
 }
 
 impl<C: Into<Comments>> Table<C> {
-    fn translate(self) -> Result<catalog::Table> {
-        let check = |Check { oid, name, expression, validated }| catalog::Check {
+    fn translate(self) -> Result<newer::Table> {
+        let check = |Check { oid, name, expression, validated }| newer::Check {
             oid,
             name,
             expression,
             validated,
             copied: None,
         };
-        Ok(catalog::Table {
+        Ok(newer::Table {
             oid: self.oid,
             schema: self.schema,
             name: self.name,
@@ -203,13 +204,25 @@ impl<C: Into<Comments>> Table<C> {
     }
 }
 
-fn translate_columns(columns: Vec<Column>) -> Result<Vec<catalog::Column>> {
+fn translate_columns(columns: Vec<Column>) -> Result<Vec<newer::Column>> {
     let translate = |old: Column| {
         let Column { name, type_oid, modifier, not_null, default, generated, missing, state, comment } = old;
         let ty =
             translate_type(type_oid).with_context(|| format!("the column {name} has an unknown type"))?;
-        let plain = catalog::Column::new(name, ty, modifier);
-        Ok(catalog::Column { not_null, default, generated, missing, state, comment, ..plain })
+        let catalog::Column { name, domain, collation, .. } = catalog::Column::new(name, ty, modifier);
+        Ok(newer::Column {
+            name,
+            ty,
+            modifier,
+            domain,
+            collation,
+            not_null,
+            default,
+            generated,
+            missing,
+            state,
+            comment,
+        })
     };
     columns.into_iter().map(translate).collect()
 }
@@ -225,10 +238,10 @@ fn translate_type(type_oid: u32) -> Option<Type> {
 }
 
 impl Index {
-    fn translate(self) -> catalog::Index {
+    fn translate(self) -> newer::Index {
         let Index { oid, storage, name, kind, keys, included, predicate, nulls_distinct, ready, comment } =
             self;
-        let key = |IndexKey { source, descending, nulls_first, operator_class }| catalog::IndexKey {
+        let key = |IndexKey { source, descending, nulls_first, operator_class }| newer::IndexKey {
             source,
             descending,
             nulls_first,
@@ -236,7 +249,7 @@ impl Index {
             collation: None,
         };
         let keys = keys.into_iter().map(key).collect();
-        catalog::Index {
+        newer::Index {
             oid,
             storage,
             name,

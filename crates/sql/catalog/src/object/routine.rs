@@ -51,7 +51,7 @@ pub struct PlannerHints {
 
 #[derive(Serialize, Deserialize)]
 #[serde(remote = "Volatility")]
-enum StoredVolatility {
+pub(crate) enum StoredVolatility {
     Immutable,
     Stable,
     Volatile,

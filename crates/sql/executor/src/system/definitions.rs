@@ -275,7 +275,7 @@ impl Sight<'_> {
         let key = |key: &IndexKey| {
             let mut text = self.key_definition(table, key);
             text.extend(
-                key.collation.map(|collation| format!(" COLLATE {}", quote_identifier(collation.name()))),
+                key.collation.map(|collation| format!(" COLLATE {}", quote_identifier(&collation.name()))),
             );
             clause(
                 &mut text,

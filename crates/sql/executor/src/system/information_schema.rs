@@ -157,7 +157,7 @@ impl Sight<'_> {
             }
         }
         if let Some(collation) = column.collation {
-            self.name(rows, "collation", super::PG_CATALOG, collation.name());
+            self.name(rows, "collation", super::PG_CATALOG, &collation.name());
         }
         let (limit, scale) = ty.unpack(column.modifier);
         match ty {

@@ -36,7 +36,7 @@ const FIRST_COUNTED: Oid = 1 << 31;
 /// The oid of a collation that was named, or else of the one that a type has.
 fn collation(ty: Type, named: Option<Collation>) -> Oid {
     match named.or((ty.element_or_self() == Type::NAME).then_some(Collation::C)) {
-        Some(collation) => collation_oid(collation.name()),
+        Some(collation) => collation_oid(&collation.name()),
         None if ty.is_collatable() => DEFAULT_COLLATION,
         None => 0,
     }
@@ -171,12 +171,7 @@ impl Sight<'_> {
         let columns =
             columns.chain(self.catalog.user_types().flat_map(UserType::parts)).map(|it| it.collation);
         let keys = self.indexes().flat_map(|(_, index)| &index.keys).map(|key| key.collation);
-        columns
-            .chain(keys)
-            .flatten()
-            .map(|collation| collation.name().into())
-            .chain(Collation::listed())
-            .collect()
+        columns.chain(keys).flatten().map(Collation::name).chain(Collation::listed()).collect()
     }
     fn pg_class(&self, relation: Relation, rows: &mut Rows) {
         let (oid, schema, name) = relation.identity();

@@ -97,8 +97,8 @@ fn compile_for(call: &Call, arguments: &[Value], flags: &str) -> Result<Rc<Compi
     let is_plain =
         |text: &str| text.chars().all(|it| it.is_ascii() || !it.is_alphanumeric() && !it.is_whitespace());
     let letters = match call.collation().letters() {
-        Letters::Unicode if text.is_ascii() && pattern.is_ascii() => &Letters::Ascii,
-        _ if !pattern.contains("[:") && is_plain(text) && is_plain(pattern) => &Letters::Ascii,
+        Letters::Unicode if text.is_ascii() && pattern.is_ascii() => Letters::Ascii,
+        _ if !pattern.contains("[:") && is_plain(text) && is_plain(pattern) => Letters::Ascii,
         letters => letters,
     };
     compile(pattern, flags, letters)

@@ -18,7 +18,7 @@ use crate::{Error, Result, code};
 pub struct Compiled {
     pattern: String,
     flags: String,
-    letters: &'static Letters,
+    letters: Letters,
     /// Finds where one of the matches that start first ends.
     leftmost: Automaton,
     /// Finds where that starts.
@@ -42,7 +42,7 @@ const MAX_PATTERN_BYTES: usize = 128 << 10;
 /// A shorter pattern compiles within a few milliseconds, unless its counted repetitions multiply.
 const OFFLOADED_PATTERN_BYTES: usize = 256;
 
-pub fn compile(pattern: &str, flags: &str, letters: &'static Letters) -> Result<Rc<Compiled>> {
+pub fn compile(pattern: &str, flags: &str, letters: Letters) -> Result<Rc<Compiled>> {
     let is_same =
         |known: &&Rc<Compiled>| known.pattern == pattern && known.flags == flags && known.letters == letters;
     if let Some(known) = COMPILED.with_borrow(|kept| kept.iter().rfind(is_same).cloned()) {
@@ -52,7 +52,7 @@ pub fn compile(pattern: &str, flags: &str, letters: &'static Letters) -> Result<
         return Err(too_complex());
     }
     let is_quick = pattern.len() < OFFLOADED_PATTERN_BYTES && pattern.matches('{').count() < 2;
-    let compiled = Rc::new(if is_quick && *letters == Letters::Ascii {
+    let compiled = Rc::new(if is_quick && letters == Letters::Ascii {
         Compiled::new(pattern, flags, letters)?
     } else {
         let (pattern, flags) = (pattern.to_owned(), flags.to_owned());
@@ -84,7 +84,7 @@ pub fn refused(what: &str) -> Error {
 }
 
 impl Compiled {
-    fn new(pattern: &str, flags: &str, letters: &'static Letters) -> Result<Compiled> {
+    fn new(pattern: &str, flags: &str, letters: Letters) -> Result<Compiled> {
         let translator = Translator { letters, ..Translator::new(pattern, flags)? };
         let mode = match (translator.has_lines, translator.stops_at_newlines) {
             (true, true) => "(?m)",
@@ -93,7 +93,7 @@ impl Compiled {
             (false, false) => "(?s)",
         };
         let translated = translator.translate()?;
-        if *letters != Letters::Ascii && translated.contains("(?-u:") {
+        if letters != Letters::Ascii && translated.contains("(?-u:") {
             return Err(refused("a word's boundary, where there are letters beyond ASCII,"));
         }
         let parts = Part::new(&ast::parse::Parser::new().parse(&translated).map_err(|_| invalid())?)?;
@@ -147,7 +147,7 @@ impl Compiled {
 
 struct Translator<'a> {
     rest: &'a str,
-    letters: &'static Letters,
+    letters: Letters,
     ignores_case: bool,
     /// `^` and `$` match at each line.
     has_lines: bool,
@@ -171,7 +171,7 @@ impl Translator<'_> {
         let (more, rest) = embedded.unwrap_or(("", pattern));
         let mut this = Translator {
             rest,
-            letters: &Letters::Ascii,
+            letters: Letters::Ascii,
             ignores_case: false,
             has_lines: false,
             stops_at_newlines: false,
@@ -239,7 +239,7 @@ impl Translator<'_> {
     /// These characters, and their other cases if those count.
     fn members(&self, range: RangeInclusive<char>) -> String {
         let mut class = ClassUnicode::new([ClassUnicodeRange::new(*range.start(), *range.end())]);
-        if self.ignores_case && *self.letters == Letters::Ascii {
+        if self.ignores_case && self.letters == Letters::Ascii {
             let letters = ('A'..='Z').chain('a'..='z').filter(|letter| range.contains(letter));
             letters
                 .map(|letter| char::from(letter as u8 ^ 0x20))

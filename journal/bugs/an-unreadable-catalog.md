@@ -1,0 +1,25 @@
+# A role with no grant made the catalog unreadable
+
+## How it showed
+
+Two sessions at two gateways each made temporary tables with 9,000 different collations. From then on no process could read the catalog, so nobody could log in, not even after a restart.
+
+## Cause
+
+A collation was an entry in a table that each process kept, with room for 16,384. Decoding a column looked its collation up there, and one row that failed to decode failed the whole catalog.
+
+## Fix
+
+A collation is now a plain value of a few bytes, which follows from its name alone. Only the collators are cached, a few for each thread, and any can be made again.
+
+## Tests
+
+`a_collations_name_means_the_same_however_many_have_been_used` in `crates/sql/session/tests/databases.rs`, and `tests/bugs/limits/no_role_can_make_the_catalog_unreadable.py`.
+
+## Attempts to break it
+
+None yet.
+
+## Cost
+
+An unusual spelling of a collation, such as `de_de-x-icu`, is shown in its usual one. Sort keys are unchanged.
