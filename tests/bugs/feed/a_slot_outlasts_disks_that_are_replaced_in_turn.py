@@ -4,7 +4,6 @@ docs/replication.md admits it, and also says that a consumer may resume "after a
 A repair copies rows and not the row log (journal/the-row-log.md; crates/commit/storage), and `status` calls the cluster healthy while the log is down to one copy.
 Fix: copy the part of the log that a slot needs with the range. At least, stay unhealthy until every slot has passed what is missing.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 import shutil
 

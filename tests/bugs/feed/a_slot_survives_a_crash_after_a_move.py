@@ -9,7 +9,6 @@ paused meanwhile ends in the same way.
 
 A fix: while there is a slot, an old replica leaves a range only once it has flushed past the epoch at which the new one's log begins.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: depends on a race.
 from rig import *
 from _stream import Stream

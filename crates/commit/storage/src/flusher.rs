@@ -1,7 +1,7 @@
 //! Decides when to flush, and knows what a crash would leave.
 //!
 //! Invariant: every key in `durable.whole` would survive a crash as of `durable.epoch` or later.
-//! Journals are trimmed, and old replicas dropped, on the strength of that.
+//! So would all that the slots need of the row log of `durable.logged`. Journals are trimmed, and old replicas dropped, on the strength of that.
 
 use crate::Config;
 use crate::engine::{Engine, Result};
@@ -19,12 +19,15 @@ const POLL: Duration = timing::RETRY_INTERVAL;
 pub struct Mark {
     pub epoch: Epoch,
     pub whole: KeySet,
+    pub logged: KeySet,
     commits: u64,
 }
 
 impl Mark {
     fn of<E: Engine>(store: &Store<E>) -> Mark {
-        Mark { epoch: store.applied(), whole: store.whole(), commits: store.commits() }
+        let whole = store.whole();
+        let logged = whole.without(&store.row_log.awaited_keys(None));
+        Mark { epoch: store.applied(), whole, logged, commits: store.commits() }
     }
 }
 
@@ -68,14 +71,17 @@ impl Flusher {
         (self.durable, self.flushing) = (Mark::of(store), None);
     }
 
-    /// To be called when the store's whole ranges may have changed. A dropped range can vanish from
+    /// To be called when the store's whole ranges, or the holes in their row log, may have changed.
+    /// A dropped range can vanish from
     /// the disk at any time, and placement is waiting to hear that a copied one is safe.
     pub fn reconsider<E: Engine>(&mut self, store: &Store<E>) {
-        let whole = store.whole();
+        let Mark { whole, logged, .. } = Mark::of(store);
         for mark in [&mut self.durable].into_iter().chain(&mut self.flushing) {
             mark.whole = mark.whole.intersection(&whole);
+            mark.logged = mark.logged.intersection(&logged);
         }
-        self.urgent = self.flushing.as_ref().unwrap_or(&self.durable).whole != whole;
+        let newest = self.flushing.as_ref().unwrap_or(&self.durable);
+        self.urgent = newest.whole != whole || newest.logged != logged;
     }
 
     /// A closed journal can go only when nobody would replay it after a crash, so each closing asks

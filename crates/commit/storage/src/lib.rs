@@ -23,6 +23,7 @@ mod flusher;
 mod fold;
 mod holds;
 mod load;
+mod log_copier;
 mod node;
 mod reader;
 mod record;

@@ -5,6 +5,7 @@ use crate::copier::{Copier, Delivery};
 use crate::engine::{Engine, Error, Result, Space};
 use crate::flusher::Flusher;
 use crate::load;
+use crate::log_copier::LogCopier;
 use crate::reader::{Asker, Reader, Subject};
 use crate::store::{Owner, Store};
 use protocol::codec::FORMAT_VERSION;
@@ -43,6 +44,7 @@ pub struct Storage<E: Engine> {
     store: Store<E>,
     reader: Reader,
     copier: Copier<E>,
+    log_copier: LogCopier,
     flusher: Flusher,
     meter: Meter<KeyRange>,
     /// The engine's last word on whether it is congested, and when to ask again.
@@ -79,6 +81,7 @@ impl<E: Engine> Storage<E> {
             next_row_log_trim: Time::ZERO,
             reader: Reader::new(config.clone()),
             copier: Copier::new(config.clone()),
+            log_copier: LogCopier::new(&config),
             flusher: Flusher::new(config.clone()),
             meter: Meter::default(),
             congestion: (false, Time::ZERO),
@@ -121,7 +124,10 @@ impl<E: Engine> Storage<E> {
         }
         let commits = self.store.commits();
         let copy = self.copier.tick(&mut self.store, self.subscriber.topology(), context)?;
-        if self.store.commits() != commits {
+        let has_copied = self.store.commits() != commits;
+        let (log_copy, has_passed) =
+            self.log_copier.tick(&mut self.store, self.subscriber.topology(), context)?;
+        if has_copied || has_passed {
             self.flusher.reconsider(&self.store);
         }
         let flushes = self.flusher.flushes;
@@ -131,7 +137,7 @@ impl<E: Engine> Storage<E> {
             self.next_report = Time::ZERO;
             self.subscriber.report_soon();
         }
-        Ok(stream.min(copy).min(flush))
+        Ok(stream.min(copy).min(log_copy).min(flush))
     }
 
     /// An empty replica cannot tell a new cluster from a lost disk. It replays from the very first
@@ -170,6 +176,7 @@ impl<E: Engine> Storage<E> {
         (self.batch, self.is_skipping) = (None, false);
         self.flusher.start_from(&self.store);
         self.copier.start_over();
+        self.log_copier.start_over();
         self.next_report = Time::ZERO;
         self.unsubscribe();
     }
@@ -227,6 +234,9 @@ impl<E: Engine> Storage<E> {
                 self.flusher.note_closings(&topology, &mut context.random);
                 if self.store.has_begun() && self.store.assign(&topology)? {
                     self.reassigned();
+                } else if self.lacks_durable_log() {
+                    // A slot may have passed a hole in the row log.
+                    self.flusher.reconsider(&self.store);
                 }
             }
             // A store that has applied nothing has no rows worth keeping.
@@ -276,7 +286,14 @@ impl<E: Engine> Storage<E> {
             self.next_row_log_trim = now + self.config.row_log_trim_interval;
             let is_disk_full = self.room_bytes() == Some(0);
             self.store.row_log.trim(applied, is_disk_full, &self.config, &mut self.store.engine);
+            if self.lacks_durable_log() {
+                self.flusher.reconsider(&self.store);
+            }
         }
+    }
+
+    fn lacks_durable_log(&self) -> bool {
+        self.flusher.durable.logged != self.flusher.durable.whole
     }
 
     /// How much more it may store before the disk is down to its reserve.
@@ -303,7 +320,9 @@ impl<E: Engine> Storage<E> {
             && self.newest_known <= self.store.applied().after(STALE);
         let ranges = &self.subscriber.topology().ranges;
         let is_counted_on = |keys: &KeyRange| ranges.get(&keys.start).1.replicas.contains(&self.me);
-        let mut incomplete = self.store.replicas().iter().filter(|replica| !self.store.is_whole(replica));
+        let unlogged = self.store.row_log.awaited_keys(None);
+        let replicas = self.store.replicas().iter();
+        let mut incomplete = replicas.filter(|it| !self.store.is_whole(it) || unlogged.overlaps(&it.keys));
         self.is_ready = is_current && !incomplete.any(|replica| is_counted_on(&replica.keys));
         if now < self.next_report {
             return;
@@ -338,6 +357,7 @@ impl<E: Engine> Storage<E> {
             reads_per_second,
             reads,
             room_bytes: self.room_bytes(),
+            lacks_log: self.flusher.durable.whole.without(&self.flusher.durable.logged),
             holds_history: self.store.holds.count() > 0 || self.store.row_log.is_needed(),
         }
     }
@@ -372,7 +392,9 @@ impl<E: Engine> Node for Storage<E> {
             }
             Message::ReadReply(refusal) => self.copier.receive(refusal.id, None, context.now),
             Message::ProbeReply(reply) => {
-                self.copier.receive(reply.id, reply.finding.map(Delivery::Finding), context.now);
+                if let Some(reply) = self.log_copier.receive(reply) {
+                    self.copier.receive(reply.id, reply.finding.map(Delivery::Finding), context.now);
+                }
             }
             _ => {}
         }
@@ -389,6 +411,7 @@ impl<E: Engine> Node for Storage<E> {
     fn disconnected(&mut self, peer: NodeId, context: &mut Context) {
         self.subscriber.disconnected(peer, context);
         self.copier.disconnected(peer, context.now);
+        self.log_copier.disconnected(peer);
     }
 
     fn topology(&self) -> Arc<Topology> {

@@ -1,10 +1,18 @@
 //! Keeps the committed stream on disk while the topology has a slot, for logical replication and continuous backup.
 //!
-//! Invariant: for the keys and epochs of each [`Span`], the log has every change, and the row that it found. An
-//! epoch's entries are committed with its rows, so this holds after a crash too.
+//! Invariant: for the keys and epochs of each [`Span`], but for those of a [`Hole`], the log has every change, and the
+//! row that it found. An epoch's entries are committed with its rows, so this holds after a crash too.
+//!
+//! A node owes the slots the whole past of the keys that it logs. What lies before their arrival is a hole, until the
+//! [copier](crate::log_copier) has filled it.
 //!
 //! Nothing waits for a reader. The log is trimmed to the oldest slot, and beyond it if it outgrows its bounds.
 //! With no slot, nothing is read or written.
+
+mod holes;
+mod repair;
+
+pub use holes::Hole;
 
 use crate::Config;
 use crate::engine::{Engine, Result, Snapshot};
@@ -20,7 +28,7 @@ use std::ops::ControlFlow::{Break, Continue};
 /// A large epoch is divided into entries of about this size, so that a page can end in the middle of it.
 const ENTRY_BYTES: usize = crate::LOG_ENTRY_BYTES;
 
-/// Some keys, and the epochs for which the node had their rows and logged their changes.
+/// Some keys, and the epochs for which the node logged their changes or has to fetch them.
 #[derive(Serialize, Deserialize)]
 struct Span {
     keys: KeySet,
@@ -37,6 +45,7 @@ pub struct RowLog {
     /// The epochs up to here have been trimmed.
     start: Epoch,
     spans: Vec<Span>,
+    holes: Vec<Hole>,
     /// The keys of the spans that go on.
     logged: KeySet,
     /// How far it has been trimmed past a slot, since the node started.
@@ -64,9 +73,9 @@ impl RowLog {
         let was_wanted = std::mem::replace(&mut self.wanted_after, oldest_slot).is_some();
         match (was_wanted, oldest_slot) {
             (false, None) => return,
-            (false, Some(_)) => {
+            (false, Some(oldest_slot)) => {
                 tracing::info!(%applied, "starting the row log, because there is a slot");
-                self.start = applied;
+                self.start = applied.min(oldest_slot);
             }
             (true, None) => {
                 tracing::info!(%applied, "deleting the row log, because the last slot is gone");
@@ -83,7 +92,15 @@ impl RowLog {
         if keys == self.logged {
             return;
         }
-        let mut changed = vec![Span { keys: keys.without(&self.logged), after: applied, through: None }];
+        let (new, after) = (keys.without(&self.logged), self.owed_after().min(applied));
+        let mut holes = vec![Hole::new(new.clone(), after, applied)];
+        for Span { keys, after, through } in &self.spans {
+            through.inspect(|through| {
+                _ = holes::cut_out(&mut holes, &Hole::new(keys.clone(), *after, *through))
+            });
+        }
+        self.holes.extend(holes.into_iter().filter(|hole| !hole.is_empty()));
+        let mut changed = vec![Span { keys: new, after, through: None }];
         for span in self.spans.iter_mut().filter(|span| span.through.is_none()) {
             assert!(span.after <= applied, "a span after {} would end at {applied}", span.after);
             changed.push(Span { keys: span.keys.without(&keys), after: span.after, through: Some(applied) });
@@ -129,9 +146,17 @@ impl RowLog {
         Ok(entries)
     }
 
-    pub fn forget_through(&mut self, epoch: Epoch, engine: &mut impl Engine) {
+    /// Throws away entries that may be damaged. They are fetched again once it [follows](Self::follow) their keys.
+    pub fn discard(&mut self, engine: &mut impl Engine) {
+        (self.spans, self.holes, self.logged) = Default::default();
+        engine.delete_range(&Record::RowLog.all());
+        Record::RowLogCoverage.write(&[], self, engine);
+    }
+
+    fn forget_through(&mut self, epoch: Epoch, engine: &mut impl Engine) {
         self.start = self.start.max(epoch);
         self.spans.retain(|span| span.through.is_none_or(|through| through > self.start));
+        self.holes.retain(|hole| hole.through > self.start);
         engine.delete_range(&KeyRange { start: Record::RowLog.key(&[]), end: end_of(self.start) });
         Record::RowLogCoverage.write(&[], self, engine);
     }
@@ -163,6 +188,13 @@ impl RowLog {
         engine.size_bytes(&KeyRange { start: end_of(self.start), ..Record::RowLog.all() })
     }
 
+    /// The first epoch, from `epoch` on, after which the log of any of `keys` may begin or go on.
+    fn next_beginning(&self, keys: &KeySet, epoch: Epoch) -> Option<Epoch> {
+        let spans = self.spans.iter().map(|span| (&span.keys, span.after.max(self.start)));
+        let all = spans.chain(self.holes.iter().map(|hole| (&hole.keys, hole.through)));
+        all.filter(|(own, after)| *after >= epoch && !own.intersection(keys).is_empty()).map(|it| it.1).min()
+    }
+
     /// Answers `question` up to the end of epoch `through`, which must be applied in `rows`. The page ends once
     /// `most_bytes` have been looked at.
     pub fn read(
@@ -180,9 +212,22 @@ impl RowLog {
                 (keys, through) = (keys.union(&covered), through.min(end));
             }
         }
-        let is_overrun = from.epoch <= self.overrun_through;
-        let mut page =
-            LogPage { is_overrun, keys, changes: Vec::new(), rest: LogPosition::start_of(through.next()) };
+        let open = || self.holes.iter().filter(|hole| hole.is_open_at(from.epoch));
+        keys = open().fold(keys, |keys, hole| keys.without(&hole.keys));
+        let ahead =
+            self.holes.iter().filter(|it| from.epoch <= it.after && !it.keys.intersection(&keys).is_empty());
+        through = ahead.map(|hole| hole.after).fold(through, Epoch::min);
+        let lost: KeySet =
+            open().filter(|hole| hole.is_lost).flat_map(|hole| hole.keys.ranges()).cloned().collect();
+        let mut page = LogPage {
+            is_overrun: from.epoch <= self.overrun_through,
+            keys,
+            awaited: self.awaited_keys(Some(from.epoch)).intersection(asked),
+            lost: if from.epoch <= self.start { &self.logged } else { &lost }.intersection(asked),
+            lacks_through: self.next_beginning(asked, from.epoch),
+            changes: Vec::new(),
+            rest: LogPosition::start_of(through.next()),
+        };
         if page.keys.is_empty() {
             return Ok(page);
         }

@@ -176,7 +176,8 @@ impl<E: Engine> Store<E> {
         self.set_gaps(self.gaps.without(&KeySet::from_iter([damage.clone()])));
         if damage.end > Key::end() {
             self.log.forget_through(self.applied, &mut self.engine);
-            self.row_log.forget_through(self.applied, &mut self.engine);
+            self.row_log.discard(&mut self.engine);
+            self.review_logged_keys();
         }
         self.engine.delete_range(&damage);
         self.commit()?;

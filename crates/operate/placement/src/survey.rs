@@ -116,7 +116,7 @@ impl Survey {
     }
 
     /// Whether a storage node has a past that some reader needs. A silent one is taken to, until it is dead.
-    /// Even then it may only be paused or cut off, and a repair does not copy its row log. So it counts until every
+    /// Even then it may only be paused or cut off, and may have the last copy of some row log. So it counts until every
     /// slot has passed the end of that.
     pub fn may_hold_history(&self, node: NodeId, topology: &Topology) -> bool {
         let relieved_by = self.contacts.get(&node).and_then(|contact| contact.relieved_by);

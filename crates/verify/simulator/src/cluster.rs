@@ -108,6 +108,20 @@ impl Cluster {
         }
     }
 
+    /// Kills a storage node and starts it on an empty disk. Runs until it is ready, and every other node too.
+    pub fn replace_disk(&mut self, node: NodeId) {
+        self.crash(node, true);
+        self.disks.insert(node, self.disks[&node].emptied());
+        self.start_node(node);
+        let give_up_at = self.world.now() + Duration::from_secs(60);
+        while {
+            self.block_on(self.clock().sleep(Duration::from_millis(1)));
+            self.unready().next().is_some()
+        } {
+            assert!(self.world.now() < give_up_at, "{node} is not repaired");
+        }
+    }
+
     /// Proposes a change of the topology, as an operator would, and runs until the sequencer has made it.
     pub fn rearrange(&mut self, change: impl FnOnce(&mut Topology)) {
         let mut next = Topology::clone(&self.topology());

@@ -95,7 +95,7 @@ pub struct Stage {
     /// Until then clients hardly pause. The nemesis crowds them around its faults.
     pub rush_until: Cell<Time>,
     pub closing: Cell<bool>,
-    /// The storage nodes that have ever lost their disks. A repair does not bring back the row log.
+    /// The storage nodes that have ever lost their disks.
     pub damaged_stores: RefCell<BTreeSet<NodeId>>,
     pub tally: RefCell<BTreeMap<&'static str, u64>>,
     published: RefCell<Vec<(u64, TransactionId)>>,

@@ -1,6 +1,6 @@
 //! Between placement and the nodes that it gives keys to: storage and checkers.
 
-use crate::{Epoch, Key, KeyRange};
+use crate::{Epoch, Key, KeyRange, KeySet};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -21,6 +21,8 @@ pub struct Load {
     pub reads: Vec<KeyRange>,
     /// How much more it may store before its disk is down to its reserve. `None` if that is not known.
     pub room_bytes: Option<u64>,
+    /// The keys of `ranges` of which a slot needs older changes than it would have after a crash.
+    pub lacks_log: KeySet,
     /// A long snapshot or a slot depends on it, perhaps for ranges that have since moved away.
     pub holds_history: bool,
 }

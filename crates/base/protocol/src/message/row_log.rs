@@ -40,8 +40,14 @@ impl Tables {
 pub struct LogPage {
     /// The node has trimmed its log past where the question begins, because the log outgrew its bounds.
     pub is_overrun: bool,
-    /// The part of the question's keys that this node has logged. It will never have the others at that position.
+    /// The part of the question's keys that this node has logged.
     pub keys: KeySet,
+    /// Those of the others that it is fetching from other nodes…
+    pub awaited: KeySet,
+    /// …and those that it should have had, but has trimmed or has found nowhere.
+    pub lost: KeySet,
+    /// It has nothing of the others up to this epoch, or with `None` up to any.
+    pub lacks_through: Option<Epoch>,
     /// In order. A large epoch is in several parts.
     pub changes: Vec<(Epoch, Changes)>,
     pub rest: LogPosition,

@@ -27,6 +27,16 @@ impl<E: Engine> Store<E> {
         Ok(())
     }
 
+    /// Takes in a page of another node's log, which begins in epoch `first`.
+    pub fn fill_row_log(&mut self, first: Epoch, page: &LogPage) -> Result<()> {
+        if !self.row_log.is_wanted() {
+            return Ok(());
+        }
+        let rows = self.commit()?;
+        self.row_log.fill(first, page, &rows, &mut self.engine)?;
+        self.publish_between_epochs()
+    }
+
     /// `None` if this node has yet to get to where the question begins.
     pub fn read_row_log(
         &self,

@@ -68,6 +68,8 @@ pub struct LogReader {
     failures: BTreeMap<NodeId, u32>,
     /// A node has said that this epoch is further back than its log may reach.
     overrun_at: Option<Epoch>,
+    /// The version of the topology under which the nodes said what they lack.
+    topology_version: u64,
 }
 
 impl Database {
@@ -82,6 +84,7 @@ impl Database {
             fetched: BTreeMap::new(),
             failures: BTreeMap::new(),
             overrun_at: None,
+            topology_version: 0,
         }
     }
 }
@@ -122,6 +125,10 @@ impl LogReader {
     /// Asks for a page for each cursor that holds up the next epoch. Returns whether every node answered.
     async fn fetch(&mut self, through: Epoch) -> Result<bool> {
         let topology = self.database.topology();
+        // A node that is given a range fetches its log, and the others may then leave.
+        if std::mem::replace(&mut self.topology_version, topology.version) != topology.version {
+            self.cursors.iter_mut().for_each(|cursor| cursor.lacking.clear());
+        }
         let mut questions = Vec::new();
         let is_behind = |cursor: &Cursor| cursor.next.epoch == self.yielded.next();
         for (index, cursor) in self.cursors.iter().enumerate().filter(|(_, cursor)| is_behind(cursor)) {
@@ -139,9 +146,14 @@ impl LogReader {
 
         let mut all_answered = true;
         for ((index, node, keys), answer) in questions.into_iter().zip(answers) {
+            let mut has_answered = false;
             if let Some(Finding::RowLog(page)) = answer {
+                // Keys whose log the node is fetching stay in their cursor, as if it had been silent.
+                has_answered = page.awaited.is_empty();
+                self.take_page(index, node, &keys.without(&page.awaited), page);
+            }
+            if has_answered {
                 self.failures.remove(&node);
-                self.take_page(index, node, &keys, page);
             } else {
                 *self.failures.entry(node).or_default() += 1;
                 all_answered = false;

@@ -19,7 +19,7 @@ const MOST_LARGE_COPIES: f64 = 4.0;
 pub struct Piece {
     pub keys: KeyRange,
     pub spec: RangeSpec,
-    /// The keepers that keep up and would have all of it after a crash.
+    /// The keepers that keep up and would have all of it after a crash, with what the slots need of its row log.
     pub safe: Vec<NodeId>,
     pub size_bytes: f64,
     pub middle: Option<Key>,
@@ -308,6 +308,14 @@ fn measure(topology: &Topology, survey: &Survey) -> Vec<Piece> {
             let piece = &mut pieces[topology.ranges.index_of(&asked.start)];
             piece.reads += reads;
             piece.samples.push((asked.clone(), reads));
+        }
+    }
+    for piece in &mut pieces {
+        let has_log =
+            |node: &NodeId| survey.load(*node).is_some_and(|it| !it.lacks_log.overlaps(&piece.keys));
+        // The rows' repair does not wait for a log that only a silent node has. That node stays until it is not needed.
+        if piece.safe.iter().any(has_log) {
+            piece.safe.retain(has_log);
         }
     }
     pieces.iter_mut().for_each(|piece| piece.samples.sort_by(|left, right| left.0.cmp(&right.0)));

@@ -44,6 +44,8 @@ pub struct Fleet {
     pub full: BTreeSet<String>,
     /// Whether a long reader has every storage node hold its snapshot.
     pub holds_history: bool,
+    /// Nodes that have yet to fetch the row log of their ranges.
+    pub unlogged: Vec<NodeId>,
     /// Nodes that answer, but not that they are ready.
     pub unready: Vec<NodeId>,
     /// The others all say that they lead.
@@ -342,6 +344,9 @@ impl Fleet {
                 let bloat = self.bloat.get(&topology.nodes[&node].machine).unwrap_or(&1.0);
                 let kept = KeptRange { size_bytes: (size_bytes as f64 * bloat) as u64, ..kept.clone() };
                 loads.entry(node).and_modify(|load| load.ranges.push(kept));
+                if self.unlogged.contains(&node) {
+                    loads.entry(node).and_modify(|load| load.lacks_log = load.lacks_log.with(keys.clone()));
+                }
             }
         }
         let random = &mut SmallRng::seed_from_u64(self.seconds);

@@ -191,6 +191,22 @@ fn a_node_that_seems_dead_stays_until_every_slot_has_passed_its_row_log() {
 }
 
 #[test]
+fn a_replica_stays_until_its_heir_has_the_row_log() {
+    let mut fleet = selling(6, 0, GB);
+    let leaver = fleet.topology().nodes_in(Role::Storage).last().unwrap();
+    fleet.unlogged = fleet.topology().nodes_in(Role::Storage).filter(|node| *node != leaver).collect();
+    let ranges_on =
+        |fleet: &Fleet| fleet.topology().ranges.values().filter(|it| it.replicas.contains(&leaver)).count();
+    let before = ranges_on(&fleet);
+    fleet.edit(|topology| topology.drain(leaver));
+    fleet.run(60);
+    assert!(before > 0 && ranges_on(&fleet) >= before);
+    fleet.unlogged.clear();
+    fleet.run(120);
+    assert!(!fleet.topology().nodes.contains_key(&leaver));
+}
+
+#[test]
 fn a_drained_node_stays_while_a_long_reader_may_need_its_past() {
     let mut fleet = selling(6, 0, GB);
     let leaver = fleet.topology().nodes_in(Role::Storage).last().unwrap();

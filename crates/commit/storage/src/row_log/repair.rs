@@ -1,0 +1,90 @@
+//! Fills the row log's holes with pages of other nodes' logs.
+//!
+//! Every node logs the same for a key and an epoch. So a page may be taken in twice, or overlap what is there.
+
+use super::holes::{Hole, cut_out};
+use super::{ENTRY_BYTES, RowLog, end_of, entry_key};
+use crate::engine::{Engine, Result, Snapshot};
+use crate::record::Record;
+use bytes::Bytes;
+use protocol::codec::Malformed;
+use protocol::message::row_log::LogPage;
+use protocol::{Change, Changes, ChangesBuilder, Epoch, HashSet, KeyRange, KeySet};
+use std::ops::ControlFlow::Break;
+
+impl RowLog {
+    /// The epoch after which it should have every change to the keys that it logs.
+    pub(super) fn owed_after(&self) -> Epoch {
+        self.wanted_after.unwrap_or_default().max(self.start)
+    }
+
+    /// What a slot needs of the logged keys, and is yet to be fetched.
+    pub fn awaited(&self) -> impl Iterator<Item = Hole> {
+        let needed = |hole: &Hole| {
+            Hole::new(hole.keys.intersection(&self.logged), hole.after.max(self.owed_after()), hole.through)
+        };
+        self.holes.iter().filter(|hole| !hole.is_lost).map(needed).filter(|hole| !hole.is_empty())
+    }
+
+    /// The keys of which anything is [awaited](Self::awaited), or only that `epoch`.
+    pub fn awaited_keys(&self, epoch: Option<Epoch>) -> KeySet {
+        let holes = self.awaited().filter(|hole| epoch.is_none_or(|epoch| hole.is_open_at(epoch)));
+        holes.flat_map(|hole| hole.keys.ranges().to_vec()).collect()
+    }
+
+    pub fn give_up(&mut self, part: &Hole) {
+        let lost = cut_out(&mut self.holes, part);
+        self.holes.extend(lost.into_iter().map(|hole| Hole { is_lost: true, ..hole }));
+    }
+
+    /// Takes in a page that begins in epoch `first`. Unless it begins with that epoch, the earlier pages must have
+    /// been taken in. `rows` must have every entry that has been written.
+    pub fn fill(
+        &mut self,
+        first: Epoch,
+        page: &LogPage,
+        rows: &impl Snapshot,
+        engine: &mut impl Engine,
+    ) -> Result<()> {
+        for parts in page.changes.chunk_by(|left, right| left.0 == right.0) {
+            let changes: Vec<_> = parts.iter().flat_map(|(_, changes)| changes.iter()).collect();
+            if parts[0].0 > self.start {
+                merge(parts[0].0, &changes, rows, engine)?;
+            }
+        }
+        let whole = Hole::new(page.keys.clone(), Epoch(first.0 - 1), Epoch(page.rest.epoch.0 - 1));
+        cut_out(&mut self.holes, &whole);
+        Record::RowLogCoverage.write(&[], self, engine);
+        Ok(())
+    }
+}
+
+/// Puts each of an epoch's changes into the entry where a reader looks for it, or into a new one after the last.
+fn merge(epoch: Epoch, mut changes: &[Change], rows: &impl Snapshot, engine: &mut impl Engine) -> Result<()> {
+    while let Some(first) = changes.first() {
+        let mut entry = Changes::default();
+        let rest_of_epoch = KeyRange { start: entry_key(epoch, first.key), end: end_of(epoch) };
+        rows.scan_and_decode(&rest_of_epoch, |_, stored| {
+            entry = Changes::try_from(Bytes::copy_from_slice(stored))?;
+            Ok::<_, Malformed>(Break(()))
+        })?;
+        let last = entry.iter().last().map(|change| change.key);
+        let count = changes.partition_point(|change| last.is_none_or(|last| change.key <= last));
+        assert!(count > 0, "an entry of {epoch} is not filed under its last key");
+        let (new, later) = changes.split_at(count);
+        let keys: HashSet<_> = new.iter().map(|change| change.key).collect();
+        let merged: Changes =
+            entry.iter().filter(|it| !keys.contains(it.key)).chain(new.iter().copied()).collect();
+
+        // The last piece has the old entry's name, and so replaces it.
+        let (mut merged, mut piece) = (merged.iter().peekable(), ChangesBuilder::default());
+        while let Some(change) = merged.next() {
+            piece.push(change);
+            if merged.peek().is_none_or(|next| next.key != change.key && piece.offset() >= ENTRY_BYTES) {
+                engine.put(&entry_key(epoch, change.key), std::mem::take(&mut piece).finish().as_bytes());
+            }
+        }
+        changes = later;
+    }
+    Ok(())
+}

@@ -1,0 +1,95 @@
+//! What a slot needs of the row log is repaired and moved like rows.
+
+use bytes::Bytes;
+use protocol::row::{Cell, from_cells};
+use protocol::{Epoch, Join, Key, KeyRange, NodeId, Role, TableId, Topology};
+use simulator::{Cluster, Settings};
+use std::time::Duration;
+use transaction::{Database, Error, Isolation, LogQuery, Result, RowChange, Tables};
+
+/// Pages end in the middle of epochs.
+fn small_pages(settings: &mut Settings) {
+    settings.storage.page_bytes = 1;
+}
+
+fn wait(cluster: &mut Cluster, seconds: u64) {
+    cluster.block_on(cluster.clock().sleep(Duration::from_secs(seconds)));
+}
+
+/// Makes a slot and some epochs, small and large. Returns when the journals have let go of them.
+fn slot_behind(cluster: &mut Cluster, database: &Database, name: &str) -> Epoch {
+    let after = cluster.block_on(async {
+        database.sleep(Duration::from_millis(100)).await;
+        let after = database.create_slot(name, Bytes::new()).await.unwrap().unwrap();
+        for rows in [1, 2000, 3, 700, 1, 40] {
+            let transaction = database.begin(Isolation::Snapshot);
+            transaction.snapshot().await.unwrap();
+            for number in 0..rows as u16 {
+                let key =
+                    Key::new(number.wrapping_mul(37) as u8, TableId::FIRST_FOR_USERS, &number.to_be_bytes());
+                transaction.put(key, from_cells([Cell::integer(rows), Cell::Bytes(&[7; 90])])).unwrap();
+            }
+            transaction.commit().await.unwrap();
+        }
+        after
+    });
+    wait(cluster, 130);
+    after
+}
+
+fn read(cluster: &mut Cluster, database: &Database, after: Epoch) -> Result<Vec<(Epoch, Vec<RowChange>)>> {
+    cluster.block_on(async {
+        let mut reader = database.read_log(LogQuery { keys: KeyRange::all(), tables: Tables::All }, after);
+        let (present, mut epochs) = (database.begin_errand().snapshot().await?, Vec::new());
+        while reader.position() < present {
+            epochs.extend(reader.next(present).await?.epochs);
+        }
+        Ok(epochs)
+    })
+}
+
+fn replace_all_disks(cluster: &mut Cluster) {
+    cluster.topology().nodes_in(Role::Storage).for_each(|node| cluster.replace_disk(node));
+}
+
+#[test]
+fn a_slot_outlasts_disks_that_are_replaced_as_soon_as_the_cluster_is_healthy() {
+    let mut cluster = Cluster::start_adjusted(small_pages);
+    let database = cluster.add_gateway();
+    let after = slot_behind(&mut cluster, &database, "s");
+    let log = read(&mut cluster, &database, after).unwrap();
+    assert_eq!(log.len(), 6);
+    replace_all_disks(&mut cluster);
+    assert!(read(&mut cluster, &database, after) == Ok(log));
+}
+
+#[test]
+fn the_log_of_a_range_that_moves_is_merged_into_that_of_its_new_replicas() {
+    let mut cluster = Cluster::start_wide(small_pages);
+    let database = cluster.add_gateway();
+    let after = slot_behind(&mut cluster, &database, "s");
+    let log = read(&mut cluster, &database, after).unwrap();
+    let heirs = cluster.topology().ranges.pieces()[1].1.replicas.clone();
+    let edit = |topology: &mut Topology, edit: &dyn Fn(&mut protocol::RangeSpec)| {
+        let mut pieces = topology.ranges.pieces().to_vec();
+        pieces.iter_mut().filter(|(_, range)| range.replicas != heirs).for_each(|(_, range)| edit(range));
+        topology.ranges = pieces.try_into().unwrap();
+    };
+    let join = |node: &NodeId| Join { node: *node, replaces: None };
+    cluster.rearrange(|it| edit(it, &|range| range.joining = heirs.iter().map(join).collect()));
+    wait(&mut cluster, 10);
+    cluster.rearrange(|it| edit(it, &|range| (range.replicas, range.joining) = (heirs.clone(), Vec::new())));
+    replace_all_disks(&mut cluster);
+    assert!(read(&mut cluster, &database, after) == Ok(log));
+}
+
+#[test]
+fn a_slot_that_is_lost_holds_up_no_repair_and_takes_no_other_slot_with_it() {
+    let mut cluster = Cluster::start_adjusted(|it| it.storage.row_log_retention = Duration::from_secs(200));
+    let database = cluster.add_gateway();
+    let [old, new] = ["old", "new"].map(|name| slot_behind(&mut cluster, &database, name));
+    let log = read(&mut cluster, &database, new).unwrap();
+    replace_all_disks(&mut cluster);
+    assert_eq!(read(&mut cluster, &database, old), Err(Error::HistoryLost));
+    assert!(read(&mut cluster, &database, new) == Ok(log));
+}
