@@ -8,7 +8,6 @@ This is also why the simulator's seeds 1543589702 and 770005974 fail. Its consum
 50c5cb4 has `LogReader` (crates/commit/transaction/src/slots/reader.rs) give up on a silent node after a time-out, but with two such nodes
 the time-outs outlast `read_patience`, and after `Unavailable` that consumer starts a new reader, which knows nothing.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 from rig import *
 from _machines import *

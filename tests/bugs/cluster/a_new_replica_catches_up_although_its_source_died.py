@@ -9,7 +9,6 @@ that recent, and prefer one that still answers.
 Here a machine is to be replaced, and dies just after its successor has heard from it. The others are held up for a few seconds,
 only to widen that window. Their logs are then all alike, and the highest id counts as the best.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 from rig import *
 from _machines import *

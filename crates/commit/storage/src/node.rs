@@ -359,6 +359,7 @@ impl<E: Engine> Storage<E> {
             room_bytes: self.room_bytes(),
             lacks_log: self.flusher.durable.whole.without(&self.flusher.durable.logged),
             holds_history: self.store.holds.count() > 0 || self.store.row_log.is_needed(),
+            row_log_overrun: self.store.row_log.overrun_through,
         }
     }
 

@@ -48,9 +48,8 @@ pub struct RowLog {
     holes: Vec<Hole>,
     /// The keys of the spans that go on.
     logged: KeySet,
-    /// How far it has been trimmed past a slot, since the node started.
-    #[serde(skip)]
-    overrun_through: Epoch,
+    /// How far it has been trimmed past a slot.
+    pub overrun_through: Epoch,
 }
 
 impl RowLog {

@@ -36,11 +36,19 @@ pub struct Survey {
     contacts: BTreeMap<NodeId, Contact>,
     /// The sequencer's newest, when it was asked.
     pub epoch: Epoch,
+    /// The furthest that any row log has been trimmed past a slot.
+    row_log_overrun: Epoch,
 }
 
 impl Survey {
     pub fn new(&Config { rounds_until_dead, most_lag, .. }: &Config) -> Survey {
-        Survey { rounds_until_dead, most_lag, contacts: BTreeMap::new(), epoch: Epoch(0) }
+        Survey {
+            rounds_until_dead,
+            most_lag,
+            contacts: BTreeMap::new(),
+            epoch: Epoch(0),
+            row_log_overrun: Epoch(0),
+        }
     }
 
     pub fn open_round(&mut self, topology: &Topology) {
@@ -67,6 +75,7 @@ impl Survey {
     }
 
     pub fn hear_load(&mut self, node: NodeId, load: Load) {
+        self.row_log_overrun = self.row_log_overrun.max(load.row_log_overrun);
         self.contacts.entry(node).and_modify(|contact| contact.word = Some(Word::Load(load)));
     }
 
@@ -117,10 +126,12 @@ impl Survey {
 
     /// Whether a storage node has a past that some reader needs. A silent one is taken to, until it is dead.
     /// Even then it may only be paused or cut off, and may have the last copy of some row log. So it counts until every
-    /// slot has passed the end of that.
+    /// slot has passed the end of that, or has fallen out of the log's bounds, where nothing is promised.
     pub fn may_hold_history(&self, node: NodeId, topology: &Topology) -> bool {
         let relieved_by = self.contacts.get(&node).and_then(|contact| contact.relieved_by);
-        let is_behind = |slot: &Slot| relieved_by.is_none_or(|end| slot.after < end);
+        let is_behind = |slot: &Slot| {
+            slot.after >= self.row_log_overrun && relieved_by.is_none_or(|end| slot.after < end)
+        };
         match self.word(node) {
             Some(Word::Load(load)) => load.holds_history,
             _ => !self.is_dead(node) || topology.slots.values().any(is_behind),

@@ -4,7 +4,7 @@
 //! assuming that it has forgotten votes and acknowledgements. It takes no part in Raft until:
 //!
 //! 1. Every other voter has told it, in this life, its term and the end of its log.
-//! 2. Its own disk is as up to date as the best of those. It copies from that peer, leader or not.
+//! 2. Its own disk is as up to date as the best of those. It copies from any peer that has as much, leader or not.
 //! 3. It has taken the highest term as one in which it has voted.
 //!
 //! Every quorum that it was ever part of had another member, so (1) reveals whatever it has
@@ -18,9 +18,16 @@ use protocol::message::replication::{Body, Raft, Status, Transfer};
 use protocol::{Context, NodeId, Position, Time};
 use std::collections::{BTreeMap, BTreeSet};
 
+/// A source that leaves this many rounds of probes unanswered is left for another.
+const SOURCE_PATIENCE: u64 = 4;
+
 #[derive(Default)]
 pub struct Recovery {
     answers: BTreeMap<NodeId, Status>,
+    /// The end of each peer's log in its latest answer, and the round of probes in which that came.
+    latest: BTreeMap<NodeId, (Position, u64)>,
+    round: u64,
+    source: Option<NodeId>,
     highest_term: u64,
     /// Our log is believed to match the one that we copy up to here.
     copied: u64,
@@ -44,10 +51,20 @@ fn status_of(log: &Log) -> Status {
 }
 
 impl Recovery {
-    /// The replica with the best log. It has every committed change of membership that any has.
-    fn best<'a>(&'a self, me: NodeId, own: &'a Status) -> (NodeId, &'a Status) {
-        let all = self.answers.iter().map(|(peer, status)| (*peer, status)).chain([(me, own)]);
-        all.max_by_key(|(_, status)| (recency(status.last), status.commit)).expect("we are among them")
+    /// The best log. It has every committed change of membership that any has.
+    fn best<'a>(&'a self, own: &'a Status) -> &'a Status {
+        let all = self.answers.values().chain([own]);
+        all.max_by_key(|status| (recency(status.last), status.commit)).expect("we are among them")
+    }
+
+    /// Whom to copy from. Any log that is as recent as the `goal` holds all that is committed in that.
+    fn choose_source(&mut self, goal: Position) -> Option<NodeId> {
+        let candidates = self.latest.iter().filter(|(_, (last, _))| recency(*last) >= recency(goal));
+        let source = candidates.max_by_key(|(peer, (_, round))| {
+            (round + SOURCE_PATIENCE >= self.round && self.source == Some(**peer), *round)
+        });
+        self.source = source.map(|(peer, _)| *peer);
+        self.source
     }
 
     fn has_heard_enough(&self, me: NodeId, own: &Status) -> bool {
@@ -59,7 +76,7 @@ impl Recovery {
             // one, needs no more than that, and can therefore replace a dead voter.
             2 * with_a_log >= voters.len() && (heard().count() == voters.len() || !voters.contains(&me))
         };
-        let electorates = &self.best(me, own).1.electorates;
+        let electorates = &self.best(own).electorates;
         !electorates.is_empty() && (self.overridden || electorates.iter().all(suffices))
     }
 }
@@ -88,6 +105,7 @@ impl Group {
         let Some(recovery) = &mut self.recovery else { return };
         recovery.highest_term = recovery.highest_term.max(status.term);
         let is_ahead = recency(status.last) > recency(own.last);
+        recovery.latest.insert(from, (status.last, recovery.round));
 
         // Any answer from this life will do. Once there are enough, keep each peer's lowest, so
         // as not to chase a log that grows, nor wait for entries that a peer lost in a crash.
@@ -140,7 +158,7 @@ impl Group {
         let Some(recovery) = &mut self.recovery else { return };
         let own = status_of(self.raft.store());
         let has_heard_enough = recovery.has_heard_enough(me, &own);
-        let (source, best) = recovery.best(me, &own);
+        let best = recovery.best(&own).clone();
         let is_behind = best.last != own.last;
         if has_heard_enough && !is_behind && self.raft.store().unsynced_bytes() == 0 {
             let term = recovery.highest_term.max(own.term);
@@ -155,15 +173,17 @@ impl Group {
                 best.electorates.iter().flatten().chain(&self.wanted.replicas).chain(self.peers.keys()),
             );
             recovery.ask_at = context.now + self.config.timing.heartbeat;
+            recovery.round += 1;
         }
         let copies = has_heard_enough && is_behind && !disk_is_behind && (is_due || recovery.wants_piece);
         let copy_after = recovery.copied.max(own.commit);
-        if copies {
+        let source = copies.then(|| recovery.choose_source(best.last)).flatten();
+        if let Some(source) = source {
             asked.insert(source);
             recovery.wants_piece = false;
         }
         for peer in asked.into_iter().filter(|peer| *peer != me) {
-            let copy_after = (copies && peer == source).then_some(copy_after);
+            let copy_after = (source == Some(peer)).then_some(copy_after);
             self.send(peer, Body::Probe { copy_after }, context);
         }
     }

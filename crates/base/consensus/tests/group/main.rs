@@ -167,6 +167,23 @@ fn a_dead_replica_is_replaced_and_then_another_may_die() {
 }
 
 #[test]
+fn a_newcomer_catches_up_although_its_source_dies() {
+    for source in 0..3 {
+        let mut world = running();
+        (0..40).for_each(|round| _ = world.commit(&format!("round {round}")));
+        world.run(100);
+        let new = world.add_machine();
+        let staying = (0..3).filter(|node| *node != source);
+        world.wanted = (1, ids(&staying.chain([new]).collect::<Vec<_>>()));
+        world.run(100);
+        world.start(new);
+        world.run_until(|world| world.group(new).last().index > 0);
+        world.kill(source);
+        world.run_until(|world| world.is_ready(new));
+    }
+}
+
+#[test]
 fn a_newcomer_joins_an_idle_group_whose_log_is_trimmed_to_its_end() {
     let mut world = running();
     world.kill(2);

@@ -25,6 +25,8 @@ pub struct Load {
     pub lacks_log: KeySet,
     /// A long snapshot or a slot depends on it, perhaps for ranges that have since moved away.
     pub holds_history: bool,
+    /// Its row log has outgrown its bounds, and was trimmed through this epoch although a slot wanted it.
+    pub row_log_overrun: Epoch,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

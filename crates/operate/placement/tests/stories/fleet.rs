@@ -46,6 +46,8 @@ pub struct Fleet {
     pub holds_history: bool,
     /// Nodes that have yet to fetch the row log of their ranges.
     pub unlogged: Vec<NodeId>,
+    /// How far the row logs have been trimmed past a slot.
+    pub row_log_overrun: Epoch,
     /// Nodes that answer, but not that they are ready.
     pub unready: Vec<NodeId>,
     /// The others all say that they lead.
@@ -324,10 +326,20 @@ impl Fleet {
         let (topology, epoch) = (self.topology().clone(), self.epoch());
         let idle = |node| {
             let room_bytes = self.full.contains(&topology.nodes[&node].machine).then_some(0);
-            let holds_history = self.holds_history;
+            let Fleet { holds_history, row_log_overrun, .. } = *self;
             let is_stalled = self.stalled.contains(&topology.nodes[&node].machine);
             let epoch = if is_stalled { epoch.before(Duration::from_secs(5)) } else { epoch };
-            (node, Load { applied: epoch, durable: epoch, room_bytes, holds_history, ..Load::default() })
+            (
+                node,
+                Load {
+                    applied: epoch,
+                    durable: epoch,
+                    room_bytes,
+                    holds_history,
+                    row_log_overrun,
+                    ..Load::default()
+                },
+            )
         };
         let mut loads: BTreeMap<_, _> =
             topology.nodes_in(Role::Storage).filter(|it| self.answers(*it)).map(idle).collect();

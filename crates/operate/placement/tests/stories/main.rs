@@ -207,6 +207,22 @@ fn a_replica_stays_until_its_heir_has_the_row_log() {
 }
 
 #[test]
+fn a_slot_that_has_outrun_the_row_log_keeps_no_dead_node() {
+    let mut fleet = selling(6, 0, GB);
+    let leaver = fleet.topology().nodes_in(Role::Storage).last().unwrap();
+    let slot = protocol::Slot { id: Default::default(), after: fleet.epoch(), state: Default::default() };
+    fleet.edit(|topology| _ = topology.slots.insert("feed".into(), slot.clone()));
+    fleet.silent.insert(fleet.topology().nodes[&leaver].machine.clone());
+    fleet.edit(|topology| topology.drain(leaver));
+    fleet.row_log_overrun = slot.after;
+    fleet.run(90);
+    assert!(fleet.topology().nodes.contains_key(&leaver), "the slot is still within the bounds");
+    fleet.row_log_overrun = slot.after.next();
+    fleet.run(3);
+    assert!(!fleet.topology().nodes.contains_key(&leaver));
+}
+
+#[test]
 fn a_drained_node_stays_while_a_long_reader_may_need_its_past() {
     let mut fleet = selling(6, 0, GB);
     let leaver = fleet.topology().nodes_in(Role::Storage).last().unwrap();
