@@ -7,7 +7,6 @@ throughout. SECURITY.md promises that data and backups are readable by their own
 
 A fix: run no gateway during a restore, and give the nodes keys that are made for the occasion.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: depends on a race.
 from rig import *
 

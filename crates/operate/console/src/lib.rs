@@ -8,5 +8,5 @@ mod status;
 mod warnings;
 
 pub use monitor::{Monitor, Scope};
-pub use server::{Guard, serve};
+pub use server::{Guard, Passwords, serve};
 pub use status::{Condition, Process, Status};

@@ -6,6 +6,7 @@
 use crate::activity::Activity;
 use crate::{Monitor, Scope};
 use base64::Engine;
+use futures_util::future::LocalBoxFuture;
 use http_body_util::Full;
 use hyper::body::{Bytes, Incoming};
 use hyper::{Request, Response, StatusCode, header};
@@ -31,10 +32,24 @@ const ATTENTION_SPAN: Duration = Duration::from_secs(300);
 /// What keeps strangers out.
 pub struct Guard {
     pub tls: TlsAcceptor,
-    /// Of the user `ledgerline`.
-    pub password: String,
+    pub passwords: Box<dyn Passwords>,
     /// A bearer token that opens `/metrics` and nothing else.
     pub metrics_token: Option<String>,
+}
+
+/// Knows the password of the user `ledgerline`, which may change.
+pub trait Passwords {
+    /// `None` if it cannot tell.
+    fn check<'a>(&'a self, password: &'a str) -> LocalBoxFuture<'a, Option<bool>>;
+
+    /// Runs for as long as the console does.
+    fn keep_current(&self) -> LocalBoxFuture<'_, Infallible>;
+}
+
+/// Why a request is not served.
+enum Refusal {
+    Stranger,
+    CannotTell,
 }
 
 /// Who has been let in.
@@ -66,8 +81,13 @@ pub async fn serve(
     let mut connections = JoinSet::new();
     let mut seconds = tokio::time::interval(Duration::from_secs(1));
     seconds.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Skip);
+    let mut upkeep = match &console.guard {
+        Some(guard) => guard.passwords.keep_current(),
+        None => Box::pin(std::future::pending()),
+    };
     loop {
         tokio::select! {
+            never = &mut upkeep => match never {},
             Ok((socket, _)) = listener.accept(), if connections.len() < MAX_CONNECTIONS => {
                 connections.spawn_local(console.clone().converse(socket));
             }
@@ -106,28 +126,38 @@ impl Console {
         let response = Response::builder()
             .header(header::CACHE_CONTROL, "no-store")
             .header(header::CONTENT_SECURITY_POLICY, "default-src 'self'; img-src data:");
-        let (response, kind, body) = if let Some(visitor) = self.admit(&request) {
-            let (status, kind, body) = self.page(request.uri().path(), visitor).await;
-            (response.status(status), kind, body)
-        } else {
-            let response = response.status(StatusCode::UNAUTHORIZED).header(header::CONNECTION, "close");
-            let challenge = response.header(header::WWW_AUTHENTICATE, r#"Basic realm="Ledgerline""#);
-            (challenge, "text/plain", "Sign in as ledgerline, with the cluster's password.\n".into())
+        let (response, kind, body) = match self.admit(&request).await {
+            Ok(visitor) => {
+                let (status, kind, body) = self.page(request.uri().path(), visitor).await;
+                (response.status(status), kind, body)
+            }
+            Err(Refusal::Stranger) => {
+                let response = response.status(StatusCode::UNAUTHORIZED).header(header::CONNECTION, "close");
+                let challenge = response.header(header::WWW_AUTHENTICATE, r#"Basic realm="Ledgerline""#);
+                (challenge, "text/plain", "Sign in as ledgerline, with its password in SQL.\n".into())
+            }
+            Err(Refusal::CannotTell) => {
+                let response =
+                    response.status(StatusCode::SERVICE_UNAVAILABLE).header(header::CONNECTION, "close");
+                let reason =
+                    "The cluster does not answer, so no password can be checked. Use `ledgerline status`.\n";
+                (response, "text/plain", reason.into())
+            }
         };
         let response = response.header(header::CONTENT_TYPE, format!("{kind}; charset=utf-8"));
         Ok(response.body(Full::new(body)).expect("the headers are valid"))
     }
 
-    fn admit(&self, request: &Request<Incoming>) -> Option<Visitor> {
-        let Some(guard) = &self.guard else { return Some(Visitor::Operator) };
-        let offered = request.headers().get(header::AUTHORIZATION)?.as_bytes();
-        let offers = |expected: String| bool::from(offered.ct_eq(expected.as_bytes()));
-        let login = base64::prelude::BASE64_STANDARD.encode(format!("ledgerline:{}", guard.password));
-        if offers(format!("Basic {login}")) {
-            return Some(Visitor::Operator);
+    async fn admit(&self, request: &Request<Incoming>) -> Result<Visitor, Refusal> {
+        let Some(guard) = &self.guard else { return Ok(Visitor::Operator) };
+        let offered = request.headers().get(header::AUTHORIZATION).ok_or(Refusal::Stranger)?.as_bytes();
+        if let Some(password) = operators_password(offered) {
+            let is_right = guard.passwords.check(&password).await.ok_or(Refusal::CannotTell)?;
+            return is_right.then_some(Visitor::Operator).ok_or(Refusal::Stranger);
         }
-        let token = guard.metrics_token.as_ref().filter(|_| request.uri().path() == "/metrics")?;
-        offers(format!("Bearer {token}")).then_some(Visitor::Scraper)
+        let token = guard.metrics_token.as_ref().filter(|_| request.uri().path() == "/metrics");
+        let is_right = token.is_some_and(|token| offered.ct_eq(format!("Bearer {token}").as_bytes()).into());
+        is_right.then_some(Visitor::Scraper).ok_or(Refusal::Stranger)
     }
 
     async fn page(&self, path: &str, visitor: Visitor) -> (StatusCode, &'static str, Bytes) {
@@ -169,4 +199,10 @@ impl Console {
             _ => (StatusCode::NOT_FOUND, "text/plain", "There is no such page.\n".into()),
         }
     }
+}
+
+/// The password in an `Authorization` header, if that is for the user `ledgerline`.
+fn operators_password(header: &[u8]) -> Option<String> {
+    let login = base64::prelude::BASE64_STANDARD.decode(header.strip_prefix(b"Basic ")?).ok()?;
+    String::from_utf8(login.strip_prefix(b"ledgerline:")?.to_vec()).ok()
 }

@@ -130,9 +130,10 @@ fn load(cluster: &Cluster, database_name: &str, script: &[String], mut loader: L
         tokio::task::spawn_local(engine.clone().tidy());
         let startup = [("user", FOUNDER_NAME), ("database", database_name)].map(|(key, value)| (key.into(), value.into()));
         let mut session = Session::new(engine, 1, &startup).map_err(plain)?;
+        session.withhold_default_privileges();
         session.enter_database(&startup, None).await.map_err(plain)?;
         // Whatever defaults the database has are meant for applications.
-        let settings = "SET statement_timeout = 0; SET statement_time_limit = 0; SET default_transaction_read_only = off";
+        let settings = "SET ROLE NONE; SET statement_timeout = 0; SET statement_time_limit = 0; SET default_transaction_read_only = off";
         for statement in [settings].into_iter().chain(script.iter().map(String::as_str)) {
             session.simple(statement, &mut loader).await.map_err(plain)?;
         }

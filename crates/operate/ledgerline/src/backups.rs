@@ -1,5 +1,6 @@
 //! `ledgerline backup`, `ledgerline restore` and `ledgerline export`.
 
+use crate::credentials::Credentials;
 use crate::directory::{Directory, Place};
 use crate::plan::Counts;
 use crate::{node, status, up};
@@ -126,13 +127,22 @@ impl Target {
             directory.ensure_unused()?;
         }
         File::create(&unfinished)?.sync_all()?;
+        // Other users of the machine can reach loopback too.
+        let credentials = Some(Credentials::for_one_use(directory.restore_keys())?);
         up::serve(
-            up::Arguments { directory, port: 0, counts, credentials: None, tuning: Default::default() },
+            up::Arguments {
+                directory: directory.clone(),
+                port: 0,
+                counts,
+                credentials,
+                tuning: Default::default(),
+            },
             async |_, _| {
                 crate::on_thread(move || load(&self.reach()?)).await?;
                 Ok(fs::remove_file(&unfinished)?)
             },
         )?;
+        directory.forget_restore_keys()?;
         ensure!(!unfinished.exists(), "the restore was interrupted; the same command resumes it");
         Ok(())
     }

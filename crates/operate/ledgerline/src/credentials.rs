@@ -25,13 +25,14 @@ use rustls::pki_types::pem::PemObject;
 use serde::{Deserialize, Serialize};
 use std::fs;
 use std::path::PathBuf;
+use tokio_rustls::TlsAcceptor;
 
 const AUTHORITY: &str = "authority.pem";
 /// Needed only to issue certificates, so it stays off the machines.
 const AUTHORITY_KEY: &str = "authority.key";
 const CERTIFICATE: &str = "node.pem";
 const KEY: &str = "node.key";
-/// Of the user `ledgerline`, in SQL and at the console.
+/// Of the user `ledgerline`, in SQL and at the console, until `ALTER ROLE` changes or removes it.
 const PASSWORD: &str = "password";
 /// Opens the console's `/metrics`, and nothing else.
 const METRICS_TOKEN: &str = "metrics-token";
@@ -89,19 +90,36 @@ impl Credentials {
             .map_err(|error| anyhow!("cannot use the certificates in {}: {error}", self.0.display()))
     }
 
-    pub fn console_guard(&self) -> Result<console::Guard> {
-        let tls = runtime::tls_for_clients(self.read(CERTIFICATE)?.as_bytes(), self.read(KEY)?.as_bytes());
+    fn tls_for_clients(&self) -> Result<TlsAcceptor> {
+        runtime::tls_for_clients(self.read(CERTIFICATE)?.as_bytes(), self.read(KEY)?.as_bytes())
+            .map_err(|error| anyhow!(error))
+    }
+
+    pub fn console_guard(&self, passwords: impl console::Passwords + 'static) -> Result<console::Guard> {
         let token = self.read_if_there(METRICS_TOKEN)?.map(|token| token.trim_end().to_owned());
         Ok(console::Guard {
-            tls: tls.map_err(|error| anyhow!(error))?,
-            password: self.password()?,
+            tls: self.tls_for_clients()?,
+            passwords: Box::new(passwords),
             metrics_token: token.filter(|token| !token.is_empty()),
         })
     }
 
     pub fn gateway_guard(&self, cluster: &protocol::Topology) -> Result<gateway::Guard> {
-        let console::Guard { tls, password, .. } = self.console_guard()?;
-        Ok(gateway::Guard::new(tls, &password, cluster))
+        Ok(gateway::Guard::new(self.tls_for_clients()?, &self.password()?, cluster))
+    }
+
+    /// New ones in `path`, for a cluster that nobody is to reach but this process and its children.
+    pub fn for_one_use(path: PathBuf) -> Result<Credentials> {
+        if path.exists() {
+            fs::remove_dir_all(&path)?;
+        }
+        let credentials = Credentials(path);
+        credentials.issue(OPERATOR, &[], &credentials.authority()?)?;
+        credentials.write_secret(PASSWORD).map(|()| credentials)
+    }
+
+    fn write_secret(&self, name: &str) -> Result<()> {
+        self.write(name, &(Alphanumeric.sample_string(&mut rand::rng(), 32) + "\n"))
     }
 
     pub fn password(&self) -> Result<String> {
@@ -225,8 +243,10 @@ pub fn run(Arguments { out, file, names, renew, revoke }: Arguments) -> Result<(
         fs::remove_dir_all(out.machine(host).0)?;
     }
     out.write_revocation_list(&authority)?;
-    for secret in [PASSWORD, METRICS_TOKEN].into_iter().filter(|secret| !out.has(secret)) {
-        out.write(secret, &(Alphanumeric.sample_string(&mut rand::rng(), 32) + "\n"))?;
+    // Whoever has a revoked key has had these too.
+    let has_revoked = !(renew.is_empty() && revoke.is_empty());
+    for secret in [PASSWORD, METRICS_TOKEN].into_iter().filter(|secret| has_revoked || !out.has(secret)) {
+        out.write_secret(secret)?;
     }
     if !out.has(CERTIFICATE) {
         out.issue(OPERATOR, &names, &authority)?;
@@ -252,7 +272,10 @@ pub fn run(Arguments { out, file, names, renew, revoke }: Arguments) -> Result<(
     ] {
         println!("  {name:<20}{purpose}");
     }
-    if !(renew.is_empty() && revoke.is_empty()) {
+    if has_revoked {
+        println!(
+            "The {PASSWORD} and the {METRICS_TOKEN} are new, and each machine takes them when it restarts."
+        );
         println!(
             "A revoked key works until every machine has its new {REVOCATION_LIST}, and has been restarted."
         );

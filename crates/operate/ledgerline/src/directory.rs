@@ -5,6 +5,7 @@
 //! topology             the newest that was seen, from which every process starts
 //! running.json         what the supervisor runs, for its children and for the other commands
 //! unfinished-restore   only while a backup is being loaded
+//! restore-keys/        the credentials of the cluster that loads it
 //! .s.PGSQL.5432        a gateway's Unix socket
 //! journal-7/ …         one directory for each node
 //! ```
@@ -215,6 +216,16 @@ impl Directory {
         self.root.join("unfinished-restore")
     }
 
+    pub fn restore_keys(&self) -> PathBuf {
+        self.root.join("restore-keys")
+    }
+
+    /// Removes them, and the record of the run that used them.
+    pub fn forget_restore_keys(&self) -> Result<()> {
+        fs::remove_dir_all(self.restore_keys())?;
+        Ok(fs::remove_file(self.root.join("running.json"))?)
+    }
+
     pub fn has_cluster(&self) -> bool {
         self.root.join("topology").exists()
     }
@@ -282,7 +293,8 @@ fn is_our_entry(name: &str) -> bool {
     let is_role = |text| ["gateway", "checker", "journal", "sequencer", "router", "storage"].contains(&text);
     let is_node = name.rsplit_once('-').is_some_and(|(role, id)| is_role(role) && id.parse::<u64>().is_ok());
     is_node
-        || ["lock", "topology", "running.json", "unfinished-restore"].contains(&name.trim_end_matches(".new"))
+        || ["lock", "topology", "running.json", "unfinished-restore", "restore-keys"]
+            .contains(&name.trim_end_matches(".new"))
 }
 
 /// Tries to take something for as long as a dying predecessor might still hold it.

@@ -4,6 +4,7 @@
 //! `run` on an empty directory learns the topology from the cluster, and its replicas catch up.
 
 use crate::cluster_file::ClusterFile;
+use crate::console_password::ConsolePassword;
 use crate::credentials::Credentials;
 use crate::directory::{Directory, Place, Site, Tuning};
 use crate::supervisor::Supervisor;
@@ -111,7 +112,8 @@ pub fn supervise(
     let console_url = format!("{scheme}://{}:{}", site.host(), console.local_addr()?.port());
     let monitor = Monitor::new(directory.topology()?, scope);
     let endpoint = Endpoint::visitor(site.access()?);
-    let guard = site.credentials.as_ref().map(Credentials::console_guard).transpose()?;
+    let secrets = site.credentials.as_ref().zip(ConsolePassword::of(&site, &monitor)?);
+    let guard = secrets.map(|(credentials, password)| credentials.console_guard(password)).transpose()?;
     let supervisor = Supervisor::new(directory.clone(), site, client_port, console_url)?;
     runtime::block_on(async {
         tokio::select! {

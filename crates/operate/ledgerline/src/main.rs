@@ -2,6 +2,7 @@
 
 mod backups;
 mod cluster_file;
+mod console_password;
 mod credentials;
 mod demo;
 mod directory;

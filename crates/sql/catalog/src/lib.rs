@@ -62,6 +62,8 @@ pub struct Catalog {
     names: BTreeMap<Oid, BTreeMap<String, Oid>>,
     /// The objects of other databases.
     elsewhere: Rc<BTreeSet<Oid>>,
+    /// See [`Self::adopt_from_0_3`].
+    unstored_owners: Rc<BTreeSet<Oid>>,
     /// Empty, except in the copy that DDL edits.
     pub oids: Oids,
     /// It shows changes that its transaction has yet to commit.
@@ -90,7 +92,8 @@ impl Default for Catalog {
 impl Clone for Catalog {
     fn clone(&self) -> Catalog {
         let (objects, names, elsewhere) = (self.objects.clone(), self.names.clone(), self.elsewhere.clone());
-        Catalog { objects, names, elsewhere, oids: Oids::default(), derived: RefCell::default(), ..*self }
+        let (unstored_owners, (oids, derived)) = (self.unstored_owners.clone(), Default::default());
+        Catalog { objects, names, elsewhere, unstored_owners, oids, derived, ..*self }
     }
 }
 
@@ -102,6 +105,7 @@ impl Catalog {
             objects,
             names,
             elsewhere,
+            unstored_owners: Rc::default(),
             oids,
             is_private: false,
             temporary_schema: None,

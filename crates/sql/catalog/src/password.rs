@@ -10,6 +10,8 @@ use subtle::ConstantTimeEq;
 
 const PREFIX: &str = "SCRAM-SHA-256$";
 const ITERATIONS: NonZeroU32 = NonZeroU32::new(4096).unwrap();
+/// A client may bring a verifier of its own making, and checking it must not take for ever.
+const MOST_ITERATIONS: u32 = 1 << 20;
 
 type Key = [u8; 32];
 
@@ -32,11 +34,15 @@ fn hash(key: &[u8]) -> Key {
 
 impl Verifier {
     pub fn new(password: &str, salt: Vec<u8>) -> Verifier {
+        Verifier::derive(password, salt, ITERATIONS)
+    }
+
+    fn derive(password: &str, salt: Vec<u8>, iterations: NonZeroU32) -> Verifier {
         let (password, mut salted) =
             (stringprep::saslprep(password).unwrap_or(password.into()), Key::default());
-        pbkdf2::derive(pbkdf2::PBKDF2_HMAC_SHA256, ITERATIONS, &salt, password.as_bytes(), &mut salted);
+        pbkdf2::derive(pbkdf2::PBKDF2_HMAC_SHA256, iterations, &salt, password.as_bytes(), &mut salted);
         let (stored_key, server_key) = (hash(&sign(&salted, "Client Key")), sign(&salted, "Server Key"));
-        Verifier { iterations: ITERATIONS, salt, stored_key, server_key }
+        Verifier { iterations, salt, stored_key, server_key }
     }
 
     /// One that no password satisfies, but that looks like a real user's, the same every time. With it
@@ -56,6 +62,16 @@ impl Verifier {
             stored_key: bytes(stored_key)?.try_into().ok()?,
             server_key: bytes(server_key)?.try_into().ok()?,
         })
+    }
+
+    /// For a client that gives the password itself. It takes as many rounds as the verifier names, and refuses too many.
+    pub fn accepts(&self, password: &str) -> bool {
+        self.iterations.get() <= MOST_ITERATIONS
+            && bool::from(
+                Verifier::derive(password, self.salt.clone(), self.iterations)
+                    .stored_key
+                    .ct_eq(&self.stored_key),
+            )
     }
 
     /// If the client's proof over the exchange's `transcript` is right, returns ours.

@@ -130,6 +130,11 @@ impl Sessions {
                 Answer::Sessions(sessions.get(&process_id).map(Listed::report).into_iter().collect())
             }
             Question::Slots => Answer::Slots(sessions.values().flat_map(Listed::slots).collect()),
+            Question::Snapshot { process_id, secret } => Answer::Snapshot(
+                sessions
+                    .get(&process_id)
+                    .and_then(|it| Some((it.context.database, it.context.exports.find(secret)?))),
+            ),
             Question::Locks => locks::answer(sessions.values()),
             Question::Count { role, database } => Answer::Count {
                 of_role: count(&|context| context.login == role),
@@ -182,7 +187,7 @@ impl Context {
 
     /// `pg_stat_statements_reset()`.
     pub(crate) async fn reset_statement_costs(&self) -> Result<()> {
-        if !self.is_true(&self.catalog(), |roles| roles.is_superuser(self.role())) {
+        if !self.is_superuser(&self.catalog()) {
             return Err(catalog::denied("permission denied for function pg_stat_statements_reset"));
         }
         self.survey(Question::ResetStatements).await;

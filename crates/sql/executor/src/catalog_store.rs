@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use catalog::{CATALOG, Catalog, Object, Oid, RETIRED, Rights, corrupt, release_0_3};
+use catalog::{CATALOG, Catalog, FOUNDER, Object, Oid, RETIRED, Rights, Role, corrupt, release_0_3};
 use protocol::message::read::Scan;
 use protocol::row::{self, Cell};
 use protocol::{Key, KeyRange, TableId, codec};
@@ -26,6 +26,17 @@ const FORM: i64 = 1;
 /// The catalog of `database` at the transaction's snapshot, with the transaction's own changes.
 pub async fn load(transaction: &Transaction, database: Oid) -> Outcome<Catalog> {
     Ok(from_rows(scan_rows(transaction, CATALOG, Reading::Schema).await?, database)?)
+}
+
+/// The first superuser, without its rights.
+pub async fn load_founder(transaction: &Transaction) -> Outcome<Role> {
+    let key = object_key(FOUNDER);
+    let stored = transaction.get(std::slice::from_ref(&key), Reading::Schema).await?.remove(0);
+    let row = stored.or_else(|| implied_rows().remove(&key)).unwrap_or_default();
+    match decode::<Object, release_0_3::Object>(&row)? {
+        Some(Object::Role(role)) => Ok(Role::clone(&role)),
+        _ => Err(corrupt("the catalog lacks its first superuser").into()),
+    }
 }
 
 /// All of one of the tables that have only the first bucket.
@@ -58,8 +69,12 @@ pub(crate) async fn scan_first_rows(
 
 /// The catalog of `database`, from all the stored rows of the catalog's own table.
 pub fn from_rows(stored: impl IntoIterator<Item = (Key, Bytes)>, database: Oid) -> types::Result<Catalog> {
-    let mut rows = implied_rows();
-    rows.extend(stored);
+    let (implied, mut rows) = (implied_rows(), BTreeMap::from_iter(stored));
+    let is_from_0_3 = |key: &Key| rows.get(key).is_none_or(|row| row::cells(row).count() == 1);
+    let oid_of = |key: &Key| Some(Oid::from_be_bytes(key.columns().try_into().ok()?));
+    let inherited: Vec<Oid> =
+        rows.keys().chain(implied.keys()).filter(|key| is_from_0_3(key)).filter_map(oid_of).collect();
+    implied.into_iter().for_each(|(key, row)| _ = rows.entry(key).or_insert(row));
     if rows.contains_key(&Key::unfinished_restore()) {
         return Err(being_restored());
     }
@@ -73,7 +88,9 @@ pub fn from_rows(stored: impl IntoIterator<Item = (Key, Bytes)>, database: Oid) 
             _ => objects.extend(decode::<Object, release_0_3::Object>(&row)?),
         }
     }
-    Catalog::from_stored(database, objects, rights)
+    let mut catalog = Catalog::from_stored(database, objects, rights)?;
+    catalog.adopt_from_0_3(inherited);
+    Ok(catalog)
 }
 
 pub(crate) fn being_restored() -> Error {

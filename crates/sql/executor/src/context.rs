@@ -2,6 +2,7 @@
 
 mod activity;
 mod circumstances;
+mod exports;
 mod rights;
 mod temporary;
 
@@ -18,6 +19,8 @@ use types::{Error, Result, Value, code};
 
 pub use self::activity::{Activity, ShownProgress, Termination, Uninterruptible};
 pub use self::circumstances::Circumstances;
+pub use self::exports::{Exporter, Exports};
+pub(crate) use self::rights::Borrowed;
 pub use self::rights::Rights;
 pub use self::temporary::{OnCommit, TemporarySchema};
 use crate::failure::Outcome;
@@ -39,6 +42,9 @@ pub struct Context {
     pub login: Oid,
     pub gave_password: bool,
     pub rights: Rights,
+    /// `ALTER DEFAULT PRIVILEGES` applies to what it creates.
+    pub grants_by_default: bool,
+    pub exports: Exports,
     pub activity: Activity,
     pub database: Oid,
     /// As the client asked for it.
@@ -173,6 +179,8 @@ impl Context {
             login: settings.identity.session,
             gave_password: false,
             rights: Rights::default(),
+            grants_by_default: true,
+            exports: Exports::default(),
             activity: Activity::default(),
             database: FIRST_DATABASE,
             database_name: given("database").filter(|name| !name.is_empty()).unwrap_or(user.clone()),

@@ -297,7 +297,7 @@ impl<'a> Editor<'a> {
     }
 
     fn find(&self, name: Name) -> Option<&Object> {
-        let path = self.context.settings().search_path();
+        let path = self.context.search_path();
         governor::work(EDIT_COST + path.len());
         self.catalog.find(name, &path)
     }
@@ -338,7 +338,7 @@ impl<'a> Editor<'a> {
     fn current_schema(&self) -> Result<String> {
         let is_there =
             |schema: &&String| *schema == TEMPORARY_SCHEMA || self.catalog.schema_oid(schema).is_ok();
-        let first = self.context.settings().search_path().iter().find(is_there).cloned();
+        let first = self.context.search_path().iter().find(is_there).cloned();
         first.ok_or_else(|| Error::new(code::INVALID_SCHEMA_NAME, "no schema has been selected to create in"))
     }
 

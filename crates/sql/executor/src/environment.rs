@@ -67,7 +67,7 @@ impl BindContext for Context {
     }
 
     fn search_path(&self) -> Rc<[String]> {
-        self.settings().search_path()
+        Context::search_path(self)
     }
 
     fn role(&self) -> Oid {

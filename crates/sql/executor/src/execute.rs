@@ -51,7 +51,6 @@ use types::Value;
 pub use apply::{
     Change, Changes, apply, complete_row, duplicate_in_new_index, duplicate_key, unique_violation,
 };
-pub use effect::{parse_snapshot, snapshot_name};
 pub use foreign::{Validation, check_deferred, verify};
 pub use memory::Reservation;
 pub(crate) use mirror::{carried_values, copy_old_rows, successor_values};

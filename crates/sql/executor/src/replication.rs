@@ -228,7 +228,9 @@ impl Services {
 impl Context {
     /// A consumer can read every table of its database, so it takes a role that was made for that.
     pub fn require_replication(&self, catalog: &catalog::Catalog, action: &str) -> Result<()> {
-        let may = catalog.role(self.role()).is_some_and(|role| role.superuser || role.replication);
+        let may = self.is_true(catalog, |roles| {
+            roles.role(self.role()).is_some_and(|it| it.superuser || it.replication)
+        });
         may.then_some(()).ok_or_else(|| denied(format!("must be superuser or replication role to {action}")))
     }
 

@@ -177,6 +177,8 @@ pub struct Identity {
     pub session: Oid,
     /// `current_user`, whose rights count.
     pub current: Oid,
+    /// `current` is the owner of the routine or the table whose code is running, and must stay so until that ends.
+    pub is_borrowed: bool,
 }
 
 #[derive(Clone)]
@@ -214,7 +216,7 @@ impl Settings {
         // Anyone else has no rights until the catalog has been asked.
         let role = if user == FOUNDER_NAME { FOUNDER } else { EVERYONE };
         let mut settings = Settings {
-            identity: Identity { session: role, current: role },
+            identity: Identity { session: role, current: role, is_borrowed: false },
             values: BTreeMap::from([("session_authorization".into(), user.into())]),
             search_path: Rc::new([]),
             time_zone: TimeZone::UTC,
@@ -279,6 +281,11 @@ impl Settings {
         // `$user` has a new meaning.
         let path = self.get("search_path")?.to_owned();
         self.set("search_path", &path)
+    }
+
+    /// Goes back to being who `other` says.
+    pub fn assume_identity_of(&mut self, other: &Settings) -> Result<()> {
+        self.assume(other.identity, other.session_user(), other.role(), other.get("is_superuser")? == "on")
     }
 
     /// About how much memory they take.

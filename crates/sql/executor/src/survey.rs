@@ -7,8 +7,8 @@
 use std::net::SocketAddr;
 
 use catalog::Oid;
-use protocol::Key;
 use protocol::message::check::ClaimMode;
+use protocol::{Epoch, Key};
 use serde::{Deserialize, Serialize};
 
 /// What one engine asks of all. Whoever asks has checked the user's rights.
@@ -30,17 +30,32 @@ pub enum Question {
     Slots,
     /// Whether the lease under this key is held.
     Lease(Key),
+    /// Which snapshot this session has exported under this secret.
+    Snapshot {
+        process_id: i32,
+        secret: u128,
+    },
 }
 
 /// What one engine says about its own sessions.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Answer {
     Sessions(Vec<SessionReport>),
-    Locks { locks: Vec<LockReport>, are_all: bool },
-    Count { of_role: u32, of_database: u32 },
+    Locks {
+        locks: Vec<LockReport>,
+        are_all: bool,
+    },
+    Count {
+        of_role: u32,
+        of_database: u32,
+    },
     Statements(Vec<StatementReport>),
     Slots(Vec<SlotUse>),
-    Lease { is_held: bool },
+    Lease {
+        is_held: bool,
+    },
+    /// With its exporter's database.
+    Snapshot(Option<(Oid, Epoch)>),
     Done,
 }
 
@@ -206,6 +221,7 @@ impl Question {
         match self {
             Question::Sessions(process_id) => *process_id,
             Question::Stop(key, _) => Some(key.process_id),
+            Question::Snapshot { process_id, .. } => Some(*process_id),
             Question::Locks
             | Question::Slots
             | Question::Lease(_)

@@ -108,6 +108,6 @@ pub struct Sight<'a> {
 
 impl Sight<'_> {
     pub fn of(context: &Context) -> Sight<'_> {
-        Sight { context, catalog: context.catalog(), path: context.settings().search_path() }
+        Sight { context, catalog: context.catalog(), path: context.search_path() }
     }
 }

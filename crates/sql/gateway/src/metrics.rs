@@ -219,16 +219,24 @@ fn without_literals(statement: &str, out: &mut String) {
                 None => break,
             },
             '"' => (rest[1..].find('"').map_or(rest.len(), |end| end + 2), None),
-            '$' if !rest[1..].starts_with(|next: char| next.is_ascii_digit()) => break,
-            '-' | '/' if rest.starts_with("--") || rest.starts_with("/*") => {
-                let end = if first == '-' { "\n" } else { "*/" };
-                match rest.split_once(end).filter(|(comment, _)| !comment[1..].contains("/*")) {
-                    Some((comment, _)) => (comment.len() + end.len(), Some("")),
+            '$' => match rest[1..].len() - rest[1..].trim_start_matches(|it: char| it.is_ascii_digit()).len()
+            {
+                0 => break,
+                digits => (1 + digits, None),
+            },
+            '-' if rest.starts_with("--") => match rest.find(['\n', '\r']) {
+                Some(end) => (end + 1, Some("")),
+                None => break,
+            },
+            // The star of an opening closes nothing, so in `/*/` a comment begins.
+            '/' if let Some(body) = rest.strip_prefix("/*") => {
+                match body.find("*/").filter(|&end| !body[..=end].contains("/*")) {
+                    Some(end) => (end + 4, Some("")),
                     None => break,
                 }
             }
             _ if rest.strip_prefix('.').unwrap_or(rest).starts_with(|next: char| next.is_ascii_digit()) => {
-                (run(&|letter| letter.is_ascii_digit() || letter == '.'), Some(LITERAL))
+                (run(&|letter| letter.is_ascii_alphanumeric() || ['.', '_'].contains(&letter)), Some(LITERAL))
             }
             _ if first.is_whitespace() => {
                 (run(&char::is_whitespace), Some(if out.is_empty() { "" } else { " " }))
@@ -320,6 +328,11 @@ mod tests {
             ("/* don't */ ALTER ROLE r -- it's\nPASSWORD 'secret'", "ALTER ROLE r PASSWORD $1"),
             ("SELECT t.a * .25", "SELECT t.a * $1"),
             ("SELECT 'unfinished", "SELECT …"),
+            ("ALTER ROLE r /*/ don't */PASSWORD 'secret'", "ALTER ROLE r PASSWORD $1"),
+            ("ALTER ROLE r /* /*/ */ don't */ PASSWORD 'secret'", "ALTER ROLE r …"),
+            ("SELECT 1 -- a comment\r, 'first\nsecond'", "SELECT $1 , $2"),
+            ("SELECT 4111_1111, 0xC0FFEE, 1e55", "SELECT $1, $2, $3"),
+            ("SELECT $1$$secret$$", "SELECT $1…"),
         ] {
             let mut out = String::new();
             without_literals(statement, &mut out);

@@ -265,6 +265,7 @@ impl<'a> Binder<'a> {
         let nesting = Nesting {
             calls_volatile,
             is_interleaved: calls_volatile || self.has_before_triggers,
+            changes_row_by_row: false,
             only_routines_write: (calls_volatile || self.notifies)
                 && !self.writes
                 && !self.takes_advisory_lock,
@@ -344,6 +345,20 @@ impl<'a> Binder<'a> {
 
     fn require(&self, privileges: Privileges, object: Oid) -> Result<()> {
         self.role.map_or(Ok(()), |role| self.context.require(self.catalog, role, privileges, object))
+    }
+
+    fn is_in_stored_text(&self) -> bool {
+        self.stored_depth > 0 || self.view_sources.is_some()
+    }
+
+    /// Naming a type takes USAGE on its schema. Stored text was named by whoever wrote it.
+    fn find_type(&self, name: parser::Name) -> Result<Option<&'a catalog::Object>> {
+        let found = self.catalog.find(name, &self.search_path);
+        found
+            .filter(|_| !self.is_in_stored_text())
+            .map(|it| self.require(Privileges::NONE, it.oid()))
+            .transpose()?;
+        Ok(found)
     }
 
     fn check_size(&self) -> Result<()> {

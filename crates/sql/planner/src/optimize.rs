@@ -10,6 +10,7 @@ mod estimate;
 mod join;
 mod liveness;
 mod order;
+mod row_by_row;
 
 use std::rc::Rc;
 
@@ -84,6 +85,7 @@ pub fn program_with(program: &mut Program, statistics: &dyn Fn(&Layout) -> Optio
         // A condition can be tried on a sample only with its literals.
         (program.assumptions, program.needs_literals) = (assumptions, true);
     }
+    row_by_row::arrange(program);
     liveness::annotate(program);
 }
 

@@ -68,6 +68,8 @@ fn no_road_leads_to_rows_without_a_grant() {
 fn a_privilege_allows_just_what_it_names_and_ends_with_its_revoke() {
     check("
         root:  GRANT INSERT, UPDATE, DELETE ON wallets TO clerk         => GRANT
+        clerk: INSERT INTO wallets (balance) VALUES (1)                 => denied
+        root:  GRANT USAGE ON wallets_id_seq TO clerk                   => GRANT
         clerk: INSERT INTO wallets (balance) VALUES (1)                 => INSERT 0 1
         clerk: UPDATE wallets SET balance = 7                           => UPDATE 2
         clerk: UPDATE wallets SET balance = 1 / (balance - 7)           => denied
@@ -216,14 +218,14 @@ fn an_imported_snapshot_brings_back_no_right() {
         let mut world = World::new();
         let mut root = world.set_up(&format!("{SETUP}; GRANT ALL ON wallets TO staff; GRANT staff TO clerk"));
         let mut clerk = world.connect_as("clerk");
-        let snapshot = world.ask(&mut root, "SELECT pg_export_snapshot()");
+        let mut exporter = world.set_up("BEGIN");
+        let snapshot = world.ask(&mut exporter, "SELECT pg_export_snapshot()");
         world.ask(&mut root, withdrawal);
         for statement in ["TABLE wallets", "INSERT INTO wallets VALUES (1, 1)", "COPY wallets TO STDOUT"] {
-            world.ask(
-                &mut clerk,
-                &format!("BEGIN ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT '{snapshot}'"),
+            let text = format!(
+                "BEGIN ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT '{snapshot}'; {statement}"
             );
-            assert_eq!(world.ask(&mut clerk, statement), "ERROR 42501", "{statement} after {withdrawal}");
+            assert_eq!(world.ask(&mut clerk, &text), "ERROR 42501", "{statement} after {withdrawal}");
             world.ask(&mut clerk, "ROLLBACK");
         }
     }
@@ -233,13 +235,230 @@ fn an_imported_snapshot_brings_back_no_right() {
 fn a_snapshot_from_before_a_role_does_not_make_it_a_superuser() {
     let mut world = World::new();
     let mut root = world.set_up(SETUP);
-    let snapshot = world.ask(&mut root, "SELECT pg_export_snapshot()");
+    let mut exporter = world.set_up("BEGIN");
+    let snapshot = world.ask(&mut exporter, "SELECT pg_export_snapshot()");
     world.ask(&mut root, "CREATE USER newcomer");
-    let text = format!(
-        "BEGIN ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT '{snapshot}'; TABLE wallets"
-    );
     let mut newcomer = world.connect_as("newcomer");
-    assert_eq!(world.ask(&mut newcomer, &text), "ERROR 42501");
+    for statement in [
+        "TABLE wallets",
+        "CREATE FUNCTION pg_temp.f() RETURNS int SECURITY DEFINER LANGUAGE sql AS 'SELECT 1'",
+    ] {
+        let text = format!(
+            "BEGIN ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT '{snapshot}'; {statement}"
+        );
+        assert_eq!(world.ask(&mut newcomer, &text), "ERROR 42501");
+        world.ask(&mut newcomer, "ROLLBACK");
+    }
+}
+
+#[test]
+fn a_snapshot_is_imported_by_its_secret_name_and_while_its_exporter_is_open() {
+    let mut world = World::new();
+    let (mut exporter, mut importer) = (world.set_up("CREATE DATABASE other"), world.connect());
+    let mut outsider = world.connect_to("other", "ledgerline").unwrap();
+    let import = |name: &str| format!("BEGIN; SET TRANSACTION SNAPSHOT '{name}'");
+    world.ask(&mut exporter, "BEGIN");
+    let name = world.ask(&mut exporter, "SELECT pg_export_snapshot()");
+    assert_eq!(world.ask(&mut outsider, &import(&name)), "ERROR 0A000");
+    let guess = format!("{}{}", &name[..name.len() - 1], if name.ends_with('0') { 1 } else { 0 });
+    for (name, answer) in
+        [(&*guess, "ERROR 22023"), ("0000000000000010", "ERROR 22023"), (&name, "BEGIN; SET")]
+    {
+        assert_eq!(world.ask(&mut importer, &import(name)), answer);
+        world.ask(&mut importer, "ROLLBACK");
+    }
+    world.ask(&mut exporter, "COMMIT; BEGIN; SELECT 1");
+    assert_eq!(world.ask(&mut importer, &import(&name)), "ERROR 22023");
+}
+
+#[test]
+fn a_session_lasts_no_longer_than_its_right_to_be_who_it_is() {
+    check(
+        "
+        root:    GRANT SELECT ON wallets TO staff, PUBLIC; GRANT staff TO manager => GRANT; GRANT ROLE
+        clerk:   TABLE wallets                                          => 100 | 5
+        root:    DROP ROLE clerk                                        => DROP ROLE
+        clerk:   TABLE wallets                                          => denied
+        clerk:   SELECT pg_advisory_lock(1)                             => denied
+        clerk:   CREATE FUNCTION pg_temp.f() RETURNS int SECURITY DEFINER LANGUAGE sql AS 'SELECT 1' => denied
+        manager: SET ROLE staff                                         => SET
+        root:    REVOKE staff FROM manager                              => REVOKE ROLE
+        manager: TABLE wallets                                          => denied
+        manager: RESET ROLE                                             => RESET
+        manager: TABLE wallets                                          => 100 | 5
+        root:    CREATE USER boss SUPERUSER; CREATE USER chief SUPERUSER => CREATE ROLE; CREATE ROLE
+        boss:    SET ROLE ledgerline; BEGIN; SELECT 1 AS n              => SET; BEGIN; n:int4; 1
+        chief:   SET SESSION AUTHORIZATION ledgerline                   => SET
+        root:    DROP ROLE boss; ALTER ROLE chief NOSUPERUSER           => DROP ROLE; ALTER ROLE
+        boss:    CREATE USER backdoor SUPERUSER                         => denied
+        chief:   ALTER ROLE chief SUPERUSER                             => denied
+    ",
+    );
+}
+
+#[test]
+fn the_founder_owns_only_what_it_has_made_or_been_given() {
+    check("
+        root:    GRANT ledgerline TO clerk                              => GRANT ROLE
+        clerk:   BEGIN; TABLE wallets; COMMENT ON TABLE wallets IS 'x'; ROLLBACK => BEGIN; id:int4 | balance:int4; 100 | 5; COMMENT; ROLLBACK
+        root:    CREATE DATABASE shop                                   => CREATE DATABASE
+        root@shop: CREATE TABLE t (id serial); CREATE TEMP TABLE u ()   => CREATE TABLE; CREATE TABLE
+        root:    CREATE DATABASE copy TEMPLATE shop                     => CREATE DATABASE
+        root@copy: SELECT DISTINCT relowner FROM pg_class UNION SELECT nspowner FROM pg_namespace UNION SELECT datdba FROM pg_database UNION SELECT typowner FROM pg_type => 10
+        clerk:   BEGIN; SELECT count(*) FROM wallets                    => BEGIN; count:int8; 1
+        root:    DROP DATABASE copy                                     => DROP DATABASE
+        root:    DROP VIEW total                                        => DROP VIEW
+        clerk:   CREATE TABLE notes ()                                  => CREATE TABLE
+        root:    ALTER TABLE wallets OWNER TO manager                   => ALTER TABLE
+        clerk:   TABLE wallets                                          => denied
+        manager: CREATE EXTENSION pgcrypto SCHEMA office                => denied
+        root:    CREATE EXTENSION pgcrypto SCHEMA pg_temp               => ERROR 0A000
+    ");
+}
+
+#[test]
+fn a_former_owner_keeps_nothing() {
+    check(
+        "
+        manager: ALTER DEFAULT PRIVILEGES GRANT ALL ON SEQUENCES TO manager => ALTER DEFAULT PRIVILEGES
+        manager: CREATE TABLE office.notes (id serial)                  => CREATE TABLE
+        manager: GRANT ALL ON office.notes TO manager                   => GRANT
+        root:    ALTER TABLE office.notes OWNER TO clerk                => ALTER TABLE
+        manager: TABLE office.notes                                     => denied
+        manager: SELECT nextval('office.notes_id_seq')                  => denied
+    ",
+    );
+}
+
+#[test]
+fn code_that_runs_as_its_owner_cannot_become_anybody_else() {
+    check("
+        manager: CREATE FUNCTION office.inner(q text) RETURNS void LANGUAGE plpgsql AS 'BEGIN EXECUTE q; END' => CREATE FUNCTION
+        manager: CREATE FUNCTION office.run(q text) RETURNS text SECURITY DEFINER LANGUAGE sql AS 'SELECT office.inner(q); SELECT current_user::text' => CREATE FUNCTION
+        root:    SELECT office.run('RESET ROLE')                        => denied
+        root:    SELECT office.run('SET LOCAL ROLE ledgerline')         => denied
+        root:    SELECT office.run('RESET SESSION AUTHORIZATION')       => denied
+        root:    SELECT office.run('SELECT set_config(''ROLE'', NULL, true)') => denied
+        root:    SELECT office.run('SET temp_file_limit = 1')           => denied
+        root:    SELECT office.run('SET app.note = 1'), current_user, current_setting('app.note') => manager | root | 1
+        root:    SET ROLE clerk                                         => SET
+    ");
+}
+
+#[test]
+fn an_open_transaction_gets_nothing_done_by_a_routine_that_has_lost_its_rights() {
+    for withdrawal in [
+        "DROP FUNCTION top_up",
+        "ALTER FUNCTION top_up SECURITY INVOKER",
+        "ALTER FUNCTION top_up OWNER TO staff",
+    ] {
+        let mut world = World::new();
+        let function = "CREATE FUNCTION top_up() RETURNS void SECURITY DEFINER LANGUAGE sql AS 'UPDATE wallets SET balance = 99'";
+        let mut root = world.set_up(&format!("{SETUP}; {function}"));
+        let mut clerk = world.connect_as("clerk");
+        world.ask(&mut clerk, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+        world.ask(&mut root, withdrawal);
+        world.cluster.block_on(root.wait(20));
+        world.ask(&mut clerk, "SELECT top_up(); COMMIT");
+        assert_eq!(world.ask(&mut root, "TABLE wallets"), "100 | 5", "after {withdrawal}");
+    }
+}
+
+#[test]
+fn a_revoke_stops_the_next_statement_of_a_routine() {
+    for statement in [
+        "UPDATE wallets SET balance = 0",
+        "EXECUTE 'SELECT pg_sleep(0); DELETE FROM wallets'",
+        "RAISE NOTICE '%', (SELECT max(balance) FROM wallets)",
+        "PERFORM pg_drop_replication_slot('none')",
+        "SET temp_file_limit = '1TB'",
+    ] {
+        let mut world = World::new();
+        let mut root = world.set_up(&format!("{SETUP}; ALTER ROLE clerk SUPERUSER"));
+        let mut clerk = world.connect_as("clerk");
+        let block = format!("DO $$ BEGIN PERFORM pg_sleep(1); {statement}; END $$");
+        let demotion = async {
+            root.wait(300).await;
+            root.ask("ALTER ROLE clerk NOSUPERUSER").await
+        };
+        let both = futures_util::future::join(clerk.ask(&block), demotion);
+        assert_eq!(world.cluster.block_on(both).0, "ERROR 42501", "{statement}");
+    }
+    check(
+        "
+        root:  ALTER ROLE clerk REPLICATION                             => ALTER ROLE
+        clerk: BEGIN                                                    => BEGIN
+        clerk: SELECT 1                                                 => 1
+        root:  ALTER ROLE clerk NOREPLICATION                           => ALTER ROLE
+        clerk: SELECT pg_drop_replication_slot('none')                  => denied
+    ",
+    );
+}
+
+#[test]
+fn a_foreign_keys_action_is_taken_as_the_owner_of_its_table() {
+    check("
+        root:    GRANT REFERENCES ON wallets TO manager; GRANT ALL ON wallets TO clerk => GRANT; GRANT
+        root:    INSERT INTO wallets VALUES (1), (2), (3), (4)          => INSERT 0 4
+        manager: CREATE TABLE office.log (who text)                     => CREATE TABLE
+        manager: CREATE FUNCTION office.note() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN IF OLD.wallet = 2 THEN RESET ROLE; END IF; INSERT INTO office.log VALUES (current_user); RETURN OLD; END' => CREATE FUNCTION
+        manager: CREATE TABLE office.cards (wallet int REFERENCES wallets ON DELETE CASCADE) => CREATE TABLE
+        manager: CREATE TRIGGER note BEFORE DELETE ON office.cards FOR EACH ROW EXECUTE FUNCTION office.note() => CREATE TRIGGER
+        manager: CREATE TABLE office.pins (wallet int NOT NULL REFERENCES wallets ON DELETE SET NULL, pin int) => CREATE TABLE
+        manager: INSERT INTO office.cards VALUES (1), (2); INSERT INTO office.pins VALUES (3, 1234) => INSERT 0 2; INSERT 0 1
+        clerk:   DELETE FROM wallets WHERE id = 1                       => DELETE 1
+        clerk:   SELECT current_user                                    => clerk
+        manager: TABLE office.log                                       => manager
+        root:    DELETE FROM wallets WHERE id = 2                       => denied
+        root:    SELECT current_user                                    => root
+        clerk:   DELETE FROM wallets WHERE id = 3                       => DETAIL 23502 none
+    ");
+}
+
+#[test]
+fn only_an_identity_column_draws_without_a_privilege() {
+    check(
+        "
+        root:  CREATE TABLE orders (id smallint GENERATED ALWAYS AS IDENTITY, n int) => CREATE TABLE
+        root:  GRANT ALL ON orders TO clerk                             => GRANT
+        clerk: INSERT INTO orders (n) VALUES (1), (2)                   => INSERT 0 2
+        clerk: UPDATE orders SET id = DEFAULT                           => UPDATE 2
+        clerk: INSERT INTO orders (n) VALUES (nextval('orders_id_seq')) => denied
+        clerk: SELECT currval('orders_id_seq')                          => denied
+        clerk: CREATE TEMP TABLE mine (id int DEFAULT nextval('orders_id_seq')) => CREATE TABLE
+        clerk: INSERT INTO mine DEFAULT VALUES                          => denied
+    ",
+    );
+}
+
+#[test]
+fn a_schema_that_may_not_be_used_hides_nothing_and_lends_no_type() {
+    check("
+        manager: CREATE TABLE office.total (n int); CREATE TYPE office.mood AS ENUM ('busy'); CREATE DOMAIN office.age AS int => CREATE TABLE; CREATE TYPE; CREATE DOMAIN
+        manager: CREATE FUNCTION office.lower(int) RETURNS int LANGUAGE sql AS 'SELECT 1' => CREATE FUNCTION
+        root:    CREATE TABLE days (mood office.mood DEFAULT 'busy'::office.mood CHECK (mood = 'busy'::office.mood)) => CREATE TABLE
+        root:    GRANT ALL ON total, days TO clerk                      => GRANT
+        clerk:   SET search_path = office, public                       => SET
+        clerk:   SELECT sum, current_schemas(false) FROM total          => 5 | {public}
+        clerk:   SELECT lower(1)                                        => ERROR 42883
+        clerk:   SELECT 'busy'::office.mood                             => denied
+        clerk:   SELECT 1::office.age                                   => denied
+        clerk:   CREATE TEMP TABLE mine (row office.total)              => denied
+        clerk:   INSERT INTO days DEFAULT VALUES RETURNING *            => busy
+    ");
+}
+
+#[test]
+fn the_first_password_does_not_come_back() {
+    for removal in ["NULL", "''"] {
+        let mut world = World::new();
+        let root = world.set_up(&format!("ALTER ROLE ledgerline PASSWORD {removal}"));
+        let mut session =
+            Session::new(root.engine.clone(), 99, &[("user".into(), "ledgerline".into())]).unwrap();
+        let first = Verifier::new("first", vec![0; 16]);
+        let login = session.log_in(&first, async |verifier| Ok(verifier.accepts("first")));
+        assert_eq!(world.cluster.block_on(login).unwrap_err().code, "28P01");
+    }
 }
 
 #[test]

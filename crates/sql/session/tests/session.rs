@@ -126,10 +126,12 @@ fn an_exported_snapshot_and_a_transaction_id_mean_the_same_at_any_gateway() {
     world.ask(&mut first, "BEGIN");
     let snapshot = world.ask(&mut first, "SELECT pg_export_snapshot()");
     let id = world.ask(&mut first, "INSERT INTO t VALUES (1) RETURNING pg_current_xact_id()");
-    world.ask(&mut first, "COMMIT");
-    assert_eq!(world.ask(&mut second, &format!("SELECT pg_xact_status('{id}')")), "committed");
+    world.set_up("INSERT INTO t VALUES (2)");
     world.ask(&mut second, &format!("BEGIN; SET TRANSACTION SNAPSHOT '{snapshot}'"));
+    world.ask(&mut first, "COMMIT");
     assert_eq!(world.ask(&mut second, "SELECT count(*) FROM t"), "0");
+    world.ask(&mut second, "COMMIT");
+    assert_eq!(world.ask(&mut second, &format!("SELECT pg_xact_status('{id}')")), "committed");
 }
 
 #[test]

@@ -151,6 +151,14 @@ pub fn translate(release: Release, old_rows: &Rows) -> Result<Rows> {
     let databases = catalog.objects().filter(|object| matches!(object, Object::Database(_)));
     everyone.grants.extend(databases.map(|database| (database.oid(), Privileges::OPEN_DATABASE)));
     catalog.put(everyone);
+    // The founder owned whatever no role listed.
+    let mut founder =
+        catalog.role(catalog::FOUNDER).context("the catalog lacks its first superuser")?.clone();
+    founder.owns.clear();
+    catalog.put(founder.clone());
+    let objects = catalog.objects().filter(|object| !matches!(object, Object::Role(_))).map(Object::oid);
+    founder.owns.extend(objects.filter(|&oid| catalog.owner(oid) == catalog::NOBODY));
+    catalog.put(founder);
 
     let mut rows = executor::catalog_store::to_rows(&catalog);
     rows.extend(counter.map(|row| (Key::new(0, OID_COUNTER, &[]), row)));

@@ -95,6 +95,11 @@ fn each_machine_has_a_key_of_its_own_which_can_be_renewed_and_revoked() {
     certificates(&format!("--file {} --revoke c", file.display())).fails_with("still in the cluster file");
     certificates("--revoke d").fails_with("has no key for a machine d");
     certificates("--renew b --revoke c").succeeds();
+    for secret in ["password", "metrics-token"] {
+        let [old, new] =
+            [stolen.join("c"), keys.join("machines/a")].map(|it| fs::read(it.join(secret)).unwrap());
+        assert_ne!(old, new);
+    }
     assert!(!keys.join("machines/c").exists());
 
     let cluster = Cluster::up(&data, &format!("--credentials {}", keys.join("machines/a").display()));

@@ -3,6 +3,9 @@
 //! Invariant: who owns an object and who may use it are kept with the roles, not with the object, so a
 //! GRANT never disturbs the writers of a table. Oids are never reused, so what a role still says about a
 //! dropped object is harmless.
+//!
+//! Invariant: every object but a role is listed by the role that owns it. Nothing is anybody's by default, and a role
+//! that is not in the catalog has no rights, not even PUBLIC's.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::BitOr;
@@ -11,13 +14,15 @@ use std::rc::Rc;
 use serde::{Deserialize, Serialize};
 use types::{Error, Result, code};
 
-use crate::{Catalog, FIRST_DATABASE, Object, Oid, PUBLIC_SCHEMA, corrupt};
+use crate::{Catalog, FIRST_DATABASE, Object, Oid, PUBLIC_SCHEMA, Verifier, corrupt};
 
 /// Stands in for the schema of roles' names.
 pub(crate) const ROLES: Oid = 1;
 /// PUBLIC, of which every role is a member.
 pub const EVERYONE: Oid = 9;
-/// The first superuser, who owns all that no other role does.
+/// The owner of what no role lists. No role has this oid.
+pub const NOBODY: Oid = 0;
+/// The first superuser.
 pub const FOUNDER: Oid = 10;
 pub const FOUNDER_NAME: &str = "ledgerline";
 /// `pg_monitor`, which monitoring tools ask for.
@@ -28,6 +33,8 @@ pub const READ_ALL_STATS: Oid = 3375;
 pub const SIGNAL_BACKEND: Oid = 4200;
 /// In place of a database or a schema, for what holds in all of them.
 pub const EVERYWHERE: Oid = 0;
+/// A verifier that no password satisfies.
+pub const NO_PASSWORD: &str = "";
 
 /// The values that settings have when a session starts, by name, in the order in which they were given.
 pub type Defaults = Vec<(String, String)>;
@@ -41,7 +48,8 @@ pub struct Role {
     pub creates_databases: bool,
     /// It may use replication slots, and so read every change.
     pub replication: bool,
-    /// Of SCRAM-SHA-256, in PostgreSQL's format. The founder's starts as the cluster's password.
+    /// Of SCRAM-SHA-256, in PostgreSQL's format. While the founder has none, the cluster's first password
+    /// serves, so one that is removed becomes [`NO_PASSWORD`].
     pub verifier: Option<String>,
     pub member_of: BTreeSet<Oid>,
     /// Stored by object, as are the grants.
@@ -57,7 +65,7 @@ pub struct Role {
     pub default_grants: BTreeMap<DefaultGrant, Privileges>,
 }
 
-/// Who owns an object, unless the founder does, and who else may use it.
+/// Who owns an object, and who else may use it. Only an object that has been dropped may lack an owner.
 #[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Rights {
     pub owner: Option<Oid>,
@@ -111,24 +119,37 @@ impl Role {
         let named = |oid, name: &str| Role { oid, name: name.into(), ..Role::default() };
         let grants =
             BTreeMap::from([(PUBLIC_SCHEMA, Privileges::USAGE), (FIRST_DATABASE, Privileges::OPEN_DATABASE)]);
+        let owns = [FIRST_DATABASE, PUBLIC_SCHEMA].into();
         [
             Role { grants, ..named(EVERYONE, "public") },
-            Role { superuser: true, login: true, replication: true, ..named(FOUNDER, FOUNDER_NAME) },
+            Role { superuser: true, login: true, replication: true, owns, ..named(FOUNDER, FOUNDER_NAME) },
             Role { member_of: [READ_ALL_STATS].into(), ..named(MONITOR, "pg_monitor") },
             named(READ_ALL_STATS, "pg_read_all_stats"),
             named(SIGNAL_BACKEND, "pg_signal_backend"),
         ]
     }
 
-    /// Whether `later`, the same role at a later time, lacks any right that this has.
-    fn loses_rights_in(&self, later: &Role) -> bool {
+    /// What its password is checked by, if it has one. `first` is that of the cluster's first password.
+    pub fn verifier_given(&self, first: &Verifier) -> Option<Verifier> {
+        match &self.verifier {
+            Some(text) => Verifier::parse(text),
+            None => (self.oid == FOUNDER).then(|| first.clone()),
+        }
+    }
+
+    /// Whether this role lacks any of its rights in a later `catalog`.
+    fn loses_rights_in(&self, catalog: &Catalog) -> bool {
+        let Some(later) = catalog.role(self.oid) else { return true };
+        // The founder alone stops listing what is dropped. See [`Catalog::disown_dropped`].
+        let is_loss = |object: &Oid| self.oid != FOUNDER || catalog.exists(*object);
         let keeps = |(object, held): (&Oid, &Privileges)| {
             later.grants.get(object).is_some_and(|it| it.contains(*held))
         };
         self.superuser && !later.superuser
             || self.creates_databases && !later.creates_databases
+            || self.replication && !later.replication
             || !self.member_of.is_subset(&later.member_of)
-            || !self.owns.is_subset(&later.owns)
+            || self.owns.difference(&later.owns).any(is_loss)
             || !self.grants.iter().all(keeps)
     }
 }
@@ -231,7 +252,29 @@ impl Catalog {
     }
 
     pub fn owner(&self, object: Oid) -> Oid {
-        self.roles().find(|role| role.owns.contains(&object)).map_or(FOUNDER, |role| role.oid)
+        self.roles().find(|role| role.owns.contains(&object)).map_or(NOBODY, |role| role.oid)
+    }
+
+    /// Release 0.3 stored no owner for what was the founder's. This gives it those of `inherited` that have none: the
+    /// objects whose rows have not been written since. Whoever writes such a row must store its owner too.
+    pub fn adopt_from_0_3(&mut self, mut inherited: Vec<Oid>) {
+        inherited.retain(|&oid| self.exists(oid) && self.role(oid).is_none() && self.owner(oid) == NOBODY);
+        if let Ok(founder) = self.stored_role(FOUNDER) {
+            founder.owns.extend(&inherited);
+        }
+        self.unstored_owners = Rc::new(inherited.into_iter().collect());
+    }
+
+    pub fn is_owner_stored(&self, object: Oid) -> bool {
+        !self.unstored_owners.contains(&object)
+    }
+
+    /// Takes the objects that have been dropped off the founder's list, which would otherwise only grow. Other roles
+    /// keep theirs, so that an old snapshot is judged by who owned an object last.
+    pub fn disown_dropped(&mut self, dropped: impl IntoIterator<Item = Oid>) {
+        if let Some(Object::Role(founder)) = self.objects.get_mut(&FOUNDER) {
+            dropped.into_iter().for_each(|object| _ = Rc::make_mut(founder).owns.remove(&object));
+        }
     }
 
     /// By object, in every database.
@@ -280,9 +323,10 @@ impl Catalog {
         self.role(role).is_some_and(|role| role.superuser)
     }
 
-    /// The role itself, and every role that it is a member of, however indirectly.
+    /// The role itself, and every role that it is a member of, however indirectly. None if there is no such role.
     pub fn memberships(&self, role: Oid) -> BTreeSet<Oid> {
-        let (mut found, mut unvisited) = (BTreeSet::new(), vec![role, EVERYONE]);
+        let mut found = BTreeSet::new();
+        let mut unvisited = self.role(role).map_or(Vec::new(), |_| vec![role, EVERYONE]);
         while let Some(next) = unvisited.pop() {
             if found.insert(next) {
                 unvisited.extend(self.role(next).into_iter().flat_map(|role| &role.member_of));
@@ -324,24 +368,13 @@ impl Catalog {
 
     /// As [`Self::loses_rights_in`], but only for the rights that `role` has.
     pub fn role_loses_rights_in(&self, role: Oid, later: &Catalog) -> bool {
-        let groups = self.memberships(role);
-        let loses = |group: &Role| later.role(group.oid).is_none_or(|then| group.loses_rights_in(then));
-        match (later.is_superuser(role), groups.contains(&FOUNDER)) {
-            (true, _) => false,
-            (false, true) => self.loses_rights_in(later),
-            (false, false) => groups.into_iter().filter_map(|group| self.role(group)).any(loses),
-        }
+        let mut groups = self.memberships(role).into_iter().filter_map(|group| self.role(group));
+        !later.is_superuser(role) && groups.any(|group| group.loses_rights_in(later))
     }
 
     /// Whether any role has lost a right between this catalog and `later`.
     pub fn loses_rights_in(&self, later: &Catalog) -> bool {
-        // No role lists what the founder owns, so what it gives away shows only at the new owner.
-        let takes_from_founder = |role: &Role| {
-            let had = self.role(role.oid);
-            role.owns.iter().any(|oid| self.exists(*oid) && had.is_none_or(|had| !had.owns.contains(oid)))
-        };
-        self.roles().any(|role| later.role(role.oid).is_none_or(|then| role.loses_rights_in(then)))
-            || later.roles().any(takes_from_founder)
+        self.roles().any(|role| role.loses_rights_in(later))
     }
 
     /// What a role's new session in a database is to set. A later value overrides an earlier one.

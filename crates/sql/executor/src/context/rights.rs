@@ -2,6 +2,9 @@
 //!
 //! Invariant: a statement needs its rights twice: at its transaction's snapshot, and in the newest catalog
 //! that its thread has heard of. So neither an open transaction nor an imported snapshot outlives a REVOKE.
+//!
+//! [`Context::role`] says who is acting, and [`Context::require`] whether it may. That role changes in two ways only:
+//! by the session's own [`Context::set_identity`], and for a while by [`Context::act_as_owner_of`].
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
@@ -20,6 +23,8 @@ use crate::settings::{Identity, NO_ROLE, Settings, is_limit, not_allowed_to_set}
 pub struct Rights {
     /// The schema version up to which this is known.
     known_until: Cell<Epoch>,
+    /// The committed catalog at the snapshot.
+    at_snapshot: RefCell<Option<Rc<Catalog>>>,
     /// Present if some role has lost a right.
     reduced: RefCell<Option<Reduction>>,
 }
@@ -30,14 +35,16 @@ struct Reduction {
 }
 
 impl Rights {
-    /// Starts afresh, for a transaction whose snapshot has this schema version.
-    pub fn start_at(&self, version: Epoch) {
+    /// Starts afresh, for a transaction whose snapshot has this schema version and this catalog.
+    pub fn start_at(&self, version: Epoch, catalog: Rc<Catalog>) {
         self.known_until.set(version);
-        self.forget();
+        self.at_snapshot.replace(Some(catalog));
+        self.reduced.take();
     }
 
     /// The transaction has ended.
     pub fn forget(&self) {
+        self.at_snapshot.take();
         self.reduced.take();
     }
 
@@ -49,6 +56,22 @@ impl Rights {
     /// Whether `role` itself has lost a right.
     pub fn are_reduced_for(&self, role: Oid) -> bool {
         self.reduced.borrow().as_ref().is_some_and(|it| it.at_snapshot.role_loses_rights_in(role, &it.newest))
+    }
+}
+
+/// The session acts as an object's owner until this is dropped, however the work ends.
+pub(crate) struct Borrowed<'a> {
+    context: &'a Context,
+    outer: Rc<Settings>,
+}
+
+impl Drop for Borrowed<'_> {
+    fn drop(&mut self) {
+        let (settings, outer) = (&mut self.context.state.borrow_mut().settings, &self.outer);
+        // Whatever else has been set meanwhile stays in force.
+        if settings.identity != outer.identity && Rc::make_mut(settings).assume_identity_of(outer).is_err() {
+            *settings = outer.clone();
+        }
     }
 }
 
@@ -65,8 +88,10 @@ impl Context {
             && self.services.database.newest_schema_version() > Some(self.rights.known_until.get())
     }
 
-    /// Compares the roles of `at_snapshot`, the catalog of `transaction`, with those of the present.
-    pub async fn review_rights(&self, transaction: &Transaction, at_snapshot: Rc<Catalog>) -> Outcome<()> {
+    /// Compares the roles at the snapshot of `transaction` with those of the present. Due before every statement, a
+    /// routine's too, if the session [has stale rights](Self::has_stale_rights).
+    pub async fn review_rights(&self, transaction: &Transaction) -> Outcome<()> {
+        let Some(at_snapshot) = self.rights.at_snapshot.borrow().clone() else { return Ok(()) };
         let load = async |reader: &Transaction| -> Outcome<_> {
             Ok((reader.schema_version().await?, self.services.catalog(reader, self.database).await?))
         };
@@ -75,7 +100,67 @@ impl Context {
         self.rights
             .reduced
             .replace(at_snapshot.loses_rights_in(&newest).then_some(Reduction { at_snapshot, newest }));
+        Ok(self.require_standing()?)
+    }
+
+    /// Fails if the session could no longer become who it is: its role has been dropped, or it has lost the right by
+    /// which it took on another.
+    pub fn require_standing(&self) -> Result<()> {
+        let (login, Identity { session, current, is_borrowed }) = (self.login, self.settings().identity);
+        if [login, session, current] == [FOUNDER; 3] {
+            return Ok(());
+        }
+        let catalog = self.catalog();
+        // The newest catalog knows nothing of a role that this transaction has made.
+        let exist = [session, current].iter().all(|&role| catalog.role(role).is_some());
+        if !exist || !self.is_true(&catalog, |roles| roles.role(login).is_some()) {
+            return Err(denied("this session's role has been dropped, or is newer than its snapshot"));
+        }
+        let may_be = |roles: &Catalog| {
+            (session == login || roles.is_superuser(login))
+                && (current == session || is_borrowed || roles.acts_as(session, current))
+        };
+        if !self.is_true(&catalog, may_be) {
+            let error = denied("this session may no longer act as the role that it has taken on");
+            return Err(error.with_hint("Use RESET SESSION AUTHORIZATION."));
+        }
         Ok(())
+    }
+
+    /// For `SECURITY DEFINER`, and for the action of a foreign key.
+    pub(crate) fn act_as_owner_of(&self, object: Oid) -> Result<Borrowed<'_>> {
+        let (catalog, outer) = (self.catalog(), self.settings().clone());
+        let ownerless = || catalog::corrupt(&format!("object {object} has no owner"));
+        let owner = catalog.role(catalog.owner(object)).ok_or_else(ownerless)?;
+        if let Some(Reduction { at_snapshot, newest }) = &*self.rights.reduced.borrow()
+            && newest.exists(object)
+            && at_snapshot.owner(object) != newest.owner(object)
+        {
+            return Err(Error::new(
+                code::SERIALIZATION_FAILURE,
+                "an owner was changed during the transaction",
+            ));
+        }
+        let name = if owner.oid == self.login { &self.user } else { &owner.name };
+        let identity = Identity { current: owner.oid, is_borrowed: true, ..outer.identity };
+        let mut inner = Settings::clone(&outer);
+        inner.assume(identity, outer.session_user(), name, owner.superuser)?;
+        self.state.borrow_mut().settings = Rc::new(inner);
+        Ok(Borrowed { context: self, outer })
+    }
+
+    /// The schemas in which bare names are looked up. Those that the role may not use are passed over.
+    pub fn search_path(&self) -> Rc<[String]> {
+        let (catalog, role, path) = (self.catalog(), self.role(), self.settings().search_path());
+        let is_closed = |name: &String| {
+            let schema =
+                catalog.named(0, name).map(catalog::Object::oid).filter(|&oid| !catalog.is_temporary(oid));
+            schema.is_some_and(|schema| !catalog.privileges(role, schema).contains(Privileges::USAGE))
+        };
+        if catalog.is_superuser(role) || !governor::paced(path.iter()).any(is_closed) {
+            return path;
+        }
+        governor::paced(path.iter()).filter(|name| !is_closed(name)).cloned().collect()
     }
 
     /// Fails unless `role` has these privileges on an object of `catalog`, and has not lost them since.
@@ -100,9 +185,14 @@ impl Context {
         test(catalog) && self.rights.reduced.borrow().as_ref().is_none_or(|reduced| test(&reduced.newest))
     }
 
+    /// Whether the session acts as a superuser, both in `catalog` and now.
+    pub fn is_superuser(&self, catalog: &Catalog) -> bool {
+        self.is_true(catalog, |roles| roles.is_superuser(self.role()))
+    }
+
     /// The settings know only whether the role was a superuser when the session took it on.
     pub fn check_may_set(&self, name: &str, catalog: &Catalog) -> Result<()> {
-        let may = !is_limit(name) || self.is_true(catalog, |it| it.is_superuser(self.role()));
+        let may = !is_limit(name) || self.is_superuser(catalog);
         may.then_some(()).ok_or_else(|| not_allowed_to_set(name))
     }
 
@@ -120,6 +210,9 @@ impl Context {
         catalog: &Catalog,
     ) -> Result<()> {
         let before = self.settings().clone();
+        if before.identity.is_borrowed {
+            return Err(denied(format!("cannot set parameter \"{name}\" within security-definer function")));
+        }
         let (user, role) = if name.eq_ignore_ascii_case("role") {
             (None, value.unwrap_or(self.initial_settings.role()))
         } else {
@@ -152,7 +245,12 @@ impl Context {
         if !self.is_true(catalog, |it| it.acts_as(session, current)) {
             return Err(denied(format!("permission denied to set role \"{role}\"")));
         }
-        settings.assume(Identity { session, current }, user, role, catalog.is_superuser(current))
+        settings.assume(
+            Identity { session, current, is_borrowed: false },
+            user,
+            role,
+            catalog.is_superuser(current),
+        )
     }
 
     fn role_to_assume(&self, name: &str, catalog: &Catalog) -> Result<Oid> {

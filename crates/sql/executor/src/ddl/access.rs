@@ -7,7 +7,8 @@ use std::collections::BTreeMap;
 
 use catalog::Verifier;
 use catalog::{
-    Catalog, EVERYONE, EVERYWHERE, FOUNDER, Object, Oid, Privileges, Role, Table, denied, undefined_relation,
+    Catalog, EVERYONE, EVERYWHERE, FOUNDER, NO_PASSWORD, NOBODY, Object, Oid, Privileges, Role, Table,
+    denied, undefined_relation,
 };
 use parser::{Name, Syntax, ast, boolean_option, literal_text, refuse, required, unpack};
 use types::{Environment, Error, Result, code};
@@ -36,11 +37,8 @@ impl Editor<'_> {
     }
 
     pub(super) fn require_superuser(&self, action: &str) -> Result<()> {
-        let (actor, before) = self.actor();
-        before
-            .is_superuser(actor)
-            .then_some(())
-            .ok_or_else(|| denied(format!("must be superuser to {action}")))
+        let may = self.context.is_superuser(&self.context.catalog());
+        may.then_some(()).ok_or_else(|| denied(format!("must be superuser to {action}")))
     }
 
     /// Checks the edits so far, and gives each new object an owner. Roles and databases are checked as they are made.
@@ -51,6 +49,7 @@ impl Editor<'_> {
             let message = "privileges were revoked during the transaction";
             return Err(Error::new(code::SERIALIZATION_FAILURE, message));
         }
+        self.context.require_standing()?;
         let is_ordinary = |object: &&Object| !object.is_shared();
         for old in before.objects().filter(is_ordinary).filter(|old| self.catalog.get(old.oid()) != Some(old))
         {
@@ -71,8 +70,9 @@ impl Editor<'_> {
             match new {
                 _ if old.is_some_and(|old| old.identity().1 == schema) => {}
                 Object::Schema(_) if self.catalog.is_temporary(oid) => {
-                    // It stays the founder's, so that nobody else can drop it or open it to others.
+                    // It is the founder's, so that nobody else can drop it or open it to others.
                     before.require(actor, Privileges::TEMPORARY, before.database)?;
+                    created.push((oid, FOUNDER));
                     continue;
                 }
                 Object::Schema(_) => before.require(actor, Privileges::CREATE, before.database)?,
@@ -97,13 +97,20 @@ impl Editor<'_> {
                 }
                 _ => {}
             }
-            created
-                .extend(old.is_none().then_some((oid, actor)).filter(|_| self.catalog.owner(oid) == FOUNDER));
+            created.extend((old.is_none() && self.catalog.owner(oid) == NOBODY).then_some((oid, actor)));
         }
-        created.into_iter().for_each(|(object, owner)| self.give(object, owner));
+        created.into_iter().try_for_each(|(object, owner)| self.give(object, owner))?;
+        let dropped: Vec<_> =
+            before.objects().map(Object::oid).filter(|&oid| !self.catalog.exists(oid)).collect();
+        self.catalog.disown_dropped(dropped);
         let new: Vec<_> =
             self.catalog.objects().filter(|new| before.get(new.oid()).is_none()).cloned().collect();
-        new.iter().for_each(|object| self.grant_by_default(object));
+        for object in new.iter().filter(|object| !matches!(object, Object::Role(_))) {
+            assert_ne!(self.catalog.owner(object.oid()), NOBODY, "{} has no owner", object.description());
+            if self.context.grants_by_default {
+                self.grant_by_default(object);
+            }
+        }
         Ok(())
     }
 
@@ -115,9 +122,20 @@ impl Editor<'_> {
         }
     }
 
-    pub(super) fn give(&mut self, object: Oid, owner: Oid) {
-        self.edit_role(self.catalog.owner(object), |role| _ = role.owns.remove(&object));
-        self.edit_role(owner, |role| role.owns.extend(Some(object).filter(|_| owner != FOUNDER)));
+    /// The former owner keeps nothing, not even what it had granted to itself.
+    pub(super) fn give(&mut self, object: Oid, owner: Oid) -> Result<()> {
+        if owner == EVERYONE || self.catalog.role(owner).is_none() {
+            return Err(Error::new(code::UNDEFINED_OBJECT, format!("role {owner} was concurrently dropped")));
+        }
+        let former = self.catalog.owner(object);
+        if former != owner {
+            self.edit_role(former, |role| {
+                role.owns.remove(&object);
+                role.grants.remove(&object);
+            });
+            self.edit_role(owner, |role| _ = role.owns.insert(object));
+        }
+        Ok(())
     }
 
     pub(super) fn role_oid(&self, spec: &ast::RoleSpec) -> Result<Oid> {
@@ -169,8 +187,7 @@ impl Editor<'_> {
             }
         }
         let sequences = self.owned_sequences(object.oid(), None).into_iter().map(|sequence| sequence.oid);
-        sequences.chain([object.oid()]).for_each(|oid| self.give(oid, owner));
-        Ok(())
+        sequences.chain([object.oid()]).try_for_each(|oid| self.give(oid, owner))
     }
 
     pub(super) fn alter_owner(&mut self, alter: &ast::AlterOwnerStmt) -> Result<&'static str> {
@@ -231,8 +248,11 @@ impl Editor<'_> {
                 ("isreplication", _) => role.replication = boolean_option(option)?,
                 ("canlogin", _) => role.login = boolean_option(option)?,
                 ("connectionlimit", _) => role.connection_limit = parse_connection_limit(option)?,
-                ("password", None) => role.verifier = None,
-                ("password", Some(password)) => role.verifier = self.verifier(&literal_text(password)?)?,
+                ("password", password) => {
+                    let password = password.as_deref().map(literal_text).transpose()?.unwrap_or_default();
+                    let removed = (role.oid == FOUNDER).then(|| NO_PASSWORD.into());
+                    role.verifier = self.verifier(&password)?.or(removed);
+                }
                 ("addroleto", Some(groups)) if self.catalog.get(role.oid).is_none() => {
                     role.member_of.extend(self.role_oids(&unpack!(groups, List)?.items)?);
                 }

@@ -47,13 +47,13 @@ impl Editor<'_> {
         }
         let oid = self.catalog.allocate_oid();
         self.catalog.put(Database { oid, name, ..database });
-        self.give(oid, owner);
+        self.give(oid, owner)?;
         self.edit_role(EVERYONE, |role| _ = role.grants.insert(oid, Privileges::OPEN_DATABASE));
         if let Some(template) = template {
             return self.copy_database(template.oid, oid).await.map(|()| "CREATE DATABASE");
         }
         let public = self.catalog.allocate_oid();
-        self.give(public, owner);
+        self.give(public, owner)?;
         self.edit_role(EVERYONE, |role| _ = role.grants.insert(public, Privileges::USAGE));
         let mut contents = Catalog::empty(oid);
         contents.put(Schema::public(public, oid));
@@ -121,6 +121,7 @@ impl Editor<'_> {
         contents.objects().filter(|object| object.is_shared()).for_each(|object| emptied.put(object.clone()));
         self.elsewhere.add(&contents, &emptied);
         self.catalog.remove(oid);
+        self.catalog.disown_dropped(contents.objects().filter(|it| !it.is_shared()).map(|it| it.oid()));
         Ok("DROP DATABASE")
     }
 }

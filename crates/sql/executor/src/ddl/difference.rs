@@ -155,11 +155,15 @@ impl Difference {
 
     fn add_rights(&mut self, before: &Catalog, after: &Catalog) {
         let (old, new) = (before.rights(), after.rights());
-        for &oid in old.keys().chain(new.keys()).filter(|oid| old.get(oid) != new.get(oid)) {
+        let is_due = |oid: Oid| !before.is_owner_stored(oid) && before.get(oid) != after.get(oid);
+        for &oid in old.keys().chain(new.keys()).filter(|&&oid| old.get(&oid) != new.get(&oid) || is_due(oid))
+        {
             self.rows.insert(rights_key(oid), new.get(&oid).map(encode));
             self.contested_rows.extend(before.exists(oid).then(|| rights_key(oid)));
             if let Some(Rights { owner, grants }) = new.get(&oid) {
-                let foundations = owner.iter().chain(grants.keys()).chain([&oid]);
+                // The founder cannot be dropped.
+                let owner = owner.iter().filter(|&&owner| owner != catalog::FOUNDER);
+                let foundations = owner.chain(grants.keys()).chain([&oid]);
                 self.relied_on.extend(foundations.filter_map(|&oid| key_of_name(after, oid)));
             }
         }

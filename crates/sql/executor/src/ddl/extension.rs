@@ -23,6 +23,7 @@ impl Editor<'_> {
         }
         let known = Extension::ALL.iter().find(|known| known.name == name);
         let known = known.ok_or_else(|| Error::unsupported(format_args!("the extension \"{name}\"")))?;
+        self.require(catalog::Privileges::CREATE, self.catalog.database)?;
         let mut schema = None;
         for option in &create.options {
             let option = unpack!(option, DefElem)?;
@@ -36,6 +37,7 @@ impl Editor<'_> {
             }
         }
         let schema = self.schema_for(Name { schema: schema.as_deref(), ..Name::bare(name) })?;
+        refuse([(self.catalog.is_temporary(schema), "an extension in a temporary schema")])?;
         let Some(Object::Schema(schema)) = self.catalog.get(schema) else {
             unreachable!("it was found as a schema")
         };

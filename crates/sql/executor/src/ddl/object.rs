@@ -86,7 +86,7 @@ impl Editor<'_> {
             let oid = self.catalog.allocate_oid();
             self.catalog.put(Schema::new(oid, self.catalog.database, name));
             if let Some(owner) = &create.authrole {
-                self.give(oid, self.new_owner(owner)?);
+                self.give(oid, self.new_owner(owner)?)?;
             }
         }
         Ok("CREATE SCHEMA")

@@ -88,7 +88,15 @@ impl Editor<'_> {
     pub(super) fn change_publication_owner(&mut self, alter: &ast::AlterOwnerStmt) -> Result<&'static str> {
         let publication = self.own_publication(&unpack!(required(&alter.object)?, String)?.sval)?;
         let owner = self.new_owner(required(&alter.newowner)?)?;
-        self.give(publication.oid, owner);
+        // As in PostgreSQL, what only a superuser may publish only a superuser may own.
+        let is_broad = publication.has_all_tables || !publication.schemas.is_empty();
+        if is_broad && !self.catalog.is_superuser(owner) {
+            return Err(catalog::denied("the owner of such a publication must be a superuser"));
+        }
+        if self.require_superuser("give it away").is_err() {
+            self.catalog.require(owner, catalog::Privileges::CREATE, self.catalog.database)?;
+        }
+        self.give(publication.oid, owner)?;
         Ok("ALTER PUBLICATION")
     }
 

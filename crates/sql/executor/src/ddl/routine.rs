@@ -216,7 +216,7 @@ impl Editor<'_> {
                 .is_ok_and(|it| it.mode() != ast::FunctionParameterMode::FuncParamDefault)
         };
         let has_modes = written.objfuncargs.iter().any(has_mode);
-        let mut found = self.catalog.overloads(name, &self.context.settings().search_path());
+        let mut found = self.catalog.overloads(name, &self.context.search_path());
         found.retain(|routine| match written.args_unspecified {
             true => is_of_kind(routine, kind),
             false => {

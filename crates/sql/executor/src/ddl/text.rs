@@ -15,7 +15,7 @@ use crate::system::keep_meaning;
 impl Editor<'_> {
     /// What the session wrote, as text for an object in `schema`.
     pub(super) fn store(&self, text: &str, schema: Oid) -> Result<String> {
-        let (written, stored) = (self.context.settings().search_path(), self.catalog.path_for_stored(schema));
+        let (written, stored) = (self.context.search_path(), self.catalog.path_for_stored(schema));
         keep_meaning(text, (&self.catalog, &written), (&self.catalog, &stored))
     }
 

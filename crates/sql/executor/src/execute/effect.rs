@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use planner::expression::{AdvisoryRequest, Effect};
-use protocol::Epoch;
-use types::{Error, Field, Lsn, Result, Value, code};
+use types::{Error, Field, Lsn, Value, code};
 
 use super::Execution;
 use crate::activity;
+use crate::context::Exporter;
 use crate::failure::Outcome;
 use crate::services::advisory;
 use crate::survey::Stop;
@@ -36,7 +36,9 @@ impl Execution<'_> {
                 super::sequence::call(context, self.transaction.schema_version().await?, effect, arguments)
                     .await?
             }
-            Effect::ExportSnapshot => snapshot_name(self.transaction.export_snapshot().await?).into(),
+            Effect::ExportSnapshot => {
+                context.export(self.transaction.export_snapshot().await?, Exporter::Transaction)?.into()
+            }
             Effect::TransactionId => (self.transaction.public_id().await? as i64).into(),
             Effect::TransactionStatus => {
                 let id = arguments[0].int() as u64;
@@ -140,16 +142,4 @@ impl Execution<'_> {
         let field = |(&(name, ty), value): (&(&str, _), _)| Field { name: name.into(), ty, value };
         Ok(Value::Record(effect.columns().iter().zip([name.into(), lsn.into()]).map(field).collect()))
     }
-}
-
-/// What `pg_export_snapshot()` gives.
-pub fn snapshot_name(snapshot: Epoch) -> String {
-    format!("{:016X}", snapshot.0)
-}
-
-/// Reads what `pg_export_snapshot()` gave.
-pub fn parse_snapshot(text: &str) -> Result<Epoch> {
-    let invalid =
-        || Error::new(code::INVALID_PARAMETER_VALUE, format!("invalid snapshot identifier: \"{text}\""));
-    u64::from_str_radix(text, 16).ok().filter(|_| text.len() == 16).map(Epoch).ok_or_else(invalid)
 }

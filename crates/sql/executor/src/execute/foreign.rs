@@ -88,8 +88,8 @@ pub(super) async fn enforce(
             if let Some(wait) = wait {
                 keep_out_children(statement, key, &changes[done], wait).await?;
             }
-            let cascaded = act(statement, child, key, &changes[done], wait).await?;
-            changes.extend(cascaded);
+            let cascaded = act(statement, child, key, &changes[done], wait).await;
+            changes.extend(cascaded.map_err(|failure| without_hidden_values(context, child, failure))?);
         }
         done += 1;
     }
@@ -345,7 +345,19 @@ fn parent_keys(context: &Context, key: &ForeignKey, keys: &Keys) -> types::Resul
     Ok(keys.iter().map(|values| index.key(order.iter().map(|&place| &values[place]), &mut scratch)).collect())
 }
 
-/// Changes the children of the parents in `changes` that were deleted or given another key.
+/// An action's error may show a row of `child`, as its owner sees it.
+fn without_hidden_values(context: &Context, child: &Table, mut failure: Failure) -> Failure {
+    if let Failure::Sql(error) = &mut failure
+        && [code::NOT_NULL_VIOLATION, code::CHECK_VIOLATION, code::UNIQUE_VIOLATION].contains(&error.code)
+        && !context.may(Privileges::SELECT, child.oid)
+    {
+        error.detail = None;
+    }
+    failure
+}
+
+/// Changes the children of the parents in `changes` that were deleted or given another key. As in PostgreSQL, that is
+/// done as their table's owner, whose triggers, defaults and checks it runs.
 async fn act(
     statement: &Execution<'_>,
     child: &Rc<Table>,
@@ -369,6 +381,7 @@ async fn act(
         let keys: Vec<Key> = found.iter().map(|row| layout.row_key(row, &mut Vec::new())).collect();
         transaction.lock(&keys, LockMode::Write, wait).await?;
     }
+    let owner = context.act_as_owner_of(child.oid)?;
     if !child.triggers.is_empty() {
         for new in moved.values().filter(|new| action(new) != ReferentialAction::Restrict) {
             let deletes = new.is_none() && key.on_delete == ReferentialAction::Cascade;
@@ -404,7 +417,10 @@ async fn act(
                 let program = Program::internal(Plan::default(), defaults.collect::<Result<_, _>>()?, 0);
                 Box::pin(Execution::new(context, transaction, &program, &[]).collect()).await?.remove(0)
             }
-            _ => return Err(violation(context, &catalog, child, key, Side::Parent, &old_key).into()),
+            _ => {
+                drop(owner);
+                return Err(violation(context, &catalog, child, key, Side::Parent, &old_key).into());
+            }
         };
         let mut new = old.clone();
         key.columns.iter().zip(values).for_each(|(&place, value)| new[place] = value);

@@ -1,5 +1,7 @@
 //! MERGE. It locks only the rows that it changes, and so, as in PostgreSQL, two that insert one key collide.
 
+use std::rc::Rc;
+
 use catalog::Event;
 use planner::plan::{Action, LockScope, MergeClause, Plan, Write};
 use protocol::Key;
@@ -7,6 +9,8 @@ use transaction::LockMode;
 use types::{Error, code};
 
 use super::apply::Change;
+use super::memory::{Reservation, Spool};
+use super::trigger::Operation;
 use super::{Execution, pace};
 use crate::failure::Outcome;
 
@@ -34,7 +38,24 @@ impl Execution<'_> {
             (self.open(input), self.spool(&input.live), self.reservation());
         while cursor.next().await? {
             rows.push()?;
+            if self.program.nesting.changes_row_by_row {
+                Box::pin(self.merge_found(merge, clauses, &operations, &rows, &mut memory)).await?;
+                rows.clear();
+            }
         }
+        self.merge_found(merge, clauses, &operations, &rows, &mut memory).await
+    }
+
+    /// Does what the clauses say for these `rows` of the join.
+    async fn merge_found(
+        &self,
+        merge: &Write,
+        clauses: &[MergeClause],
+        operations: &[Rc<Operation>],
+        rows: &Spool<'_>,
+        memory: &mut Reservation<'_>,
+    ) -> Outcome<()> {
+        let layout = &merge.layout;
         // A routine must see each row's outcome before the next is judged. Otherwise all are locked at once.
         let batch = if self.program.nesting.is_interleaved { 1 } else { rows.len().max(1) };
         for start in (0..rows.len()).step_by(batch) {

@@ -37,6 +37,10 @@ impl Execution<'_> {
             return Ok(Vec::from_iter((!routine.returns_set).then_some(Value::Null)));
         }
         let code = Code::of(routine, routine.oid, &self.context.catalog())?;
+        if routine.security_definer {
+            // It lends its owner's rights, so nothing that it writes may commit once it has been replaced or dropped.
+            self.transaction.guard_schema(TableId(routine.oid));
+        }
         if routine.oid != 0 {
             self.transaction.use_schema(TableId(routine.oid));
         }

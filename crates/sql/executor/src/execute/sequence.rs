@@ -51,7 +51,7 @@ pub(super) async fn call(
     let Some(Object::Sequence(sequence)) = context.catalog().get(oid).cloned() else {
         return Err(Error::new(code::WRONG_OBJECT_TYPE, format!("relation {oid} is not a sequence")).into());
     };
-    authorize(context, effect, &sequence)?;
+    authorize(context, effect, &sequence, arguments)?;
     let stock =
         context.services.sequences.stocks.borrow_mut().entry(sequence.incarnation).or_default().clone();
     let remember = |value: i64| {
@@ -324,14 +324,23 @@ fn write(transaction: &Transaction, sequence: &Sequence, position: Position) -> 
     Ok(transaction.put(key(sequence), row::from_cells([last, called, lent, streak, time]))?)
 }
 
-/// Whoever may insert into a table may draw from its own sequences.
-fn authorize(context: &Context, effect: Effect, sequence: &Sequence) -> types::Result<()> {
+/// Only the default of an identity column draws from its own sequence without a privilege.
+fn authorize(
+    context: &Context,
+    effect: Effect,
+    sequence: &Sequence,
+    arguments: &[Value],
+) -> types::Result<()> {
     let catalog = context.catalog();
     let require = |privileges, object| context.require(&catalog, context.role(), privileges, object);
     match effect {
         Effect::SetValue => require(Privileges::UPDATE, sequence.oid),
         Effect::SequenceState => Ok(()),
-        _ if sequence.owner.is_some_and(|(table, _)| require(Privileges::INSERT, table).is_ok()) => Ok(()),
+        Effect::NextValue
+            if sequence.owner.is_some_and(|(table, _)| arguments.get(1) == Some(&table.into())) =>
+        {
+            Ok(())
+        }
         _ if require(Privileges::USAGE, sequence.oid).is_ok() => Ok(()),
         Effect::NextValue => require(Privileges::UPDATE, sequence.oid),
         _ => require(Privileges::SELECT, sequence.oid),

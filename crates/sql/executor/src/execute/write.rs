@@ -13,6 +13,7 @@ use transaction::{Addition, Isolation, LockMode};
 use types::{Error, Type, Value, code};
 
 use super::apply::{Change, Changes, complete_row};
+use super::memory::Spool;
 use super::trigger::Operation;
 use super::{Execution, pace};
 use crate::failure::{Failure, Outcome};
@@ -103,16 +104,43 @@ impl Execution<'_> {
         let (mut cursor, mut rows, mut keys) = (self.open(input), self.spool(&input.live), Vec::new());
         // A join may find a row twice, and two parts of a statement may. It is changed once.
         let may_repeat = !input.inputs.is_empty() || !self.program.ctes.is_empty();
+        let mut memory = self.reservation();
         while cursor.next().await? {
             let key = layout.row_key(&self.frame.borrow()[write.first..], &mut scratch);
             if !may_repeat || self.changed.borrow_mut().insert(key.clone()) {
                 keys.push(key);
                 rows.push()?;
             }
-            if self.may_rewrite && rows.outgrows(self.context.services.bulk.changed_bytes) {
+            if self.program.nesting.changes_row_by_row {
+                let found = self.frame.borrow()[layout.slots(write.first)].to_vec();
+                memory.add_row(&found)?;
+                Box::pin(self.change_found(
+                    write,
+                    operation.as_ref(),
+                    update,
+                    &rows,
+                    std::mem::take(&mut keys),
+                ))
+                .await?;
+                rows.clear();
+                // A join goes on from the row as it was found.
+                self.set_row(write.first, &found);
+            } else if self.may_rewrite && rows.outgrows(self.context.services.bulk.changed_bytes) {
                 return Err(Failure::TooManyRows);
             }
         }
+        self.change_found(write, operation.as_ref(), update, &rows, keys).await
+    }
+
+    /// Locks and changes `rows`, which have these `keys`.
+    async fn change_found(
+        &self,
+        write: &Write,
+        operation: Watched<'_>,
+        update: Option<&Update>,
+        rows: &Spool<'_>,
+        keys: Vec<Key>,
+    ) -> Outcome<()> {
         let wait = self.context.lock_wait();
         if update.is_none() && self.context.locks_keys() && !keys.is_empty() {
             // Asked for at once, a row is given back if whoever shares its key turns out to wait for it.
@@ -124,13 +152,13 @@ impl Execution<'_> {
         for (place, key) in keys.into_iter().enumerate() {
             pace(1);
             rows.restore(place);
-            let old = self.frame.borrow()[layout.slots(write.first)].to_vec();
+            let old = self.frame.borrow()[write.layout.slots(write.first)].to_vec();
             let change = match update {
-                Some(update) => self.updated(write, operation.as_ref(), update, key, old).await?,
-                None => self.deleted(operation.as_ref(), old).await?,
+                Some(update) => self.updated(write, operation, update, key, old).await?,
+                None => self.deleted(operation, old).await?,
             };
             if let Some(change) = change {
-                self.record(write, operation.as_ref(), change);
+                self.record(write, operation, change);
                 self.emit().await;
             }
         }

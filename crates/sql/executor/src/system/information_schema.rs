@@ -14,7 +14,7 @@ impl Sight<'_> {
     pub(super) fn information_schema(&self, rows: &mut Rows) {
         match rows.table.name {
             "schemata" => self.schemas().filter(|(oid, _)| *oid == PG_CATALOG || *oid == INFORMATION_SCHEMA || self.may_use(*oid, Privileges::NONE)).for_each(|(oid, name)| {
-                let owner = self.role_name(self.catalog.owner(oid));
+                let owner = self.role_name(self.owner(oid));
                 row!(rows; catalog_name: self.context.database_name.as_str(), schema_name: name, schema_owner: owner);
             }),
             "routines" => self.catalog.routines().filter(|it| self.context.may(Privileges::EXECUTE, it.oid)).for_each(|it| self.describe_routine(it, rows)),
@@ -38,7 +38,7 @@ impl Sight<'_> {
     }
 
     fn owns(&self, object: Oid) -> bool {
-        self.catalog.acts_as(self.context.role(), self.catalog.owner(object))
+        self.catalog.acts_as(self.context.role(), self.owner(object))
     }
 
     /// Whether the role has any right to an object, other than `these`.
@@ -118,7 +118,7 @@ impl Sight<'_> {
                 }
             }
             ("table_privileges", _) => {
-                let owner = self.catalog.owner(oid);
+                let owner = self.owner(oid);
                 let granted =
                     self.catalog.roles().filter_map(|role| Some((role.oid, *role.grants.get(&oid)?)));
                 let owned = self.catalog.get(oid).map(|object| (owner, Privileges::on(object)));

@@ -31,7 +31,7 @@ impl Sight<'_> {
             }
             "current_schema" => self.searched_schemas().next().into(),
             // Shows an operator, or a test, what a bug in a statement costs.
-            "ledgerline_force_panic" if self.context.show("is_superuser")? == "on" => {
+            "ledgerline_force_panic" if self.context.is_superuser(&self.catalog) => {
                 panic!("a superuser has asked for a panic")
             }
             "ledgerline_force_panic" => {

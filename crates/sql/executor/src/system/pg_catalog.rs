@@ -79,7 +79,7 @@ impl Sight<'_> {
                 for (schema, extension) in self.catalog.extensions() {
                     let known = Extension::ALL.iter().find(|known| known.name == extension.name);
                     row!(rows; oid: extension.oid, extname: extension.name.as_str(), extnamespace: schema.oid,
-                        extowner: self.catalog.owner(schema.oid), extrelocatable: true, extversion: known.map(|it| it.version));
+                        extowner: self.owner(schema.oid), extrelocatable: true, extversion: known.map(|it| it.version));
                 }
             }
             "pg_available_extensions" => {
@@ -108,7 +108,9 @@ impl Sight<'_> {
                 self.fixtures(rows);
                 self.catalog.routines().for_each(|routine| self.pg_proc(routine, rows));
             }
-            "pg_trigger" => self.triggers().for_each(|(table, trigger)| self.pg_trigger(table, trigger, rows)),
+            "pg_trigger" => {
+                self.triggers().for_each(|(table, trigger)| self.pg_trigger(table, trigger, rows))
+            }
             "pg_sequence" => self.catalog.sequences().for_each(|it| pg_sequence(it, rows)),
             "pg_type" => {
                 self.types().for_each(|ty| self.pg_type(ty, rows));
@@ -122,16 +124,20 @@ impl Sight<'_> {
                 row!(rows; classoid: class, objoid: oid, objsubid: number, description: text);
             }),
             "pg_namespace" => self.schemas().for_each(|(oid, name)| {
-                row!(rows; oid: oid, nspname: name, nspowner: self.catalog.owner(oid), nspacl: self.access_list(oid));
+                row!(rows; oid: oid, nspname: name, nspowner: self.owner(oid), nspacl: self.access_list(oid));
             }),
-            "pg_rewrite" => self.catalog.views().for_each(|view| row!(rows; oid: view.oid, ev_class: view.oid)),
+            "pg_rewrite" => {
+                self.catalog.views().for_each(|view| row!(rows; oid: view.oid, ev_class: view.oid))
+            }
             "pg_settings" => self.context.settings().all().for_each(|(name, setting)| {
                 let (setting, unit) = crate::settings::in_base_unit(name, setting);
                 row!(rows; name: name, setting: setting, unit: unit);
             }),
             name if name.starts_with("pg_publication") => self.publications(rows),
             "pg_roles" | "pg_user" | "pg_auth_members" => self.roles(rows),
-            "pg_tables" | "pg_views" | "pg_indexes" | "pg_sequences" | "pg_statio_all_tables" => self.relations().for_each(|relation| self.summary(relation, rows)),
+            "pg_tables" | "pg_views" | "pg_indexes" | "pg_sequences" | "pg_statio_all_tables" => {
+                self.relations().for_each(|relation| self.summary(relation, rows))
+            }
             _ => self.fixtures(rows),
         }
     }
@@ -176,7 +182,7 @@ impl Sight<'_> {
     fn pg_class(&self, relation: Relation, rows: &mut Rows) {
         let (oid, schema, name) = relation.identity();
         row!(rows; oid: oid, relname: name, relnamespace: schema, relkind: relation.kind(), relacl: self.access_list(oid),
-            relowner: self.catalog.owner(oid), relnatts: self.attributes(relation).len() as i64);
+            relowner: self.owner(oid), relnatts: self.attributes(relation).len() as i64);
         if self.catalog.is_temporary(schema) {
             row!(rows + relpersistence: "t");
         }
@@ -191,7 +197,7 @@ impl Sight<'_> {
                     relreplident: if table.has_full_identity { "f" } else { "d" });
             }
             Relation::Index(table, index) => {
-                row!(rows + relam: index.method.oid(), relfilenode: index.storage, relowner: self.catalog.owner(table.oid));
+                row!(rows + relam: index.method.oid(), relfilenode: index.storage, relowner: self.owner(table.oid));
             }
             Relation::View(_) => row!(rows + relhasrules: true),
             Relation::Sequence(_) | Relation::Composite(_) | Relation::System(_) => {}
@@ -396,7 +402,7 @@ impl Sight<'_> {
             typispreferred: ty.is_preferred(), typcollation: collation(ty, None), typelem: ty.element().map_or(0, Type::oid),
             typarray: ty.array().filter(|&array| array != ty).map_or(0, Type::oid));
         if let Some(oid) = ty.user_id() {
-            row!(rows + typowner: self.catalog.owner(oid));
+            row!(rows + typowner: self.owner(oid));
         }
         match ty.category() {
             _ if element.is_some() => {
@@ -413,7 +419,7 @@ impl Sight<'_> {
     fn pg_type_of_domain(&self, ty: &UserType, rows: &mut Rows) {
         let Some(Domain { base, .. }) = ty.domain() else { return };
         let default = base.default.as_ref().map(|text| self.value_definition(text, base.ty, ty.schema));
-        row!(rows; oid: ty.oid, typname: ty.name.as_str(), typnamespace: ty.schema, typowner: self.catalog.owner(ty.oid),
+        row!(rows; oid: ty.oid, typname: ty.name.as_str(), typnamespace: ty.schema, typowner: self.owner(ty.oid),
             typtype: "d", typlen: base.ty.length(), typstorage: storage(base.ty), typbyval: (1..=8).contains(&base.ty.length()),
             typcategory: char::from(base.ty.category() as u8).to_string(), typnotnull: base.not_null,
             typbasetype: base.domain.unwrap_or(base.ty.oid()), typcollation: collation(base.ty, base.collation),
@@ -423,7 +429,7 @@ impl Sight<'_> {
 
     fn summary(&self, relation: Relation, rows: &mut Rows) {
         let (oid, schema, name) = relation.identity();
-        let (schema, owner) = (self.schema_name(schema), self.role_name(self.catalog.owner(oid)));
+        let (schema, owner) = (self.schema_name(schema), self.role_name(self.owner(oid)));
         match (rows.table.name, relation) {
             ("pg_tables", Relation::Table(table)) => {
                 row!(rows; schemaname: schema, tablename: name, tableowner: owner,

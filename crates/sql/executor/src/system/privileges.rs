@@ -119,7 +119,7 @@ impl Sight<'_> {
     /// Only an owner may pass a privilege on.
     fn holds_any(&self, role: Oid, object: Oid, held_by_all: Privileges, wanted: &[Wanted]) -> Result<bool> {
         let held = self.catalog.privileges(role, object) | held_by_all;
-        let is_owner = self.catalog.acts_as(role, self.catalog.owner(object));
+        let is_owner = self.catalog.acts_as(role, self.owner(object));
         wanted.iter().try_fold(false, |found, wanted| {
             Ok(found || held.contains(Privileges::named(wanted.word)?) && (is_owner || !wanted.is_to_grant))
         })

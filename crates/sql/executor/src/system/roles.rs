@@ -131,6 +131,11 @@ impl Sight<'_> {
         all.map(|(role, held)| self.access_item(role, held, owner)).collect()
     }
 
+    /// What is built in is not in the catalog, and is shown as the founder's.
+    pub(super) fn owner(&self, oid: Oid) -> Oid {
+        self.catalog.get(oid).map_or(FOUNDER, |_| self.catalog.owner(oid))
+    }
+
     pub(super) fn access_item(&self, role: Oid, held: Privileges, owner: Oid) -> String {
         let name =
             |oid| self.role_name(oid).filter(|_| oid != EVERYONE).map(|name| types::quote_identifier(&name));

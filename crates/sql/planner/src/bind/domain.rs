@@ -33,7 +33,7 @@ impl Binder<'_> {
         }
         let name = Name::from_nodes(&written.names)?;
         let is_builtin = name.schema.is_none() && Type::from_name(name.name).is_some();
-        let found = self.catalog.find(name, &self.search_path).filter(|_| !is_builtin);
+        let found = self.find_type(name)?.filter(|_| !is_builtin);
         Ok(self.catalog.domains(found.map(Object::oid)).next())
     }
 

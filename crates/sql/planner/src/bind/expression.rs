@@ -444,10 +444,10 @@ pub fn record(fields: Vec<Expr>) -> Expr {
 }
 
 /// For `*` or `relation.*`, the relation if any.
-pub fn star_qualifier(reference: &ast::ColumnRef) -> Result<Option<Option<&str>>> {
+pub fn star_qualifier(reference: &ast::ColumnRef) -> Result<Option<Option<parser::Name<'_>>>> {
     match reference.fields.split_last() {
         Some((ast::Node { node: Some(Syntax::AStar(_)) }, qualifiers)) => {
-            Ok(Some(strings(qualifiers)?.pop()))
+            Ok(Some((!qualifiers.is_empty()).then(|| parser::Name::from_nodes(qualifiers)).transpose()?))
         }
         _ => Ok(None),
     }

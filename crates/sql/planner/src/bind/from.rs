@@ -51,6 +51,9 @@ impl Binder<'_> {
             }
             other => return Err(unsupported(other)),
         };
+        if let Some(Syntax::RangeVar(written)) = &item.node {
+            relation.home = self.home_of(written, &relation);
+        }
         if relation.table.is_none() && !relation.is_constant {
             relation.lockable = Some(Lockable::of(&plan, self.uses[earlier_uses..].to_vec()));
         }

@@ -63,7 +63,10 @@ impl Binder<'_> {
     ) -> Result<Plan> {
         let mut named = Vec::new();
         for relation in &clause.locked_rels {
-            named.push(self.relation(&unpack!(relation, RangeVar)?.relname)?.name.clone());
+            let found = self.relation(parser::Name::bare(&unpack!(relation, RangeVar)?.relname));
+            let is_ambiguous = found.as_ref().is_err_and(|error| error.code == types::code::AMBIGUOUS_ALIAS);
+            refuse([(is_ambiguous, "locking one of two tables that have the same name")])?;
+            named.push(found?.name.clone());
         }
         let wait = match clause.wait_policy() {
             ast::LockWaitPolicy::LockWaitSkip => LockWait::Skip,

@@ -164,7 +164,7 @@ impl Binder<'_> {
         }
         let name = Name::from_nodes(&written.names)?;
         let is_builtin = name.schema.is_none() && Type::from_name(name.name).is_some();
-        let found = self.catalog.find(name, &self.search_path).filter(|it| it.identity().2 == name.name);
+        let found = self.find_type(name)?.filter(|it| it.identity().2 == name.name);
         Ok(found.filter(|it| !is_builtin && it.fields().is_some()))
     }
 
@@ -173,7 +173,7 @@ impl Binder<'_> {
         let improper = || syntax_error(format!("improper %TYPE reference: {}", parts.join(".")));
         let (column, relation) = parts.split_last().filter(|_| parts.len() > 1).ok_or_else(improper)?;
         let name = Name::from_parts(relation)?;
-        let fields = self.catalog.find(name, &self.search_path).and_then(row_type);
+        let fields = self.find_type(name)?.and_then(row_type);
         let fields = fields.ok_or_else(|| catalog::undefined_relation(name))?;
         let missing = || Error::new(code::UNDEFINED_COLUMN, format!("column \"{column}\" does not exist"));
         fields.iter().find(|field| field.name == *column).cloned().ok_or_else(missing)

@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use parser::ast;
+use parser::{Name, ast, refuse};
 use types::{Error, Result, Text, Type, code};
 
 use super::window::PendingWindow;
@@ -46,6 +46,8 @@ pub enum Allows {
 pub struct Relation {
     /// Empty for the columns of a join without an alias.
     pub name: Text,
+    /// Present if it goes by its own name, to which a column's name may then add the schema.
+    pub home: Option<Home>,
     pub columns: Vec<Output>,
     /// Within a view: those that were added after it was made, which only a whole row shows.
     pub later_columns: Vec<Output>,
@@ -68,7 +70,21 @@ pub struct Relation {
     pub is_constant: bool,
 }
 
+/// The schema of a table, a view or a sequence.
+#[derive(Clone)]
+pub struct Home {
+    schema: Text,
+    /// FROM has named it, as opposed to the search path.
+    is_written: bool,
+}
+
 impl Relation {
+    /// Two of one name may stand side by side only if they are of different schemas.
+    fn clashes_with(&self, other: &Relation) -> bool {
+        let homes = self.home.as_ref().zip(other.home.as_ref());
+        self.name == other.name && homes.is_none_or(|(own, other)| own.schema == other.schema)
+    }
+
     fn nameable(&self) -> impl Iterator<Item = &Output> {
         self.columns.iter().chain(&self.hidden_column)
     }
@@ -141,8 +157,7 @@ impl Binder<'_> {
 
     pub(super) fn add_relation(&mut self, relation: Relation) -> Result<()> {
         let relations = &mut self.level().relations;
-        if !relation.name.is_empty()
-            && governor::paced(relations.iter()).any(|other| other.name == relation.name)
+        if !relation.name.is_empty() && governor::paced(relations.iter()).any(|it| it.clashes_with(&relation))
         {
             let message = format!("table name \"{}\" specified more than once", relation.name);
             return Err(Error::new(code::DUPLICATE_ALIAS, message));
@@ -151,25 +166,76 @@ impl Binder<'_> {
         Ok(())
     }
 
-    pub(super) fn relation(&self, name: &str) -> Result<&Relation> {
-        let mut relations = governor::paced(self.levels.iter().rev().flat_map(|level| &level.relations));
-        relations.find(|relation| relation.name == name).ok_or_else(|| {
-            Error::new(code::UNDEFINED_TABLE, format!("missing FROM-clause entry for table \"{name}\""))
+    /// Where `relation` is, which a statement has named as `written`. An alias hides that, and a WITH query has none.
+    pub(super) fn home_of(&self, written: &ast::RangeVar, relation: &Relation) -> Option<Home> {
+        let name = Some(Name::of(written)).filter(|_| written.alias.is_none() && !relation.is_constant)?;
+        let found = || match relation.row_type.and_then(Type::composite_id) {
+            Some(oid) => self.catalog.get(oid),
+            None => self.catalog.find(name, &self.search_path),
+        };
+        let schema = match (name.schema, catalog::system::find(name, &self.search_path)) {
+            (Some(schema), _) => self.proper_schema_name(schema),
+            (None, Some(table)) => {
+                catalog::system::SYSTEM_SCHEMAS.iter().find(|it| it.0 == table.schema())?.1
+            }
+            (None, None) => self.catalog.schema_name(found()?.identity().1),
+        };
+        Some(Home { schema: schema.into(), is_written: name.schema.is_some() })
+    }
+
+    /// The temporary schema has two names.
+    fn proper_schema_name<'n>(&'n self, name: &'n str) -> &'n str {
+        self.catalog.named(0, name).map_or(name, |schema| schema.identity().2)
+    }
+
+    pub(super) fn relation(&self, name: Name) -> Result<&Relation> {
+        self.find_relation(name).map(|(_, relation)| relation)
+    }
+
+    /// The innermost relation that `name` may mean, after the place of its level.
+    fn find_relation(&self, name: Name) -> Result<(usize, &Relation)> {
+        refuse([(!self.catalog.is_home_of(name), "a reference to another database")])?;
+        let innermost = |is_meant: &dyn Fn(&Relation) -> bool| {
+            for (depth, level) in self.levels.iter().enumerate().rev() {
+                let mut meant =
+                    governor::paced(&level.relations).filter(|it| it.name == name.name && is_meant(it));
+                match (meant.next(), meant.next()) {
+                    (None, _) => {}
+                    (Some(only), None) => return Ok(Some((depth, only))),
+                    _ => {
+                        let message = format!("table reference \"{}\" is ambiguous", name.name);
+                        return Err(Error::new(code::AMBIGUOUS_ALIAS, message));
+                    }
+                }
+            }
+            Ok(None)
+        };
+        let schema = name.schema.map(|schema| self.proper_schema_name(schema));
+        let is_in_schema =
+            |it: &Relation| it.home.as_ref().is_some_and(|home| Some(home.schema.as_str()) == schema);
+        let mut found = innermost(&|it| schema.is_none() || is_in_schema(it))?;
+        if found.is_none() && self.is_in_stored_text() {
+            // The name was right when it was written. Its table has since been moved, or its schema renamed.
+            found =
+                innermost(&|it| it.home.as_ref().map_or(self.levels.len() == 1, |home| !home.is_written))?;
+        }
+        found.ok_or_else(|| {
+            let message = format!("missing FROM-clause entry for table \"{}\"", name.name);
+            Error::new(code::UNDEFINED_TABLE, message)
         })
     }
 
-    pub(super) fn whole_row(&mut self, name: &str) -> Result<Expr> {
-        let relation = self.relation(name)?.clone();
+    pub(super) fn whole_row(&mut self, name: Name) -> Result<Expr> {
+        let (depth, relation) =
+            self.find_relation(name).map(|(depth, relation)| (depth, relation.clone()))?;
         if relation.is_scalar {
             return Ok(relation.columns[0].value.clone());
         }
 
         let record = relation.as_record();
-        let level = self.levels.iter_mut().rfind(|level| level.relations.iter().any(|own| own.name == name));
-        level
-            .filter(|level| level.allows > Allows::Scalars)
-            .into_iter()
-            .for_each(|level| level.whole_rows.push(relation.clone()));
+        if self.levels[depth].allows > Allows::Scalars {
+            self.levels[depth].whole_rows.push(relation);
+        }
         Ok(record)
     }
 
@@ -181,9 +247,11 @@ impl Binder<'_> {
             _ => Error::new(code::UNDEFINED_COLUMN, format!("column {name} does not exist")),
         };
         match *names {
-            [.., relation, name] => only_match(self.relation(relation)?.nameable(), name)?
-                .map(|column| column.value.clone())
-                .ok_or_else(|| missing(format!("{relation}.{name}"))),
+            [ref qualifier @ .., name] if let [.., relation] = qualifier => {
+                only_match(self.relation(Name::from_parts(qualifier)?)?.nameable(), name)?
+                    .map(|column| column.value.clone())
+                    .ok_or_else(|| missing(format!("{relation}.{name}")))
+            }
             [name] => {
                 for level in self.levels.iter().rev() {
                     let hidden = level.relations.iter().flat_map(|relation| &relation.hidden_column);
@@ -191,9 +259,9 @@ impl Binder<'_> {
                         return Ok(column.value.clone());
                     }
                 }
-                self.whole_row(name).map_err(|_| missing(format!("\"{name}\"")))
+                self.whole_row(Name::bare(name)).map_err(|_| missing(format!("\"{name}\"")))
             }
-            [] => Err(parser::malformed()),
+            _ => Err(parser::malformed()),
         }
     }
 }

@@ -211,8 +211,13 @@ impl Binder<'_> {
         };
         let mut binder = self.for_stored(table.schema);
         let node = parse_expression(text)?;
-        let value =
+        let mut value =
             binder.within_level(|binder| binder.scalar("DEFAULT", &node)).map_err(without_position)?;
+        if matches!(column.generated, Generated::IdentityAlways | Generated::IdentityByDefault)
+            && value.op == Op::Effect(Effect::NextValue)
+        {
+            value.arguments.push(Expr::constant(table.oid, Type::OID));
+        }
         refuse([(
             binder.subqueries > 0 || !binder.parameters.is_empty(),
             "a subquery or parameter in DEFAULT",

@@ -27,7 +27,7 @@ impl Binder<'_> {
         }
         let name = Name::from_nodes(&written.names)?;
         let builtin = Type::from_name(name.name).filter(|_| matches!(name.schema, None | Some("pg_catalog")));
-        let element = match (builtin, self.catalog.find(name, &self.search_path)) {
+        let element = match (builtin, self.find_type(name)?) {
             (Some(ty), _) if ty.category() != Category::Pseudo || matches!(ty, Type::RECORD | Type::VOID) => {
                 ty
             }

@@ -177,9 +177,11 @@ impl<'a> Binder<'a> {
     }
 
     /// The record variable that `name.*` stands for, unless a relation has that name.
-    pub(super) fn record_variable(&mut self, name: &str) -> Option<Expr> {
+    pub(super) fn record_variable(&mut self, name: parser::Name) -> Option<Expr> {
         let scope = self.variables().filter(|_| self.relation(name).is_err())?;
-        let reference = scope.resolve(&[name]).ok()?.filter(|it| scope.type_of(*it).0 == Type::RECORD)?;
+        // What stands where a schema would is the label of a block.
+        let parts: Vec<_> = name.schema.into_iter().chain([name.name]).collect();
+        let reference = scope.resolve(&parts).ok()?.filter(|it| scope.type_of(*it).0 == Type::RECORD)?;
         Some(self.refer_to(reference))
     }
 

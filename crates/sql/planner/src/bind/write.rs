@@ -45,7 +45,8 @@ impl Binder<'_> {
                 (layout.clone(), first, self.table_relation(layout, &written.relname))
             }
         };
-        self.add_relation(aliased(relation, &written.alias)?)?;
+        let home = self.home_of(written, &relation);
+        self.add_relation(aliased(Relation { home, ..relation }, &written.alias)?)?;
         self.writes = true;
         self.changes_rows = true;
         self.row_uses.push((layout.table.oid, RowUse::Write));

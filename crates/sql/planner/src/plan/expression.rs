@@ -119,6 +119,7 @@ pub fn domain_violation(domain: &str, check: Option<&str>) -> Error {
 /// The functions that need the transaction, the session or a round trip.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Effect {
+    /// As the default of an identity column, it has the oid of that table as a second argument.
     NextValue,
     CurrentValue,
     LastValue,

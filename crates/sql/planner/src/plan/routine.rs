@@ -23,6 +23,8 @@ pub struct Nesting {
     pub calls_volatile: bool,
     /// Such a routine or a BEFORE trigger may write while the statement is still reading.
     pub is_interleaved: bool,
+    /// Such a routine may decide which rows are changed, so each is changed before the next is judged.
+    pub changes_row_by_row: bool,
     /// [`super::Program::writes`] is set only on account of its routines or its notifications.
     pub only_routines_write: bool,
     /// It changes or locks rows itself.

@@ -189,6 +189,8 @@ impl Session {
         state.constraint_modes.clear();
         state.staged = Staged::default();
         self.context.has_snapshot.set(false);
+        self.context.rights.forget();
+        self.context.exports.withdraw(executor::context::Exporter::Transaction);
         self.context.locks.in_use.set(false);
         self.context.deferred.borrow_mut().clear();
         self.context.learn_from_inserts();

@@ -28,10 +28,7 @@ impl Session {
         let catalog = self.fresh_catalog().await?;
         let context = self.context_mut();
         let role = catalog.role_named(&context.user).filter(|role| role.login);
-        let verifier = role.and_then(|role| match &role.verifier {
-            Some(text) => Verifier::parse(text),
-            None => (role.oid == FOUNDER).then(|| initial.clone()),
-        });
+        let verifier = role.and_then(|role| role.verifier_given(initial));
         let is_proven = challenge(&verifier.unwrap_or_else(|| initial.decoy(&context.user))).await?;
         context.login = role.filter(|_| is_proven).map_or(EVERYONE, |role| role.oid);
         context.gave_password = true;
@@ -71,6 +68,11 @@ impl Session {
         self.context.check_connection_limits(&catalog).await?;
         let key = self.listing.insert(listing).key;
         Ok(Login { key, is_superuser: catalog.is_superuser(self.context.login) })
+    }
+
+    /// What it creates from now on is open to nobody else, whatever its role's default privileges say.
+    pub fn withhold_default_privileges(&mut self) {
+        self.context_mut().grants_by_default = false;
     }
 
     /// No catalog can keep the founder out of the first database, so it gets in even while none can be read.

@@ -1,7 +1,7 @@
 //! A connection that was opened with `replication=database`, and so takes replication commands besides SQL.
 
 use executor::activity::shown_query;
-use executor::execute::snapshot_name;
+use executor::context::Exporter;
 use executor::failure::Outcome;
 use governor::Limits;
 use parser::parse_boolean;
@@ -34,6 +34,7 @@ impl Session {
     /// Runs a Query message that may hold a replication command instead of SQL.
     pub async fn replicate(&mut self, text: &str, client: &mut (impl Client + Duplex)) -> Result<()> {
         self.exported_snapshot = None;
+        self.context.exports.withdraw(Exporter::Slot);
         let Some(command) = Command::parse(text) else { return self.simple(text, client).await };
         self.begin_request();
         self.governor.begin_statement(Limits::NONE);
@@ -75,7 +76,9 @@ impl Session {
                     }
                     SnapshotAction::Nothing => {}
                 }
-                let exported = (snapshot == SnapshotAction::Export).then(|| snapshot_name(epoch));
+                let exported = (snapshot == SnapshotAction::Export)
+                    .then(|| context.export(epoch, Exporter::Slot))
+                    .transpose()?;
                 let row = [
                     ("slot_name", Type::TEXT, name.into()),
                     ("consistent_point", Type::TEXT, lsn.to_string().into()),

@@ -97,6 +97,7 @@ async fn change_schema(
 
 fn set_variable(context: &Context, set: &ast::VariableSetStmt) -> types::Result<()> {
     use ast::VariableSetKind::*;
+    context.check_may_set(&set.name, &context.catalog())?;
     match set.kind() {
         VarSetValue => context.set(&set.name, Some(&settings::written_value(set)?), set.is_local),
         VarSetDefault | VarReset => context.set(&set.name, None, set.is_local),

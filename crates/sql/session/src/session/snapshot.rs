@@ -100,16 +100,17 @@ impl Session {
             }
             self.read_catalog().await?;
             self.context.activity.transaction.replace(Rc::downgrade(&transaction));
-            self.context.rights.start_at(transaction.schema_version().await?);
+            self.context.rights.start_at(transaction.schema_version().await?, self.context.catalog());
             self.context.has_snapshot.set(true);
             self.preparation = None;
             self.begin().is_snapshot_spent = false;
         } else if transaction.advance_schema() {
             Box::pin(self.follow_schema(&transaction)).await?;
         }
-        if let Some(open) = self.open.as_ref().filter(|_| self.context.has_stale_rights()) {
-            Box::pin(self.context.review_rights(&transaction, open.before.catalog.clone())).await?;
+        if self.context.has_stale_rights() {
+            Box::pin(self.context.review_rights(&transaction)).await?;
         }
+        self.context.require_standing()?;
         Ok(transaction)
     }
 
@@ -162,8 +163,8 @@ impl Session {
         let catalog = context.own_view(catalog.unwrap_or_else(|| committed.clone()))?;
         context.state.borrow_mut().catalog = catalog;
         // Rights are from now on compared with these.
-        open.before.catalog = committed;
-        context.rights.start_at(version);
+        open.before.catalog = committed.clone();
+        context.rights.start_at(version, committed);
         Ok(())
     }
 

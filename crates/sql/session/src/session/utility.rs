@@ -241,8 +241,8 @@ impl Session {
                     self.context.isolation_level() == Isolation::ReadCommitted,
                     "importing a snapshot under READ COMMITTED",
                 )])?;
-                let snapshot =
-                    execute::parse_snapshot(&literal_text(set.args.first().ok_or_else(malformed)?)?)?;
+                let name = literal_text(set.args.first().ok_or_else(malformed)?)?;
+                let snapshot = Box::pin(self.context.exported_snapshot(&name)).await?;
                 self.begin().transaction.clone().import_snapshot(snapshot).await?;
                 self.load_catalog().await?;
             }
@@ -266,8 +266,7 @@ impl Session {
         for settings in [&mut state.settings, &mut state.lasting_settings] {
             let old = std::mem::replace(settings, self.context.initial_settings.clone());
             if old.identity != settings.identity || old.role() != settings.role() {
-                let is_superuser = old.get("is_superuser")? == "on";
-                Rc::make_mut(settings).assume(old.identity, old.session_user(), old.role(), is_superuser)?;
+                Rc::make_mut(settings).assume_identity_of(&old)?;
             }
         }
         Ok(())

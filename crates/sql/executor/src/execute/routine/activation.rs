@@ -113,7 +113,7 @@ impl<'a> Activation<'a> {
     /// A variable of the type that a declaration names.
     pub fn variable_of_type(&self, name: &str, declared: &DeclaredType) -> Result<Variable> {
         let (context, plain) = (self.caller.context, Variable::new(name, &self.label, Type::RECORD));
-        let (catalog, path) = (context.catalog(), context.settings().search_path());
+        let (catalog, path) = (context.catalog(), context.search_path());
         let binder = Binder::new(context, &catalog);
         let OutputColumn { ty, modifier, collation, domain, .. } = match declared {
             DeclaredType::Named(written) => match binder.relation_as_type(written)?.and_then(row_type) {

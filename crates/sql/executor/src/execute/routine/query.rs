@@ -58,6 +58,7 @@ impl Activation<'_> {
     }
 
     pub async fn evaluate(&self, expression: &Sql) -> Outcome<Typed> {
+        self.review_rights().await?;
         let plan = self.code.plan(expression, self.scope(), self.caller.context)?;
         let (program, parameters) = (&plan.program, self.parameters_of(&plan));
         let [output] = &program.outputs[..] else {
@@ -113,6 +114,7 @@ impl Activation<'_> {
     }
 
     pub async fn run_sql(&self, sql: &Sql, wanted: Wanted) -> Outcome<Answer> {
+        self.review_rights().await?;
         if !is_planned(&sql.syntax) {
             return self.run_utility(&sql.syntax).await;
         }
@@ -136,6 +138,7 @@ impl Activation<'_> {
         let scope =
             Scope { variables: &variables, numbered: variables.len(), precedence: Precedence::Column };
         for statement in parse(&text)? {
+            self.review_rights().await?;
             answer = if is_planned(&statement) {
                 let plan = Planned::new(&statement, scope, self.caller.context)?;
                 let parameters: Vec<_> = plan.inputs.iter().map(|it| values[it.0.variable].clone()).collect();
@@ -145,6 +148,12 @@ impl Activation<'_> {
             };
         }
         Ok(answer)
+    }
+
+    /// A routine may run for long, so a REVOKE stops its next statement as it does the client's.
+    async fn review_rights(&self) -> Outcome<()> {
+        let Execution { context, transaction, .. } = *self.caller;
+        if context.has_stale_rights() { Box::pin(context.review_rights(transaction)).await } else { Ok(()) }
     }
 
     fn parameters_of(&self, plan: &Planned) -> Vec<Value> {

@@ -8,8 +8,8 @@ use std::rc::Rc;
 use catalog::Routine;
 use types::Result;
 
-use crate::context::Context;
-use crate::settings::{Identity, Settings};
+use crate::context::{Borrowed, Context};
+use crate::settings::Settings;
 
 /// A routine's settings are in force until this is dropped.
 pub struct Imposed<'a> {
@@ -19,6 +19,7 @@ pub struct Imposed<'a> {
     outer: Rc<Settings>,
     /// Tells a plain SET within the routine, which outlasts the routine's own SET clause.
     lasting_before: Rc<Settings>,
+    _owner: Option<Borrowed<'a>>,
 }
 
 impl<'a> Imposed<'a> {
@@ -28,22 +29,19 @@ impl<'a> Imposed<'a> {
             return Ok(None);
         }
         let outer = context.settings().clone();
-        let mut inner = Settings::clone(&outer);
-        if routine.security_definer {
-            let catalog = context.catalog();
-            let owner = catalog.owner(routine.oid);
-            let role = catalog.role(owner).filter(|_| owner != context.login);
-            let name = role.map_or(&context.user, |role| &role.name);
-            let identity = Identity { current: owner, ..outer.identity };
-            inner.assume(identity, outer.session_user(), name, catalog.is_superuser(owner))?;
+        let owner = routine.security_definer.then(|| context.act_as_owner_of(routine.oid)).transpose()?;
+        let mut inner = Settings::clone(&context.settings());
+        for (name, value) in &routine.settings {
+            context.check_may_set(name, &context.catalog())?;
+            inner.set(name, value)?;
         }
-        routine.settings.iter().try_for_each(|(name, value)| inner.set(name, value))?;
         context.state.borrow_mut().settings = Rc::new(inner);
         Ok(Some(Imposed {
             routine,
             context,
             outer,
             lasting_before: context.state.borrow().lasting_settings.clone(),
+            _owner: owner,
         }))
     }
 
@@ -55,10 +53,6 @@ impl<'a> Imposed<'a> {
             let source =
                 if lasting.get(name).ok() == self.lasting_before.get(name).ok() { outer } else { lasting };
             settings.impose(name, source.get(name).unwrap_or_default())?;
-        }
-        if self.routine.security_definer {
-            let is_superuser = outer.get("is_superuser")? == "on";
-            settings.assume(outer.identity, outer.session_user(), outer.role(), is_superuser)?;
         }
         self.outer = Rc::new(settings);
         Ok(())

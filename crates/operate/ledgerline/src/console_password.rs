@@ -1,0 +1,95 @@
+//! The console's password, which is that of the user `ledgerline` in SQL.
+//!
+//! Invariant: the cluster's first password opens the console only if the catalog has been seen to have no other. While
+//! the catalog cannot be read, what it said last holds, since that is when the console is needed most.
+
+use crate::directory::Site;
+use anyhow::{Result, anyhow};
+use backup::Cluster;
+use catalog::Verifier;
+use console::{Monitor, Passwords};
+use executor::catalog_store;
+use futures_util::future::LocalBoxFuture;
+use protocol::Node;
+use runtime::Access;
+use std::cell::{Cell, RefCell};
+use std::time::{Duration, Instant};
+use tokio::sync::{Mutex, oneshot};
+use transaction::Isolation;
+
+/// A login waits for the catalog if that was last asked longer ago. So an old password works for this long.
+const FRESH_FOR: Duration = Duration::from_secs(2);
+const READ_TIMEOUT: Duration = Duration::from_secs(2);
+/// How often the catalog is read while nobody logs in.
+const READ_EVERY: Duration = Duration::from_secs(60);
+
+pub struct ConsolePassword {
+    monitor: Monitor,
+    access: Access,
+    first: Verifier,
+    /// When the catalog was last asked. Held while it is, so that a crowd asks once.
+    asked: Mutex<Option<Instant>>,
+    is_known: Cell<bool>,
+    /// `None` if the role has no password.
+    verifier: RefCell<Option<Verifier>>,
+}
+
+impl ConsolePassword {
+    /// `None` for a site without credentials.
+    pub fn of(site: &Site, monitor: &Monitor) -> Result<Option<ConsolePassword>> {
+        let Some(credentials) = &site.credentials else { return Ok(None) };
+        Ok(Some(ConsolePassword {
+            monitor: monitor.clone(),
+            access: site.access()?,
+            first: Verifier::new(&credentials.password()?, rand::random::<[u8; 16]>().into()),
+            asked: Mutex::default(),
+            is_known: Cell::new(false),
+            verifier: RefCell::default(),
+        }))
+    }
+
+    async fn refresh(&self) {
+        let arrived = Instant::now();
+        let mut asked = self.asked.lock().await;
+        // Without any answer yet, only those who have waited for the last attempt share its failure.
+        if asked.is_some_and(|time| time > arrived || self.is_known.get() && time.elapsed() < FRESH_FOR) {
+            return;
+        }
+        let cluster = Cluster { topology: self.monitor.topology(), access: self.access.clone(), threads: 1 };
+        let (first, (sender, answer)) = (self.first.clone(), oneshot::channel());
+        std::thread::spawn(move || sender.send(read_verifier(&cluster, &first)));
+        if let Ok(Ok(verifier)) = answer.await {
+            self.verifier.replace(verifier);
+            self.is_known.set(true);
+        }
+        *asked = Some(Instant::now());
+    }
+}
+
+impl Passwords for ConsolePassword {
+    fn check<'a>(&'a self, password: &'a str) -> LocalBoxFuture<'a, Option<bool>> {
+        Box::pin(async {
+            self.refresh().await;
+            self.is_known
+                .get()
+                .then(|| self.verifier.borrow().as_ref().is_some_and(|it| it.accepts(password)))
+        })
+    }
+
+    fn keep_current(&self) -> LocalBoxFuture<'_, std::convert::Infallible> {
+        Box::pin(async {
+            loop {
+                self.refresh().await;
+                tokio::time::sleep(if self.is_known.get() { READ_EVERY } else { FRESH_FOR }).await;
+            }
+        })
+    }
+}
+
+fn read_verifier(cluster: &Cluster, first: &Verifier) -> Result<Option<Verifier>> {
+    cluster.visit(async |database| {
+        let transaction = database.begin(Isolation::Snapshot);
+        let founder = tokio::time::timeout(READ_TIMEOUT, catalog_store::load_founder(&transaction)).await?;
+        Ok(founder.map_err(|_| anyhow!("the catalog cannot be read"))?.verifier_given(first))
+    })
+}

@@ -1,0 +1,27 @@
+# A foreign key's action ran as whoever changed the parent
+
+## How it showed
+
+The child table's BEFORE triggers and defaults had the rights of an administrator who deleted a parent, and failed for a clerk who had fewer
+than the child's owner.
+
+## Cause
+
+The action never changed the session's identity.
+
+## Fix
+
+It runs under `Context::act_as_owner_of` the child. Its errors still show a row only to a caller who may read that table.
+
+## Tests
+
+`a_foreign_keys_action_is_taken_as_the_owner_of_its_table` in `crates/sql/session/tests/roles.rs`.
+`tests/bugs/access/a_foreign_keys_action_runs_as_the_owner_of_its_table.py`.
+
+## Attempts to break it
+
+None yet.
+
+## Cost
+
+An action copies the session's settings twice.

@@ -1,0 +1,26 @@
+# The schema in a column's name was ignored
+
+## How it showed
+
+`DELETE FROM live.orders WHERE EXISTS (SELECT FROM archive.orders WHERE archive.orders.id = live.orders.id)` removed every row.
+
+## Cause
+
+The binder took the innermost relation with the bare name.
+
+## Fix
+
+A relation without an alias knows its schema, and a name with a schema matches only that, for columns, `*` and whole rows. Two tables of one
+name may now stand in one FROM, where the bare name is ambiguous.
+
+## Tests
+
+`crates/sql/session/tests/scripts/qualified_names.sql`. `tests/bugs/queries/a_column_named_with_its_schema_is_of_that_schemas_table.py`.
+
+## Attempts to break it
+
+None yet.
+
+## Cost
+
+None.
