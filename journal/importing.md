@@ -2,7 +2,7 @@
 
 **Problem.** A business cannot stop selling while its PostgreSQL is copied, and a copy of terabytes will be interrupted.
 **Decision.** The importer is a client of both sides that keeps nothing itself. Each piece of work commits in the target together with the record that it is done.
-**The number.** Killed twice during a sale, it cut over with a pause of 0.59 to 0.62 s, and both sides were equal.
+**The number.** Killed twice during a sale, it cut over with a pause of 0.59 to 0.62 s, and both sides were equal. The pause has since grown by a comparison, which now [comes before the switch](bugs/the-cut-over-compared-too-late.md).
 
 ## The options
 
@@ -37,4 +37,4 @@ When the target's disks were filled in mid-copy, the importer kept trying, and w
 - **Partitions are described, though never named.** With `publish_via_partition_root`, PostgreSQL sends a partition's changes under its table, but also sends a description of the partition. We took that for a renamed table, and stopped.
 - **The stream is silent about much.** It has no new index, function or constraint, nor the rows of a partition that is dropped. The comparison would have found some of that, but only after the cut-over.
   Now the schema is dumped again before writes are stopped, and any difference must be accepted by the operator.
-- **A transaction may be larger than a commit.** One with over 16 MB of changes is applied in parts, with the count of its changes in the saved position. Only readers of the target before the cut-over can tell.
+- **A transaction may be larger than a commit.** One with over 16 MB of changes was applied in parts, and [readers of the target saw them](bugs/an-import-showed-parts-of-a-transaction.md). Now it is one commit.

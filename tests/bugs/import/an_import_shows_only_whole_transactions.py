@@ -3,7 +3,6 @@
 docs/import.md admits it, and invites reports on the target meanwhile. The second promise is that no reader sees part of a transaction.
 crates/operate/import/src/follow.rs commits at DIVIDED_BYTES. Fix: apply it in one transaction, which may now be of any size.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: depends on a race.
 from rig import *
 from _scenes import until

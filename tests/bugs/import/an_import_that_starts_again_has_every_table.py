@@ -6,7 +6,6 @@ list, so it says that both sides are the same, and "The import is finished." The
 
 A fix: whenever a snapshot is taken, compare the source's outline at it with the saved one, and refuse or begin afresh if they differ.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: depends on a race.
 from rig import *
 

@@ -9,7 +9,6 @@ migration. A retry should remember that it was following, wait for the other, an
 
 Here the passing error is the loss of its sessions in the source.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: depends on a race.
 from rig import *
 

@@ -1,14 +1,16 @@
 //! Reads both sides, each at a snapshot, and compares every table's count of rows and a checksum of their text.
+//! Generated columns count too, since the target computes them anew.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, ensure};
 use futures_util::future::try_join_all;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::copy::{self, Queue};
 use crate::source::Table;
+use crate::state::State;
 use crate::{Arguments, sql};
 
 /// A sum, so that the order of rows does not matter.
@@ -27,17 +29,16 @@ impl Checksum {
     }
 }
 
-/// `carried` are the tables to compare, as in [`copy::pieces`].
+/// Returns the tables that differ, each with a sentence that says how.
 pub async fn compare(
     arguments: &Arguments,
-    tables: &[Table],
-    carried: &BTreeMap<String, u64>,
+    tables: &[&Table],
+    state: &State,
     [source_snapshot, target_snapshot]: [&str; 2],
-) -> Result<()> {
-    let pieces = copy::pieces(tables, carried);
+) -> Result<BTreeMap<String, String>> {
+    let pieces = copy::pieces(tables, state);
     let (total, jobs) = (pieces.len(), usize::from(arguments.jobs));
     let queue = Queue::new("Comparing", pieces, total);
-    let tables: Vec<_> = tables.iter().filter(|table| carried.contains_key(&table.name)).collect();
     let sums = RefCell::new(BTreeMap::<&str, [Checksum; 2]>::new());
     let read_source = async |_| {
         let mut source = arguments.connect_to_source().await?;
@@ -47,7 +48,7 @@ pub async fn compare(
                 sums.borrow_mut().entry(&piece.table.name).or_default()[0].add(lines);
                 queue.count(lines.len());
             };
-            piece.read(&mut source, add).await?;
+            piece.read(&mut source, &sql::list(piece.table.all_columns()), add).await?;
         }
         anyhow::Ok(())
     };
@@ -55,9 +56,10 @@ pub async fn compare(
     let read_target = async |turn| {
         let mut target = arguments.connect_to_target(turn).await?;
         sql::read_at(&mut target, target_snapshot).await?;
-        for Table { name, columns, .. } in std::iter::from_fn(|| unread.borrow_mut().next()) {
+        for table in std::iter::from_fn(|| unread.borrow_mut().next()) {
+            let name = &table.name;
             let add = |lines: &[u8]| sums.borrow_mut().entry(name).or_default()[1].add(lines);
-            let copy = format!("COPY {name} ({}) TO STDOUT", sql::list(columns));
+            let copy = format!("COPY (SELECT {} FROM {name}) TO STDOUT", sql::list(table.all_columns()));
             target.copy_out(&copy, add).await.with_context(|| format!("reading {name} in the target"))?;
         }
         anyhow::Ok(())
@@ -66,19 +68,25 @@ pub async fn compare(
     tokio::try_join!(sources, try_join_all((0..jobs.min(tables.len())).map(read_target)))?;
 
     let sums = sums.into_inner();
-    let describe = |(name, [source, target]): (&&str, &[Checksum; 2])| match source.rows == target.rows {
-        _ if source == target => None,
-        true => Some(format!("\n  {name} has {} rows on both sides, but not the same", source.rows)),
-        false => Some(format!(
-            "\n  {name} has {} rows in the source, and {} in the target",
-            source.rows, target.rows
-        )),
+    let describe = |(name, [source, target]): (&&str, &[Checksum; 2])| {
+        let sentence = match source.rows == target.rows {
+            true => format!("{name} has {} rows on both sides, but not the same", source.rows),
+            false => {
+                format!("{name} has {} rows in the source, and {} in the target", source.rows, target.rows)
+            }
+        };
+        (source != target).then(|| (name.to_string(), sentence))
     };
-    let differences: String = sums.iter().filter_map(describe).collect();
-    if !differences.is_empty() {
-        bail!("the two sides differ:{differences}");
+    let differences: BTreeMap<_, _> = sums.iter().filter_map(describe).collect();
+    if differences.is_empty() {
+        let rows: u64 = sums.values().map(|[source, _]| source.rows).sum();
+        eprintln!("Both sides have the same {rows} rows in {} tables.", tables.len());
     }
-    let rows: u64 = sums.values().map(|[source, _]| source.rows).sum();
-    eprintln!("Both sides have the same {rows} rows in {} tables.", tables.len());
+    Ok(differences)
+}
+
+pub fn ensure_none(differences: &BTreeMap<String, String>) -> Result<()> {
+    let lines: String = differences.values().map(|sentence| format!("\n  {sentence}")).collect();
+    ensure!(lines.is_empty(), "the two sides differ:{lines}");
     Ok(())
 }

@@ -1,7 +1,6 @@
 //! Copies the tables at one snapshot, in pieces of a few thousand pages at most, several at once.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Instant;
 
@@ -10,6 +9,7 @@ use client::Connection;
 use futures_util::future::try_join_all;
 
 use crate::source::Table;
+use crate::state::State;
 use crate::{Arguments, PROGRESS_EVERY, RETRY_PAUSE, sql, state};
 
 /// A piece that keeps failing for a reason that should pass is left to the import's own patience.
@@ -24,12 +24,10 @@ pub struct Piece<'a> {
 
 impl Piece<'_> {
     /// Hands `each` the piece's rows, as the lines of a COPY.
-    pub async fn read(&self, source: &mut Connection, each: impl FnMut(&[u8])) -> Result<u64> {
-        let Piece { table, part, pages: Range { start, end } } = self;
-        let rows = format!(
-            "SELECT {} FROM ONLY {part} WHERE ctid >= '({start},0)' AND ctid < '({end},0)'",
-            sql::list(&table.columns)
-        );
+    pub async fn read(&self, source: &mut Connection, columns: &str, each: impl FnMut(&[u8])) -> Result<u64> {
+        let Piece { part, pages: Range { start, end }, .. } = self;
+        let rows =
+            format!("SELECT {columns} FROM ONLY {part} WHERE ctid >= '({start},0)' AND ctid < '({end},0)'");
         source
             .copy_out(&format!("COPY ({rows}) TO STDOUT"), each)
             .await
@@ -37,10 +35,11 @@ impl Piece<'_> {
     }
 }
 
-/// `piece_pages` has the tables to divide. Their sizes must have been taken after the snapshot.
-pub fn pieces<'a>(tables: &'a [Table], piece_pages: &BTreeMap<String, u64>) -> Vec<Piece<'a>> {
+/// The sizes of `tables` must have been taken after the snapshot.
+pub fn pieces<'a>(tables: &[&'a Table], state: &State) -> Vec<Piece<'a>> {
     let mut pieces = Vec::new();
-    for (table, &step) in tables.iter().filter_map(|table| Some((table, piece_pages.get(&table.name)?))) {
+    for &table in tables {
+        let step = state.tables[&table.name].piece_pages;
         for (part, pages) in &table.parts {
             pieces.extend((0..*pages).step_by(step as usize).map(|first| Piece {
                 table,
@@ -110,7 +109,9 @@ pub async fn copy(
         let mut lines = Vec::new();
         while let Some(piece) = queue.take() {
             lines.clear();
-            piece.read(&mut source, |line| lines.extend_from_slice(line)).await?;
+            piece
+                .read(&mut source, &sql::list(&piece.table.columns), |line| lines.extend_from_slice(line))
+                .await?;
             let written = write(&mut target, &piece, &lines).await;
             written.with_context(|| format!("copying pages {:?} of {}", piece.pages, piece.part))?;
             queue.count(lines.len());

@@ -2,24 +2,25 @@
 //!
 //! Invariant: each commit in the target holds whole transactions of the source, and the position after them. All that
 //! arrived during one commit goes into the next, so the importer keeps up with a source that commits far more often.
-//! Only a transaction that is too large for one commit is divided.
+//! A table whose changes cannot be followed is set aside by the same commit, and copied again at the cut-over.
 
 mod batch;
 
 use std::cell::Cell;
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::rc::Rc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
 use client::Connection;
 use client::replication::{Action, Field, Lsn, Message, Stream};
 use tokio::sync::mpsc;
 
-use self::batch::{Batch, Shape};
+use self::batch::{Batch, Shape, Unfollowable};
 use crate::source::Table;
 use crate::sql::qualified;
-use crate::state::{self, Position};
+use crate::state::{self, State};
+use crate::target;
 
 /// Each confirmation asks for a keepalive, which tells how far a source with nothing to send has got.
 const CONFIRM_EVERY: Duration = Duration::from_millis(100);
@@ -27,8 +28,30 @@ const CONFIRM_EVERY: Duration = Duration::from_millis(100);
 const QUEUED_MESSAGES: usize = 8192;
 /// A commit takes no further transaction once it has this much…
 const BATCH_BYTES: usize = 1 << 20;
-/// …and ends in the middle of one at this size, which leaves room for many indexes within a commit's limit.
-const DIVIDED_BYTES: usize = 16 << 20;
+/// …and the changes of a large one are sent to the target in parts of this size.
+const PART_BYTES: usize = 16 << 20;
+
+/// The target cannot take a transaction of the source in one commit.
+#[derive(Debug)]
+pub struct TooLarge;
+
+impl std::fmt::Display for TooLarge {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        formatter.write_str("a transaction of the source is too large for the target")
+    }
+}
+
+/// The context of an error that has to do with one table's changes.
+#[derive(Debug)]
+pub struct Unapplied {
+    pub table: String,
+}
+
+impl std::fmt::Display for Unapplied {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(formatter, "applying changes to {}", self.table)
+    }
+}
 
 /// Reads `stream` until it fails. It goes on confirming while the queue is full, or the source would hang up.
 async fn receive(mut stream: Stream, queue: mpsc::Sender<Message>, applied: &Cell<Lsn>) -> Result<()> {
@@ -52,124 +75,180 @@ async fn receive(mut stream: Stream, queue: mpsc::Sender<Message>, applied: &Cel
 pub struct Follower<'a> {
     queue: mpsc::Receiver<Message>,
     tables: &'a [Table],
-    /// By relation. One that is no known table has just its name: the source also describes each partition, but sends
-    /// its changes under its table.
-    shapes: HashMap<u32, Result<Rc<Shape>, String>>,
-    /// What the target has.
-    saved: Position,
+    /// The names of the carried tables, by their oids in the source.
+    carried: HashMap<u32, &'a String>,
+    set_aside: HashSet<String>,
+    /// By relation. There is none for one that is no carried table under the name that it had. The source also
+    /// describes each partition, but sends its changes under its table.
+    shapes: HashMap<u32, Option<Rc<Shape>>>,
+    /// The next change is to a partition that is new, and may be dropped again before anyone looks.
+    is_partition_new: bool,
     /// What has been taken from the queue.
-    taken: Position,
+    taken: Lsn,
     is_in_transaction: bool,
+    /// What the target has.
     applied: &'a Cell<Lsn>,
     /// How many of the source's transactions this follower has applied.
     pub transactions: u64,
 }
 
-/// Runs `work`, which is to call [`Follower::apply_next`], while `stream` is being received. It starts at `position`.
+/// Runs `work`, which is to call [`Follower::apply_next`], while `stream` is being received from the state's position.
 pub async fn follow<T>(
     stream: Stream,
-    position: Position,
+    state: &State,
     tables: &[Table],
     work: impl AsyncFnOnce(&mut Follower) -> Result<T>,
 ) -> Result<T> {
-    let ((sender, queue), applied) = (mpsc::channel(QUEUED_MESSAGES), &Cell::new(position.lsn));
+    let ((sender, queue), applied) = (mpsc::channel(QUEUED_MESSAGES), &Cell::new(state.position));
     let mut follower = Follower {
         queue,
         tables,
+        carried: state.tables.iter().map(|(name, carried)| (carried.oid, name)).collect(),
+        set_aside: state
+            .tables
+            .iter()
+            .filter(|(_, it)| it.is_set_aside)
+            .map(|(name, _)| name.clone())
+            .collect(),
         shapes: HashMap::new(),
-        saved: position,
-        taken: Position { changes: 0, ..position },
+        is_partition_new: false,
+        taken: state.position,
         is_in_transaction: false,
         applied,
         transactions: 0,
     };
-    tokio::select! {
+    let mut work = std::pin::pin!(work(&mut follower));
+    let error = tokio::select! {
         biased;
-        Err(error) = receive(stream, sender, applied) => Err(error.context("following the source")),
-        outcome = work(&mut follower) => outcome,
-    }
+        Err(error) = receive(stream, sender, applied) => error,
+        outcome = &mut work => return outcome,
+    };
+    // It ends when it finds the queue empty. To cancel it would leave its connections in the middle of a statement.
+    work.await.map_err(|_| error.context("following the source"))
 }
 
 impl Follower<'_> {
     /// Every transaction before this is in the target.
     pub fn applied(&self) -> Lsn {
-        self.saved.lsn
+        self.applied.get()
     }
 
-    /// Waits for the source's next word, and commits all that has come by then.
+    /// Waits for the source's next word, and commits all whole transactions that have come by then.
     pub async fn apply_next(&mut self, target: &mut Connection) -> Result<()> {
+        const LIMIT_EXCEEDED: &str = "54000";
+        let batch = self.next_batch().await?;
+        if self.taken == self.applied() && batch.is_empty() {
+            return Ok(());
+        }
+        let is_large = self.is_in_transaction;
+        self.commit(batch, target).await.map_err(|error| match error.downcast_ref::<client::Error>() {
+            Some(cause) if is_large && cause.code() == LIMIT_EXCEEDED => error.context(TooLarge),
+            _ => error,
+        })
+    }
+
+    async fn commit(&mut self, mut batch: Batch, target: &mut Connection) -> Result<()> {
+        const BEGIN: &str = "BEGIN ISOLATION LEVEL REPEATABLE READ";
+        target.run(BEGIN).await?;
+        while !batch.is_empty() && target::drop_early_objects(target).await? {
+            target.run(&format!("COMMIT; {BEGIN}")).await?;
+        }
+        let mut noted = self.applied();
+        loop {
+            state::advance(target, noted, self.taken).await?;
+            noted = self.taken;
+            batch.apply(target).await?;
+            if !self.is_in_transaction {
+                break;
+            }
+            batch = self.next_batch().await?;
+        }
+        target.run("COMMIT").await?;
+        self.applied.set(noted);
+        Ok(())
+    }
+
+    /// It ends within a transaction only if that is large.
+    async fn next_batch(&mut self) -> Result<Batch> {
         let mut batch = Batch::default();
         loop {
             let message = self.queue.recv().await.context("the stream has ended")?;
             self.take(message, &mut batch)?;
             let is_enough = match self.is_in_transaction {
-                true => batch.bytes >= DIVIDED_BYTES,
+                true => batch.bytes >= PART_BYTES,
                 false => batch.bytes >= BATCH_BYTES || self.queue.is_empty(),
             };
             if is_enough {
-                break;
+                return Ok(batch);
             }
         }
-        if self.taken <= self.saved {
-            return Ok(());
-        }
-        target.run("BEGIN").await?;
-        if !state::advance(target, self.saved, self.taken).await? {
-            let message = "an earlier commit has come through".into();
-            return Err(client::Error::Server { code: "40001".into(), message }.into());
-        }
-        batch.apply(target).await?;
-        target.run("COMMIT").await?;
-        self.saved = self.taken;
-        self.applied.set(self.saved.lsn);
-        Ok(())
     }
 
     fn take(&mut self, message: Message, batch: &mut Batch) -> Result<()> {
-        self.taken.changes += u64::from(matches!(message, Message::Row { .. } | Message::Truncate(_)));
         match message {
             Message::Begin => self.is_in_transaction = true,
             Message::Commit(end) => {
-                self.transactions += u64::from(self.taken.changes > 0);
-                self.is_in_transaction = false;
-                self.pass(end);
+                (self.taken, self.is_in_transaction) = (self.taken.max(end), false);
+                self.transactions += 1;
             }
-            Message::Keepalive(position) if !self.is_in_transaction => self.pass(position),
+            Message::Keepalive(position) if !self.is_in_transaction => self.taken = self.taken.max(position),
             Message::Keepalive(_) => {}
             Message::Relation(relation) => {
                 let name = qualified(&relation.schema, &relation.name);
-                let table = self.tables.iter().find(|table| table.name == name);
-                let shape = table.map(|table| Rc::new(Shape::new(table, &relation)));
-                self.shapes.insert(relation.id, shape.ok_or(name));
+                self.is_partition_new = !self.carried.contains_key(&relation.id)
+                    && self.tables.iter().all(|table| !table.partition_oids.contains(&relation.id));
+                let is_carried = self.carried.get(&relation.id) == Some(&&name);
+                let table = self
+                    .tables
+                    .iter()
+                    .find(|table| is_carried && table.oid == relation.id && table.name == name);
+                self.shapes.insert(relation.id, table.map(|table| Rc::new(Shape::new(table, &relation))));
             }
-            Message::Row { .. } | Message::Truncate(_) if self.taken <= self.saved => {}
             Message::Row { relation, action: Action::Insert, new: Some(new), .. } => {
-                batch.insert(self.shape(relation)?, new)
+                self.change(relation, batch, |batch, shape| batch.insert(shape, new))?
             }
-            Message::Row { relation, old, new, .. } => batch.replace(self.shape(relation)?, old, new),
+            Message::Row { relation, old, new, .. } => {
+                self.change(relation, batch, |batch, shape| batch.replace(shape, old, new))?
+            }
             Message::Truncate(relations) => {
-                relations
-                    .into_iter()
-                    .try_for_each(|relation| self.shape(relation).map(|it| batch.truncate(it)))?;
+                for relation in relations {
+                    self.change(relation, batch, |batch, shape| {
+                        batch.truncate(shape);
+                        Ok(())
+                    })?;
+                }
             }
         }
         Ok(())
     }
 
-    /// While the start of a divided transaction is still to be passed over, its place is counted from where it was.
-    fn pass(&mut self, lsn: Lsn) {
-        let is_resuming = self.taken < self.saved;
-        if lsn > self.taken.lsn && !is_resuming {
-            self.taken = Position { lsn, changes: 0 };
+    /// Has `add` put a change of `relation` into the batch, unless its table is set aside or must be so now.
+    fn change(
+        &mut self,
+        relation: u32,
+        batch: &mut Batch,
+        add: impl FnOnce(&mut Batch, &Rc<Shape>) -> Result<(), Unfollowable>,
+    ) -> Result<()> {
+        let shape = self
+            .shapes
+            .get(&relation)
+            .context("the source has sent a change of a table that it has not described")?;
+        // Any other table is new or has been replaced, which the cut-over finds out by itself.
+        let Some(&name) = self.carried.get(&relation).filter(|name| !self.set_aside.contains(**name)) else {
+            return Ok(());
+        };
+        if std::mem::take(&mut self.is_partition_new) {
+            batch.altered.push(name.clone());
         }
-    }
-
-    fn shape(&self, relation: u32) -> Result<&Rc<Shape>> {
-        match self.shapes.get(&relation) {
-            Some(Ok(shape)) => Ok(shape),
-            Some(Err(name)) => bail!("{name} has been renamed or dropped in the source"),
-            None => bail!("the source has sent a change of a table that it has not described"),
+        let added = shape.as_ref().map_or(Err("it has been renamed or dropped"), |shape| add(batch, shape));
+        if let Err(reason) = added {
+            eprintln!(
+                "{name} is no longer followed, since {reason}. It will be copied again at the cut-over."
+            );
+            self.set_aside.insert(name.clone());
+            batch.set_aside(name);
         }
+        Ok(())
     }
 }
 

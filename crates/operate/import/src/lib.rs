@@ -4,27 +4,29 @@
 //! nothing of its own, and after a kill or a lost connection it simply begins again and finds its place.
 //!
 //! ```text
-//! check ──▶ schema ──▶ copy ──▶ compare ──▶ follow ──▶ switch ──▶ validate, compare, clean up
-//!           └───────── the target is read-only ─────────┘ └── it takes writes ──▶
+//! check ──▶ schema ──▶ copy ──▶ compare ──▶ follow ──▶ close ──▶ drain ──▶ compare ──▶ switch ──▶ clean up, validate
+//! └─────────────── the source takes writes ────────┘   └──── neither side does ────┘   └── the target does ──▶
 //! ```
 //!
 //! It is a client of both sides, and must never know anything of the cluster but PostgreSQL's protocol.
 
 mod compare;
 mod copy;
+mod fence;
 mod follow;
 mod schema;
 mod source;
 mod sql;
 mod state;
 mod steps;
+mod target;
 
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use client::{Connection, Url, within};
 
-use crate::steps::Import;
+use crate::steps::{Import, Memory};
 
 const CONNECT_LIMIT: Duration = Duration::from_secs(10);
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
@@ -62,7 +64,7 @@ pub struct Arguments {
     /// After the copy, go on applying the source's changes until the cut-over
     #[arg(long)]
     follow: bool,
-    /// End an import that follows: make the source read-only, apply its last changes, and open the target to writes
+    /// End an import that follows: close the source to writes, apply its last changes, compare, and open the target to writes
     #[arg(long, conflicts_with = "check")]
     cut_over: bool,
     /// Cut over although the source's schema has changed since the import began, because the target has the same changes
@@ -74,7 +76,7 @@ pub struct Arguments {
     /// Go ahead without the objects that cannot be carried over
     #[arg(long)]
     skip_unsupported: bool,
-    /// Do not read both sides again to compare them
+    /// Do not read both sides again to compare them. With --cut-over, only the tables that were altered are compared
     #[arg(long)]
     no_compare: bool,
     /// How many pieces are copied or compared at once
@@ -85,20 +87,25 @@ pub struct Arguments {
     piece_size: u32,
 }
 
-pub fn run(arguments: Arguments) -> Result<()> {
+pub fn run(mut arguments: Arguments) -> Result<()> {
+    for url in arguments.to.iter_mut().chain([&mut arguments.from]) {
+        *url = url.clone().with_libpqs_default_tls().map_err(anyhow::Error::msg)?;
+    }
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
         // Nothing has been done yet, so a mistake in a URL is not worth waiting out.
         drop((arguments.connect_to_source().await?, arguments.connect_to_target(0).await?));
-        let mut outage_began = None;
+        let (mut outage_began, memory) = (None, Memory::default());
         loop {
             let began = Instant::now();
-            let error = match async { Import::open(&arguments).await?.run().await }.await {
+            let error = match async { Import::open(&arguments, &memory).await?.run().await }.await {
                 Err(error) if is_passing(&error) => error,
                 outcome => return outcome,
             };
             outage_began.take_if(|_| began.elapsed() > 2 * CONNECT_LIMIT * arguments.to.len() as u32);
             if outage_began.get_or_insert_with(Instant::now).elapsed() > OUTAGE_LIMIT {
-                return Err(error.context("giving up for now; the same command resumes the import"));
+                return Err(error.context(
+                    "giving up for now. The same command resumes the import, and a source that was closed stays so",
+                ));
             }
             eprintln!("Trying again, after this: {error:#}");
             if error.downcast_ref().is_some_and(client::Error::is_retryable) {
@@ -116,6 +123,11 @@ fn is_passing(error: &anyhow::Error) -> bool {
     const SLOT_IN_USE: &str = "55006";
     let cause = error.downcast_ref::<client::Error>();
     cause.is_some_and(|cause| cause.is_retryable() || cause.leaves_doubt() || cause.code() == SLOT_IN_USE)
+}
+
+/// Makes the import begin again and find its place.
+fn passing(message: &str) -> anyhow::Error {
+    client::Error::Server { code: "40001".into(), message: message.into() }.into()
 }
 
 fn with_settings(url: &Url) -> Url {

@@ -2,6 +2,8 @@
 //!
 //! Nothing here knows what the target supports. Each statement is tried there, in a transaction that is rolled back.
 
+pub mod routines;
+
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, ensure};
@@ -10,8 +12,10 @@ use pg_query::NodeEnum;
 use pg_query::protobuf::{AlterTableStmt, AlterTableType, ConstrType};
 use xxhash_rust::xxh3::xxh3_64;
 
+use self::routines::Guarded;
 use crate::source::Table;
 use crate::sql::{identifier, qualified};
+use crate::{SETTINGS, fence, target};
 
 /// When a statement is run.
 #[derive(Clone, Copy, Debug, PartialEq, PartialOrd, Eq, Ord)]
@@ -28,9 +32,19 @@ pub enum Stage {
 pub struct Statement {
     pub stage: Stage,
     pub text: String,
+    /// The text of the statement whose foreign key this one validates.
+    validates: Option<String>,
 }
 
 impl Statement {
+    fn new(stage: Stage, text: impl Into<String>) -> Statement {
+        Statement { stage, text: text.into(), validates: None }
+    }
+
+    pub fn checksum(&self) -> String {
+        checksum(&self.text)
+    }
+
     /// Its first line, for a report.
     pub fn summary(&self) -> String {
         let words: Vec<_> = self.text.split_whitespace().collect();
@@ -46,9 +60,18 @@ pub type Outline = BTreeMap<String, String>;
 /// It also has the file of each partition, because the stream lacks the rows that come or go when one is attached,
 /// detached, dropped or truncated.
 pub fn outline(statements: &[Statement], tables: &[Table]) -> Outline {
-    let entry = |text: &str, summary| (format!("{:016x}", xxh3_64(text.as_bytes())), summary);
-    let files = tables.iter().flat_map(|table| &table.partition_files).map(|it| entry(it, it.clone()));
-    statements.iter().map(|it| entry(&it.text, it.summary())).chain(files).collect()
+    let files = tables.iter().flat_map(|table| &table.partition_files).map(|it| (checksum(it), it.clone()));
+    statements.iter().map(|it| (it.checksum(), it.summary())).chain(files).collect()
+}
+
+/// `outline` without the files of its partitions.
+pub fn without_files(mut outline: Outline) -> Outline {
+    outline.retain(|_, summary| !summary.starts_with("the partition "));
+    outline
+}
+
+fn checksum(text: &str) -> String {
+    format!("{:016x}", xxh3_64(text.as_bytes()))
 }
 
 /// A line for each statement that only one of the two has.
@@ -60,10 +83,21 @@ pub fn differences(old: &Outline, new: &Outline) -> String {
     only_in("before", old, new) + &only_in("now", new, old)
 }
 
-/// In the order in which they are to be run.
-pub async fn dump(source: &Url, tables: &[Table]) -> Result<Vec<Statement>> {
+/// In the order in which they are to be run. The schema is that of `snapshot`, or else that of now.
+pub async fn dump(
+    source: &mut Connection,
+    url: &Url,
+    tables: &[Table],
+    snapshot: Option<&str>,
+) -> Result<Vec<Statement>> {
+    let guarded = routines::guarded(source).await?;
+    // Its own `SET`s are not carried over, so it must write its constants as the importer's sessions read them.
+    let options = SETTINGS.map(|(name, value)| format!("-c {name}={}", value.replace(' ', "\\ "))).join(" ");
     let mut pg_dump = tokio::process::Command::new("pg_dump");
-    pg_dump.envs(source.environment()).args([
+    pg_dump.env("PGOPTIONS", options).env("PGAPPNAME", "ledgerline import");
+    pg_dump.args(snapshot.map(|snapshot| format!("--snapshot={snapshot}")));
+    pg_dump.envs(url.environment()).args([
+        "--exclude-schema=ledgerline_import",
         "--schema-only",
         "--encoding=UTF8",
         "--no-password",
@@ -82,10 +116,10 @@ pub async fn dump(source: &Url, tables: &[Table]) -> Result<Vec<Statement>> {
         .await
         .context("running pg_dump, which must be installed and no older than the source")?;
     ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr).trim());
-    translate(&String::from_utf8(output.stdout)?)
+    translate(&String::from_utf8(output.stdout)?, &guarded)
 }
 
-fn translate(dump: &str) -> Result<Vec<Statement>> {
+fn translate(dump: &str, guarded: &[Guarded]) -> Result<Vec<Statement>> {
     // These two are for psql.
     let is_sql = |line: &&str| !line.starts_with("\\restrict ") && !line.starts_with("\\unrestrict ");
     let dump: String = dump.split_inclusive('\n').filter(is_sql).collect();
@@ -95,7 +129,7 @@ fn translate(dump: &str) -> Result<Vec<Statement>> {
         while let Some((_, rest)) = text.split_once('\n').filter(|_| text.starts_with("--")) {
             text = rest.trim_start();
         }
-        let one = |stage| vec![Statement { stage, text: text.into() }];
+        let one = |stage| vec![Statement::new(stage, text)];
         statements.extend(match raw.stmt.and_then(|node| node.node).context("an empty statement")? {
             NodeEnum::VariableSetStmt(_) | NodeEnum::SelectStmt(_) | NodeEnum::CreateStatsStmt(_) => {
                 Vec::new()
@@ -103,9 +137,24 @@ fn translate(dump: &str) -> Result<Vec<Statement>> {
             NodeEnum::CreateStmt(mut create) if create.partspec.is_some() => {
                 create.partspec = None;
                 let text = NodeEnum::CreateStmt(create).deparse(Default::default())?;
-                vec![Statement { stage: Stage::BeforeCopy, text }]
+                vec![Statement::new(Stage::BeforeCopy, text)]
             }
             NodeEnum::AlterTableStmt(alter) => translate_alteration(&alter, text),
+            NodeEnum::CreateFunctionStmt(create) => match guarded.iter().find(|it| it.is_created_by(text)) {
+                Some(routine) => {
+                    vec![Statement::new(Stage::BeforeCopy, format!("{text}; {}", routine.statements()))]
+                }
+                None => {
+                    // `pg_dump` never writes SECURITY INVOKER.
+                    let is_definer = create.options.iter().any(
+                        |option| matches!(&option.node, Some(NodeEnum::DefElem(it)) if it.defname == "security"),
+                    );
+                    ensure!(!is_definer, "this has changed meanwhile, so run the command again: {text}");
+                    one(Stage::BeforeCopy)
+                }
+            },
+            NodeEnum::CreateTrigStmt(trigger) if trigger.trigname == fence::TRIGGER => Vec::new(),
+            NodeEnum::CreateEventTrigStmt(trigger) if trigger.trigname == fence::TRIGGER => Vec::new(),
             NodeEnum::CreateTrigStmt(_) => one(Stage::AtSwitch),
             NodeEnum::CommentStmt(_) => one(Stage::Afterwards),
             _ => one(Stage::BeforeCopy),
@@ -118,7 +167,7 @@ fn translate(dump: &str) -> Result<Vec<Statement>> {
 /// `pg_dump` makes one change with each statement.
 fn translate_alteration(alter: &AlterTableStmt, text: &str) -> Vec<Statement> {
     use AlterTableType::*;
-    let one = |stage| vec![Statement { stage, text: text.into() }];
+    let one = |stage| vec![Statement::new(stage, text)];
     let (Some(table), Some(NodeEnum::AlterTableCmd(command))) =
         (&alter.relation, alter.cmds.first().and_then(|command| command.node.as_ref()))
     else {
@@ -127,18 +176,16 @@ fn translate_alteration(alter: &AlterTableStmt, text: &str) -> Vec<Statement> {
     match (command.subtype(), command.def.as_ref().and_then(|definition| definition.node.as_ref())) {
         // These tune PostgreSQL's own storage, planner or replication, and change no answer.
         (AtSetStatistics | AtSetStorage | AtSetOptions | AtClusterOn | AtReplicaIdentity, _) => Vec::new(),
+        (AtEnableAlwaysTrig, _) if command.name == fence::TRIGGER => Vec::new(),
         (AtEnableTrig | AtDisableTrig | AtEnableAlwaysTrig | AtEnableReplicaTrig, _) => one(Stage::AtSwitch),
         (_, Some(NodeEnum::Constraint(constraint))) if constraint.skip_validation => one(Stage::AtSwitch),
         (_, Some(NodeEnum::Constraint(constraint))) if constraint.contype() == ConstrType::ConstrForeign => {
             let (table, name) =
                 (qualified(&table.schemaname, &table.relname), identifier(&constraint.conname));
-            vec![
-                Statement { stage: Stage::AtSwitch, text: format!("{text} NOT VALID") },
-                Statement {
-                    stage: Stage::Afterwards,
-                    text: format!("ALTER TABLE {table} VALIDATE CONSTRAINT {name}"),
-                },
-            ]
+            let key = Statement::new(Stage::AtSwitch, format!("{text} NOT VALID"));
+            let text = format!("ALTER TABLE {table} VALIDATE CONSTRAINT {name}");
+            let validation = Statement { stage: Stage::Afterwards, text, validates: Some(key.text.clone()) };
+            vec![key, validation]
         }
         _ => one(Stage::BeforeCopy),
     }
@@ -157,7 +204,17 @@ pub async fn try_out(
 ) -> Result<Vec<(Statement, String)>> {
     let mut refused = Vec::new();
     begin(target).await?;
+    for statement in target::early_objects(target).await? {
+        target.run(&statement).await?;
+    }
     for statement in std::mem::take(statements) {
+        // To try it would read the rows.
+        if let Some(key) = &statement.validates {
+            if statements.iter().any(|kept| kept.text == *key) {
+                statements.push(statement);
+            }
+            continue;
+        }
         target.run("SAVEPOINT trial").await?;
         match target.run(&statement.text).await {
             Ok(_) => statements.push(statement),

@@ -1,11 +1,11 @@
 //! What the importer needs to know of the source, and the few things that it makes there.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use client::Connection;
 use client::replication::Lsn;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::sql::{self, IS_USERS, identifier, literal, qualified};
 
@@ -14,16 +14,21 @@ const LOCK: u32 = 0x4c4c_494d;
 /// How long a snapshot is held for an importer that has stopped. Meanwhile the source cannot vacuum what it can see.
 const SNAPSHOT_LEASE: &str = "1 hour";
 pub const PAGE_BYTES: u64 = 8192;
-const POLL: Duration = Duration::from_millis(10);
 
 /// A table, with all its partitions if it has any. Names are quoted.
 #[derive(Default)]
 pub struct Table {
     pub name: String,
-    /// Those that are not generated.
+    pub oid: u32,
+    /// Changes whenever rows may have come, gone or changed without a word in the stream.
+    pub fingerprint: u64,
+    /// Those that are not generated. The stream has no others.
     pub columns: Vec<String>,
+    pub generated_columns: Vec<String>,
+    /// Empty unless it tells the stream's rows apart: none of it is generated, and it holds after every row.
     pub primary_key: Vec<String>,
     pub partitions: Vec<String>,
+    pub partition_oids: Vec<u32>,
     /// Says for each partition which file has its rows.
     pub partition_files: Vec<String>,
     /// The table itself, or those of its partitions that hold rows, each with its number of pages.
@@ -35,59 +40,125 @@ pub struct Table {
 }
 
 impl Table {
+    pub fn all_columns(&self) -> impl Iterator<Item = &String> {
+        self.columns.iter().chain(&self.generated_columns)
+    }
+
     pub fn pages(&self) -> u64 {
         self.parts.iter().map(|(_, pages)| pages).sum()
     }
 }
 
-pub async fn tables(source: &mut Connection) -> Result<Vec<Table>> {
+/// The columns of a table or of a partition.
+#[derive(Default)]
+struct Columns {
+    stored: Vec<String>,
+    generated: Vec<String>,
+    primary_key: Vec<String>,
+    /// Those of its replica identity, if that is an index.
+    identity: Vec<String>,
+    /// The number, name and type of each.
+    definitions: String,
+}
+
+impl Columns {
+    /// None of `key` if the stream lacks some of it.
+    fn streamed<'a>(&self, key: &'a [String]) -> &'a [String] {
+        if key.iter().all(|column| self.stored.contains(column)) { key } else { &[] }
+    }
+}
+
+/// By the table's oid.
+async fn columns(source: &mut Connection) -> Result<BTreeMap<String, Columns>> {
     let query = format!(
-        "SELECT n.nspname, c.relname, rn.nspname, r.relname, c.relkind, c.relpersistence,
-                pg_relation_size(c.oid), pg_table_size(c.oid), c.relfilenode,
-                c.relreplident = 'f' OR pg_get_replica_identity_index(c.oid) IS NOT NULL
+        "SELECT c.oid, a.attname, a.attgenerated, a.attnum = ANY ((p.indkey::int2[])[0:p.indnkeyatts - 1]),
+                a.attnum = ANY ((i.indkey::int2[])[0:i.indnkeyatts - 1]),
+                (a.attnum, a.attname, a.atttypid, a.atttypmod, a.attgenerated)
+           FROM pg_attribute a JOIN pg_class c ON c.oid = a.attrelid JOIN pg_namespace n ON n.oid = c.relnamespace
+           LEFT JOIN pg_index p ON p.indrelid = c.oid AND p.indisprimary AND p.indimmediate
+           LEFT JOIN pg_index i ON i.indrelid = c.oid AND i.indimmediate AND i.indisvalid
+                 AND CASE c.relreplident WHEN 'd' THEN i.indisprimary WHEN 'i' THEN i.indisreplident END
+          WHERE c.relkind IN ('r', 'p') AND {IS_USERS} AND a.attnum > 0 AND NOT a.attisdropped
+          ORDER BY a.attnum"
+    );
+    let mut all = BTreeMap::<String, Columns>::new();
+    for [oid, name, generated, is_key, is_identity, definition] in sql::rows(source, &query).await? {
+        let (columns, name) = (all.entry(oid).or_default(), identifier(&name));
+        columns.primary_key.extend((is_key == "t").then(|| name.clone()));
+        columns.identity.extend((is_identity == "t").then(|| name.clone()));
+        if generated.is_empty() { &mut columns.stored } else { &mut columns.generated }.push(name);
+        columns.definitions += &definition;
+    }
+    Ok(all)
+}
+
+pub async fn tables(source: &mut Connection) -> Result<Vec<Table>> {
+    // Each table comes before its partitions. One that is dropped meanwhile has no size. The last column changes
+    // when a column is added, a partition attached or a table published, even if that is undone or merely repeated.
+    let query = format!(
+        "SELECT n.nspname, c.relname, c.oid, rn.nspname, r.relname, c.relkind, c.relpersistence,
+                coalesce(pg_relation_size(c.oid), 0), coalesce(pg_table_size(c.oid), 0), c.relfilenode, c.relreplident,
+                (c.relnatts, ARRAY(SELECT xmin FROM pg_inherits WHERE inhrelid = c.oid),
+                 ARRAY(SELECT m.oid FROM pg_publication_rel m JOIN pg_publication p ON p.oid = m.prpubid
+                        WHERE m.prrelid = c.oid AND p.pubname ~ '^ledgerline_import_' ORDER BY 1))
            FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
            JOIN pg_class r ON r.oid = coalesce(pg_partition_root(c.oid), c.oid)
            JOIN pg_namespace rn ON rn.oid = r.relnamespace
-          WHERE c.relkind IN ('r', 'p') AND {IS_USERS} ORDER BY 1, 2"
+          WHERE c.relkind IN ('r', 'p') AND {IS_USERS} ORDER BY c.oid <> r.oid, 1, 2"
     );
-    let mut tables = BTreeMap::<String, Table>::new();
-    for [schema, name, root_schema, root, kind, persistence, heap_bytes, bytes, file, has_identity] in
-        sql::rows(source, &query).await?
+    let rows = sql::rows(source, &query).await?;
+    let mut columns = columns(source).await?;
+    // Each with the columns by which the stream tells its rows apart.
+    let mut tables = BTreeMap::<String, (Table, Vec<String>)>::new();
+    for [
+        schema,
+        name,
+        oid,
+        root_schema,
+        root,
+        kind,
+        persistence,
+        heap_bytes,
+        bytes,
+        file,
+        identity,
+        history,
+    ] in rows
     {
         let (name, root) = (qualified(&schema, &name), qualified(&root_schema, &root));
-        let table = tables.entry(root.clone()).or_insert_with(|| Table { name: root, ..Table::default() });
-        if name != table.name {
+        let own = columns.remove(&oid).unwrap_or_default();
+        let (table, key) = tables.entry(root.clone()).or_default();
+        let has_identity = if name == root {
+            (table.name, table.oid) = (root, oid.parse()?);
+            (table.columns, table.generated_columns) = (own.stored.clone(), own.generated.clone());
+            table.primary_key = own.streamed(&own.primary_key).to_vec();
+            let identity = own.streamed(&own.identity);
+            *key = if identity.is_empty() { &table.primary_key } else { identity }.to_vec();
+            !identity.is_empty()
+        } else {
             table.partitions.push(name.clone());
+            table.partition_oids.push(oid.parse()?);
             table.partition_files.push(format!("the partition {name}, in file {file}"));
-        }
+            // Its old rows are logged by its own identity, but sent as if by its table's.
+            kind == "p" || !key.is_empty() && key.iter().all(|column| own.identity.contains(column))
+        };
+        let facts = format!("{oid} {file} {identity} {history} {:?} {}", own.identity, own.definitions);
+        table.fingerprint = xxh3_64_with_seed(facts.as_bytes(), table.fingerprint);
         table.bytes += bytes.parse::<u64>()?;
         if persistence == "u" {
             table.obstacles.push(format!("{name} is unlogged. Run: ALTER TABLE {name} SET LOGGED"));
         }
-        // Publishing such a table would make the application's updates of it fail.
-        if has_identity != "t" {
-            table
-                .obstacles
-                .push(format!("{name} has no primary key. Run: ALTER TABLE {name} REPLICA IDENTITY FULL"));
+        // Publishing such a table would make the application's updates of it fail, or hide which row they changed.
+        if !has_identity && identity != "f" {
+            table.obstacles.push(format!(
+                "{name} has no primary key that its changes can be followed by. Run: ALTER TABLE {name} REPLICA IDENTITY FULL"
+            ));
         }
         if kind == "r" {
             table.parts.push((name, heap_bytes.parse::<u64>()?.div_ceil(PAGE_BYTES)));
         }
     }
-    let query = format!(
-        "SELECT n.nspname, c.relname, a.attname, a.attnum = ANY (i.indkey)
-           FROM pg_attribute a JOIN pg_class c ON c.oid = a.attrelid JOIN pg_namespace n ON n.oid = c.relnamespace
-           LEFT JOIN pg_index i ON i.indrelid = c.oid AND i.indisprimary
-          WHERE c.relkind IN ('r', 'p') AND {IS_USERS} AND a.attnum > 0 AND NOT a.attisdropped AND a.attgenerated = ''
-          ORDER BY a.attnum"
-    );
-    for [schema, name, column, is_key] in sql::rows(source, &query).await? {
-        if let Some(table) = tables.get_mut(&qualified(&schema, &name)) {
-            table.primary_key.extend((is_key == "t").then(|| identifier(&column)));
-            table.columns.push(identifier(&column));
-        }
-    }
-    Ok(tables.into_values().collect())
+    Ok(tables.into_values().map(|(table, _)| table).collect())
 }
 
 /// Tells this database from any other.
@@ -131,11 +202,16 @@ pub async fn obstacles(source: &mut Connection, tables: &[&Table], follows: bool
                 "The user must be a superuser, or own the database and have REPLICATION and pg_signal_backend.".into(),
             ),
         ]);
-        tests.extend(tables.iter().map(|table| {
-            let owner =
-                format!("(SELECT relowner FROM pg_class WHERE oid = {}::regclass)", literal(&table.name));
-            (format!("pg_has_role({owner}, 'USAGE')"), format!("Only its owner can publish {}.", table.name))
-        }));
+        tests.extend(tables.iter().flat_map(|table| table.partitions.iter().chain([&table.name])).map(
+            |name| {
+                let owner =
+                    format!("(SELECT relowner FROM pg_class WHERE oid = {}::regclass)", literal(name));
+                (
+                    format!("pg_has_role({owner}, 'USAGE')"),
+                    format!("Only its owner can publish and close {name}."),
+                )
+            },
+        ));
     }
     let mut obstacles: Vec<_> =
         tables.iter().filter(|_| follows).flat_map(|table| table.obstacles.clone()).collect();
@@ -149,12 +225,13 @@ pub async fn obstacles(source: &mut Connection, tables: &[&Table], follows: bool
 
 /// What is not carried over and is no statement of the schema, each in a sentence.
 pub async fn remarks(source: &mut Connection, target: &mut Connection) -> Result<Vec<String>> {
-    let query = "SELECT datcollate, (SELECT count(*) FROM pg_largeobject_metadata),
+    let query = "SELECT datcollate, datctype, (SELECT count(*) FROM pg_largeobject_metadata),
                         (SELECT count(*) FROM pg_db_role_setting WHERE setdatabase = d.oid)
                    FROM pg_database d WHERE datname = current_database()";
-    let [collation, large_objects, settings] = sql::row(source, query).await?;
-    let [target_collation] =
-        sql::row(target, "SELECT datcollate FROM pg_database WHERE datname = current_database()").await?;
+    let [collation, letters, large_objects, settings] = sql::row(source, query).await?;
+    let query = "SELECT datcollate, datctype FROM pg_database WHERE datname = current_database()";
+    let [target_collation, target_letters] = sql::row(target, query).await?;
+    let is_ascii = |name: &str| matches!(name, "C" | "POSIX");
     let is_by_bytes = |name: &str| name == "POSIX" || name.split('.').next() == Some("C");
     let remarks = [
         (
@@ -164,6 +241,12 @@ pub async fn remarks(source: &mut Connection, target: &mut Connection) -> Result
         (
             collation != target_collation && !(is_by_bytes(&collation) && is_by_bytes(&target_collation)),
             format!("Text is sorted by {collation} in the source, and by {target_collation} in the target."),
+        ),
+        (
+            is_ascii(&letters) != is_ascii(&target_letters),
+            format!(
+                "lower() and upper() go by {letters} in the source, and by {target_letters} in the target."
+            ),
         ),
         (large_objects != "0", format!("{large_objects} large objects are not carried over.")),
         (settings != "0", "Settings made by ALTER DATABASE or ALTER ROLE are not carried over.".into()),
@@ -220,8 +303,8 @@ pub async fn release_snapshot(source: &mut Connection, name: &str) -> Result<()>
 
 /// Changes to a partition come under the name of its table, also those to a partition that is added later.
 pub async fn publish(source: &mut Connection, name: &str, tables: &[&String]) -> Result<()> {
-    let members =
-        if tables.is_empty() { String::new() } else { format!("FOR TABLE ONLY {}", sql::list(tables)) };
+    let each_alone = sql::list(tables.iter().map(|table| format!("ONLY {table}")));
+    let members = if tables.is_empty() { String::new() } else { format!("FOR TABLE {each_alone}") };
     source.run(&format!("CREATE PUBLICATION {name} {members} WITH (publish_via_partition_root)")).await?;
     Ok(())
 }
@@ -240,41 +323,28 @@ pub async fn clean_up(source: &mut Connection, name: &str) -> Result<()> {
     Ok(())
 }
 
-/// Makes the database read-only for new sessions, and ends the others. Returns a position after their last commit.
-pub async fn stop_writes(source: &mut Connection) -> Result<Lsn> {
-    set_read_only(source, true).await?;
-    let fenced_at = sql::value(source, "SELECT clock_timestamp()").await?;
-    let writers = format!(
-        "FROM pg_stat_activity WHERE datname = current_database() AND application_name <> 'ledgerline import'
-          AND backend_type IN ('client backend', 'logical replication worker') AND backend_start <= '{fenced_at}'"
-    );
-    // A session that is starting up is listed under its database only once it has read its settings.
-    for _ in 0..2 {
-        while source.run(&format!("SELECT pg_terminate_backend(pid) {writers}")).await? > 0 {
-            tokio::time::sleep(POLL).await;
-        }
-        tokio::time::sleep(POLL * 10).await;
-    }
-    // Its commit also flushes those that did not wait for the disk.
-    let marker =
-        "SET synchronous_commit = local; SELECT pg_logical_emit_message(true, 'ledgerline import', '')";
-    Ok(sql::value(source, marker).await?.parse()?)
-}
-
-/// For the sessions that are opened from now on. It serves for the target too.
-pub async fn set_read_only(connection: &mut Connection, is_read_only: bool) -> Result<()> {
+/// It affects the sessions that are opened from then on, and serves for the target too.
+pub async fn read_only_statement(connection: &mut Connection, is_read_only: bool) -> Result<String> {
     let database = identifier(&sql::value(connection, "SELECT current_database()").await?);
     let change = if is_read_only {
         "SET default_transaction_read_only = on"
     } else {
         "RESET default_transaction_read_only"
     };
-    connection.run(&format!("ALTER DATABASE {database} {change}")).await?;
-    Ok(())
+    Ok(format!("ALTER DATABASE {database} {change}"))
 }
 
-/// How many bytes of the source's log come after `position`.
-pub async fn lag_bytes(source: &mut Connection, position: Lsn) -> Result<u64> {
-    let end: Lsn = sql::value(source, "SELECT pg_current_wal_flush_lsn()").await?.parse()?;
-    Ok(end.0.saturating_sub(position.0))
+pub async fn end_of_log(source: &mut Connection) -> Result<Lsn> {
+    Ok(sql::value(source, "SELECT pg_current_wal_flush_lsn()").await?.parse()?)
+}
+
+/// Where the slot `name` would begin. Asked for an earlier position, PostgreSQL silently begins there too.
+pub async fn start_of_slot(source: &mut Connection, name: &str) -> Result<Lsn> {
+    let slot = format!("FROM pg_replication_slots WHERE slot_name = {}", literal(name));
+    let rows =
+        sql::rows(source, &format!("SELECT confirmed_flush_lsn {slot} AND wal_status <> 'lost'")).await?;
+    let [start] = rows.first().context(
+        "the source has dropped the import's slot or its log. Give up with --abandon, and begin again",
+    )?;
+    Ok(start.parse()?)
 }

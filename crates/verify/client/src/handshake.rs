@@ -23,9 +23,13 @@ const PROBE_EVERY: Duration = Duration::from_secs(1);
 const MOST_PROBES: u32 = 120;
 
 pub(crate) async fn open(url: &Url) -> Result<Wire> {
-    match start(url, matches!(url.tls, Tls::Required | Tls::Verified)).await {
-        Err(refusal) if refusal.code() == "28000" && url.tls == Tls::IfDemanded => {
+    match start(url, !matches!(url.tls(), Tls::Never | Tls::IfDemanded)).await {
+        Err(refusal) if refusal.code() == "28000" && url.tls() == Tls::IfDemanded => {
             start(url, true).await.map_err(|error| if error.is_disconnection() { refusal } else { error })
+        }
+        // The server may admit this user only without TLS.
+        Err(refusal) if refusal.code() == "28000" && url.tls() == Tls::IfOffered => {
+            start(url, false).await.map_err(|_| refusal)
         }
         result => result,
     }
@@ -101,8 +105,10 @@ async fn encrypt(mut socket: TcpStream, url: &Url) -> Result<Box<dyn Stream>> {
     let mut request = bytes::BytesMut::new();
     frontend::ssl_request(&mut request);
     socket.write_all(&request).await?;
-    if socket.read_u8().await? != b'S' {
-        return Err(Error::protocol("the server does not offer TLS"));
+    match socket.read_u8().await? {
+        b'S' => {}
+        b'N' if url.tls() == Tls::IfOffered => return Ok(Box::new(socket)),
+        _ => return Err(Error::protocol("the server does not offer TLS")),
     }
     let configuration = configure(url).map_err(|problem| Error::protocol(format!("TLS: {problem}")))?;
     let name = ServerName::try_from(url.host.clone()).map_err(|error| Error::protocol(error.to_string()))?;
@@ -122,7 +128,7 @@ fn configure(url: &Url) -> std::result::Result<ClientConfig, Box<dyn std::error:
             }
             builder.with_root_certificates(roots)
         }
-        None if url.tls == Tls::Verified => return Err("verifying the server takes sslrootcert".into()),
+        None if url.tls() == Tls::Verified => return Err("verifying the server takes sslrootcert".into()),
         None => builder.dangerous().with_custom_certificate_verifier(anyone),
     };
     Ok(builder.with_no_client_auth())

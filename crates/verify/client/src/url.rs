@@ -15,7 +15,8 @@ pub struct Url {
     pub(crate) user: String,
     pub(crate) password: Option<String>,
     pub(crate) database: String,
-    pub(crate) tls: Tls,
+    /// If the URL says.
+    tls: Option<Tls>,
     pub(crate) root_certificate: Option<PathBuf>,
     pub(crate) keepalives: bool,
     /// For the first message of a session.
@@ -24,8 +25,8 @@ pub struct Url {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Tls {
-    /// Unlike libpq's default, which a benchmark must not pay for unawares: only if the server insists.
     IfDemanded,
+    IfOffered,
     Never,
     /// Encrypted. The server is also verified if a root certificate is named.
     Required,
@@ -55,7 +56,7 @@ impl FromStr for Url {
             user: decode(user),
             password,
             database: decode(if database.is_empty() { user } else { database }),
-            tls: Tls::IfDemanded,
+            tls: None,
             root_certificate: None,
             keepalives: false,
             settings: Vec::new(),
@@ -85,9 +86,25 @@ impl Url {
         Url { keepalives: true, ..self }
     }
 
+    /// What the URL does not say about TLS comes from `PGSSLMODE` and `PGSSLROOTCERT`, or else it is preferred.
+    pub fn with_libpqs_default_tls(mut self) -> Result<Url, String> {
+        if self.tls.is_none() {
+            self.set(&format!("sslmode={}", std::env::var("PGSSLMODE").unwrap_or("prefer".into())))?;
+        }
+        self.root_certificate =
+            self.root_certificate.or(std::env::var_os("PGSSLROOTCERT").map(PathBuf::from));
+        Ok(self)
+    }
+
+    /// The default is not libpq's, which a benchmark must not pay for unawares.
+    pub(crate) fn tls(&self) -> Tls {
+        self.tls.unwrap_or(Tls::IfDemanded)
+    }
+
     /// The same as libpq's environment variables, for a program that uses another driver.
     pub fn environment(&self) -> Vec<(&'static str, String)> {
-        let mode = match self.tls {
+        let mode = match self.tls() {
+            Tls::IfOffered => "prefer",
             Tls::IfDemanded => "allow",
             Tls::Never => "disable",
             Tls::Required => "require",
@@ -113,10 +130,11 @@ impl Url {
 
     fn set(&mut self, option: &str) -> Result<(), String> {
         match option.split_once('=').unwrap_or((option, "")) {
-            ("sslmode", "disable") => self.tls = Tls::Never,
-            ("sslmode", "allow" | "prefer") => self.tls = Tls::IfDemanded,
-            ("sslmode", "require") => self.tls = Tls::Required,
-            ("sslmode", "verify-ca" | "verify-full") => self.tls = Tls::Verified,
+            ("sslmode", "disable") => self.tls = Some(Tls::Never),
+            ("sslmode", "allow") => self.tls = Some(Tls::IfDemanded),
+            ("sslmode", "prefer") => self.tls = Some(Tls::IfOffered),
+            ("sslmode", "require") => self.tls = Some(Tls::Required),
+            ("sslmode", "verify-ca" | "verify-full") => self.tls = Some(Tls::Verified),
             ("sslrootcert", path) => self.root_certificate = Some(decode(path).into()),
             ("host", host) => self.host = decode(host),
             ("password", password) => self.password = Some(decode(password)),

@@ -10,14 +10,17 @@ use anyhow::{Context, Result, ensure};
 use client::Connection;
 use client::replication::{Field, Relation};
 
-use super::size_bytes;
+use super::{Unapplied, size_bytes};
 use crate::source::Table;
 use crate::sql::{self, identifier, literal};
+use crate::state;
 
 /// Keeps each statement's text short enough to be parsed at once.
 const KEYS_PER_STATEMENT: usize = 1000;
 
 type Row = Vec<Field>;
+/// Why the stream does not say what became of a table's rows, as the end of a sentence.
+pub type Unfollowable = &'static str;
 
 /// A table, as the source's stream last described it. Names are quoted.
 #[derive(PartialEq)]
@@ -35,7 +38,12 @@ impl Shape {
             true => table.primary_key.contains(&columns[place]),
             false => relation.columns[place].1,
         };
-        Shape { table: table.name.clone(), key: (0..columns.len()).filter(is_key).collect(), columns }
+        let mut key: Vec<_> = (0..columns.len()).filter(is_key).collect();
+        // The primary key is that of now, and some of its columns may be younger than these changes.
+        if relation.has_full_identity && key.len() < table.primary_key.len() {
+            key.clear();
+        }
+        Shape { table: table.name.clone(), key, columns }
     }
 
     fn key_of(&self, row: &Row) -> Row {
@@ -60,10 +68,22 @@ struct Changes {
 pub struct Batch {
     /// By table. There are several only if its columns change meanwhile.
     tables: BTreeMap<String, Vec<Changes>>,
+    set_aside: Vec<String>,
+    /// The tables that have a new partition.
+    pub altered: Vec<String>,
     pub bytes: usize,
 }
 
 impl Batch {
+    pub fn is_empty(&self) -> bool {
+        self.tables.is_empty() && self.set_aside.is_empty()
+    }
+
+    pub fn set_aside(&mut self, table: &str) {
+        self.tables.remove(table);
+        self.set_aside.push(table.into());
+    }
+
     fn changes_of(&mut self, shape: &Rc<Shape>) -> &mut Changes {
         let all = self.tables.entry(shape.table.clone()).or_default();
         if all.last().is_none_or(|last| last.shape != *shape) {
@@ -78,13 +98,18 @@ impl Batch {
         self.changes_of(shape).truncates = true;
     }
 
-    pub fn insert(&mut self, shape: &Rc<Shape>, new: Row) {
+    pub fn insert(&mut self, shape: &Rc<Shape>, new: Row) -> Result<(), Unfollowable> {
         self.bytes += size_bytes(&new);
-        self.changes_of(shape).add(new, None);
+        self.changes_of(shape).add(new, None)
     }
 
     /// An update, or with no `new` row a delete. `old` may be missing if the key has stayed the same.
-    pub fn replace(&mut self, shape: &Rc<Shape>, old: Option<Row>, mut new: Option<Row>) {
+    pub fn replace(
+        &mut self,
+        shape: &Rc<Shape>,
+        old: Option<Row>,
+        mut new: Option<Row>,
+    ) -> Result<(), Unfollowable> {
         self.bytes += old.iter().chain(&new).map(|row| size_bytes(row)).sum::<usize>();
         // Of an old row that is not whole, all but the key is NULL. A field that is unchanged and NULL is sent as NULL.
         if let (Some(old), Some(new)) = (&old, &mut new) {
@@ -94,7 +119,8 @@ impl Batch {
             );
         }
         let changes = self.changes_of(shape);
-        let Some(identity) = old.as_ref().or(new.as_ref()) else { return };
+        let identity = old.as_ref().or(new.as_ref().filter(|_| !shape.key.is_empty()));
+        let identity = identity.ok_or("the source does not say which of its rows were updated")?;
         let mut origin = None;
         if shape.key.is_empty() {
             *changes.counts.entry(identity.clone()).or_default() -= 1;
@@ -105,15 +131,19 @@ impl Batch {
             changes.removed.push(shape.key_of(identity));
             origin = changes.removed.last().cloned();
         }
-        if let Some(new) = new {
-            changes.add(new, origin);
-        }
+        new.map_or(Ok(()), |new| changes.add(new, origin))
     }
 
     pub async fn apply(self, target: &mut Connection) -> Result<()> {
+        for table in &self.set_aside {
+            state::set_aside(target, table).await?;
+        }
+        for table in &self.altered {
+            state::note_altered(target, table).await?;
+        }
         for changes in self.tables.into_values().flatten() {
             let table = changes.shape.table.clone();
-            changes.apply(target).await.with_context(|| format!("applying changes to {table}"))?;
+            changes.apply(target).await.context(Unapplied { table })?;
         }
         Ok(())
     }
@@ -127,13 +157,16 @@ fn fill_unchanged<'a>(row: &mut Row, earlier: impl Iterator<Item = &'a Field>) {
 }
 
 impl Changes {
-    fn add(&mut self, row: Row, origin: Option<Row>) {
+    fn add(&mut self, row: Row, origin: Option<Row>) -> Result<(), Unfollowable> {
         if self.shape.key.is_empty() {
             *self.counts.entry(row).or_default() += 1;
         } else {
             let origin = origin.filter(|_| row.contains(&Field::Unchanged));
-            self.added.insert(self.shape.key_of(&row), (row, origin));
+            if self.added.insert(self.shape.key_of(&row), (row, origin)).is_some() {
+                return Err("the stream has two of its rows with the same key");
+            }
         }
+        Ok(())
     }
 
     async fn apply(mut self, target: &mut Connection) -> Result<()> {

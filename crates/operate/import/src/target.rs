@@ -1,0 +1,53 @@
+//! What the operator may have done to the target's schema while the import was under way.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::Result;
+use client::Connection;
+
+use crate::sql::{self, IS_USERS, identifier, qualified};
+
+/// The columns of each table. Names are quoted.
+pub async fn columns(target: &mut Connection) -> Result<BTreeMap<String, BTreeSet<String>>> {
+    let query = format!(
+        "SELECT n.nspname, c.relname, a.attname
+           FROM pg_attribute a JOIN pg_class c ON c.oid = a.attrelid JOIN pg_namespace n ON n.oid = c.relnamespace
+          WHERE c.relkind = 'r' AND {IS_USERS} AND a.attnum > 0 AND NOT a.attisdropped"
+    );
+    let mut tables = BTreeMap::<_, BTreeSet<_>>::new();
+    for [schema, table, column] in sql::rows(target, &query).await? {
+        tables.entry(qualified(&schema, &table)).or_default().insert(identifier(&column));
+    }
+    Ok(tables)
+}
+
+/// The statements that drop what must wait for the switch, as [`crate::schema::Stage::AtSwitch`] says.
+pub async fn early_objects(target: &mut Connection) -> Result<Vec<String>> {
+    let query = format!(
+        "SELECT n.nspname, c.relname, o.name, o.is_trigger
+           FROM (SELECT conrelid, conname, false FROM pg_constraint WHERE contype = 'f' OR NOT convalidated
+                 UNION ALL SELECT tgrelid, tgname, true FROM pg_trigger WHERE NOT tgisinternal) o (owner, name, is_trigger)
+           JOIN pg_class c ON c.oid = o.owner JOIN pg_namespace n ON n.oid = c.relnamespace WHERE {IS_USERS}"
+    );
+    let statement = |[schema, table, name, is_trigger]: [String; 4]| {
+        let (table, name) = (qualified(&schema, &table), identifier(&name));
+        match is_trigger.as_str() {
+            "t" => format!("DROP TRIGGER {name} ON {table}"),
+            _ => format!("ALTER TABLE {table} DROP CONSTRAINT {name}"),
+        }
+    };
+    Ok(sql::rows(target, &query).await?.into_iter().map(statement).collect())
+}
+
+/// Within a transaction that is about to write rows. A cascade or a trigger would repeat what the source has done, or
+/// take the deleting of a row that is being replaced for the real thing. Returns whether there were any.
+pub async fn drop_early_objects(target: &mut Connection) -> Result<bool> {
+    let statements = early_objects(target).await?;
+    for statement in &statements {
+        eprintln!(
+            "The source's foreign keys and triggers are added at the cut-over, so for now: {statement}"
+        );
+        target.run(statement).await?;
+    }
+    Ok(!statements.is_empty())
+}

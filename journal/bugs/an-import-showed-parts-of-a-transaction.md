@@ -1,0 +1,25 @@
+# An import showed parts of a large transaction
+
+## How it showed
+
+Readers of the target saw a count of rows that the source never had.
+
+## Cause
+
+A transaction with over 16 MB of changes was committed in parts, from when a commit could take no more.
+
+## Fix
+
+Its parts are sent within one transaction. If the target cannot take that, the copy starts again at a later snapshot.
+
+## Tests
+
+In `tests/bugs/import`: `an_import_shows_only_whole_transactions.py`.
+
+## Attempts to break it
+
+None yet.
+
+## Cost
+
+An importer that is interrupted applies such a transaction again from its start.

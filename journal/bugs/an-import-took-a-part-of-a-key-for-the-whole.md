@@ -1,0 +1,25 @@
+# An import followed changes by a key that the stream does not have
+
+## How it showed
+
+Rows whose primary key has a generated column overwrote each other. Updates of a partition with its own primary key were dropped.
+
+## Cause
+
+The stream has no generated columns, and what remained of the key was taken to be unique. A partition's old rows are logged by its own identity, which was not held against its table's.
+
+## Fix
+
+A key counts only if the stream has all of it and it cannot be deferred. Each partition's identity must include its table's key. Otherwise the check asks for `REPLICA IDENTITY FULL`. If the stream still has two rows with one key, or an update that names no row, the table is copied again at the cut-over.
+
+## Tests
+
+In `tests/bugs/import`: `import_keeps_rows_whose_key_is_partly_generated.py`, `import_follows_updates_of_partitions_with_their_own_keys.py`, `an_altered_source_is_cut_over_with_all_its_rows.py`.
+
+## Attempts to break it
+
+None yet.
+
+## Cost
+
+Such tables are followed by whole rows, which is slower.
