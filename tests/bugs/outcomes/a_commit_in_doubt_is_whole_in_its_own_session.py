@@ -4,7 +4,6 @@ So the transaction is half applied (promise 5), and a client that has settled it
 Cause: `Session::commit` (crates/sql/session/src/session/control.rs) calls `rollback` after any failure, `OutcomeUnknown` too, which puts `open.before` back.
 Fix: if the transaction has changed the session's own state, make 40003 fatal to the connection, since neither state is known to be right.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 from rig import *
 

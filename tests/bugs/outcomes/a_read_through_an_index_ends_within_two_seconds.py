@@ -9,7 +9,6 @@ Here the storage of one range is paused for 1.6 s, and that of the other for 3.2
 
 Run alone, since it judges a time.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: judges a time.
 from rig import *
 

@@ -6,7 +6,6 @@ an ORM's "reset sequences" runs it, puts the position within the old block, and 
 It shows only if the first gateway comes back at just that position, which this arranges.
 Fix: store with the position who took the last block, or a count of setval calls, and give back only to that.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 from rig import *
 

@@ -5,7 +5,6 @@ passes the TRUNCATE of a table that the cursor has not opened yet. `guard` (crat
 but the next statement's `advance_schema` forgets the old catalog's epoch. The cursor then reads the old storage, which has been
 emptied, at the new snapshot. A cursor should declare all of its tables when it is opened, or keep its own catalog's epoch.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: depends on a race.
 from rig import *
 

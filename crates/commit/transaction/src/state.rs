@@ -12,6 +12,7 @@ mod refresh;
 mod reread;
 mod row_sizes;
 pub(crate) mod schema;
+mod short_read;
 pub(crate) mod staged;
 mod summary;
 mod tentative;
@@ -29,6 +30,7 @@ use crate::state::precision::Selection;
 use crate::state::read_committed::Statements;
 use crate::state::row_sizes::RowSizes;
 use crate::state::schema::SchemaUse;
+use crate::state::short_read::ShortRead;
 use crate::state::staged::Staged;
 use crate::state::tentative::Tentative;
 use crate::{Database, Error, Reading, Result, Trace};
@@ -94,10 +96,13 @@ pub(crate) struct State {
     /// Others use this snapshot too, so it must not move.
     pub pinned: bool,
     tracking_stopped: bool,
+    has_made_savepoint: bool,
     /// Set if it is read-only: how many reads it remembers.
     most_reads: Option<usize>,
     /// How much of the statement's patience its snapshot has used up.
     pub waited: Duration,
+    /// Present while a statement runs that has read little so far.
+    short_read: Option<ShortRead>,
     /// It waited long for admission, so its thread is overloaded. To save a round trip by a tentative snapshot, or by a
     /// check with its first lock, would then only add work, and lengthen the queues for contested rows.
     pub was_held_back: bool,
@@ -300,6 +305,7 @@ impl Transaction {
     pub fn begin_statement(&self) {
         let mut state = self.state();
         (state.statement_reads, state.statement_writes) = (state.reads.mark(), state.writes.mark());
+        state.short_read = Some(ShortRead::begin(self.database.now()));
         state.places.begin_statement();
         state.statements.begin();
         self.leave_unwanted_places(&mut state);
@@ -343,6 +349,7 @@ impl Transaction {
     pub fn end_statement(&self) {
         let mut state = self.state();
         state.waited = Duration::ZERO;
+        state.short_read = None;
         state.statement_is_writing = false;
         state.earlier_bytes = state.writes.bytes();
         state.row_sizes = RowSizes::default();
@@ -350,8 +357,19 @@ impl Transaction {
         self.leave_unwanted_places(&mut state);
     }
 
+    /// Whether the transaction might go on after one of its writes has failed or has been undone.
+    pub fn has_made_savepoint(&self) -> bool {
+        self.state().has_made_savepoint
+    }
+
+    /// Counts all of a row as read, of which the statement has asked for only some columns.
+    pub fn note_whole_row(&self, key: Key) {
+        self.state().note(Reading::Columns(Columns::ALL), || Target::Key(key));
+    }
+
     pub fn savepoint(&self) -> Savepoint {
-        let state = self.state();
+        let mut state = self.state();
+        state.has_made_savepoint = true;
         Savepoint {
             writes: state.writes.mark(),
             reads: state.reads.mark(),
@@ -547,7 +565,7 @@ impl Transaction {
                 self.database.await_cache(snapshot).await;
                 continue;
             };
-            let asked = missing.len();
+            let (asked, began) = (missing.len(), self.database.now());
             let pending: SmallVec<[_; 2]> = {
                 let State { nearby, waited, staged, .. } = &mut *self.state();
                 let mut read = |lookup| {
@@ -570,7 +588,10 @@ impl Transaction {
                 }
             }
             // A cursor may have been left waiting here while later statements ran.
-            let state = self.state();
+            let mut state = self.state();
+            if asked > 0 {
+                state.count_exchange(began..self.database.now(), &answers);
+            }
             let source = if asked == 0 { "the gateway" } else { "storage" };
             state.trace.note(format_args!("{source} has answered {} lookups at {snapshot}", items.len()));
             if state.snapshot == Some(snapshot) && state.writes.mark() == mark {

@@ -172,6 +172,10 @@ impl Client for Loader {
     }
 
     /// Data that has been read is gone, so no statement may be run again.
+    fn sent_position(&self) -> u64 {
+        self.position()
+    }
+
     fn rewind(&mut self, _: u64) -> bool {
         false
     }

@@ -322,9 +322,9 @@ pub struct Sequence {
     /// The table and column that it is dropped with.
     pub owner: Option<(Oid, usize)>,
     /// Names the row that holds its position. That row is changed outside the transaction, so a
-    /// restart, which may be rolled back, takes a new name.
+    /// restart or any other change of how it counts, which may be rolled back, takes a new name.
     pub incarnation: u64,
-    /// The first value of this incarnation.
+    /// The first value of this incarnation, unless it was given a position to go on from.
     pub first: i64,
     pub comment: Option<String>,
 }

@@ -147,7 +147,10 @@ impl Sessions {
                 Answer::Done
             }
             // Only a gateway times statements, and leases belong to the engine. They answer these themselves.
-            Question::Statements | Question::ResetStatements | Question::Lease(_) => Answer::Done,
+            Question::Statements
+            | Question::ResetStatements
+            | Question::Lease(_)
+            | Question::RecallBlocks { .. } => Answer::Done,
         }
     }
 }

@@ -130,6 +130,9 @@ pub trait Client {
     /// How many bytes have ever been written, sent or not.
     fn position(&self) -> u64;
 
+    /// How many of those can no longer be taken back.
+    fn sent_position(&self) -> u64;
+
     /// Takes back all that was written after `position`. False, with no effect, if some has been sent.
     fn rewind(&mut self, position: u64) -> bool;
 

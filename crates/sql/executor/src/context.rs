@@ -3,6 +3,7 @@
 mod activity;
 mod circumstances;
 mod exports;
+mod rerun;
 mod rights;
 mod temporary;
 
@@ -20,6 +21,8 @@ use types::{Error, Result, Value, code};
 pub use self::activity::{Activity, ShownProgress, Termination, Uninterruptible};
 pub use self::circumstances::Circumstances;
 pub use self::exports::{Exporter, Exports};
+pub(crate) use self::rerun::EarlierSet;
+pub use self::rerun::Mark;
 pub(crate) use self::rights::Borrowed;
 pub use self::rights::Rights;
 pub use self::temporary::{OnCommit, TemporarySchema};
@@ -53,7 +56,7 @@ pub struct Context {
     pub initial_settings: Rc<Settings>,
     pub state: RefCell<Revocable>,
     /// Settings such as `app.tenant` that have ever been set. Once that is undone they are empty, not unknown.
-    own_settings: RefCell<BTreeSet<String>>,
+    own_settings: RefCell<Rc<BTreeSet<String>>>,
     temporary_schema_number: RefCell<Option<u64>>,
     pub transaction_time: Cell<i64>,
     pub statement_time: Cell<i64>,
@@ -61,14 +64,16 @@ pub struct Context {
     pub isolation: Cell<&'static str>,
     /// The transaction has read something, so its level is fixed.
     pub has_snapshot: Cell<bool>,
-    pub deferred: RefCell<Vec<Obligation>>,
+    /// Only the first [`Revocable::obligations`] count.
+    deferred: RefCell<Vec<Obligation>>,
     /// A query is making rows that may never be fetched.
     is_ahead_of_client: Cell<bool>,
     /// Counts the queries of volatile routines. Unlike any other, those see all writes up to the moment that they run.
     pub volatile_reads: Cell<u64>,
 
     /// For `currval`, with the most recently used sequence last.
-    pub sequence_values: RefCell<Vec<(Oid, i64)>>,
+    pub sequence_values: RefCell<Rc<Vec<(Oid, i64)>>>,
+    pub(crate) deeds: RefCell<rerun::Deeds>,
     pub(crate) serials: RefCell<crate::services::serials::Serials>,
     pub locks: Rc<Locks>,
     pub notices: RefCell<Vec<(&'static str, Error)>>,
@@ -82,12 +87,6 @@ pub struct Context {
     pub could_rewrite_online: Cell<bool>,
 }
 
-/// A session as it was before a statement that may have to be run again.
-pub struct Mark {
-    state: Revocable,
-    notices: usize,
-}
-
 /// What a rollback puts back.
 #[derive(Clone)]
 pub struct Revocable {
@@ -99,6 +98,8 @@ pub struct Revocable {
     pub read_only: bool,
     /// What SET CONSTRAINTS has said, in order: of which constraint or all, and whether it is deferred.
     pub constraint_modes: Vec<(Option<Oid>, bool)>,
+    /// How many checks have been put off until commit.
+    pub obligations: usize,
     pub staged: Staged,
     /// As they will be once the transaction commits.
     pub channels: Channels,
@@ -168,6 +169,7 @@ impl Context {
             lasting_settings: settings.clone(),
             read_only: false,
             constraint_modes,
+            obligations: 0,
             staged: Staged::default(),
             channels: None,
             temporary: None,
@@ -197,6 +199,7 @@ impl Context {
             is_ahead_of_client: Cell::new(false),
             volatile_reads: Cell::new(0),
             sequence_values,
+            deeds: RefCell::default(),
             serials: RefCell::default(),
             notices,
             committed_channels: RefCell::default(),
@@ -215,14 +218,28 @@ impl Context {
         self.state.borrow().catalog.clone()
     }
 
-    pub fn mark(&self) -> Mark {
-        Mark { state: self.state.borrow().clone(), notices: self.notices.borrow().len() }
+    /// Leaves a check for the commit, unless what calls for it is undone first.
+    pub(crate) fn put_off(&self, obligation: Obligation) {
+        let (mut deferred, count) = (self.deferred.borrow_mut(), &mut self.state.borrow_mut().obligations);
+        deferred.truncate(*count);
+        deferred.push(obligation);
+        *count = deferred.len();
     }
 
-    /// Undoes what a statement has done to the session since `mark`.
-    pub fn go_back_to(&self, mark: &Mark) {
-        self.state.replace(mark.state.clone());
-        self.notices.borrow_mut().truncate(mark.notices);
+    pub(crate) fn obligations(&self) -> Vec<Obligation> {
+        self.deferred.borrow()[..self.state.borrow().obligations].to_vec()
+    }
+
+    #[inline]
+    pub fn has_obligations(&self) -> bool {
+        self.state.borrow().obligations > 0
+    }
+
+    /// To be called as a transaction ends, however it does.
+    #[inline]
+    pub fn forget_obligations(&self) {
+        self.deferred.borrow_mut().clear();
+        self.state.borrow_mut().obligations = 0;
     }
 
     pub fn settings(&self) -> Ref<'_, Rc<Settings>> {
@@ -298,7 +315,10 @@ impl Context {
                 let value = value.or(self.initial_settings.get(name).ok()).unwrap_or_default();
                 Rc::make_mut(&mut state.settings).set(name, value)?;
                 if name.contains('.') && self.own_settings.borrow().len() < settings::MOST_SETTINGS {
-                    self.own_settings.borrow_mut().insert(name.to_ascii_lowercase());
+                    let name = name.to_ascii_lowercase();
+                    if !self.own_settings.borrow().contains(&name) {
+                        Rc::make_mut(&mut self.own_settings.borrow_mut()).insert(name);
+                    }
                 }
                 if !local {
                     Rc::make_mut(&mut state.lasting_settings).set(name, value)?;

@@ -66,7 +66,10 @@ pub async fn run(
         }
     };
     let _shown = context.show_progress(table, Work::CopyTo);
-    copy_out(context, transaction, &program, names, &format, client).await
+    transaction.begin_statement();
+    let copied = copy_out(context, transaction, &program, names, &format, client).await;
+    transaction.end_statement();
+    copied
 }
 
 /// Takes the table lock that goes with COPY FROM. Unlike the copying, it can be run again.

@@ -63,6 +63,8 @@ struct Editor<'a> {
     elsewhere: Difference,
     /// What has been dropped or changed because it depended on something else. As in PostgreSQL, it may be anybody's.
     cascaded: HashSet<Oid>,
+    /// The new incarnations of sequences that go on from where the old ones stop.
+    continued_sequences: HashSet<u64>,
     /// What must be done once the catalog is published.
     tasks: Vec<Task>,
     /// The statement may leave one task until after its commit.
@@ -241,6 +243,7 @@ impl<'a> Editor<'a> {
             catalog,
             elsewhere: Difference::default(),
             cascaded: HashSet::default(),
+            continued_sequences: HashSet::default(),
             tasks: Vec::new(),
             online: false,
             rewriting: Rewriting::Offline,
@@ -275,6 +278,7 @@ impl<'a> Editor<'a> {
             return Err(self.transaction.restart_statement().into());
         }
         self.save(&before).await?;
+        self.hand_sequences_over(&before).await?;
         self.keep_temporary_schema(&before).await?;
         make_current(self.context, self.catalog.clone());
         for task in std::mem::take(&mut self.tasks) {

@@ -56,7 +56,9 @@ pub use memory::Reservation;
 pub(crate) use mirror::{carried_values, copy_old_rows, successor_values};
 pub use reader::{Batches, TableReader};
 pub use routine::check_body;
-pub(crate) use sequence::key as sequence_key;
+pub(crate) use sequence::{
+    hand_over as hand_sequence_over, key as sequence_key, overruled as overruled_sequences,
+};
 
 use crate::context::Context;
 use crate::failure::Outcome;

@@ -50,6 +50,11 @@ impl Failure {
         matches!(self, Failure::Transaction(error) if matches!(**error, Conflict(_) | Deadlock(_) | LockLost(_) | SchemaChanged))
     }
 
+    /// Whether the transaction may have committed.
+    pub fn is_in_doubt(&self) -> bool {
+        matches!(self, Failure::Transaction(error) if **error == transaction::Error::OutcomeUnknown)
+    }
+
     pub fn is_lock_not_available(&self) -> bool {
         matches!(self, Failure::Transaction(error) if matches!(**error, transaction::Error::LockNotAvailable(_)))
     }

@@ -39,7 +39,7 @@ pub const TIMEOUTS: u32 = 15;
 pub struct Services {
     pub database: Database,
     pub host: Rc<dyn Host>,
-    pub(crate) sequences: SequenceBlocks,
+    pub sequences: SequenceBlocks,
     pub(crate) sequels: RefCell<serials::Sequels>,
     pub(crate) queues: queues::Queues,
     pub(crate) bulk: BulkSizes,

@@ -258,7 +258,7 @@ impl Settings {
         Ok((millis > 0).then(|| Duration::from_millis(millis)))
     }
 
-    pub(crate) fn is_same_as(&self, other: &Settings) -> bool {
+    pub fn is_same_as(&self, other: &Settings) -> bool {
         self.identity == other.identity && self.values == other.values
     }
 

@@ -35,6 +35,11 @@ pub enum Question {
         process_id: i32,
         secret: u128,
     },
+    /// To draw no more from the blocks of a sequence that were taken up to this turn.
+    RecallBlocks {
+        incarnation: u64,
+        turn: u64,
+    },
 }
 
 /// What one engine says about its own sessions.
@@ -225,6 +230,7 @@ impl Question {
             Question::Locks
             | Question::Slots
             | Question::Lease(_)
+            | Question::RecallBlocks { .. }
             | Question::Count { .. }
             | Question::Statements
             | Question::ResetStatements => None,

@@ -247,6 +247,10 @@ impl Client for Socket {
         Socket::position(self)
     }
 
+    fn sent_position(&self) -> u64 {
+        Socket::sent_position(self)
+    }
+
     fn rewind(&mut self, position: u64) -> bool {
         Socket::rewind(self, position)
     }

@@ -131,6 +131,15 @@ impl Conversation<'_> {
                     "terminating connection because the gateway is restarting",
                 ));
             }
+            // Neither is followed by a ReadyForQuery, if it comes after one.
+            if !self.is_busy
+                && matches!(
+                    tag,
+                    frontend::FLUSH | frontend::COPY_DATA | frontend::COPY_DONE | frontend::COPY_FAIL
+                )
+            {
+                continue;
+            }
             self.set_busy(true);
             match tag {
                 frontend::TERMINATE => return Ok(()),
@@ -150,10 +159,13 @@ impl Conversation<'_> {
                 skipping = !ends_exchange;
             }
             if ends_exchange {
+                let mut heard = Ok(());
                 if self.session.is_listening() {
-                    Box::pin(self.send_notifications()).await?;
+                    heard = Box::pin(self.send_notifications()).await;
                 }
+                // An error before this would be taken for that of the statement, which may have committed.
                 self.socket.ready(&mut self.session);
+                heard?;
             }
             if ends_exchange || self.socket.is_full() {
                 self.socket.flush().await?;
@@ -249,6 +261,7 @@ impl Conversation<'_> {
     fn fail(&mut self, error: Error) -> Result<()> {
         let counter = match error.code {
             code::CONNECTION_FAILURE => return Err(error),
+            _ if self.session.is_in_doubt() => return Err(error),
             code::SERIALIZATION_FAILURE | code::DEADLOCK_DETECTED => &self.worker.counters.retries,
             _ => &self.worker.counters.errors,
         };

@@ -251,9 +251,13 @@ impl Socket {
         self.retired + self.output.len() as u64
     }
 
+    pub fn sent_position(&self) -> u64 {
+        self.retired + self.sent as u64
+    }
+
     /// Takes back what was written after `position`, unless some of it has been sent.
     pub fn rewind(&mut self, position: u64) -> bool {
-        let possible = position >= self.retired + self.sent as u64;
+        let possible = position >= self.sent_position();
         if possible {
             self.output.truncate((position - self.retired) as usize);
         }

@@ -173,7 +173,8 @@ fn compile_with(
             Binder { parameters: parameters.to_vec(), allow_deltas, scope, ..Binder::new(context, &catalog) };
         let query = binder.statement(statement)?;
         let references = binder.references.clone();
-        let (made_deltas, needs_rows) = (binder.made_deltas, binder.shows_updated_rows);
+        let has_effects = binder.notifies || binder.takes_advisory_lock;
+        let (made_deltas, needs_rows) = (binder.made_deltas, binder.shows_updated_rows || has_effects);
         let tag = match statement {
             Syntax::InsertStmt(_) => "INSERT 0",
             Syntax::UpdateStmt(_) => "UPDATE",
@@ -188,7 +189,7 @@ fn compile_with(
     let (mut program, references, made_deltas, needs_rows) = compile(true)?;
     if made_deltas {
         let plain = compile(false)?.0;
-        // Giving up on deltas means starting again, which must come before any routine has had an effect.
+        // Giving up on deltas means starting again, which must come before anything has had an effect.
         if needs_rows || program.nesting.is_interleaved {
             return Ok((plain, references));
         }
@@ -270,7 +271,7 @@ impl<'a> Binder<'a> {
                 && !self.writes
                 && !self.takes_advisory_lock,
             is_refused_if_read_only: self.writes,
-            tables: if calls_volatile { std::mem::take(&mut self.tables) } else { Vec::new() },
+            tables: std::mem::take(&mut self.tables),
         };
         let returns_rows = tag == "SELECT" || !query.outputs.is_empty();
         let columns =

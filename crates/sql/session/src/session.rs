@@ -12,6 +12,7 @@ mod login;
 mod pacing;
 mod portal;
 mod predict;
+mod replay;
 mod replication;
 mod rest;
 mod routines;
@@ -31,7 +32,7 @@ use std::rc::Rc;
 
 use executor::activity::{Listing, shown_query};
 use executor::context::Context;
-use executor::context::Termination;
+use executor::context::{Mark, Termination};
 use executor::failure::{Failure, Outcome, stoppable};
 use executor::services::TIMEOUTS;
 use executor::settings::{REPORTED, Settings};
@@ -46,7 +47,7 @@ use self::control::Open;
 pub use self::engine::Engine;
 pub use self::login::Login;
 use self::portal::{Portal, Progress};
-use self::run::Step;
+use self::replay::History;
 use self::sink::Sink;
 use self::statement::{Script, Statement};
 use crate::{Canceller, Client, Formats, OutputColumn};
@@ -61,11 +62,13 @@ pub struct Session {
     status: Status,
     open: Option<Open>,
     /// What the transaction has run, while that may all be run again: until the next Sync.
-    history: Option<Vec<Step>>,
+    history: Option<History>,
     prepared: HashMap<Text, Rc<Prepared>>,
     portals: Vec<Portal>,
     /// A Query message with several statements is being run. They count as a transaction block.
     is_in_script: bool,
+    /// See [`Self::is_in_doubt`].
+    is_in_doubt: bool,
     canceller: Canceller,
     /// Present once it has logged in.
     listing: Option<Listing>,
@@ -172,6 +175,7 @@ impl Session {
             prepared,
             portals,
             is_in_script: false,
+            is_in_doubt: false,
             canceller,
             listing: None,
             listener: None,
@@ -187,6 +191,12 @@ impl Session {
 
     pub fn status(&self) -> Status {
         self.status
+    }
+
+    /// Whether a commit whose outcome is unknown had changed its settings, channels, cursors or temporary tables.
+    /// Neither the old ones nor the new are then known to be right, so the connection must end.
+    pub fn is_in_doubt(&self) -> bool {
+        self.is_in_doubt
     }
 
     /// Whether it has advisory locks, cursors, slots or temporary tables, which may outlast a transaction and would end with it.
@@ -230,6 +240,7 @@ impl Session {
 
     /// The exchange is over, and the session is idle from now on.
     fn await_client(&self) {
+        self.context.forget_deeds();
         self.context.activity.await_client(self.status, self.context.services.host.now_micros());
     }
 
@@ -252,9 +263,11 @@ impl Session {
         self.history = None;
         self.context.activity.begin_statement(Some(shown_query(text)));
         self.close_statement("");
+        let mark = self.context.mark();
         let mut done = self.run_script(text, client).await;
         if done.as_ref().is_err_and(|failure| self.start_afresh_after(failure)) {
             // Its literals were read under the stale catalog too.
+            self.context.go_back_to(&mark);
             done = self.run_script(text, client).await;
         }
         self.is_in_script = false;
@@ -278,14 +291,17 @@ impl Session {
             client.empty();
         }
         self.is_in_script = statements.len() > 1;
-        // The statement that began the transaction, if it is in this script, and where its output starts.
-        let (mut restart, mut attempt, mut next) = (None, 0, 0);
+        // The statement that began the transaction, if it is in this script, where its output starts, and the session then.
+        let (mut restart, mut attempt, mut next) = (None::<(usize, u64, Mark)>, 0, 0);
         while let Some(statement) = statements.get(next) {
             // In PostgreSQL, each of these statements runs in the unnamed portal.
             self.check_not_failed(statement)?;
             self.close_portal("");
-            if self.is_between_transactions() {
-                restart = Some((next, client.position()));
+            if self.is_between_transactions() && restart.as_ref().is_none_or(|(first, ..)| *first != next) {
+                self.context.forget_deeds();
+                restart = Some((next, client.position(), self.context.mark()));
+            } else if restart.is_none() {
+                self.context.forget_deeds();
             }
             let call = Call {
                 statement,
@@ -293,7 +309,7 @@ impl Session {
                 parameters: &parameters,
                 is_last: next + 1 == statements.len(),
             };
-            match (self.run(call, &mut Sink::new(client, &Formats::default(), true)).await, restart) {
+            match (self.run(call, &mut Sink::new(client, &Formats::default(), true)).await, &restart) {
                 (Ok(completion), _) => {
                     client.complete(completion);
                     next += 1;
@@ -302,7 +318,7 @@ impl Session {
                         self.begin_limits();
                     }
                 }
-                (Err(failure), Some((first, position)))
+                (Err(failure), &Some((first, position, ref beginning)))
                     if (failure.is_conflict()
                         || failure.is_timeout() && statement.can_wait() && attempt < TIMEOUTS)
                         && statements[first..=next].iter().all(|statement| run::can_repeat(statement))
@@ -310,6 +326,7 @@ impl Session {
                         && client.rewind(position) =>
                 {
                     self.rollback();
+                    self.context.go_back_between_transactions(beginning);
                     next = first;
                     if prepared.is_some() {
                         // The conflict may have been with a change of the types that its literals were read as.

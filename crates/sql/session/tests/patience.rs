@@ -108,3 +108,34 @@ fn a_long_query_outlasts_a_stall_only_if_its_client_has_asked_for_that() {
         assert_eq!(answer != "ERROR 40001", outcome, "{before}: {answer}");
     }
 }
+
+/// Storage stands still for most of the limit before each of two lookups.
+#[test]
+fn only_a_short_read_has_one_limit_for_all_of_its_lookups() {
+    let lookups =
+        "(SELECT n FROM t WHERE a = wanted) FROM generate_series(1, 2) wanted WHERE pg_sleep(1) IS NOT NULL";
+    for (query, outcome) in [
+        (format!("SELECT {lookups}"), "ERROR 40001"),
+        (format!("INSERT INTO many SELECT {lookups}"), "INSERT 0 2"),
+    ] {
+        let mut world = World::new();
+        let mut reader =
+            world.set_up(&format!("{TABLE}; CREATE TABLE many AS SELECT generate_series(1, 2000) n"));
+        let (clock, storage) =
+            (world.cluster.clock(), Vec::from_iter(world.cluster.topology().nodes_in(Role::Storage)));
+        let mut read = pin!(futures_util::future::maybe_done(reader.ask(&query)));
+        for (is_paused, milliseconds) in
+            [(false, 900), (true, 1600), (false, 900), (true, 1700), (false, 3000)]
+        {
+            storage.iter().for_each(|&node| world.cluster.world.pause(node, is_paused));
+            let going_on = async {
+                read.as_mut().await;
+                std::future::pending::<()>().await
+            };
+            world
+                .cluster
+                .block_on(select(pin!(going_on), pin!(clock.sleep(Duration::from_millis(milliseconds)))));
+        }
+        assert_eq!(read.take_output().unwrap(), outcome, "{query}");
+    }
+}

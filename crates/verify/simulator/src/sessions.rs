@@ -127,6 +127,10 @@ impl session::Client for Inbox {
         (self.sent + self.rows.len()) as u64
     }
 
+    fn sent_position(&self) -> u64 {
+        self.sent as u64
+    }
+
     fn rewind(&mut self, position: u64) -> bool {
         (position as usize).checked_sub(self.sent).map(|kept| self.rows.truncate(kept)).is_some()
     }

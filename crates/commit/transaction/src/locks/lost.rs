@@ -20,6 +20,11 @@ impl Transaction {
         keys.iter().for_each(|key| places.promise(key));
     }
 
+    /// Whether the client has asked for any lock for its own sake.
+    pub fn has_promised_locks(&self) -> bool {
+        self.state().places.promised().next().is_some()
+    }
+
     /// Whether the client has asked for any lock on a key of `table`.
     pub fn has_promised_locks_in(&self, table: TableId) -> bool {
         self.state().places.promised().any(|key| key.table() == Some(table))

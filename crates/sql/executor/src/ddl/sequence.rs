@@ -1,11 +1,13 @@
 //! Sequences, and the serial and identity columns that draw on them.
 
-use catalog::{Generated, Object, Oid, PUBLIC_SCHEMA, Sequence, Table};
+use catalog::{Catalog, Generated, Object, Oid, PUBLIC_SCHEMA, Sequence, Table};
 use parser::{Name, ast, boolean_option, literal_text, required, unpack};
 use types::{Error, Result, Type, code, quote_identifier, quote_literal};
 
 use super::Editor;
 use super::drop::{missing, object_name};
+use crate::execute::hand_sequence_over;
+use crate::failure::Outcome;
 
 fn invalid(message: impl Into<String>) -> Error {
     Error::new(code::INVALID_PARAMETER_VALUE, message)
@@ -46,9 +48,47 @@ impl Editor<'_> {
             let Some(Object::Sequence(sequence)) = self.object(kind, name)? else {
                 return Err(missing(kind, name));
             };
-            self.catalog.put(self.configured(Sequence::clone(&sequence), &alter.options, false)?);
+            self.reconfigure(&sequence, &alter.options)?;
         }
         Ok("ALTER SEQUENCE")
+    }
+
+    fn reconfigure(&mut self, old: &Sequence, options: &[ast::Node]) -> Result<()> {
+        let sequence = self.configured(old.clone(), options, false)?;
+        let leaves_numbers_alone = |option: &ast::Node| {
+            unpack!(option, DefElem).is_ok_and(|it| matches!(it.defname.as_str(), "owned_by" | "generated"))
+        };
+        if options.iter().all(leaves_numbers_alone) {
+            self.catalog.put(sequence);
+        } else {
+            self.put_as_new_incarnation(sequence);
+        }
+        Ok(())
+    }
+
+    /// From here on its position is the transaction's own, and so goes with a rollback as its definition does.
+    fn put_as_new_incarnation(&mut self, mut sequence: Sequence) {
+        let catalog = self.context.catalog();
+        if matches!(catalog.get(sequence.oid), Some(Object::Sequence(old)) if old.incarnation == sequence.incarnation)
+        {
+            sequence.incarnation = self.context.services.host.random();
+            self.continued_sequences.insert(sequence.incarnation);
+        }
+        self.catalog.put(sequence);
+    }
+
+    /// Closes the incarnations that have been replaced since `before`.
+    pub(super) async fn hand_sequences_over(&self, before: &Catalog) -> Outcome<()> {
+        for object in self.catalog.objects() {
+            if let Object::Sequence(new) = object
+                && let Some(Object::Sequence(old)) = before.get(new.oid)
+                && old.incarnation != new.incarnation
+            {
+                let goes_on = self.continued_sequences.contains(&new.incarnation);
+                Box::pin(hand_sequence_over(self.context, self.transaction, old, new, goes_on)).await?;
+            }
+        }
+        Ok(())
     }
 
     fn new_sequence(
@@ -193,16 +233,18 @@ impl Editor<'_> {
             }
         }
         for sequence in self.owned_sequences(table.oid, Some(place)) {
-            self.catalog.put(self.configured(Sequence::clone(&sequence), options, false)?);
+            self.reconfigure(&sequence, options)?;
         }
         Ok(())
     }
 
     pub(super) fn retype_sequences(&mut self, table: &Table, place: usize) -> Result<()> {
         for sequence in self.owned_sequences(table.oid, Some(place)) {
-            let mut sequence = Sequence::clone(&sequence);
-            retype(&mut sequence, table.columns[place].ty)?;
-            self.catalog.put(sequence);
+            let mut retyped = Sequence::clone(&sequence);
+            retype(&mut retyped, table.columns[place].ty)?;
+            if retyped != *sequence {
+                self.put_as_new_incarnation(retyped);
+            }
         }
         Ok(())
     }

@@ -20,21 +20,43 @@ impl Execution<'_> {
         if effect != Effect::Notify && arguments.iter().any(Value::is_null) {
             return Ok(Value::Null);
         }
-        let (context, services) = (self.context, &self.context.services);
+        let context = self.context;
         context.check_effect()?;
         // Running a statement again takes no effect back, so none may rest on stale rows or rights.
         // A number that was drawn in vain is only a gap.
         if !matches!(effect, Effect::NextValue | Effect::RowId) {
             self.transaction.confirm_snapshot().await?;
         }
+        let is_lasting = matches!(
+            effect,
+            Effect::CancelBackend
+                | Effect::TerminateBackend
+                | Effect::ResetStatements
+                | Effect::CreateSlot
+                | Effect::AdvanceSlot
+                | Effect::DropSlot
+        );
+        if !is_lasting {
+            return self.take_effect(effect, arguments).await;
+        }
+        let earlier = context.deeds.borrow_mut().earlier_call(effect, arguments);
+        let result = match earlier {
+            Some(result) => result,
+            None => Box::pin(self.take_effect(effect, arguments)).await?,
+        };
+        context.deeds.borrow_mut().note_call(effect, arguments, &result);
+        Ok(result)
+    }
+
+    async fn take_effect(&self, effect: Effect, arguments: &[Value]) -> Outcome<Value> {
+        let (context, services) = (self.context, &self.context.services);
         Ok(match effect {
             Effect::NextValue
             | Effect::CurrentValue
             | Effect::LastValue
             | Effect::SetValue
             | Effect::SequenceState => {
-                super::sequence::call(context, self.transaction.schema_version().await?, effect, arguments)
-                    .await?
+                super::sequence::call(context, self.transaction, effect, arguments).await?
             }
             Effect::ExportSnapshot => {
                 context.export(self.transaction.export_snapshot().await?, Exporter::Transaction)?.into()

@@ -34,6 +34,10 @@ fn key_of(columns: &[usize], row: &[Value]) -> Vec<Value> {
     columns.iter().map(|&place| row[place].clone()).collect()
 }
 
+fn is_mixed(values: &[Value]) -> bool {
+    values.iter().any(Value::is_null) && !values.iter().all(Value::is_null)
+}
+
 /// Each row's key before and after, where that changed.
 fn moves(changes: &Changes, columns: &[usize]) -> impl Iterator<Item = [Option<Vec<Value>>; 2]> {
     let keys = changes.rows.iter().filter_map(move |change| match change {
@@ -112,11 +116,13 @@ pub(super) async fn enforce(
                     .collect(),
                 Side::Parent => moves(changes, &key.parent_columns).filter_map(|[old, _]| old).collect(),
             };
-            if side == Side::Parent && !keys.is_empty() {
-                parent_keys(context, key, &keys)?.iter().try_for_each(|parent| transaction.retire(parent))?;
+            if side == Side::Parent {
+                // Nothing refers to a key with a NULL, and the key beside it may be another row's entry.
+                let parents = parents_without_nulls(context, key, keys.clone())?;
+                parents.iter().try_for_each(|parent| transaction.retire(parent))?;
             }
             if !keys.is_empty() && context.is_deferred(key) {
-                context.deferred.borrow_mut().push(Obligation { constraint: key.oid, side, keys });
+                context.put_off(Obligation { constraint: key.oid, side, keys });
             } else {
                 verify(context, transaction, child, key, side, keys, wait).await?;
             }
@@ -172,7 +178,7 @@ async fn check_obligations(
     transaction: &Transaction,
     still_deferred: impl Fn(&ForeignKey) -> bool,
 ) -> Outcome<()> {
-    let (catalog, obligations) = (context.catalog(), context.deferred.borrow().clone());
+    let (catalog, obligations) = (context.catalog(), context.obligations());
     let mut checks = Vec::new();
     let wait = context.locks_keys().then(|| context.lock_wait());
     for (child, key) in
@@ -197,7 +203,13 @@ async fn check_obligations(
             hold_parents(transaction, &parents, wait).await?;
         }
     }
-    for (child, key, side, keys) in checks {
+    for (child, key, side, mut keys) in checks {
+        if key.match_full && side == Side::Child {
+            // A row that had half a key may have been mended or deleted since.
+            let mixed: Keys = keys.extract_if(.., |values| is_mixed(values)).collect();
+            let (_, rows) = children(context, transaction, child, key, &mixed).await?;
+            keys.extend(rows.iter().map(|row| key_of(&key.columns, row)));
+        }
         verify(context, transaction, child, key, side, keys, wait).await?;
     }
     Ok(())
@@ -249,11 +261,7 @@ impl<'a> Validation<'a> {
         let put_off = self.is_deferred.then(|| keys.clone());
         match (verify_with(context, transaction, child, key, Side::Child, keys, protection).await, put_off) {
             (Err(Failure::Sql(error)), Some(keys)) if error.code == code::FOREIGN_KEY_VIOLATION => {
-                context.deferred.borrow_mut().push(Obligation {
-                    constraint: key.oid,
-                    side: Side::Child,
-                    keys,
-                });
+                context.put_off(Obligation { constraint: key.oid, side: Side::Child, keys });
                 Ok(())
             }
             (verified, _) => verified,
@@ -284,9 +292,9 @@ async fn verify_with(
     protection: Protection,
 ) -> Outcome<()> {
     let catalog = context.catalog();
-    let is_mixed =
-        |values: &&Vec<Value>| values.iter().any(Value::is_null) && !values.iter().all(Value::is_null);
-    if let Some(values) = keys.iter().find(is_mixed).filter(|_| key.match_full && side == Side::Child) {
+    if let Some(values) =
+        keys.iter().find(|it| is_mixed(it)).filter(|_| key.match_full && side == Side::Child)
+    {
         let detail = "MATCH FULL does not allow mixing of null and nonnull key values.";
         return Err(violation(context, &catalog, child, key, side, values).with_detail(detail).into());
     }
@@ -334,6 +342,7 @@ async fn hold_parents(transaction: &Transaction, parents: &[Key], wait: Wait) ->
 
 /// Where the parents with these values would be, in the index that the foreign key refers to.
 fn parent_keys(context: &Context, key: &ForeignKey, keys: &Keys) -> types::Result<Vec<Key>> {
+    assert!(!keys.iter().flatten().any(Value::is_null), "an entry with a NULL has more to its key");
     let catalog = context.catalog();
     let parent = Binder::new(context, &catalog).layout(catalog.table(key.parent))?;
     let index = parent.table.indexes.iter().position(|index| index.oid == key.parent_index);
@@ -391,6 +400,7 @@ async fn act(
     }
     let mut rows = Vec::new();
     for old in found {
+        statement.look_at_whole_row(&layout, || layout.row_key(&old, &mut Vec::new()));
         let old_key = key_of(&key.columns, &old);
         let values = match (action(&moved[&old_key]), &moved[&old_key]) {
             (ReferentialAction::Cascade, None) => {
@@ -461,7 +471,8 @@ async fn children(
             vec![column(place), Expr::constant(values.into_iter().collect::<Value>(), Type::ANYARRAY)],
         )
     };
-    let plan = Plan::scan(layout.clone(), 0).filter(key.columns.iter().enumerate().map(is_listed).collect());
+    let parts = key.columns.iter().enumerate().filter(|(part, _)| keys.iter().all(|it| !it[*part].is_null()));
+    let plan = Plan::scan(layout.clone(), 0).filter(parts.map(is_listed).collect());
     let mut program = Program::internal(plan, (0..layout.width()).map(column).collect(), layout.width());
     optimize::program(&mut program);
     let Node::Scan(scan) = &mut program.plan.node else { unreachable!("the filter moves into the scan") };

@@ -71,6 +71,7 @@ impl Execution<'_> {
                 rows.restore(place);
                 let operation = operations.iter().find(|it| write.events().any(|event| event == it.event));
                 let old = self.frame.borrow()[layout.slots(merge.first)].to_vec();
+                key.iter().for_each(|key| self.look_at_whole_row(layout, || key.clone()));
                 let change = match (&write.action, key) {
                     (Action::Insert { values, .. }, _) => {
                         let row = self.proposed_row(layout, operation, values).await?;

@@ -1,43 +1,51 @@
 //! Sequences, which are no hot spot: each thread takes a block of values in a transaction of its own.
 //!
-//! Invariant: a value is handed out only after a commit has moved the stored position past it.
+//! Invariant: a value is handed out only after a commit has moved the stored position past it. A block belongs to
+//! one incarnation and one turn of its position, and is recalled before `setval` or a change of the sequence returns.
+//!
 //! A sequence that is used slowly takes one value at a time, and so counts exactly as in PostgreSQL.
 //! Blocks follow demand, so a busy thread comes back about once in five seconds, before it has run out.
 
+mod position;
+mod succession;
+
 use std::future::poll_fn;
 use std::rc::Rc;
+use std::time::Duration;
 
-use catalog::{Object, Privileges, SEQUENCES, Sequence, corrupt};
+use catalog::{Object, Privileges, SEQUENCES, Sequence};
 use futures_util::future::join_all;
 use planner::expression::Effect;
 use planner::plan::{IndexLayout, Layout};
-use protocol::row::{self, Cell, Columns};
 use protocol::{Epoch, Key, TableId};
-use transaction::{LockMode, Transaction, Wait};
+use transaction::Transaction;
 use types::{Error, Field, Result, Type, Value, code};
 
-use crate::context::Context;
+use self::position::Position;
+pub use self::position::key;
+pub use self::succession::{hand_over, overruled};
+use crate::context::{Context, EarlierSet};
 use crate::failure::Outcome;
 use crate::services::Services;
-use crate::services::sequence_block::{Block, Pace, Stock};
+use crate::services::sequence_block::{Block, LIFE_MICROS, Stock};
 use crate::services::serials::Serial;
+use crate::survey::Question;
 
 /// Blocks shrink towards the end of a sequence, so that few values are left unused in them when it is reached.
 const LEAST_BLOCKS_LEFT: i128 = 256;
+/// A block that was lent this long ago has lapsed, even if the clocks of gateways are far apart.
+const SURELY_LAPSED_MICROS: i64 = 6 * LIFE_MICROS;
 
-/// `last` has been handed out if `called`, and is next if not.
-#[derive(Clone, Copy, Default)]
-struct Position {
-    last: i64,
-    called: bool,
-    /// Some thread may hold unused values.
-    lent: bool,
-    pace: Pace,
+/// What came of a visit to the stored position.
+enum Visit<T> {
+    Done(T),
+    /// It is closed for this successor.
+    Closed(u64),
 }
 
 pub(super) async fn call(
     context: &Context,
-    version: Epoch,
+    transaction: &Transaction,
     effect: Effect,
     arguments: &[Value],
 ) -> Outcome<Value> {
@@ -52,37 +60,52 @@ pub(super) async fn call(
         return Err(Error::new(code::WRONG_OBJECT_TYPE, format!("relation {oid} is not a sequence")).into());
     };
     authorize(context, effect, &sequence, arguments)?;
-    let stock =
-        context.services.sequences.stocks.borrow_mut().entry(sequence.incarnation).or_default().clone();
     let remember = |value: i64| {
-        let mut values = context.sequence_values.borrow_mut();
+        let values = &mut *context.sequence_values.borrow_mut();
+        let values = Rc::make_mut(values);
         values.retain(|known| known.0 != oid);
         values.push((oid, value));
     };
     match effect {
         Effect::NextValue => {
             context.check_writable("nextval()")?;
-            let value = match draw_set_aside(context, version, &sequence) {
+            let version = transaction.schema_version().await?;
+            let earlier = context.deeds.borrow_mut().earlier_draw(sequence.incarnation);
+            let value = match earlier.or_else(|| draw_at_once(context, version, &sequence)) {
                 Some(value) => value,
-                None => next(&context.services, version, &sequence, &stock).await?,
+                None => {
+                    let visit = async |present: &Rc<Sequence>| next(context, version, present).await;
+                    Box::pin(visit_present(context, transaction, &sequence, visit)).await?
+                }
             };
+            context.deeds.borrow_mut().note_draw(sequence.incarnation, value);
             remember(value);
             Ok(value.into())
         }
         Effect::SetValue => {
             context.check_writable("setval()")?;
-            let position = Position {
-                last: arguments[1].int(),
-                called: arguments.get(2).is_none_or(Value::bool),
-                ..Position::default()
-            };
-            set(context, &sequence, &stock, position).await?;
-            position.called.then(|| remember(position.last));
-            Ok(position.last.into())
+            let (last, called) = (arguments[1].int(), arguments.get(2).is_none_or(Value::bool));
+            let earlier = context.deeds.borrow_mut().earlier_set(sequence.incarnation, last, called);
+            if earlier != EarlierSet::Same {
+                let (wanted, may_go_back) = ((last, called), earlier == EarlierSet::None);
+                let visit =
+                    async |present: &Rc<Sequence>| set(&context.services, present, wanted, may_go_back).await;
+                Box::pin(visit_present(context, transaction, &sequence, visit)).await?;
+                context.deeds.borrow_mut().drop_draws(sequence.incarnation);
+            }
+            context.deeds.borrow_mut().note_set(sequence.incarnation, last, called);
+            called.then(|| remember(last));
+            Ok(last.into())
         }
         Effect::SequenceState => {
-            let Position { last, called, .. } =
-                context.services.aside(async |transaction| read(transaction, &sequence).await).await?;
+            let read =
+                context.services.aside(async |errand| match Position::read(errand, &sequence).await? {
+                    Position { successor: Some(_), .. } => {
+                        Position::read(errand, &*succession::present(context, errand, &sequence).await?).await
+                    }
+                    position => Ok(position),
+                });
+            let Position { last, called, .. } = Box::pin(read).await?;
             let field = |ty, value| Field { name: Default::default(), ty, value };
             Ok(Value::Record(
                 [
@@ -101,7 +124,45 @@ pub(super) async fn call(
     }
 }
 
-fn draw(services: &Services, version: Epoch, sequence: &Sequence, block: &mut Block) -> Option<i64> {
+/// Visits the incarnation that `sequence` has by now, which may be newer than the transaction's catalog knows.
+async fn visit_present<T>(
+    context: &Context,
+    transaction: &Transaction,
+    sequence: &Rc<Sequence>,
+    visit: impl AsyncFn(&Rc<Sequence>) -> Outcome<Visit<T>>,
+) -> Outcome<T> {
+    let stock = context.services.sequences.stock(sequence.incarnation);
+    loop {
+        let present = stock.successor.borrow().clone().unwrap_or(sequence.clone());
+        match visit(&present).await? {
+            Visit::Done(result) => return Ok(result),
+            Visit::Closed(successor) => {
+                let present = succession::await_successor(context, transaction, &present, successor).await?;
+                if present.incarnation != sequence.incarnation {
+                    stock.successor.replace(Some(present));
+                }
+            }
+        }
+    }
+}
+
+/// The newest schema version that the thread has heard of, which may be newer than a transaction's.
+fn newest(services: &Services, version: Epoch) -> Epoch {
+    services.database.newest_schema_version().map_or(version, |heard| heard.max(version))
+}
+
+fn draw(
+    services: &Services,
+    version: Epoch,
+    sequence: &Sequence,
+    stock: &Stock,
+    block: &mut Block,
+) -> Option<i64> {
+    if stock.is_recalled(block) {
+        return None;
+    }
+    // This serves if whoever should have recalled the block has died first.
+    let version = newest(services, version);
     let has_changed = |id| services.database.may_have_changed(id, block.version, version);
     if version > block.version && !has_changed(TableId(sequence.oid)) && !has_changed(SEQUENCES) {
         block.version = version;
@@ -117,7 +178,7 @@ fn draw_from_stock(
     stock: &Rc<Stock>,
 ) -> Option<i64> {
     let mut block = stock.block.get();
-    let value = draw(services, version, sequence, &mut block)?;
+    let value = draw(services, version, sequence, stock, &mut block)?;
     if block.runs_low(services.host.now_micros()) {
         services.sequences.low.borrow_mut().push((sequence.clone(), stock.clone()));
         services.sequences.has_low.raise();
@@ -126,11 +187,13 @@ fn draw_from_stock(
     Some(value)
 }
 
-/// The first value that the session has set aside and may still use.
-fn draw_set_aside(context: &Context, version: Epoch, sequence: &Sequence) -> Option<i64> {
-    let set_aside = &mut context.serials.borrow_mut().set_aside;
+/// The first value that the session has set aside and may still use, or else the next of the thread's block.
+fn draw_at_once(context: &Context, version: Epoch, sequence: &Sequence) -> Option<i64> {
+    let (services, set_aside) = (&context.services, &mut context.serials.borrow_mut().set_aside);
+    let stock = services.sequences.stock(sequence.incarnation);
     let mut own = set_aside.extract_if(.., |(incarnation, _)| *incarnation == sequence.incarnation);
-    own.find_map(|(_, mut block)| draw(&context.services, version, sequence, &mut block))
+    own.find_map(|(_, mut block)| draw(services, version, sequence, &stock, &mut block))
+        .or_else(|| draw_from_stock(services, version, sequence, &stock))
 }
 
 /// If `row` has a key that was just drawn from a sequence, returns the keys that the transaction's later inserts
@@ -164,26 +227,37 @@ pub(super) fn foresee_keys(context: &Context, version: Epoch, layout: &Layout, r
     keys
 }
 
-async fn next(services: &Services, version: Epoch, sequence: &Sequence, stock: &Rc<Stock>) -> Outcome<i64> {
-    if let Some(value) = draw_from_stock(services, version, sequence, stock) {
-        return Ok(value);
-    }
+async fn next(context: &Context, version: Epoch, sequence: &Sequence) -> Outcome<Visit<i64>> {
+    let (services, stock) = (&*context.services, &context.services.sequences.stock(sequence.incarnation));
     let _replacing = stock.replacing.lock().await;
     if let Some(value) = draw_from_stock(services, version, sequence, stock) {
-        return Ok(value);
+        return Ok(Visit::Done(value));
     }
-    let spent = stock.block.take();
+    let (spent, version) = (stock.block.take(), newest(services, version));
     let taken = services.aside(async |transaction| {
-        let mut position = read_for_update(transaction, sequence).await?;
-        // If nobody has taken a block since ours, what we left of it need not become a gap.
-        if let Some((used, _)) = spent.range.filter(|&(_, end)| position.lent && position.last == end) {
-            position.last = used;
+        let mut position = Position::read_for_update(transaction, sequence).await?;
+        if let Some(successor) = position.successor {
+            return Ok(Visit::Closed(successor));
         }
-        take_block(transaction, sequence, position, &spent, services.host.now_micros())
+        // If nobody has moved the position since we took our block, what we left of it need not become a gap.
+        if let Some((used, end)) = spent.range.filter(|_| position.turn == spent.turn) {
+            position.last = if position.last == end { used } else { position.last };
+        }
+        let spent = if stock.is_recalled(&spent) { Block::default() } else { spent };
+        take_block(transaction, sequence, position, &spent, services.host.now_micros()).map(Visit::Done)
     });
-    let taken = taken.await?;
-    stock.block.set(Block { version, used: 1, ..taken });
-    Ok(taken.range.expect("a new block has a value").0)
+    Ok(match taken.await? {
+        Visit::Done(taken) => {
+            stock.block.set(Block { version, used: 1, ..taken });
+            Visit::Done(taken.range.expect("a new block has a value").0)
+        }
+        Visit::Closed(successor) => {
+            // None of it is drawn from here on, but it may still be given back.
+            services.sequences.recall(sequence.incarnation, spent.turn);
+            stock.block.set(spent);
+            Visit::Closed(successor)
+        }
+    })
 }
 
 impl Services {
@@ -202,10 +276,10 @@ impl Services {
         let _replacing = stock.replacing.lock().await;
         let Some(low) = Some(stock.block.get()).filter(|block| block.is_low) else { return Ok(()) };
         let taken = self.aside(async |transaction| {
-            let position = read_for_update(transaction, sequence).await?;
+            let position = Position::read_for_update(transaction, sequence).await?;
             // After setval, the very next value belongs to whoever asks for it.
             let take = || take_block(transaction, sequence, position, &low, self.host.now_micros());
-            position.lent.then(take).transpose()
+            (position.lent && position.successor.is_none()).then(take).transpose()
         });
         let Some(taken @ Block { range: Some((first, end)), .. }) = taken.await? else { return Ok(()) };
         let block = stock.block.get();
@@ -214,8 +288,8 @@ impl Services {
             return Ok(());
         };
         // What is left of the old block becomes a gap, unless the new one follows on from it.
-        let (last, left) =
-            if old_end == before_first { (used, block.size - block.used) } else { (before_first, 0) };
+        let follows_on = old_end == before_first && taken.turn == block.turn + 1;
+        let (last, left) = if follows_on { (used, block.size - block.used) } else { (before_first, 0) };
         stock.block.set(Block {
             range: Some((last, end)),
             version: block.version,
@@ -224,16 +298,6 @@ impl Services {
         });
         Ok(())
     }
-}
-
-async fn read_for_update(transaction: &Transaction, sequence: &Sequence) -> Outcome<Position> {
-    let key = [key(sequence)];
-    transaction.begin_tentatively().await?;
-    transaction.claim_ahead(&key, LockMode::Write);
-    let position = read(transaction, sequence).await?;
-    transaction.lock(&key, LockMode::Write, Wait::Forever).await?;
-    transaction.confirm_snapshot().await?;
-    Ok(position)
 }
 
 /// Moves the stored position past a block to follow `spent`. Its range runs from its first value to its last.
@@ -247,8 +311,11 @@ fn take_block(
     let pace = position.pace.after(spent, now);
     let (first, last) = take(sequence, position, spent.next_size(pace, now))?;
     let size = ((i128::from(last) - i128::from(first)) / i128::from(sequence.increment)) as i64 + 1;
-    write(transaction, sequence, Position { last, called: true, lent: position.lent || size > 1, pace })?;
-    Ok(Block { range: Some((first, last)), taken_at: now, size, ..Block::default() })
+    let (lent, lent_at) = if size > 1 { (true, now) } else { (position.lent, position.lent_at) };
+    let turn = position.turn + 1;
+    Position { last, called: true, lent, pace, turn, lent_at, successor: None }
+        .write(transaction, sequence)?;
+    Ok(Block { range: Some((first, last)), turn, taken_at: now, size, ..Block::default() })
 }
 
 /// The first and last of up to `size` values after `position`.
@@ -269,59 +336,59 @@ fn take(sequence: &Sequence, position: Position, size: i64) -> Result<(i64, i64)
     Ok((first, (i128::from(first) + steps * i128::from(increment)) as i64))
 }
 
-async fn set(context: &Context, sequence: &Sequence, stock: &Stock, position: Position) -> Outcome<()> {
-    let Sequence { minimum, maximum, name, .. } = sequence;
-    if !(*minimum..=*maximum).contains(&position.last) {
-        let message = format!(
-            "setval: value {} is out of bounds for sequence \"{name}\" ({minimum}..{maximum})",
-            position.last
-        );
+/// Unless it `may_go_back`, it fails where numbers would be given again.
+async fn set(
+    services: &Services,
+    sequence: &Sequence,
+    (last, called): (i64, bool),
+    may_go_back: bool,
+) -> Outcome<Visit<()>> {
+    let Sequence { minimum, maximum, name, increment, .. } = sequence;
+    if !(*minimum..=*maximum).contains(&last) {
+        let message =
+            format!("setval: value {last} is out of bounds for sequence \"{name}\" ({minimum}..{maximum})");
         return Err(Error::new(code::NUMERIC_VALUE_OUT_OF_RANGE, message).into());
     }
-    let _replacing = stock.replacing.lock().await;
-    stock.block.take();
-    context.serials.borrow_mut().set_aside.retain(|(incarnation, _)| *incarnation != sequence.incarnation);
-    let set = context.services.aside(async |transaction| {
-        if read(transaction, sequence).await?.lent {
-            // This is how every thread hears that its block is void. To name the one sequence would fail
-            // the caller's own transaction, if that had altered it.
+    let set = services.aside(async |transaction| {
+        let old = Position::read_for_update(transaction, sequence).await?;
+        if let Some(successor) = old.successor {
+            return Ok(Visit::Closed(successor));
+        }
+        let progress = |last: i64, called: bool| (i128::from(last) * i128::from(increment.signum()), called);
+        if !may_go_back && progress(last, called) < progress(old.last, old.called) {
+            let message =
+                format!("could not serialize access, since sequence \"{name}\" would be set back twice");
+            return Err(Error::new(code::SERIALIZATION_FAILURE, message).into());
+        }
+        if old.lent {
+            // To name the one sequence would fail the caller's own transaction, if that had altered it.
             transaction.change_schema(SEQUENCES);
         }
-        write(transaction, sequence, position)
+        let (turn, lent_at) = (old.turn + 1, old.lent_at);
+        Position { last, called, turn, lent_at, ..Position::default() }.write(transaction, sequence)?;
+        Ok(Visit::Done(old))
     });
-    set.await
-}
-
-/// The key of the row that holds its position.
-pub fn key(sequence: &Sequence) -> Key {
-    let columns = sequence.incarnation.to_be_bytes();
-    Key::new(Key::bucket_for(&columns), SEQUENCES, &columns)
-}
-
-async fn read(transaction: &Transaction, sequence: &Sequence) -> Outcome<Position> {
-    let Some(stored) = transaction.get(&[key(sequence)], Columns::ALL).await?.remove(0) else {
-        return Ok(Position { last: sequence.first, ..Position::default() });
-    };
-    let cells: Vec<_> = row::cells(&stored).collect();
-    let [Ok(Cell::Number { mantissa: last, .. }), Ok(called), Ok(lent), ref pace @ ..] = cells[..] else {
-        return Err(corrupt("a sequence cannot be read").into());
-    };
-    let pace = match *pace {
-        [Ok(Cell::Number { mantissa: streak, .. }), Ok(Cell::Number { mantissa: time, .. })] => {
-            Pace { streak: streak as i64, taken_at: time as i64 }
+    Ok(match set.await? {
+        Visit::Done(old) => {
+            services.sequences.recall(sequence.incarnation, old.turn);
+            recall_everywhere(services, sequence, old).await;
+            Visit::Done(())
         }
-        // A backup of an earlier version has none.
-        _ => Pace::default(),
-    };
-    Ok(Position { last: last as i64, called: called != Cell::Null, lent: lent != Cell::Null, pace })
+        Visit::Closed(successor) => Visit::Closed(successor),
+    })
 }
 
-fn write(transaction: &Transaction, sequence: &Sequence, position: Position) -> Outcome<()> {
-    let [called, lent] =
-        [position.called, position.lent].map(|flag| if flag { Cell::integer(1) } else { Cell::Null });
-    let [last, streak, time] =
-        [position.last, position.pace.streak, position.pace.taken_at].map(Cell::integer);
-    Ok(transaction.put(key(sequence), row::from_cells([last, called, lent, streak, time]))?)
+/// Returns once no thread draws from a block that was taken up to `position`.
+async fn recall_everywhere(services: &Services, sequence: &Sequence, position: Position) {
+    if position.lent_at == 0 {
+        return;
+    }
+    let question = Question::RecallBlocks { incarnation: sequence.incarnation, turn: position.turn };
+    let (began, survey) = (services.host.now_micros(), services.host.survey(&question).await);
+    if !survey.silent.is_empty() && began - position.lent_at < SURELY_LAPSED_MICROS {
+        let left = LIFE_MICROS - (services.host.now_micros() - began).max(0);
+        services.database.sleep(Duration::from_micros(left.try_into().unwrap_or(0))).await;
+    }
 }
 
 /// Only the default of an identity column draws from its own sequence without a privilege.

@@ -153,6 +153,9 @@ impl Execution<'_> {
             pace(1);
             rows.restore(place);
             let old = self.frame.borrow()[write.layout.slots(write.first)].to_vec();
+            if update.is_none_or(|update| update.counters.is_empty()) {
+                self.look_at_whole_row(&write.layout, || key.clone());
+            }
             let change = match update {
                 Some(update) => self.updated(write, operation, update, key, old).await?,
                 None => self.deleted(operation, old).await?,
@@ -163,6 +166,14 @@ impl Execution<'_> {
             }
         }
         Ok(())
+    }
+
+    /// To be called before a row is replaced or deleted, for checks and triggers may read any of its columns. As a rule
+    /// the write covers that. But a trigger may skip the write, and a savepoint may undo it or outlive its failure.
+    pub(super) fn look_at_whole_row(&self, layout: &Layout, key: impl FnOnce() -> Key) {
+        if !layout.table.triggers.is_empty() || self.transaction.has_made_savepoint() {
+            self.transaction.note_whole_row(key());
+        }
     }
 
     /// `None` if a trigger keeps the row.

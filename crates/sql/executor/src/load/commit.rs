@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use catalog::{CATALOG, Catalog, LEASES, NAMES, RETIRED, TABLE_LOCKS};
+use catalog::{CATALOG, Catalog, LEASES, NAMES, RETIRED, SEQUENCES, TABLE_LOCKS};
 use protocol::row::Columns;
 use protocol::{HashSet, TableId};
 use transaction::{Error, KnownChanges, Reading, Transaction};
@@ -15,6 +15,7 @@ use super::first_key;
 use crate::catalog_store::retire;
 use crate::context::Context;
 use crate::ddl;
+use crate::execute::overruled_sequences;
 use crate::failure::{Failure, Outcome};
 use crate::services::TIMEOUTS;
 
@@ -67,10 +68,11 @@ async fn try_commit(context: &Context, transaction: &Transaction, before: &Catal
     let own_storage = staged.own_storage.iter().map(|&storage| TableId(storage));
     // Unless the client has asked for one, a table's lock only spares others a failure.
     let table_locks = Some(TABLE_LOCKS).filter(|&locks| !transaction.has_promised_locks_in(locks));
-    let known = KnownChanges {
-        tables: own_storage.chain([CATALOG, NAMES, RETIRED, LEASES]).chain(table_locks).collect(),
+    let mut known = KnownChanges {
+        tables: own_storage.chain([CATALOG, NAMES, RETIRED, LEASES, SEQUENCES]).chain(table_locks).collect(),
         keys: ddl::keys_changed_between(before, &latest),
     };
+    known.keys.extend(overruled_sequences(transaction, &present).await?);
     transaction.catch_up(present.snapshot().await?, known).await?;
 
     transaction.end_statement();

@@ -9,8 +9,10 @@ use protocol::{Epoch, HashMap};
 
 use crate::client::Signal;
 
-/// A block is sized to last this long, and is not used for more than twice that.
+/// A block is sized to last this long…
 const BLOCK_MICROS: i64 = 5_000_000;
+/// …and is not used for longer than this.
+pub const LIFE_MICROS: i64 = 2 * BLOCK_MICROS;
 const SMALLEST_BLOCK: i64 = 32;
 const LARGEST_BLOCK: i64 = 65_536;
 /// A block holds at most this many times what was used of the last.
@@ -37,12 +39,18 @@ pub struct Stock {
     pub block: Cell<Block>,
     /// Held by whoever is replacing the block. Meanwhile what is left of it may still be drawn.
     pub replacing: Mutex<()>,
+    /// Blocks of this turn or an earlier one are void, even if they have yet to arrive.
+    recalled_turn: Cell<u64>,
+    /// Once this incarnation has been replaced, the newest that is known.
+    pub successor: RefCell<Option<Rc<Sequence>>>,
 }
 
 #[derive(Clone, Copy, Default)]
 pub struct Block {
     /// The last value handed out, and the last that is ours.
     pub range: Option<(i64, i64)>,
+    /// That of the stored position, once the block had been taken.
+    pub turn: u64,
     pub taken_at: i64,
     /// The schema version up to which the sequence is known to have been neither altered nor set.
     pub version: Epoch,
@@ -61,9 +69,28 @@ pub struct Pace {
     pub taken_at: i64,
 }
 
+impl SequenceBlocks {
+    pub fn stock(&self, incarnation: u64) -> Rc<Stock> {
+        self.stocks.borrow_mut().entry(incarnation).or_default().clone()
+    }
+
+    /// Voids the blocks that were taken up to `turn`.
+    pub fn recall(&self, incarnation: u64, turn: u64) {
+        if let Some(stock) = self.stocks.borrow().get(&incarnation) {
+            stock.recalled_turn.update(|known| known.max(turn));
+        }
+    }
+}
+
+impl Stock {
+    pub fn is_recalled(&self, block: &Block) -> bool {
+        block.turn <= self.recalled_turn.get()
+    }
+}
+
 impl Block {
     pub fn draw(&mut self, increment: i64, version: Epoch, now: i64) -> Option<i64> {
-        let is_usable = version <= self.version && now - self.taken_at < 2 * BLOCK_MICROS;
+        let is_usable = version <= self.version && now - self.taken_at < LIFE_MICROS;
         let (last, end) = self.range.filter(|(last, end)| is_usable && last != end)?;
         let value =
             last.checked_add(increment).filter(|&value| (value < end) == (last < end) || value == end)?;
@@ -74,8 +101,7 @@ impl Block {
     /// True once in its life, when it is time to fetch its successor.
     pub fn runs_low(&mut self, now: i64) -> bool {
         let is_nearly_over = |spent: i64, whole: i64| whole - spent <= whole / RESERVE_SHARE;
-        let is_low =
-            is_nearly_over(self.used, self.size) || is_nearly_over(now - self.taken_at, 2 * BLOCK_MICROS);
+        let is_low = is_nearly_over(self.used, self.size) || is_nearly_over(now - self.taken_at, LIFE_MICROS);
         is_low && !std::mem::replace(&mut self.is_low, true)
     }
 

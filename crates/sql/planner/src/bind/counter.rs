@@ -31,9 +31,13 @@ pub fn make_deltas(
         return None;
     }
     let mut read = Slots::new();
-    for ((_, value), &slot) in update.assignments.iter().zip(&slots) {
-        // The cast back to the column's type becomes part of the bounds.
-        let sum = if let Op::Cast(_) = value.op { &value.arguments[0] } else { value };
+    for ((place, value), &slot) in update.assignments.iter().zip(&slots) {
+        // The cast back to the column's type becomes part of the bounds. Any other has limits of its own.
+        let column = &layout.table.columns[*place];
+        let sum = match &value.op {
+            Op::Cast(cast) if (cast.to, cast.modifier) == (column.ty, column.modifier) => &value.arguments[0],
+            _ => value,
+        };
         let is_exact =
             |ty: Type| ty.is_integer() && value.ty.is_integer() || ty == Type::NUMERIC && value.ty == ty;
         offsets(sum, slot, &slots).filter(|terms| is_exact(sum.ty) && terms.len() == 1)?;

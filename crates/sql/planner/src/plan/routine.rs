@@ -29,6 +29,6 @@ pub struct Nesting {
     pub only_routines_write: bool,
     /// It changes or locks rows itself.
     pub is_refused_if_read_only: bool,
-    /// The tables that it uses, if it `calls_volatile`. Its routines must not redefine them.
+    /// The tables that it uses. Neither its routines nor, while it is paused, anybody else must redefine them.
     pub tables: Vec<Rc<Layout>>,
 }

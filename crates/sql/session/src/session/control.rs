@@ -105,7 +105,7 @@ impl Session {
         if self.context.has_work_on_commit() && self.context.has_snapshot.get() {
             Box::pin(self.settle_temporary_tables()).await.inspect_err(|_| self.rollback())?;
         }
-        let has_checks = !self.context.deferred.borrow().is_empty() || !self.context.locks.are_none();
+        let has_checks = self.context.has_obligations() || !self.context.locks.are_none();
         if has_checks && self.needs_new_snapshot() {
             Box::pin(self.load_catalog()).await.inspect_err(|_| self.rollback())?;
         }
@@ -117,7 +117,7 @@ impl Session {
         }
         let Some(open) = &self.open else { return Ok(()) };
         let checked = async {
-            if !self.context.deferred.borrow().is_empty() {
+            if self.context.has_obligations() {
                 let checks = execute::check_deferred(&self.context, &open.transaction, |_| false);
                 Box::pin(self.interruptible(checks)).await?;
             }
@@ -142,6 +142,9 @@ impl Session {
                 committed => committed,
             },
         };
+        if committed.as_ref().is_err_and(Failure::is_in_doubt) {
+            self.is_in_doubt |= self.has_changed_itself();
+        }
         let epoch = committed.inspect_err(|_| self.rollback())?;
         let open = self.open.as_ref().expect("it has not been rolled back");
         let seen = epoch.or_else(|| self.is_listening().then(|| open.transaction.id().began));
@@ -156,6 +159,27 @@ impl Session {
             Box::pin(self.await_notifications(seen)).await;
         }
         Ok(())
+    }
+
+    /// Whether the session would be in another state after a commit than after a rollback.
+    fn has_changed_itself(&self) -> bool {
+        let Some(Open { before, .. }) = &self.open else { return false };
+        let Revocable {
+            lasting_settings,
+            channels,
+            temporary,
+            // These end with the transaction, or are read anew by the next.
+            catalog: _,
+            settings: _,
+            read_only: _,
+            constraint_modes: _,
+            obligations: _,
+            staged: _,
+        } = &*self.context.state.borrow();
+        !lasting_settings.is_same_as(&before.lasting_settings)
+            || *channels != before.channels
+            || temporary.as_ref().map(Rc::as_ptr) != before.temporary.as_ref().map(Rc::as_ptr)
+            || self.portals.iter().any(|portal| portal.held && !portal.committed)
     }
 
     /// Does what temporary tables ask for ON COMMIT, once their deferred constraints have been checked.
@@ -184,6 +208,7 @@ impl Session {
         if self.is_listening() {
             self.settle_channels();
         }
+        self.context.forget_obligations();
         let mut state = self.context.state.borrow_mut();
         state.settings = state.lasting_settings.clone();
         state.constraint_modes.clear();
@@ -192,7 +217,6 @@ impl Session {
         self.context.rights.forget();
         self.context.exports.withdraw(executor::context::Exporter::Transaction);
         self.context.locks.in_use.set(false);
-        self.context.deferred.borrow_mut().clear();
         self.context.learn_from_inserts();
         self.governor.end_transaction();
     }

@@ -66,6 +66,10 @@ impl Engine {
     pub fn answer(&self, question: &Question) -> Answer {
         match question {
             Question::Lease(key) => Answer::Lease { is_held: self.services.holds_lease(key) },
+            &Question::RecallBlocks { incarnation, turn } => {
+                self.services.sequences.recall(incarnation, turn);
+                Answer::Done
+            }
             _ => self.sessions.answer(question),
         }
     }

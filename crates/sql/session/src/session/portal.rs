@@ -113,7 +113,7 @@ impl Session {
             let (mut rest, completion) = match progress {
                 Progress::Bound(parameters) => {
                     if max_rows > 0 {
-                        sink.kept = Some(VecDeque::new());
+                        (sink.kept, sink.unkept) = (Some(VecDeque::new()), most);
                         sink.wanted = matches!(statement.syntax, Syntax::SelectStmt(_)).then_some(most);
                     }
                     let is_last = match &statement.syntax {
@@ -138,7 +138,10 @@ impl Session {
                         });
                     };
                     let is_query = matches!(statement.syntax, Syntax::SelectStmt(_));
-                    (Rest::made(rows, is_query && self.context.volatile_reads.get() > reads), completion)
+                    // The statement may have committed, so nothing that could fail is left to do.
+                    end_part(sink.passed, most, completion, sink.client);
+                    let rest = Rest::made(rows, is_query && self.context.volatile_reads.get() > reads);
+                    return Ok(Progress::Fetching(rest, completion));
                 }
                 Progress::Fetching(rest, completion) => {
                     self.context.statement_time.set(self.context.services.host.now_micros());
@@ -148,11 +151,7 @@ impl Session {
             };
             let count =
                 Box::pin(self.fetch_rest(&mut rest, most, prepared.columns.as_deref(), &mut sink)).await?;
-            if count == most {
-                sink.client.suspended();
-            } else {
-                sink.client.complete(Completion { rows: completion.rows.map(|_| count), ..completion });
-            }
+            end_part(count, most, completion, sink.client);
             Ok(Progress::Fetching(rest, completion))
         };
         let done = done.await;
@@ -231,6 +230,15 @@ impl Session {
             portal.progress = progress;
         }
         done
+    }
+}
+
+/// Ends the answer to an Execute that asked for `most` rows and has been given `count`.
+fn end_part(count: u64, most: u64, completion: Completion, client: &mut dyn Client) {
+    if count == most {
+        client.suspended();
+    } else {
+        client.complete(Completion { rows: completion.rows.map(|_| count), ..completion });
     }
 }
 

@@ -208,7 +208,7 @@ impl Session {
         let context = &self.context;
         sink.kept = None;
         self.as_statement(transaction, program, async |_| {
-            sink.retract();
+            sink.start_over()?;
             let (mut rest, mut count) = (Rest::of(context, transaction, program, parameters), 0);
             match rest.take(most, &mut count, program.columns.as_deref(), sink, context).await {
                 // What a row did cannot be done again.
@@ -216,6 +216,11 @@ impl Session {
                     return Err(failure.into_error(context).into());
                 }
                 taken => taken?,
+            }
+            if rest.is_running() {
+                // Later statements may move the snapshot, but not past a change of what the query has yet to read.
+                let definitions = program.nesting.tables.iter().flat_map(|layout| &layout.definitions);
+                definitions.for_each(|&definition| transaction.use_schema(definition));
             }
             sink.rest = Some(rest);
             Ok(count)

@@ -29,7 +29,7 @@ impl Session {
             if program.changes_rows {
                 transaction.expect_writes();
             }
-            sink.retract();
+            sink.start_over()?;
             // A newer catalog may have made the routines stable, and so have allowed deltas.
             let program = program.without_deltas.as_deref().unwrap_or(&program);
             stream(context, transaction, program, call.parameters, &|_| {}, sink).await

@@ -1,6 +1,5 @@
 //! Runs one statement, and runs it or its transaction again when that is called for.
 
-use std::collections::VecDeque;
 use std::pin::pin;
 use std::rc::Rc;
 
@@ -9,28 +8,17 @@ use executor::execute::{Execution, Lookout};
 use executor::failure::{Failure, Outcome};
 use executor::load;
 use executor::table_locks;
-use parser::{Syntax, ast};
+use parser::Syntax;
 use planner::plan::Program;
 use transaction::admission::Class;
 use transaction::{Isolation, Transaction};
 use types::{Error, Value, code};
 
 use super::portal::Portal;
-use super::rest::Rest;
 use super::sink::Sink;
 use super::statement::Statement;
-use super::{Call, Prepared, Session, Status};
-use crate::{Client, Completion, Formats};
-
-/// A longer pipeline is not run again: its conflict goes to the client.
-const LONGEST_HISTORY: usize = 4096;
-
-/// A statement of a pipeline, and what it gave.
-pub struct Step {
-    prepared: Rc<Prepared>,
-    parameters: Vec<Value>,
-    result: (Completion, Option<u64>),
-}
+use super::{Call, Session, Status};
+use crate::{Client, Completion};
 
 /// Whether rolling back undoes all that the statement did.
 pub fn can_repeat(statement: &Statement) -> bool {
@@ -91,7 +79,7 @@ impl Session {
             }
             Err(_) => drop(sink.retract()),
         }
-        if done.is_ok() {
+        if done.is_ok() && !sink.is_mute() {
             self.send_trace(sink.client);
         }
         done
@@ -160,11 +148,13 @@ impl Session {
         let open = self.open.as_ref().expect("a statement runs in a transaction");
         open.transaction.announce_statement(if may_write { Class::Writer } else { Class::Reader });
         let types = call.prepared.map_or(&[][..], |prepared| &prepared.parameters);
-        let mut is_tentative = self.begin_tentatively(call.statement, types).await?;
+        let mut tentative = self.begin_tentatively(call.statement, types).await?.then(|| self.context.mark());
         loop {
-            match self.plan_and_run(call, is_alone, sink).await {
-                Err(failure) if std::mem::take(&mut is_tentative) && self.start_afresh_after(&failure) => {}
-                done => return done,
+            match (self.plan_and_run(call, is_alone, sink).await, tentative.take()) {
+                (Err(failure), Some(mark)) if self.start_afresh_after(&failure) => {
+                    self.context.go_back_to(&mark)
+                }
+                (done, _) => return done,
             }
         }
     }
@@ -185,6 +175,10 @@ impl Session {
             transaction.set_isolation(Isolation::Snapshot);
         }
         if is_alone && !program.writes {
+            // One snapshot is a point in the serial order, and all that it can write is its own id.
+            if transaction.isolation() == Isolation::Serializable {
+                transaction.set_isolation(Isolation::Snapshot);
+            }
             transaction.stop_tracking();
         } else if transaction.isolation() != Isolation::ReadCommitted {
             self.predict_from_statement(call, is_alone, &transaction);
@@ -203,7 +197,7 @@ impl Session {
             _ => {
                 let lookout = |row: &[Value]| super::predict::predict_from_row(row, &transaction);
                 self.as_statement(&transaction, &program, async |program| {
-                    sink.retract();
+                    sink.start_over()?;
                     let (context, Call { statement, parameters, .. }) = (&self.context, call);
                     match stream(context, &transaction, program, parameters, &lookout, sink).await {
                         Err(Failure::TooManyRows) => {
@@ -233,8 +227,7 @@ impl Session {
         if program.changes_rows {
             transaction.expect_writes();
         }
-        // Its triggers may raise notices, and change settings.
-        let mark = program.writes.then(|| self.context.mark());
+        let mark = self.context.mark();
         transaction.begin_statement();
         // Pinned here, or its callee would hold a second copy. Every statement's future is copied several times.
         let work = pin!(async {
@@ -244,11 +237,11 @@ impl Session {
                     // An error may rest on stale rows as much as a result may.
                     done = transaction.confirm_snapshot().await.map_err(Failure::from).and(done);
                 }
-                if let (Some(mark), Err(Failure::Transaction(_))) = (&mark, &done) {
-                    self.context.go_back_to(mark);
-                }
                 match (done, &program.without_deltas) {
-                    (Err(Failure::CounterMatters), Some(plain)) => program = plain,
+                    (Err(Failure::CounterMatters), Some(plain)) => {
+                        transaction.restart_statement();
+                        program = plain;
+                    }
                     (Err(failure), _) if failure.is_rerun() => {}
                     (Err(Failure::Sql(error)), _) if error.code == code::DATA_CORRUPTED => {
                         // Own writes may not fit the snapshot's rows, if a fault has taken their locks away.
@@ -257,6 +250,7 @@ impl Session {
                     }
                     (done, _) => return done,
                 }
+                self.context.go_back_to(&mark);
             }
         });
         let done = self.interruptible(work).await;
@@ -274,89 +268,6 @@ impl Session {
             && Box::pin(self.interruptible(async { Ok(engine.back_off(attempt).await) }))
                 .await
                 .unwrap_or(false)
-    }
-
-    /// Runs a statement of the extended protocol, whose earlier results cannot be taken back.
-    pub(super) async fn run_in_pipeline(
-        &mut self,
-        call: Call<'_>,
-        prepared: &Rc<Prepared>,
-        sink: &mut Sink<'_>,
-    ) -> Outcome<Completion> {
-        let history = if self.is_between_transactions() { Some(Vec::new()) } else { self.history.take() };
-        let history = history.filter(|history| history.len() < LONGEST_HISTORY && can_repeat(call.statement));
-        sink.digest = (history.is_some() && !call.is_last).then_some(0);
-        let mut attempt = 0;
-        let completion = loop {
-            match (self.run(call, sink).await, &history) {
-                (Err(failure), Some(history)) if failure.is_conflict() && sink.retract() => {
-                    Box::pin(self.replay(failure, history, &mut attempt, sink.client)).await?;
-                }
-                (done, _) => break done?,
-            }
-        };
-        let is_rolled_back = matches!(&call.statement.syntax, Syntax::TransactionStmt(control) if control.kind() == ast::TransactionStmtKind::TransStmtRollbackTo);
-        let is_paused = sink.rest.as_ref().is_some_and(Rest::is_running);
-        self.history =
-            history.filter(|_| !call.is_last && self.open.is_some() && !is_rolled_back && !is_paused);
-        if let Some(history) = &mut self.history {
-            history.push(Step {
-                prepared: prepared.clone(),
-                parameters: call.parameters.to_vec(),
-                result: (completion, sink.digest),
-            });
-        }
-        Ok(completion)
-    }
-
-    pub(super) async fn commit_pipeline(&mut self, client: &mut dyn Client) -> Outcome<()> {
-        let (history, mut attempt) = (self.history.take(), 0);
-        loop {
-            match (self.commit().await, &history) {
-                (Err(failure), Some(history)) if failure.is_conflict() => {
-                    self.replay(failure, history, &mut attempt, client).await?
-                }
-                (done, _) => {
-                    self.send_trace(client);
-                    return done;
-                }
-            }
-        }
-    }
-
-    /// Brings a new transaction to where the one that met `conflict` was. Fails with the conflict if
-    /// any result is different.
-    async fn replay(
-        &mut self,
-        conflict: Failure,
-        history: &[Step],
-        attempt: &mut u32,
-        client: &mut dyn Client,
-    ) -> Outcome<()> {
-        let (time, formats) = (self.context.transaction_time.get(), Formats::default());
-        let portals = std::mem::take(&mut self.portals);
-        'attempts: while self.make_way(attempt).await {
-            self.rollback();
-            self.begin();
-            self.context.transaction_time.set(time);
-            for Step { prepared, parameters, result } in history {
-                let statement = prepared.statement.as_ref().expect("an empty query is never run");
-                let mut sink = Sink::new(client, &formats, false);
-                (sink.kept, sink.digest) = (Some(VecDeque::new()), Some(0));
-                match self
-                    .run(Call { statement, prepared: Some(prepared), parameters, is_last: false }, &mut sink)
-                    .await
-                {
-                    Ok(completion) if (completion, sink.digest) == *result => {}
-                    Err(failure) if failure.is_conflict() => continue 'attempts,
-                    _ => break 'attempts,
-                }
-            }
-            self.portals = portals;
-            return Ok(());
-        }
-        self.portals.extend(portals.into_iter().filter(|portal| portal.committed));
-        Err(conflict)
     }
 }
 
@@ -396,7 +307,7 @@ pub(super) async fn stream(
         sink.send(&row, columns, context)?;
         if holds_rows {
             memory.add_row(&row)?;
-        } else if sink.client.is_full() {
+        } else if sink.is_full() {
             sink.client.flush().await?;
         }
     }

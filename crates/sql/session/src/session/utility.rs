@@ -127,9 +127,8 @@ impl Session {
                     .await?;
                 }
                 let transaction = self.load_catalog().await?;
-                let rows = self
-                    .interruptible(copy::run(&self.context, &transaction, statement, sink.client))
-                    .await?;
+                let rows =
+                    self.interruptible(copy::run(&self.context, &transaction, statement, sink)).await?;
                 return Ok(Completion { tag: "COPY", rows: Some(rows) });
             }
             Syntax::CreateTableAsStmt(create) => {

@@ -58,6 +58,10 @@ impl Host for SimulatedHost {
 pub struct Transcript {
     pub lines: Vec<String>,
     pub copy_input: Vec<Bytes>,
+    /// How many lines a test says that the client has seen.
+    pub sent: u64,
+    /// Notices are written down too.
+    pub hears_notices: bool,
     has_rows: bool,
     discards: bool,
     /// As the consumer of a replication stream: where to end it, and what is still to be said.
@@ -147,13 +151,17 @@ impl Client for Transcript {
     }
 
     fn notice(&mut self, _: &'static str, notice: &Error) {
-        if notice.message.starts_with("trace") {
+        if self.hears_notices || notice.message.starts_with("trace") {
             self.lines.push(notice.message.to_string());
         }
     }
 
     fn position(&self) -> u64 {
         self.lines.len() as u64
+    }
+
+    fn sent_position(&self) -> u64 {
+        self.sent
     }
 
     fn rewind(&mut self, position: u64) -> bool {

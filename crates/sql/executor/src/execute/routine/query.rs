@@ -184,9 +184,11 @@ impl Activation<'_> {
         if program.changes_rows {
             self.caller.transaction.expect_writes();
         }
-        match (self.execute(program, parameters, wanted).await, &program.without_deltas) {
-            // It has written nothing yet, since a statement with deltas has no routines that run before its end.
-            (Err(Failure::CounterMatters), Some(plain)) => {
+        let plain = program.without_deltas.as_ref().map(|plain| (plain, self.caller.context.mark()));
+        match (self.execute(program, parameters, wanted).await, plain) {
+            // It has written nothing yet, since a statement with deltas calls nothing that writes before its end.
+            (Err(Failure::CounterMatters), Some((plain, mark))) => {
+                self.caller.context.go_back_to(&mark);
                 Box::pin(self.execute(plain, parameters, wanted)).await
             }
             (done, _) => done,

@@ -1,0 +1,161 @@
+//! Runs a pipeline's transaction again after a conflict, although its client may have had some of the answers.
+//!
+//! Invariant: the new transaction takes the old one's place only if every statement has given the same rows, count,
+//! notices and COPY data, and the client has not been told of a lock. Otherwise nothing is left of either.
+
+use std::rc::Rc;
+
+use executor::context::Mark;
+use executor::failure::{Failure, Outcome};
+use parser::{Syntax, ast};
+use types::{Value, code};
+
+use super::rest::Rest;
+use super::run::can_repeat;
+use super::sink::Sink;
+use super::{Call, Prepared, Session, Status};
+use crate::{Client, Completion, Formats};
+
+/// A longer pipeline is not run again: its conflict goes to the client.
+const LONGEST_HISTORY: usize = 4096;
+
+/// What a pipeline's transaction has run.
+pub struct History {
+    beginning: Mark,
+    steps: Vec<Step>,
+    /// Where the answer starts of the first statement that took a lock for its own sake.
+    first_lock: Option<u64>,
+}
+
+/// A statement of a pipeline, and what it gave.
+struct Step {
+    prepared: Rc<Prepared>,
+    parameters: Vec<Value>,
+    result: (Completion, Option<u64>),
+}
+
+impl History {
+    /// A replay lets go of all locks. A client that has heard of one may be acting in the belief that it is alone.
+    fn may_be_replayed(&self, client: &dyn Client) -> bool {
+        self.first_lock.is_none_or(|position| client.sent_position() <= position)
+    }
+}
+
+impl Session {
+    /// Runs a statement of the extended protocol, whose earlier results cannot be taken back.
+    pub(super) async fn run_in_pipeline(
+        &mut self,
+        call: Call<'_>,
+        prepared: &Rc<Prepared>,
+        sink: &mut Sink<'_>,
+    ) -> Outcome<Completion> {
+        let (is_first, mut history) = (self.is_between_transactions(), self.history.take());
+        if is_first || history.is_none() {
+            self.context.forget_deeds();
+        }
+        if is_first {
+            history = Some(History { beginning: self.context.mark(), steps: Vec::new(), first_lock: None });
+        }
+        let history = history.filter(|it| it.steps.len() < LONGEST_HISTORY && can_repeat(call.statement));
+        sink.digest = (history.is_some() && !call.is_last).then_some(0);
+        let (start, mut attempt) = (sink.client.position(), 0);
+        let completion = loop {
+            match (self.run(call, sink).await, &history) {
+                (Err(failure), Some(history))
+                    if failure.is_conflict() && history.may_be_replayed(sink.client) && sink.retract() =>
+                {
+                    Box::pin(self.replay(failure, history, &mut attempt, sink.client)).await?;
+                }
+                (done, _) => break done?,
+            }
+        };
+        let is_rolled_back = matches!(&call.statement.syntax, Syntax::TransactionStmt(control) if control.kind() == ast::TransactionStmtKind::TransStmtRollbackTo);
+        let is_paused = sink.rest.as_ref().is_some_and(Rest::is_running);
+        self.history = history.filter(|_| !call.is_last && !is_rolled_back && !is_paused);
+        match (&mut self.history, &self.open) {
+            (Some(history), Some(open)) => {
+                if history.first_lock.is_none()
+                    && (open.transaction.has_promised_locks() || self.context.locks.in_use.get())
+                {
+                    history.first_lock = Some(start);
+                }
+                history.steps.push(Step {
+                    prepared: prepared.clone(),
+                    parameters: call.parameters.to_vec(),
+                    result: (completion, sink.digest),
+                });
+            }
+            (history, _) => *history = None,
+        }
+        Ok(completion)
+    }
+
+    pub(super) async fn commit_pipeline(&mut self, client: &mut dyn Client) -> Outcome<()> {
+        let (history, mut attempt) = (self.history.take(), 0);
+        loop {
+            match (self.commit().await, &history) {
+                (Err(failure), Some(history)) if failure.is_conflict() && history.may_be_replayed(client) => {
+                    self.replay(failure, history, &mut attempt, client).await?
+                }
+                (done, _) => {
+                    self.send_trace(client);
+                    return done;
+                }
+            }
+        }
+    }
+
+    /// Brings a new transaction to where the one that met `conflict` was. Fails with the conflict if
+    /// any result is different.
+    async fn replay(
+        &mut self,
+        mut conflict: Failure,
+        history: &History,
+        attempt: &mut u32,
+        client: &mut dyn Client,
+    ) -> Outcome<()> {
+        // A commit that failed has ended its block already.
+        let status = if self.status == Status::Idle { Status::Idle } else { Status::Failed };
+        let (time, mut as_told) = (self.context.transaction_time.get(), None);
+        let portals = std::mem::take(&mut self.portals);
+        while self.make_way(attempt).await {
+            self.rollback();
+            as_told.get_or_insert_with(|| self.context.mark());
+            self.context.go_back_between_transactions(&history.beginning);
+            self.begin();
+            self.context.transaction_time.set(time);
+            match self.repeat(&history.steps, client).await {
+                Ok(true) => {
+                    self.portals = portals;
+                    return Ok(());
+                }
+                Err(failure) if failure.is_conflict() => continue,
+                Err(Failure::Sql(error)) if error.code == code::QUERY_CANCELED => conflict = error.into(),
+                _ => {}
+            }
+            break;
+        }
+        if let Some(as_told) = as_told {
+            // The client must not be able to roll back to a savepoint of the unfinished replay, and commit that.
+            self.rollback();
+            self.context.go_back_between_transactions(&as_told);
+            self.status = status;
+        }
+        self.portals.extend(portals.into_iter().filter(|portal| portal.committed));
+        Err(conflict)
+    }
+
+    /// Runs `steps` without a word to the client. False as soon as one gives something else than it did.
+    async fn repeat(&mut self, steps: &[Step], client: &mut dyn Client) -> Outcome<bool> {
+        let formats = Formats::default();
+        for Step { prepared, parameters, result } in steps {
+            let statement = prepared.statement.as_ref().expect("an empty query is never run");
+            let call = Call { statement, prepared: Some(prepared), parameters, is_last: false };
+            let mut sink = Sink::mute(client, &formats);
+            if (self.run(call, &mut sink).await?, sink.digest) != *result {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+}

@@ -1,0 +1,235 @@
+//! What a client is told is what happened, however often the gateway has run it.
+
+mod support;
+
+use futures_util::future::join;
+use session::{Formats, Session, Status};
+use support::story::{tell, tell_at};
+use support::{Transcript, World};
+
+const WALLETS: &str = "
+    CREATE TABLE wallets (id int PRIMARY KEY, balance int); INSERT INTO wallets VALUES (1, 100), (2, 100);
+    CREATE TABLE orders (id int PRIMARY KEY, note text);
+    CREATE FUNCTION tell(wallet int) RETURNS void LANGUAGE plpgsql AS
+        $$ BEGIN RAISE NOTICE '%', (SELECT balance FROM wallets WHERE id = wallet); END $$";
+
+/// Parse, Bind and Execute of each statement, with no Sync.
+async fn pipe(session: &mut Session, texts: &[&str], out: &mut Transcript) -> Result<(), &'static str> {
+    for text in texts {
+        session.prepare("", text, &[]).await.unwrap();
+        session.bind("", "", &[], &Formats::default(), Formats::default()).await.unwrap();
+        session.execute("", 0, false, out).await.map_err(|error| error.code)?;
+    }
+    Ok(())
+}
+
+/// Runs `before`, has a rival change the first wallet, and runs `after`. Returns how that ended, and all the output.
+fn pipe_around_rival(
+    before: &[&str],
+    is_sent: bool,
+    after: &[&str],
+) -> (Result<(), &'static str>, Status, String) {
+    let mut world = World::new();
+    let (mut rival, mut client, mut out) = (world.set_up(WALLETS), world.connect(), Transcript::default());
+    out.hears_notices = true;
+    world.cluster.block_on(async {
+        pipe(&mut client.session, before, &mut out).await.unwrap();
+        out.sent = if is_sent { out.lines.len() as u64 } else { 0 };
+        rival.run("UPDATE wallets SET balance = 150 WHERE id = 1").await.unwrap();
+        let done = pipe(&mut client.session, after, &mut out).await;
+        client.session.sync(&mut out).await.unwrap();
+        let status = client.session.status();
+        if status == Status::Failed {
+            client.ask("ROLLBACK TO step").await;
+            assert_eq!(client.ask("COMMIT").await, "ROLLBACK");
+        }
+        (done, status, out.lines.join("; "))
+    })
+}
+
+const READ: &str = "SELECT balance FROM wallets WHERE id = 1";
+const WRITE: &str = "UPDATE wallets SET balance = 101 WHERE id = 1";
+
+#[test]
+fn a_replay_that_is_given_up_leaves_nothing_to_commit() {
+    let steps =
+        ["BEGIN", "SAVEPOINT step", "INSERT INTO orders VALUES (1)", READ, "RELEASE step", "SAVEPOINT step"];
+    for before in [&steps[..], &[READ, "BEGIN"]] {
+        let (done, status, _) = pipe_around_rival(before, true, &[WRITE]);
+        assert_eq!((done, status), (Err("40001"), Status::Failed), "{before:?}");
+    }
+}
+
+#[test]
+fn a_commit_that_fails_in_a_pipeline_ends_its_block() {
+    let before = ["BEGIN ISOLATION LEVEL SERIALIZABLE", READ, "INSERT INTO orders VALUES (1)"];
+    let (done, status, _) = pipe_around_rival(&before, true, &["COMMIT"]);
+    assert_eq!((done, status), (Err("40001"), Status::Idle));
+}
+
+#[test]
+fn a_replay_must_give_the_same_notices_and_copy_data() {
+    for read in ["SELECT tell(?)", "COPY (SELECT balance FROM wallets WHERE id = ?) TO STDOUT"] {
+        for (wallet, outcome) in [("1", Err("40001")), ("2", Ok(()))] {
+            let before = ["BEGIN ISOLATION LEVEL SERIALIZABLE", &read.replace('?', wallet)];
+            let (done, _, out) = pipe_around_rival(
+                &before,
+                true,
+                &["SELECT 1 FROM wallets WHERE id = 1 AND balance > 0", WRITE, "COMMIT"],
+            );
+            assert_eq!((done, out.matches("100").count()), (outcome, 1), "{before:?}: {out}");
+        }
+    }
+}
+
+#[test]
+fn no_replay_follows_a_lock_that_the_client_has_heard_of() {
+    for lock in ["SELECT pg_advisory_xact_lock(1)", "SELECT 1 FROM wallets WHERE id = 2 FOR UPDATE"] {
+        for (is_sent, outcome) in [(true, Err("40001")), (false, Ok(()))] {
+            let before = ["BEGIN", lock, "SELECT balance > 0 FROM wallets WHERE id = 1"];
+            assert_eq!(pipe_around_rival(&before, is_sent, &[WRITE, "COMMIT"]).0, outcome, "{lock}");
+        }
+    }
+}
+
+#[test]
+fn a_cancel_during_the_commit_does_not_fail_a_statement_whose_rows_are_fetched_in_parts() {
+    let mut world = World::new();
+    let (mut client, clock) = (world.set_up(WALLETS), world.cluster.clock());
+    let mut outcomes = std::collections::BTreeSet::new();
+    for id in 0..60 {
+        let (canceller, mut out) = (client.session.canceller(), Transcript::default());
+        let text = format!("INSERT INTO orders VALUES ({id}, repeat('x', 50000)) RETURNING *");
+        let session = &mut client.session;
+        world.cluster.block_on(session.prepare("", &text, &[])).unwrap();
+        world.cluster.block_on(session.bind("", "", &[], &Formats::default(), Formats::default())).unwrap();
+        let cancel = async {
+            clock.sleep(std::time::Duration::from_micros(id * id * 5)).await;
+            canceller.cancel();
+        };
+        let is_done = world.cluster.block_on(join(session.execute("", 1, true, &mut out), cancel)).0.is_ok();
+        let stored = world.ask(&mut client, &format!("SELECT count(*) = 1 FROM orders WHERE id = {id}"));
+        assert_eq!(is_done, stored == "t", "order {id}");
+        outcomes.insert(is_done);
+    }
+    assert_eq!(outcomes.len(), 2, "the cancels must come both early and late");
+}
+
+#[test]
+fn deleting_a_parent_with_a_null_leaves_other_entries_alone() {
+    let setup = "CREATE TABLE kinds (path text PRIMARY KEY, code int UNIQUE);
+        CREATE TABLE items (code int REFERENCES kinds (code)); INSERT INTO kinds VALUES ('', NULL), ('a', NULL), ('b', NULL)";
+    let story = "
+        a DELETE FROM kinds WHERE path = 'a'
+        a UPDATE kinds SET code = 1 WHERE path = 'b'
+        a SELECT count(*) FROM kinds WHERE code IS NULL => 1
+    ";
+    tell(setup, story);
+}
+
+#[test]
+fn serializable_counts_the_columns_that_checks_and_triggers_read() {
+    let halls = "CREATE TABLE halls (id int PRIMARY KEY, booked int, capacity int);
+        INSERT INTO halls VALUES (1, 0, 10), (2, 0, 10);";
+    let check = "ALTER TABLE halls ADD CHECK (booked <= capacity)";
+    let trigger = "CREATE FUNCTION fit() RETURNS trigger LANGUAGE plpgsql AS
+            $$ BEGIN RETURN CASE WHEN NEW.booked <= OLD.capacity THEN NEW END; END $$;
+        CREATE TRIGGER fit BEFORE UPDATE OF booked ON halls FOR EACH ROW EXECUTE FUNCTION fit()";
+    let update = "UPDATE halls SET booked = 50 WHERE id = ?";
+    let merge = "MERGE INTO halls USING (SELECT ? AS n) s ON id = n WHEN MATCHED THEN UPDATE SET booked = 50";
+    for (guard, booking, answer) in
+        [(check, update, "ERROR 23514"), (check, merge, "ERROR 23514"), (trigger, update, "UPDATE 0")]
+    {
+        let [first, second] = ["1", "2"].map(|hall| booking.replace('?', hall));
+        let story = format!(
+            "
+            a BEGIN; SAVEPOINT one
+            b BEGIN; SAVEPOINT one
+            a {first} => {answer}
+            b {second} => {answer}
+            a ROLLBACK TO one
+            b ROLLBACK TO one
+            a UPDATE halls SET capacity = capacity + 90 WHERE id = 2
+            b UPDATE halls SET capacity = capacity + 90 WHERE id = 1
+            a COMMIT
+            b COMMIT => ERROR 40001
+            "
+        );
+        tell_at("SERIALIZABLE", &format!("{halls}{guard}"), &story);
+    }
+}
+
+#[test]
+fn a_narrower_cast_in_the_update_of_a_counter_is_obeyed() {
+    let story = "
+        a BEGIN
+        b BEGIN
+        a UPDATE wallets SET balance = (balance + 32667)::smallint WHERE id = 1
+        b UPDATE wallets SET balance = (balance + 1)::smallint WHERE id = 1 => …
+        a COMMIT
+        b … => ERROR 22003
+    ";
+    tell(WALLETS, story);
+}
+
+#[test]
+fn an_update_that_gives_up_on_deltas_has_its_effects_once() {
+    let mut world = World::new();
+    let mut client =
+        world.set_up(&format!("{WALLETS}; UPDATE wallets SET balance = 0 WHERE id = 2; LISTEN sold"));
+    let update = "UPDATE wallets SET balance = balance - 1 WHERE balance >= 1 \
+        RETURNING pg_notify('sold', gen_random_uuid()::text)";
+    for emptied in [1, 2] {
+        world.ask(&mut client, &format!("UPDATE wallets SET balance = 9 * (id <> {emptied})::int"));
+        for text in [update.to_owned(), format!("DO $$ DECLARE r record; BEGIN {update} INTO r; END $$")] {
+            world.ask(&mut client, &text);
+            assert_eq!(
+                std::iter::from_fn(|| client.session.take_notification().unwrap()).count(),
+                1,
+                "{text}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_deferred_check_is_only_of_rows_that_are_still_there() {
+    let setup = "CREATE TABLE seats (event int, seat int, PRIMARY KEY (event, seat)); INSERT INTO seats VALUES (1, 2);
+        CREATE TABLE tickets (event int, seat int, FOREIGN KEY (event, seat) REFERENCES seats MATCH FULL INITIALLY DEFERRED)";
+    for (sequel, answer) in [
+        ("ROLLBACK TO one", "COMMIT"),
+        ("UPDATE tickets SET event = 1, seat = 2", "COMMIT"),
+        ("DELETE FROM tickets", "COMMIT"),
+        ("DELETE FROM tickets WHERE seat IS NULL", "ERROR 23503"),
+        ("SAVEPOINT two; DELETE FROM tickets; ROLLBACK TO two", "ERROR 23503"),
+    ] {
+        let story = format!(
+            "
+            a BEGIN; SAVEPOINT one; INSERT INTO tickets VALUES (1, NULL), (NULL, 2)
+            a {sequel}
+            a COMMIT => {answer}
+            "
+        );
+        tell(setup, &story);
+    }
+}
+
+#[test]
+fn a_lone_query_may_ask_for_its_id_at_serializable() {
+    let story = "
+        a SET default_transaction_isolation = 'serializable'
+        a SELECT txid_current() > 0, count(*) FROM wallets => t | 2
+    ";
+    tell_at("SERIALIZABLE", WALLETS, story);
+}
+
+#[test]
+fn the_snapshot_does_not_pass_a_change_of_a_table_that_a_cursor_has_yet_to_read() {
+    let story = "
+        a BEGIN
+        a DECLARE c CURSOR FOR SELECT (SELECT count(*) FROM orders WHERE id > n) FROM generate_series(0, 0) n
+        b BEGIN; TRUNCATE orders; INSERT INTO orders VALUES (2); UPDATE wallets SET balance = 0; COMMIT
+        a SELECT balance FROM wallets WHERE id = 1 FOR UPDATE => ERROR 40001
+    ";
+    tell_at("REPEATABLE READ", WALLETS, story);
+}

@@ -1,0 +1,203 @@
+//! A sequence gives no number twice, whatever is done to it meanwhile.
+
+mod support;
+
+use std::collections::BTreeSet;
+
+use futures_util::future::join;
+use support::story::tell;
+use support::{Connection, World};
+
+const NUMBERS: &str =
+    "CREATE SEQUENCE s; CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 0)";
+
+fn draw(world: &mut World, connection: &mut Connection, count: usize) -> Vec<i64> {
+    let values = world.ask(connection, &format!("SELECT nextval('s') FROM generate_series(1, {count})"));
+    values.split("; ").map(|value| value.parse().unwrap()).collect()
+}
+
+#[test]
+fn an_old_block_is_not_given_back_to_a_sequence_that_was_set() {
+    let mut world = World::new();
+    let (mut first, mut second) = (world.set_up(NUMBERS), world.connect());
+    draw(&mut world, &mut first, 20);
+    let end = world.ask(&mut first, "SELECT last_value FROM s");
+    world.ask(&mut second, "SELECT setval('s', 1, false)");
+    let mut drawn = draw(&mut world, &mut second, 30);
+    assert_eq!(world.ask(&mut first, "SELECT last_value FROM s"), end);
+    drawn.extend(draw(&mut world, &mut first, 5));
+    assert_eq!(drawn.iter().collect::<BTreeSet<_>>().len(), 35, "{drawn:?}");
+}
+
+#[test]
+fn setval_counts_at_once_for_an_open_transaction() {
+    let story = "
+        a SELECT count(nextval('s')) FROM generate_series(1, 100)
+        a BEGIN
+        a SELECT nextval('s') => 101
+        b SELECT setval('s', 5000)
+        a SELECT nextval('s') => 5001
+    ";
+    tell(NUMBERS, story);
+}
+
+#[test]
+fn setval_outwaits_the_blocks_of_a_silent_gateway() {
+    let mut world = World::new();
+    let (mut connection, clock) = (world.set_up(NUMBERS), world.cluster.clock());
+    draw(&mut world, &mut connection, 100);
+    world.silent_gateways.borrow_mut().push(protocol::NodeId(99));
+    let began = clock.now();
+    assert_eq!(world.ask(&mut connection, "SELECT setval('s', 5000)"), "5000");
+    assert!((clock.now() - began).as_secs() >= 10);
+}
+
+#[test]
+fn an_older_transaction_draws_from_the_restarted_sequence() {
+    let story = "
+        a SELECT count(nextval('s')) FROM generate_series(1, 20)
+        a BEGIN
+        a SELECT n FROM t
+        b ALTER SEQUENCE s RESTART WITH 21
+        b SELECT nextval('s') => 21
+        a SELECT nextval('s') => 22
+        b ALTER SEQUENCE s INCREMENT 10
+        a SELECT nextval('s'), (SELECT last_value > 30 FROM s) => 32 | t
+        a COMMIT
+    ";
+    tell(NUMBERS, story);
+}
+
+#[test]
+fn nextval_waits_for_a_change_of_its_sequence() {
+    for (end, next) in [("COMMIT", 502), ("ROLLBACK", 21), ("ROLLBACK TO one", 21)] {
+        let story = format!(
+            "
+            a SELECT count(nextval('s')) FROM generate_series(1, 20)
+            b BEGIN
+            b SAVEPOINT one
+            b ALTER SEQUENCE s RESTART WITH 500
+            b SAVEPOINT two
+            a SELECT nextval('s') => …
+            b SELECT nextval('s') => 500
+            b ROLLBACK TO two
+            b SELECT nextval('s') => 501
+            b {end}
+            a … => {next}
+            "
+        );
+        tell(NUMBERS, &story);
+    }
+}
+
+#[test]
+fn a_wait_for_a_change_of_a_sequence_can_end_in_a_deadlock() {
+    let mut world = World::new();
+    let (mut clerk, mut admin) = (world.set_up(NUMBERS), world.connect());
+    world.ask(&mut clerk, "BEGIN; UPDATE t SET n = 1");
+    world.ask(&mut admin, "BEGIN; ALTER SEQUENCE s RESTART");
+    let both = join(clerk.ask("SELECT nextval('s')"), admin.ask("UPDATE t SET n = 2"));
+    let answers = <[_; 2]>::from(world.cluster.block_on(both));
+    assert_eq!(answers.iter().filter(|answer| *answer == "ERROR 40P01").count(), 1, "{answers:?}");
+}
+
+#[test]
+fn a_change_that_has_lost_its_lock_does_not_commit_behind_a_later_number() {
+    let mut world = World::new();
+    let (mut admin, mut clerk) = (world.set_up(NUMBERS), world.connect());
+    world.ask(&mut admin, "BEGIN; ALTER SEQUENCE s INCREMENT 1");
+    world.cluster.restart(protocol::Role::Checker);
+    world.cluster.block_on(clerk.wait(500));
+    assert_eq!(world.ask(&mut clerk, "SELECT nextval('s')"), "1");
+    assert_eq!(world.ask(&mut admin, "COMMIT"), "ERROR 40001");
+    assert_eq!(world.ask(&mut clerk, "SELECT nextval('s')"), "2");
+}
+
+#[test]
+fn a_rollback_undoes_all_that_was_done_to_an_altered_sequence() {
+    for change in ["MAXVALUE 20 CYCLE", "INCREMENT -1", "AS int", "INCREMENT 1"] {
+        let story = format!(
+            "
+            a SELECT count(nextval('s')) FROM generate_series(1, 20)
+            a BEGIN
+            a ALTER SEQUENCE s {change}
+            a SELECT nextval('s'), setval('s', 3), nextval('s')
+            a ROLLBACK
+            a SELECT nextval('s') => 21
+            "
+        );
+        tell(NUMBERS, &story);
+    }
+}
+
+#[test]
+fn a_sequence_goes_on_through_several_changes_in_one_transaction() {
+    let story = "
+        a SELECT count(nextval('s')) FROM generate_series(1, 20)
+        a BEGIN
+        a ALTER SEQUENCE s INCREMENT 10
+        a SELECT nextval('s') => 30
+        a SAVEPOINT one
+        a ALTER SEQUENCE s INCREMENT 100
+        a SELECT nextval('s') => 130
+        a ROLLBACK TO one
+        a SELECT nextval('s') => 40
+        a COMMIT
+        a SELECT nextval('s') => 50
+    ";
+    tell(NUMBERS, story);
+}
+
+#[test]
+fn a_statement_that_is_run_again_does_not_set_its_sequence_again() {
+    let story = "
+        b BEGIN
+        b UPDATE t SET n = 1
+        a DO $$ DECLARE m int := setval('s', 1000) * 0 + nextval('s'); begin UPDATE t SET n = m; end $$ => …
+        c SELECT nextval('s') => 1002
+        b COMMIT
+        a … => DO
+        c SELECT n, nextval('s') FROM t => 1001 | 1003
+        a SELECT setval('s', 1000), nextval('s') => 1000 | 1001
+    ";
+    tell(NUMBERS, story);
+}
+
+#[test]
+fn a_second_run_may_move_a_sequence_on_but_not_back() {
+    for (rivals, answer) in [(1, "ERROR 40001"), (100, "DO")] {
+        let story = format!(
+            "
+            b BEGIN
+            b UPDATE t SET n = {rivals}
+            a DO $$ begin PERFORM setval('s', 1000 + n) FROM t; UPDATE t SET n = -1; end $$ => …
+            c SELECT nextval('s'), nextval('s') => 1001 | 1002
+            b COMMIT
+            a … => {answer}
+            "
+        );
+        tell(NUMBERS, &story);
+    }
+}
+
+#[test]
+fn a_second_run_has_the_currval_of_the_first() {
+    let statement =
+        "DO $$ DECLARE m int := lastval(); begin PERFORM nextval('s'); UPDATE t SET n = m; end $$";
+    let script = "SELECT set_config('app.n', lastval()::text, false), nextval('s'), n FROM t; \
+        UPDATE t SET n = current_setting('app.n')::int";
+    for text in [statement, script] {
+        let story = format!(
+            "
+            b BEGIN
+            b UPDATE t SET n = 5
+            a SELECT nextval('s') => 1
+            a {text} => …
+            b COMMIT
+            a …
+            a SELECT n FROM t => 1
+            "
+        );
+        tell(NUMBERS, &story);
+    }
+}
