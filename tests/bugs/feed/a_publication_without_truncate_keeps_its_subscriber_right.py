@@ -7,7 +7,6 @@ replaced for a huge write, but `look_at_old_rows` in crates/sql/executor/src/loa
 
 A fix: publish real deletes as deletes and a rewrite as nothing (or as updates), and keep TRUNCATE for TRUNCATE.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes gigabytes.
 from rig import *
 from _subscriber import eventually, subscribe

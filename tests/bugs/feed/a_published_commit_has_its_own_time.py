@@ -4,7 +4,6 @@ docs/replication.md says that commit times are "estimated". A warehouse that fil
 crates/sql/publisher/src/sender.rs, `send`, counts epochs back from the present, and epochs stand still while the sequencer does.
 Fix: note the time with some cuts, as the marks of a continuous backup do, and estimate from the nearest.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 import re
 from datetime import datetime

@@ -6,7 +6,6 @@ consumer gets every committed transaction, and does not list this among the diff
 
 A fix: follow a publication by its oid through a rename, and stop with an error while a name that was asked for does not exist at present.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 from rig import *
 from _subscriber import eventually, subscribe

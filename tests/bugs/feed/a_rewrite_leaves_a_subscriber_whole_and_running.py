@@ -5,7 +5,6 @@ truncate a parent of a foreign key by itself, so it fails at that transaction fo
 and it fails on duplicate keys for ever. crates/sql/publisher/src/decoder.rs, `truncated_by` and `loads_ended_by`; sender.rs, `send`.
 Fix: tell a rewrite from a TRUNCATE with a load, and send nothing for it (or updates). Refusing to rewrite a published table would do too.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 from rig import *
 from _scenes import Subscription

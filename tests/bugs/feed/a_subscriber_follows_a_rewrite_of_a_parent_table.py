@@ -7,7 +7,6 @@ later arrives, and after a day the slot is lost. Between two PostgreSQL servers 
 
 A fix: publish a rewrite as PostgreSQL does, as nothing but the transaction's own changes, or as updates of the rows.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 from rig import *
 from _subscriber import eventually, subscribe

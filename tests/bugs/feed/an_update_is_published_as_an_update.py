@@ -7,7 +7,6 @@ setting for an archive, the delete is dropped. The subscriber has two rows, or f
 
 A fix: carry "this was an update" with both halves and send an update with the old key, or refuse such a publication.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 from rig import *
 from _subscriber import eventually, subscribe

@@ -5,7 +5,6 @@ another row takes over. A row that is inserted and deleted in one transaction (t
 crates/sql/publisher/src/decoder.rs, `net_effect`; sender.rs, `send`, filters by action only after that.
 Fix: keep a published table's changes in order, with the old key of a moved row. Refusing `publish` options would mend only three of the cases.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 from rig import *
 from _scenes import Subscription

@@ -28,17 +28,19 @@ pub enum Operation<'a> {
     SharedTouch,
     /// Tells the key's subscribers that the attempt committed, and nothing else.
     Mark,
+    /// Something for the readers of the row log. It conflicts with nothing, and leaves no row.
+    Note(&'a [u8]),
 }
 
 impl<'a> Operation<'a> {
     /// Whether it changes what storage keeps.
     pub fn is_stored(self) -> bool {
-        !matches!(self, Operation::Touch | Operation::Mark)
+        !matches!(self, Operation::Touch | Operation::Mark | Operation::Note(_))
     }
 
     /// Whether it needs a checker's grant, and conflicts with later attempts.
     pub fn is_checked(self) -> bool {
-        !matches!(self, Operation::Load(_) | Operation::Mark)
+        !matches!(self, Operation::Load(_) | Operation::Mark | Operation::Note(_))
     }
 
     /// The operations that put `row` in place, none of which carries more than `piece_bytes` of it.
@@ -77,6 +79,7 @@ impl<'a> Change<'a> {
             Operation::Extend(piece) => (5, Some(piece)),
             Operation::SharedTouch => (6, None),
             Operation::Load(row) => (7, Some(row)),
+            Operation::Note(note) => (8, Some(note)),
         };
         out.push(tag);
         if let Some(payload) = payload {
@@ -100,6 +103,7 @@ impl<'a> Change<'a> {
             Some(5) => Operation::Extend(take_bytes(input)?),
             Some(6) => Operation::SharedTouch,
             Some(7) => Operation::Load(take_bytes(input)?),
+            Some(8) => Operation::Note(take_bytes(input)?),
             _ => return Err(Malformed),
         };
         Ok(Change { key, attempt, operation })

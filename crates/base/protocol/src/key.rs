@@ -34,6 +34,8 @@ impl TableId {
     pub const EMPTIED: TableId = TableId(9);
     /// Each key is one notification, which its transaction touches. Nothing is stored.
     pub const NOTIFICATIONS: TableId = TableId(12);
+    /// What transactions did step by step, which they note under keys of their own. Only the row log keeps it.
+    pub const TRAILS: TableId = TableId(13);
     /// One row in each bucket while a backup is being restored, which says how far that has got.
     pub const RESTORE_CURSORS: TableId = TableId(15);
     /// SQL may use the ids from here up to, but not including, `u32::MAX`.

@@ -146,7 +146,7 @@ impl Part {
         let versions = self.rows.get_mut(key);
         let old = versions.as_ref().and_then(|versions| versions.at(epoch));
         let row = match operation {
-            Operation::Mark => return false,
+            Operation::Mark | Operation::Note(_) => return false,
             Operation::Put(row) | Operation::Load(row) => Some(Row::from_slice(row)),
             Operation::Delete => None,
             Operation::Touch | Operation::SharedTouch => old.map(Row::from_slice),

@@ -44,7 +44,7 @@ pub fn fold<'a>(
             _ => Err(Error::Failed(format!("a piece of the row at {:?} has no beginning", Key::from(key)))),
         },
         Operation::Delete => Ok(Outcome::Deleted),
-        Operation::Touch | Operation::SharedTouch | Operation::Mark => Ok(outcome),
+        Operation::Touch | Operation::SharedTouch | Operation::Mark | Operation::Note(_) => Ok(outcome),
         Operation::Add(delta) => {
             let sum = match outcome {
                 Outcome::Unchanged => stored()?.and_then(|row| delta.apply(&row).ok()),

@@ -117,7 +117,9 @@ impl RowLog {
         let is_of_sql =
             change.key.get(1..Key::PREFIX_LENGTH) >= Some(&TableId::FIRST_FOR_SQL.0.to_be_bytes());
         writes
-            && (is_of_sql || KeyRange::emptied_by(change.key).is_some())
+            && (is_of_sql
+                || matches!(change.operation, Operation::Note(_))
+                || KeyRange::emptied_by(change.key).is_some())
             && self.logged.around(change.key).is_some()
     }
 

@@ -156,6 +156,7 @@ impl Transaction {
                 &footprints,
                 self.database.receipt_key(),
                 self.database.config().row_piece_bytes,
+                self.database.now(),
             );
             let asked: Vec<NodeId> = footprints.keys().copied().collect();
             let (transaction, generation) = (state.id, topology.generation);

@@ -29,6 +29,7 @@ pub use protocol::{LockMode, Reading};
 pub use slots::{LogBatch, LogQuery, LogReader, RowChange};
 pub use state::buffer::Addition;
 pub use state::staged::KnownChanges;
+pub use state::trail::{Following, Found, Step, Trail};
 pub use state::{Isolation, Savepoint, Transaction, existence_key};
 pub use stream::notifications::{Listener, Notification};
 pub use trace::{Trace, TraceEvent};

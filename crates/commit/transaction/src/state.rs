@@ -16,6 +16,7 @@ mod short_read;
 pub(crate) mod staged;
 mod summary;
 mod tentative;
+pub(crate) mod trail;
 
 use crate::admission::Class;
 use crate::admission::limiter::Permit;
@@ -386,12 +387,13 @@ impl Transaction {
     /// The size of the write set.
     #[inline]
     pub fn written_bytes(&self) -> usize {
-        self.state().writes.bytes()
+        let writes = &self.state().writes;
+        writes.bytes() - writes.trail.bytes()
     }
 
     /// Fails if the write set would not fit in one entry of a journal.
     pub fn check_size(&self) -> Result<()> {
-        if self.written_bytes() > MOST_WRITTEN_BYTES { Err(Error::TOO_MANY_WRITES) } else { Ok(()) }
+        if self.state().writes.bytes() > MOST_WRITTEN_BYTES { Err(Error::TOO_MANY_WRITES) } else { Ok(()) }
     }
 
     /// Undoes writes. Reads still count, since the client may have seen them, except under READ COMMITTED.

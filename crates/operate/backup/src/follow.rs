@@ -9,7 +9,7 @@ use crate::format::{Beginning, Mark, change_bytes};
 use crate::take::mark;
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use protocol::{Epoch, KeyRange};
+use protocol::{Epoch, KeyRange, TableId};
 use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::convert::Infallible;
@@ -107,7 +107,8 @@ impl Follower<'_> {
                 through = batch.through;
                 for (epoch, rows) in batch.epochs {
                     let first = changes.len();
-                    changes.extend(rows.into_iter().map(|row| (epoch, row.key, row.after)));
+                    let rows = rows.into_iter().filter(|row| row.key.table() != Some(TableId::TRAILS));
+                    changes.extend(rows.map(|row| (epoch, row.key, row.after)));
                     bytes += changes[first..].iter().map(change_bytes).sum::<usize>();
                 }
             }

@@ -47,6 +47,7 @@ use self::difference::Difference;
 use self::rewrite::Rewriting;
 use crate::context::{Context, OnCommit};
 use crate::failure::{Failure, Outcome};
+use crate::replication::trail;
 use crate::services::leases::{Lease, Part};
 use crate::settings::READ_COMMITTED;
 use crate::table_locks::{self, Mode};
@@ -70,6 +71,8 @@ struct Editor<'a> {
     /// The statement may leave one task until after its commit.
     online: bool,
     rewriting: Rewriting,
+    /// The tables whose new storage is meant to stay empty.
+    truncated: Vec<Oid>,
     /// The routine that the statement has defined, until its body has been checked.
     unchecked_routine: Option<Oid>,
     /// The temporary table that the statement has made, if it does not simply keep its rows.
@@ -183,6 +186,7 @@ pub(crate) fn adopt_new_storage(
     let mut difference = Difference::default();
     difference.add(&context.catalog(), &catalog);
     difference.write(transaction)?;
+    trail::note_new_storage(context, transaction, &catalog);
     make_current(context, catalog);
     Ok(())
 }
@@ -246,6 +250,7 @@ impl<'a> Editor<'a> {
             continued_sequences: HashSet::default(),
             tasks: Vec::new(),
             online: false,
+            truncated: Vec::new(),
             rewriting: Rewriting::Offline,
             unchecked_routine: None,
             on_commit: None,
@@ -279,6 +284,8 @@ impl<'a> Editor<'a> {
         }
         self.save(&before).await?;
         self.hand_sequences_over(&before).await?;
+        let truncated = std::mem::take(&mut self.truncated);
+        trail::note_schema_change(self.context, self.transaction, [&before, &self.catalog], &truncated);
         self.keep_temporary_schema(&before).await?;
         make_current(self.context, self.catalog.clone());
         for task in std::mem::take(&mut self.tasks) {

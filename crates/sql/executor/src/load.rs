@@ -28,6 +28,7 @@ use crate::context::Context;
 use crate::ddl;
 use crate::execute::{Change, Changes, Execution, Reservation, TableReader, apply};
 use crate::failure::Outcome;
+use crate::replication::trail;
 use crate::stage::Stage;
 
 /// An ordinary COPY writes this many rows at a time, with one round trip to see that their keys are free.
@@ -54,6 +55,8 @@ pub struct Load<'a> {
     rows: Vec<Vec<Value>>,
     memory: Reservation<'a>,
     route: Route<'a>,
+    /// How many it has been given.
+    count: u64,
 }
 
 enum Route<'a> {
@@ -95,11 +98,13 @@ impl<'a> Load<'a> {
             rows: Vec::new(),
             memory,
             route: Route::Undecided,
+            count: 0,
         }
     }
 
     /// Adds a row that has passed its checks.
     pub async fn push(&mut self, row: Vec<Value>) -> Outcome<()> {
+        self.count += 1;
         if let Route::Replacing(replacement) = &mut self.route {
             replacement.stage.push(&row).await?;
             if replacement.old_rows.is_none() && replacement.stage.unsent_bytes() >= replacement.held_bytes {
@@ -237,6 +242,7 @@ impl<'a> Load<'a> {
         }
         stage.finish().await?;
         ddl::adopt_new_storage(context, transaction, catalog)?;
+        trail::note_load(context, transaction, layout.table.oid, self.count);
         ddl::check_loaded_rows(context, transaction, layout.table.oid).await
     }
 }

@@ -8,6 +8,7 @@
 //! database that was under way there, since a load's rows are committed long before the transaction that makes them visible.
 
 mod past;
+pub(crate) mod trail;
 
 use std::collections::BTreeMap;
 use std::future::poll_fn;
@@ -22,6 +23,7 @@ use transaction::{LogQuery, Tables, Transaction};
 use types::{Error, Lsn, Result, code};
 
 pub use self::past::{OpenLoad, Past};
+pub use self::trail::Remark;
 use crate::context::Context;
 use crate::failure::Outcome;
 use crate::services::Services;

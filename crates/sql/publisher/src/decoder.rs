@@ -3,45 +3,51 @@
 //! Invariant: the result, LSNs included, depends on nothing but the epoch's changes and the catalog. Which tables are
 //! published plays no part here.
 //!
+//! A transaction's [trail](transaction::Trail) says what it did to the tables that it follows. Of any other table only
+//! the net effect is known. That is so if the table is in no publication, and the write was huge or began before there was a slot.
+//!
 //! A change of schema and a write to the same table by another transaction never share an epoch, since the checkers
 //! grant neither while the other is pending. So all of an epoch's rows are read under the catalog that it leaves.
 
 mod order;
+mod retrace;
 
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use bytes::Bytes;
-use catalog::{CATALOG, Catalog, LEASES, Object, Table};
+use catalog::{CATALOG, Catalog, LEASES, Object, Oid, Table};
 use executor::context::Context;
 use executor::replication::{LSN_BITS_WITHIN_EPOCH, OpenLoad, Past};
-use planner::bind::Binder;
 use planner::plan::Layout;
 use protocol::{AttemptId, Epoch, HashMap, HashSet, Key, TableId};
 use transaction::RowChange;
 use types::{Lsn, Result};
+
+use self::retrace::Retracing;
 
 /// A transaction's id has the low bits of its epoch, and this many for its place in that.
 const ID_BITS_WITHIN_EPOCH: u32 = 10;
 /// PostgreSQL gives smaller ids other meanings.
 const FIRST_ID: u32 = 3;
 
-/// A committed transaction, with its net effect on each row.
+/// No load stages rows faster than this.
+const MOST_ROWS_PER_EPOCH: u64 = 1 << 12;
+
+/// A committed transaction.
 #[derive(Default)]
 pub struct Commit {
     pub epoch: Epoch,
     /// Unique among those of about an hour.
     pub id: u32,
-    /// That of its beginning, its truncations and its loads.
+    /// Microseconds since 1970, unless it has no trail.
+    pub time: Option<i64>,
+    /// That of its beginning. Its events have the numbers that follow.
     pub first_lsn: Lsn,
     /// A stream that starts here or earlier has this transaction. The next number is its end.
     pub lsn: Lsn,
-    /// These come first…
-    pub truncated: Vec<Rc<Table>>,
-    /// …then the rows that it loaded in bulk, which the log has after the epoch that is given with each table…
-    pub loads: Vec<(Rc<Table>, Epoch)>,
-    /// …and then these, in an order that breaks no unique index on the way.
-    pub changes: Vec<Change>,
+    /// In an order that breaks no unique index on the way.
+    pub events: Vec<Event>,
 }
 
 impl Commit {
@@ -50,12 +56,42 @@ impl Commit {
     }
 }
 
+pub enum Event {
+    Truncate(Vec<Rc<Table>>),
+    /// Up to so many rows were loaded in bulk. The log has them after the epoch `began`.
+    Load {
+        table: Rc<Table>,
+        began: Epoch,
+        rows: u64,
+    },
+    Row(Change),
+}
+
+impl Event {
+    /// How many LSNs it takes.
+    pub fn width(&self) -> u64 {
+        if let Event::Load { rows, .. } = self { (*rows).max(1) } else { 1 }
+    }
+}
+
 /// An insert, an update or a delete, with rows as they are stored.
 pub struct Change {
+    /// As it was defined while it had the storage of these rows.
     pub table: Rc<Table>,
-    pub lsn: Lsn,
     pub before: Option<Bytes>,
     pub after: Option<Bytes>,
+    /// An update has changed the primary key.
+    pub is_moved: bool,
+}
+
+/// What a transaction did, besides changing rows.
+#[derive(Default)]
+struct Deeds {
+    trail: Option<Retracing>,
+    /// The tables that have lost their rows with their storage.
+    replaced: Vec<Rc<Table>>,
+    /// The storage whose leases it ended, each with an epoch before its first row.
+    staged: Vec<(Oid, Epoch)>,
 }
 
 /// What some storage holds. Other indexes are of no interest.
@@ -102,34 +138,73 @@ impl<'a> Decoder<'a> {
         if changes.iter().any(|change| change.key.table() == Some(CATALOG)) {
             self.load_catalog()?;
         }
-        let mut commits = BTreeMap::<AttemptId, Commit>::new();
+        let mut trails = BTreeMap::<AttemptId, Vec<u8>>::new();
+        for piece in changes.extract_if(.., |change| change.key.table() == Some(TableId::TRAILS)) {
+            trails.entry(piece.attempt).or_default().extend_from_slice(&piece.after.unwrap_or_default());
+        }
+        let mut deeds = BTreeMap::<AttemptId, Deeds>::new();
+        for (attempt, trail) in trails {
+            deeds.entry(attempt).or_default().trail = Some(Retracing::new(&trail, &self.context.catalog())?);
+        }
         for change in changes.iter().filter(|change| change.key.bucket() == 0) {
-            if let Some(table) = self.truncated_by(change, &before, &changes) {
-                commits.entry(change.attempt).or_default().truncated.push(table);
+            if let Some(table) = self.replaced_by(change, &before, &changes) {
+                deeds.entry(change.attempt).or_default().replaced.push(table);
             }
-            for load in self.loads_ended_by(change)? {
-                commits.entry(change.attempt).or_default().loads.push(load);
+            for staged in self.loads_ended_by(change)? {
+                deeds.entry(change.attempt).or_default().staged.push(staged);
             }
         }
-        changes.retain(|change| self.contents(&change.key).is_some());
+        let is_followed = |it: &RowChange| {
+            deeds
+                .get(&it.attempt)
+                .and_then(|it| it.trail.as_ref())
+                .is_some_and(|trail| trail.has_row_at(&it.key))
+        };
+        changes.retain(|change| self.contents(&change.key).is_some() || is_followed(change));
         let mut decoded = Vec::new();
-        for (attempt, own) in order::by_transaction(changes, commits.keys().copied()) {
-            let commit =
-                Commit { changes: self.net_effect(own)?, ..commits.remove(&attempt).unwrap_or_default() };
-            decoded.push(commit);
+        for (attempt, own) in order::by_transaction(changes, deeds.keys().copied()) {
+            decoded.push(self.commit(epoch, deeds.remove(&attempt).unwrap_or_default(), own, &before)?);
         }
         number(epoch, &mut decoded);
         Ok(decoded)
+    }
+
+    /// What its trail tells comes between the loads of the other tables and their changes.
+    fn commit(
+        &self,
+        epoch: Epoch,
+        deeds: Deeds,
+        mut changes: Vec<RowChange>,
+        before: &Catalog,
+    ) -> Result<Commit> {
+        let Deeds { trail, mut replaced, staged } = deeds;
+        let is_followed = |table: &Table| trail.as_ref().is_some_and(|trail| trail.follows(table));
+        replaced.retain(|table| !is_followed(table));
+        let mut events = Vec::from_iter((!replaced.is_empty()).then_some(Event::Truncate(replaced)));
+        for &(storage, began) in &staged {
+            if let Some(Contents::Rows(table)) = self.storages.get(&TableId(storage))
+                && !is_followed(table)
+            {
+                let rows = epoch.0.saturating_sub(began.0) * MOST_ROWS_PER_EPOCH;
+                events.push(Event::Load { table: table.clone(), began, rows });
+            }
+        }
+        let time = trail.as_ref().map(|trail| trail.time);
+        if let Some(trail) = trail {
+            let followed = changes.extract_if(.., |change| trail.has_row_at(&change.key)).collect();
+            events.append(&mut trail.events(followed, &staged, before)?);
+        }
+        events.extend(self.net_effect(changes)?.into_iter().map(Event::Row));
+        Ok(Commit { time, events, ..Commit::default() })
     }
 
     fn contents(&self, key: &Key) -> Option<&Contents> {
         self.storages.get(&key.table()?)
     }
 
-    /// Whatever gives a table new storage has truncated it, and inserted the rows that are there. So has a rewrite,
-    /// since nothing tells its rows from any others that its transaction wrote. Only a load finds the table empty,
-    /// unless its own transaction has just deleted the rows.
-    fn truncated_by(&self, change: &RowChange, before: &Catalog, all: &[RowChange]) -> Option<Rc<Table>> {
+    /// Without a trail, nothing tells the rows that were copied to new storage from any others. So the table counts as
+    /// truncated and filled again. Only a load finds it empty, unless its own transaction has just deleted the rows.
+    fn replaced_by(&self, change: &RowChange, before: &Catalog, all: &[RowChange]) -> Option<Rc<Table>> {
         let (oid, after) = (Past::object_defined_by(&change.key)?, self.context.catalog());
         let (Object::Table(old), Object::Table(new)) = (before.get(oid)?, after.get(oid)?) else {
             return None;
@@ -145,22 +220,17 @@ impl<'a> Decoder<'a> {
     }
 
     /// The commit that removes a load's lease has either put its storage into the catalog, or abandoned it.
-    fn loads_ended_by(&self, change: &RowChange) -> Result<Vec<(Rc<Table>, Epoch)>> {
+    fn loads_ended_by(&self, change: &RowChange) -> Result<Vec<(Oid, Epoch)>> {
         let (Some(LEASES), Some(lease), None) = (change.key.table(), &change.before, &change.after) else {
             return Ok(Vec::new());
         };
         let Some(OpenLoad { began, storages }) = OpenLoad::from_lease(lease, self.context.database)? else {
             return Ok(Vec::new());
         };
-        let loaded =
-            storages.into_iter().filter_map(|storage| match self.storages.get(&TableId(storage))? {
-                Contents::Rows(table) => Some((table.clone(), began)),
-                Contents::UniqueIndex => None,
-            });
-        Ok(loaded.collect())
+        Ok(storages.into_iter().map(|storage| (storage, began)).collect())
     }
 
-    /// The order of a transaction's statements is not kept. So deletes come first, then updates, then inserts, and an
+    /// Without a trail the order of statements is not known. So deletes come first, then updates, then inserts, and an
     /// update whose unique value another row takes over is a delete and an insert. Parents are mostly created before
     /// their children, so going by oids also suits most foreign keys.
     fn net_effect(&self, changes: Vec<RowChange>) -> Result<Vec<Change>> {
@@ -176,7 +246,7 @@ impl<'a> Decoder<'a> {
         let mut net = Vec::with_capacity(changes.len());
         for RowChange { key, mut before, after, .. } in governor::paced(changes) {
             let Some(Contents::Rows(table)) = self.contents(&key) else { continue };
-            let change = |before, after| Change { table: table.clone(), lsn: Lsn(0), before, after };
+            let change = |before, after| Change { table: table.clone(), before, after, is_moved: false };
             if displaced.contains(&key) {
                 net.push(change(before.take(), None));
             }
@@ -191,30 +261,38 @@ impl<'a> Decoder<'a> {
         });
         Ok(net)
     }
+}
 
-    pub fn layout(&self, table: &Rc<Table>) -> Result<Rc<Layout>> {
-        Binder::new(self.context, &self.context.catalog()).unrestricted().layout(table)
+/// Gives each change an LSN of its own. Those of a transaction that has more changes than its epoch has room for
+/// begin before that, as those of a long transaction do in PostgreSQL.
+fn number(epoch: Epoch, commits: &mut [Commit]) {
+    // Its beginning, its commit and its end.
+    const LSNS_PER_COMMIT: u64 = 3;
+    let spare = ((1 << LSN_BITS_WITHIN_EPOCH) - 1u64).checked_sub(commits.len() as u64 * LSNS_PER_COMMIT);
+    let mut spare = spare.unwrap_or_else(|| panic!("{epoch} has {} transactions", commits.len()));
+    let mut end = epoch.0 << LSN_BITS_WITHIN_EPOCH;
+    for (place, commit) in commits.iter_mut().enumerate() {
+        let width: u64 = commit.events.iter().map(Event::width).sum();
+        let taken = if width <= spare { width } else { 0 };
+        (spare, end) = (spare - taken, end + LSNS_PER_COMMIT + taken);
+        let id = ((epoch.0 << ID_BITS_WITHIN_EPOCH) + place as u64) as u32;
+        (commit.epoch, commit.id, commit.lsn) = (epoch, id.max(FIRST_ID), Lsn(end - 1));
+        commit.first_lsn = Lsn(commit.lsn.0.saturating_sub(width + 1));
     }
 }
 
-/// Gives each change an LSN of its own, unless the epoch has too many. They then share that of their transaction.
-fn number(epoch: Epoch, commits: &mut [Commit]) {
-    // Its beginning, its commit and its end.
-    const LSNS_PER_COMMIT: usize = 3;
-    let room = 1 << LSN_BITS_WITHIN_EPOCH;
-    assert!(commits.len() * LSNS_PER_COMMIT < room, "{epoch} has {} transactions", commits.len());
-    let wanted: usize = commits.iter().map(|commit| LSNS_PER_COMMIT + commit.changes.len()).sum();
-    let step = u64::from(wanted < room);
-    let mut lsn = epoch.0 << LSN_BITS_WITHIN_EPOCH;
-    for (place, commit) in commits.iter_mut().enumerate() {
-        lsn += 1;
-        commit.first_lsn = Lsn(lsn);
-        for change in &mut commit.changes {
-            lsn += step;
-            change.lsn = Lsn(lsn);
-        }
-        let id = ((epoch.0 << ID_BITS_WITHIN_EPOCH) + place as u64) as u32;
-        (commit.epoch, commit.id, commit.lsn) = (epoch, id.max(FIRST_ID), Lsn(lsn + 1));
-        lsn = commit.end().0;
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_load_of_any_size_has_an_lsn_for_each_row_and_commits_within_its_epoch() {
+        let load = |rows| Event::Load { table: Rc::default(), began: Epoch(0), rows };
+        let sizes = [5, 1 << 30, 7];
+        let mut commits = sizes.map(|rows| Commit { events: vec![load(rows)], ..Commit::default() });
+        number(Epoch(9_000), &mut commits);
+        assert!(commits.iter().zip(sizes).all(|(it, rows)| it.lsn.0 - it.first_lsn.0 == rows + 1));
+        assert!(commits.iter().all(|it| it.end().0 >> LSN_BITS_WITHIN_EPOCH == 9_000));
+        assert!(commits[0].end() < commits[1].lsn && commits[1].end() < commits[2].first_lsn);
     }
 }

@@ -17,7 +17,7 @@ use crate::link::Link;
 pub struct Row<'a> {
     pub table: &'a Rc<Table>,
     pub lsn: Lsn,
-    /// For an update, only if the table has a [full identity](has_full_identity).
+    /// For an update, only if it changes the primary key or the table has a [full identity](has_full_identity).
     pub old: Option<&'a [Value]>,
     pub new: Option<&'a [Value]>,
     pub action: PublishedAction,
@@ -25,8 +25,10 @@ pub struct Row<'a> {
 
 /// Times are in microseconds since 2000.
 pub trait Output {
-    /// To be called before the first transaction, and whenever the catalog has changed.
-    fn adopt(&mut self, _catalog: &Catalog) {}
+    /// To be called before the first transaction, and whenever the catalog has changed. `present` is the newest.
+    fn adopt(&mut self, _catalog: &Catalog, _present: &Catalog) -> Result<()> {
+        Ok(())
+    }
 
     fn wants(&self, _table: &Table, _action: PublishedAction) -> bool {
         true

@@ -1,19 +1,20 @@
 //! Serves one `START_REPLICATION`: reads the log, sends what the plugin wants, and saves how far the consumer has got.
 
+use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use catalog::{Catalog, PublishedAction, Table};
+use catalog::{Catalog, ColumnState, PublishedAction, Table};
 use executor::context::Context;
 use executor::failure::{Failure, Outcome};
 use executor::replication::{HeldSlot, Past, epoch_before, lsn_after};
 use protocol::{Epoch, KeyRange, TableId, Time};
-use transaction::{Database, LogQuery, Tables};
-use types::{Lsn, Result};
+use transaction::{Database, LogQuery, RowChange, Tables};
+use types::{Lsn, Result, Value, calendar};
 
 use crate::command::Start;
-use crate::decoder::{Commit, Decoder};
+use crate::decoder::{Change, Commit, Decoder, Event};
 use crate::link::{Duplex, Link, Stop};
 use crate::output::{self, Output, Row, has_full_identity};
 
@@ -38,7 +39,7 @@ pub struct Sender<'a> {
     /// When each bulk load began that may have been under way at an unsaved position, and the last epoch at which it
     /// was. `None` until they are known.
     loads: Option<Vec<(Epoch, Epoch)>>,
-    /// The newest epoch known, and the time then. Commits have no times, so theirs are reckoned from this.
+    /// The newest epoch known, and the time then. A commit without a trail has no time, so that is reckoned from this.
     present: (Epoch, i64),
 }
 
@@ -99,7 +100,7 @@ impl<'a> Sender<'a> {
         let past = self.persist(async || Past::at(&context.services, after).await).await?;
         let mut decoder = Decoder::new(context, past)?;
         self.note_loads(&decoder, after)?;
-        self.output.adopt(&context.catalog());
+        self.adopt_catalog().await?;
         let mut reader = database.read_log(LogQuery { keys: KeyRange::all(), tables: Tables::All }, after);
         loop {
             let present = self.persist(async || Ok(database.begin_errand().snapshot().await?)).await?;
@@ -111,11 +112,11 @@ impl<'a> Sender<'a> {
                     let catalog = context.catalog();
                     let commits = decoder.decode(epoch, changes)?;
                     if !Rc::ptr_eq(&catalog, &context.catalog()) {
-                        self.output.adopt(&context.catalog());
+                        self.adopt_catalog().await?;
                         self.link.send_notices();
                     }
                     for commit in commits.iter().filter(|commit| commit.lsn >= start) {
-                        self.send(commit, &decoder).await?;
+                        self.send(commit, &catalog).await?;
                     }
                 }
                 self.note_loads(&decoder, batch.through)?;
@@ -124,6 +125,13 @@ impl<'a> Sender<'a> {
             }
             self.link.during(database.sleep(POLL)).await?;
         }
+    }
+
+    async fn adopt_catalog(&mut self) -> Result<(), Stop> {
+        let Context { services, database, .. } = self.context;
+        let present = async || services.catalog(&services.database.begin_errand(), *database).await;
+        let present = self.persist(present).await?;
+        Ok(self.output.adopt(&self.context.catalog(), &present)?)
     }
 
     /// Repeats `step` for as long as the cluster is unwell. The consumer only sees a pause.
@@ -138,27 +146,41 @@ impl<'a> Sender<'a> {
         }
     }
 
-    async fn send(&mut self, commit: &Commit, decoder: &Decoder<'_>) -> Result<(), Stop> {
-        let wants = |table: &Table, action| self.output.wants(table, action);
-        let truncated = commit.truncated.iter().filter(|table| wants(table, PublishedAction::Truncate));
-        let truncated: Vec<_> = truncated.cloned().collect();
-        let loads: Vec<_> =
-            commit.loads.iter().filter(|(table, _)| wants(table, PublishedAction::Insert)).collect();
-        let changes = commit.changes.iter().filter(|it| wants(&it.table, action(&it.before, &it.after)));
-        let changes: Vec<_> = changes.collect();
-        if !truncated.is_empty() || !loads.is_empty() || !changes.is_empty() {
-            let time = self.present.1 - self.present.0.since(commit.epoch).as_micros() as i64;
-            self.output.begin(commit, time, &mut self.link)?;
-            if !truncated.is_empty() {
-                self.output.truncate(&truncated, commit.first_lsn, &mut self.link)?;
+    /// `earlier` is the catalog that the commit's epoch found.
+    async fn send(&mut self, commit: &Commit, earlier: &Rc<Catalog>) -> Result<(), Stop> {
+        let reckoned = || self.present.1 - self.present.0.since(commit.epoch).as_micros() as i64;
+        let time = commit.time.map_or_else(reckoned, |time| time + calendar::UNIX_EPOCH);
+        let (mut next, mut has_begun) = (commit.first_lsn.0 + 1, false);
+        for event in governor::paced(&commit.events) {
+            let lsns = next..next + event.width();
+            next = lsns.end;
+            let wants = |table: &Table, action| self.output.wants(table, action);
+            let mut truncated = Vec::new();
+            let is_wanted = match event {
+                Event::Truncate(tables) => {
+                    truncated
+                        .extend(tables.iter().filter(|it| wants(it, PublishedAction::Truncate)).cloned());
+                    !truncated.is_empty()
+                }
+                Event::Load { table, .. } => wants(table, PublishedAction::Insert),
+                Event::Row(change) => wants(&change.table, action(&change.before, &change.after)),
+            };
+            if !is_wanted {
+                continue;
             }
-            for (table, began) in loads {
-                self.send_load(table, *began, commit, decoder).await?;
+            if !std::mem::replace(&mut has_begun, true) {
+                self.output.begin(commit, time, &mut self.link)?;
             }
-            for change in changes {
-                self.send_row(&change.table, change.lsn, [&change.before, &change.after], decoder)?;
-                self.link.make_room().await?;
+            match event {
+                Event::Truncate(_) => self.output.truncate(&truncated, Lsn(lsns.start), &mut self.link)?,
+                Event::Load { table, began, .. } => {
+                    self.send_load(table, *began, lsns, commit, earlier).await?
+                }
+                Event::Row(change) => self.send_row(change, Lsn(lsns.start), earlier)?,
             }
+            self.link.make_room().await?;
+        }
+        if has_begun {
             self.output.commit(commit, time, &mut self.link)?;
         }
         self.link.sent = commit.end();
@@ -171,8 +193,9 @@ impl<'a> Sender<'a> {
         &mut self,
         table: &Rc<Table>,
         began: Epoch,
+        mut lsns: Range<u64>,
         commit: &Commit,
-        decoder: &Decoder<'_>,
+        earlier: &Rc<Catalog>,
     ) -> Result<(), Stop> {
         // The slot may have passed `began` before the load's lease was committed, and so before any of its rows were.
         let slot = self.slot.slot.clone();
@@ -186,27 +209,34 @@ impl<'a> Sender<'a> {
             let batch = self.persist(async || Ok(reader.next(through).await?)).await?;
             let changes = batch.epochs.into_iter().flat_map(|(_, changes)| changes);
             // A batch whose outcome was unknown has been committed a second time.
-            for change in changes.filter(|change| change.before != change.after) {
-                self.send_row(table, commit.first_lsn, [&change.before, &change.after], decoder)?;
+            for RowChange { before, after, .. } in changes.filter(|change| change.before != change.after) {
+                let lsn = Lsn(lsns.next().unwrap_or(lsns.end - 1));
+                self.send_row(
+                    &Change { table: table.clone(), before, after, is_moved: false },
+                    lsn,
+                    earlier,
+                )?;
                 self.link.make_room().await?;
             }
         }
         Ok(())
     }
 
-    fn send_row(
-        &mut self,
-        table: &Rc<Table>,
-        lsn: Lsn,
-        [before, after]: [&Option<Bytes>; 2],
-        decoder: &Decoder,
-    ) -> Result<()> {
+    fn send_row(&mut self, change: &Change, lsn: Lsn, earlier: &Rc<Catalog>) -> Result<()> {
+        let Change { table, before, after, is_moved } = change;
         governor::work(table.columns.len());
-        let (layout, action) = (decoder.layout(table)?, action(before, after));
-        let before = before.as_ref().filter(|_| after.is_none() || has_full_identity(table));
-        let old = before.map(|row| layout.decode_all(row)).transpose()?;
-        let new = after.as_ref().map(|row| layout.decode_all(row)).transpose()?;
-        self.output.row(Row { table, lsn, old: old.as_deref(), new: new.as_deref(), action }, &mut self.link)
+        let shows_old = after.is_none() || *is_moved || has_full_identity(table);
+        let old = before.as_ref().filter(|_| shows_old).map(|row| values(table, row)).transpose()?;
+        let new = after.as_ref().map(|row| values(table, row)).transpose()?;
+        // A transaction may write a row, give its column another type, and drop the first.
+        let catalog = self.context.catalog();
+        if table.visible().flat_map(|(_, column)| column.ty.user_id()).any(|ty| catalog.get(ty).is_none()) {
+            self.context.state.borrow_mut().catalog = earlier.clone();
+        }
+        let row = Row { table, lsn, old: old.as_deref(), new: new.as_deref(), action: action(before, after) };
+        let sent = self.output.row(row, &mut self.link);
+        self.context.state.borrow_mut().catalog = catalog;
+        sent
     }
 
     /// The loads that `decoder` knows of were under way until `epoch`, at least.
@@ -244,6 +274,15 @@ impl<'a> Sender<'a> {
         }
         Ok(())
     }
+}
+
+/// This binds nothing, since what a former definition of the table refers to may be gone.
+fn values<'a>(table: &'a Table, mut stored: &'a [u8]) -> Result<Vec<Value>> {
+    let value = |column: &'a catalog::Column| {
+        let cell = column.take_cell(&mut stored)?;
+        if column.state == ColumnState::Dropped { Ok(Value::Null) } else { Value::from_cell(cell, column.ty) }
+    };
+    table.columns.iter().map(value).collect()
 }
 
 fn action(before: &Option<Bytes>, after: &Option<Bytes>) -> PublishedAction {

@@ -100,6 +100,139 @@ fn a_bulk_load_comes_whole_with_its_commit_though_the_consumer_has_confirmed_pas
     run_all(&mut world, &mut loader, &["BEGIN", "DELETE FROM t", LOAD, "COMMIT"]);
     let changes = consume(&mut world).unwrap();
     assert_eq!((changes[1].as_str(), changes.len()), ("t: TRUNCATE: (no-flags)", 303));
+
+    run_all(
+        &mut world,
+        &mut loader,
+        &["CREATE PUBLICATION p FOR TABLE t", "BEGIN", "DELETE FROM t", LOAD, "COMMIT"],
+    );
+    let changes = consume(&mut world).unwrap();
+    let kinds =
+        ["TRUNCATE", "DELETE", "INSERT"].map(|kind| changes.iter().filter(|it| it.contains(kind)).count());
+    assert_eq!((kinds, changes.len()), ([0, 300, 300], 602));
+    assert!(changes[300].contains("DELETE") && changes[301].contains("INSERT"));
+}
+
+/// What a consumer is sent for each script, without BEGIN and COMMIT.
+fn check(world: &mut World, writer: &mut Connection, story: &[(&str, &str)]) {
+    for (script, sent) in story {
+        run_all(world, writer, &Vec::from_iter(script.split("; ")));
+        let mut changes = consume(world).unwrap();
+        changes.retain(|line| !["BEGIN", "COMMIT"].contains(&line.as_str()));
+        assert_eq!(changes.join(", ").replace("t: ", ""), *sent, "{script}");
+    }
+}
+
+#[test]
+fn a_consumer_is_sent_what_the_application_did_in_its_order() {
+    let mut world = World::new();
+    let mut writer =
+        world.set_up("CREATE TABLE t (id int PRIMARY KEY, n int); CREATE PUBLICATION p FOR TABLE t");
+    run_all(&mut world, &mut writer, &["INSERT INTO t VALUES (1, 10)", CREATE_SLOT]);
+    let story = [
+        ("UPDATE t SET id = 2", "UPDATE: old-key: id:1 new-tuple: id:2 n:10"),
+        (
+            "BEGIN; INSERT INTO t VALUES (3, 0); DELETE FROM t WHERE id = 3; COMMIT",
+            "INSERT: id:3 n:0, DELETE: id:3",
+        ),
+        ("BEGIN; DELETE FROM t; INSERT INTO t VALUES (2, 11); COMMIT", "DELETE: id:2, INSERT: id:2 n:11"),
+        (
+            "BEGIN; UPDATE t SET n = n + 1 WHERE id = 2; UPDATE t SET n = n + 2 WHERE id = 2; UPDATE t SET n = 0; COMMIT",
+            "UPDATE: id:2 n:12, UPDATE: id:2 n:14, UPDATE: id:2 n:0",
+        ),
+        (
+            "BEGIN; UPDATE t SET n = 1; SAVEPOINT s; UPDATE t SET id = 9; TRUNCATE t; ROLLBACK TO s; UPDATE t SET n = 2; COMMIT",
+            "UPDATE: id:2 n:1, UPDATE: id:2 n:2",
+        ),
+        (
+            "BEGIN; INSERT INTO t VALUES (4, 4); TRUNCATE t; SAVEPOINT s; ROLLBACK TO s; INSERT INTO t VALUES (5, 5); COMMIT",
+            "INSERT: id:4 n:4, TRUNCATE: (no-flags), INSERT: id:5 n:5",
+        ),
+        ("CREATE TABLE u AS SELECT 7 AS n", "u: INSERT: n:7"),
+    ];
+    check(&mut world, &mut writer, &story);
+}
+
+#[test]
+fn a_rewrite_sends_only_the_changes_around_it() {
+    let (mut world, mut writer, _) = loading_world();
+    run_all(
+        &mut world,
+        &mut writer,
+        &[LOAD, "CREATE PUBLICATION p FOR TABLE t", "CREATE TYPE e AS ENUM ('a')", CREATE_SLOT],
+    );
+    let story = [
+        ("ALTER TABLE t ALTER n TYPE e USING 'a', ALTER n DROP DEFAULT", ""),
+        (
+            "BEGIN; UPDATE t SET id = 0 WHERE id = 1; ALTER TABLE t ALTER n TYPE int USING 5; DROP TYPE e; \
+             UPDATE t SET n = n + 1 WHERE id = 0; DELETE FROM t WHERE id = 2; COMMIT",
+            "UPDATE: old-key: id:1 new-tuple: id:0 n[e]:'a', UPDATE: id:0 n:6, DELETE: id:2",
+        ),
+        ("TRUNCATE t; INSERT INTO t VALUES (1, 1)", "TRUNCATE: (no-flags), INSERT: id:1 n:1"),
+        (
+            "BEGIN; ALTER TABLE t ALTER n TYPE int USING n * 2; ALTER TABLE t REPLICA IDENTITY FULL; DELETE FROM t; COMMIT",
+            "DELETE: id:1 n:2",
+        ),
+    ];
+    run_all(&mut world, &mut writer, &["ALTER TABLE t ALTER n DROP DEFAULT"]);
+    check(&mut world, &mut writer, &story);
+    run_all(&mut world, &mut writer, &["BEGIN", LOAD, "ALTER TABLE t ALTER n TYPE text", "COMMIT"]);
+    assert_eq!(consume(&mut world).map(|changes| changes.len()), Ok(302));
+}
+
+#[test]
+fn the_rows_of_a_statement_come_in_an_order_that_breaks_no_unique_index() {
+    let mut world = World::new();
+    let mut writer = world
+        .set_up("CREATE TABLE t (id int PRIMARY KEY, n int UNIQUE); INSERT INTO t VALUES (1, 1), (2, 2)");
+    run_all(&mut world, &mut writer, &[CREATE_SLOT, "CREATE PUBLICATION p FOR TABLE t"]);
+    let story = [
+        ("UPDATE t SET n = n + 1", "UPDATE: id:2 n:3, UPDATE: id:1 n:2"),
+        ("UPDATE t SET n = n - 1", "UPDATE: id:1 n:1, UPDATE: id:2 n:2"),
+        (
+            "UPDATE t SET id = id + 1",
+            "UPDATE: old-key: id:2 new-tuple: id:3 n:2, UPDATE: old-key: id:1 new-tuple: id:2 n:1",
+        ),
+    ];
+    check(&mut world, &mut writer, &story);
+    run_all(&mut world, &mut writer, &["UPDATE t SET n = 3 - n"]);
+    let swap = consume(&mut world).unwrap();
+    assert!(
+        swap.len() == 5 && swap[1].ends_with("n:null") && swap[1..4].iter().all(|it| it.contains("UPDATE")),
+        "{swap:?}"
+    );
+    assert_eq!(world.ask(&mut writer, "UPDATE t SET id = 5 - id"), "ERROR 23505");
+    run_all(&mut world, &mut writer, &["DROP PUBLICATION p", "UPDATE t SET id = 5 - id"]);
+    assert_eq!(consume(&mut world).map(|changes| changes.len()), Ok(5));
+}
+
+#[test]
+fn a_stream_stops_where_its_publication_is_missing_and_then_loses_nothing() {
+    let mut world = World::new();
+    let mut writer = world.set_up(TABLE);
+    let slot = "SELECT pg_create_logical_replication_slot('s', 'pgoutput')";
+    run_all(&mut world, &mut writer, &["CREATE PUBLICATION p FOR TABLE t", slot]);
+    let start = |name| {
+        format!("START_REPLICATION SLOT s LOGICAL 0/0 (proto_version '1', publication_names '{name}')")
+    };
+    let (mut consumer, mut transcript) =
+        (world.connect_for_replication(), Transcript::consuming_until(Lsn(u64::MAX)));
+    let rename = async {
+        writer.wait(500).await;
+        writer.ask("ALTER PUBLICATION p RENAME TO q").await;
+        writer.ask("INSERT INTO t VALUES (1)").await;
+        writer.ask("DROP PUBLICATION q").await;
+        writer.ask("INSERT INTO t VALUES (2)").await;
+    };
+    let (stopped, ()) =
+        world.cluster.block_on(join(consumer.session.replicate(&start("p"), &mut transcript), rename));
+    assert_eq!(stopped.unwrap_err().to_string(), "42704: publication \"p\" does not exist");
+
+    run_all(&mut world, &mut writer, &["CREATE PUBLICATION q FOR TABLE t"]);
+    let end = world.ask(&mut writer, "SELECT pg_current_wal_lsn()");
+    let mut transcript = Transcript::consuming_until(end.parse().unwrap());
+    world.cluster.block_on(consumer.session.replicate(&start("q"), &mut transcript)).unwrap();
+    assert_eq!(transcript.lines.iter().filter(|line| line.starts_with('I')).count(), 2);
 }
 
 #[test]

@@ -4,29 +4,39 @@ use crate::state::State;
 use crate::state::buffer::Write;
 use protocol::message::check::Footprint;
 use protocol::row::Delta;
-use protocol::{AttemptId, Change, Changes, ChangesBuilder, Key, NodeId, Operation};
+use protocol::{AttemptId, Change, Changes, ChangesBuilder, Key, NodeId, Operation, Time};
 use std::collections::BTreeMap;
 
 impl State {
-    /// The write set, the receipt, and a mark for each checker that would not otherwise see it.
+    /// The write set, the trail, the receipt, and a mark for each checker that would not otherwise see it.
     pub(super) fn changes(
         &self,
         attempt: AttemptId,
         footprints: &BTreeMap<NodeId, Footprint>,
         receipt: Key,
         row_piece_bytes: usize,
+        now: Time,
     ) -> Changes {
         let only_read =
             footprints.values().filter(|part| !part.keys.iter().any(|(_, access)| access.changes()));
-        let mut marks: Vec<&Key> = only_read
+        let mut marks: Vec<Change> = only_read
             .filter_map(|part| {
                 part.keys.first().map(|(key, _)| key).or(part.ranges.first().map(|read| &read.range.start))
             })
             .chain([&receipt])
+            .map(|key| Change { key, attempt, operation: Operation::Mark })
             .collect();
-        marks.sort_unstable();
-        let mut marks =
-            marks.into_iter().map(|key| Change { key, attempt, operation: Operation::Mark }).peekable();
+        // In a bucket whose subscribers get some of the entry anyway.
+        let bucket = self.writes.iter().next().map(|(key, _)| key.bucket());
+        let trail =
+            bucket.map_or(Vec::new(), |it| self.writes.trail.pieces(it, attempt, now, row_piece_bytes));
+        marks.extend(trail.iter().map(|(key, piece)| Change {
+            key,
+            attempt,
+            operation: Operation::Note(piece),
+        }));
+        marks.sort_unstable_by_key(|mark| mark.key);
+        let mut marks = marks.into_iter().peekable();
 
         let mut builder = ChangesBuilder::with_capacity(self.writes.bytes() + 64);
         let mut delta = Vec::new();

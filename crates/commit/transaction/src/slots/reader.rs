@@ -236,7 +236,9 @@ fn resolve(parts: &[Changes]) -> Vec<RowChange> {
         for of_attempt in of_key.chunk_by(|(_, left), (_, right)| left.attempt == right.attempt) {
             let (part, Change { key, attempt, operation }) = of_attempt[0];
             let after = match operation {
-                Operation::Put(whole) | Operation::Load(whole) if of_attempt.len() == 1 => {
+                Operation::Put(whole) | Operation::Load(whole) | Operation::Note(whole)
+                    if of_attempt.len() == 1 =>
+                {
                     Some(part.as_bytes().slice_ref(whole))
                 }
                 Operation::Put(_) => Some(join_pieces(of_attempt.iter().map(|(_, change)| change.operation))),

@@ -1,6 +1,7 @@
 //! What a transaction has read and written, until it commits.
 
 use super::precision::Selection;
+use super::trail::Recording;
 use bytes::Bytes;
 use protocol::message::check::{Access, Counter};
 use protocol::message::read::{Page, Scan};
@@ -97,6 +98,7 @@ pub struct Writes {
     forgotten: usize,
     bytes: usize,
     counters: usize,
+    pub trail: Recording,
 }
 
 impl Writes {
@@ -110,7 +112,7 @@ impl Writes {
 
     /// What storage has to write, which is also an upper bound on the size of the entry.
     pub fn bytes(&self) -> usize {
-        self.bytes
+        self.bytes + self.trail.bytes()
     }
 
     /// How [`Self::bytes`] are divided among tables.
@@ -205,7 +207,8 @@ impl Writes {
 
     /// Drops the writes of some keys, as if they had never been made. Nothing from before can be undone afterwards.
     pub fn forget(&mut self, is_forgotten: impl Fn(&Key) -> bool) {
-        let (mark, rows) = (self.mark(), std::mem::take(self).rows);
+        let (mark, Writes { rows, trail, .. }) = (self.mark(), std::mem::take(self));
+        self.trail = trail;
         rows.into_iter().filter(|(key, _)| !is_forgotten(key)).for_each(|(key, write)| self.set(key, write));
         self.forgotten = mark - self.undo.len();
     }
@@ -225,6 +228,7 @@ impl Writes {
 
     /// Undoes all since `mark`. Returns the keys from which a delta was taken back.
     pub fn undo_to(&mut self, mark: usize) -> Vec<Key> {
+        self.trail.undo_to(mark);
         let mut counted = Vec::new();
         for Undo { key, previous, .. } in self.undo.split_off(self.place_of(mark)).into_iter().rev() {
             if let Some(Write::Add { .. }) = self.replace(key.clone(), previous) {

@@ -74,6 +74,7 @@ fn a_subscriber_ends_equal_after_transactions_that_are_awkward_to_publish() {
     });
     subscribe(&postgres, &cluster, "");
     let load = "INSERT INTO archive SELECT n, repeat('x', 100) FROM generate_series(1, 20000) n";
+    let rewrite = "ALTER TABLE archive ALTER filler TYPE text USING filler || '!'";
     let steps = [
         "INSERT INTO fans SELECT n, 'fan ' || n, 'calm', ARRAY['a,b', NULL], now(), '{\"a\": [1]}' FROM generate_series(1, 9) n",
         "UPDATE fans SET credit = credit + 1.5",
@@ -87,11 +88,16 @@ fn a_subscriber_ends_equal_after_transactions_that_are_awkward_to_publish() {
         &format!(
             "TRUNCATE archive; {load}; DELETE FROM archive WHERE id < 10; UPDATE archive SET filler = '' WHERE id = 10"
         ),
-        "ALTER TABLE archive ALTER filler TYPE text USING filler || '!'",
+        rewrite,
+        "UPDATE archive SET filler = filler || '?' WHERE id < 20",
         "TRUNCATE archive, notes; INSERT INTO notes VALUES ('after', 0)",
     ];
     for step in steps {
         query(sides[0], step);
+        // As between two PostgreSQL servers, a change of schema is made on each side.
+        if step == rewrite {
+            query(sides[1], step);
+        }
         await_same_rows(sides, &["fans", "notes", "archive"]);
     }
     query(sides[1], "ALTER SUBSCRIPTION shop SET (binary = true)");

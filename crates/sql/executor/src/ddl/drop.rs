@@ -437,6 +437,7 @@ impl Editor<'_> {
     }
 
     pub(super) fn give_empty_storage(&mut self, table: Oid) {
+        self.truncated.push(table);
         let mut table = Table::clone(self.catalog.table(table));
         table.indexes.iter_mut().for_each(|index| index.storage = self.catalog.allocate_oid());
         self.catalog.put(table);

@@ -256,5 +256,6 @@ pub async fn create_table_as(
         return Ok(without_rows);
     }
     let rows = task::copy_rows(context, transaction, query, parameters, oid, None).await?;
+    crate::replication::trail::note_load(context, transaction, oid, rows);
     Ok(Completion { tag: "SELECT", rows: Some(rows) })
 }

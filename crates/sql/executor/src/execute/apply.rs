@@ -17,6 +17,7 @@ use super::mirror::mirror;
 use super::{Execution, foreign, pace, sequence};
 use crate::context::Context;
 use crate::failure::{Outcome, show};
+use crate::replication::trail;
 use crate::report::with_values;
 
 /// A statement with more unique keys than this is a bulk load, and meets its rivals at commit.
@@ -140,6 +141,7 @@ pub async fn write(
 ) -> Outcome<()> {
     let layout = &*changes.layout;
     transaction.guard_schema(TableId(layout.table.oid));
+    trail::note_changes(context, transaction, changes)?;
     let mut scratch = context.services.scratch.take();
     let (mut probes, mut probed, mut puts) = (Vec::new(), Vec::new(), Vec::<(Key, Bytes)>::new());
     // The unique keys that rows give up, and the key locks of those rows.

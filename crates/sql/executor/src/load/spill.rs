@@ -183,6 +183,7 @@ fn leases_to_store_under(context: &Context, transaction: &Transaction) -> Vec<Rc
     let is_wanted = |lease: &&Rc<Lease>| {
         lease.storages.iter().any(|&storage| written.contains_key(&TableId(storage)))
             && !published.contains(&lease.storages[0])
+            && !transaction.must_keep_writes_to(TableId(lease.storages[0]))
     };
     context.state.borrow().staged.leases.iter().filter(is_wanted).cloned().collect()
 }

@@ -7,7 +7,7 @@ use bytes::BufMut;
 use catalog::{Catalog, Column, Generated, Object, Oid, Publication, PublishedAction, Table};
 use executor::context::Context;
 use parser::split_identifiers;
-use protocol::HashSet;
+use protocol::HashMap;
 use types::{Error, Lsn, Result, Value, code};
 
 use super::{Output, Row, has_full_identity, invalid_option, is_identifying};
@@ -19,10 +19,10 @@ pub struct PgOutput<'a> {
     context: &'a Context,
     names: Vec<String>,
     is_binary: bool,
-    /// Those of `names` that exist in the catalog of the stream's position.
+    /// What `names` mean at the stream's position.
     publications: Vec<Publication>,
-    /// The tables that the consumer has been told of under that catalog.
-    described: HashSet<Oid>,
+    /// What the consumer has last been told of each table, since the catalog changed.
+    described: HashMap<Oid, Rc<Table>>,
 }
 
 impl<'a> PgOutput<'a> {
@@ -43,11 +43,11 @@ impl<'a> PgOutput<'a> {
             return Err(Error::new(code::INVALID_PARAMETER_VALUE, message));
         }
         names.iter().try_for_each(|name| present.publication(name).map(drop))?;
-        Ok(PgOutput { context, names, is_binary, publications: Vec::new(), described: HashSet::default() })
+        Ok(PgOutput { context, names, is_binary, publications: Vec::new(), described: HashMap::default() })
     }
 
-    fn describe(&mut self, table: &Table, link: &mut Link) -> Result<()> {
-        if !self.described.insert(table.oid) {
+    fn describe(&mut self, table: &Rc<Table>, link: &mut Link) -> Result<()> {
+        if self.described.insert(table.oid, table.clone()).is_some_and(|known| Rc::ptr_eq(&known, table)) {
             return Ok(());
         }
         let catalog = self.context.catalog();
@@ -100,15 +100,19 @@ impl<'a> PgOutput<'a> {
 }
 
 impl Output for PgOutput<'_> {
-    /// A publication that does not exist at this point of the stream publishes nothing. An error would come again
-    /// at every attempt to resume, even after the publication had been made anew.
-    fn adopt(&mut self, catalog: &Catalog) {
-        for dropped in self.publications.iter().filter_map(|known| catalog.publication(&known.name).err()) {
-            self.context.warn(dropped.code, &dropped.message);
-        }
-        self.publications =
-            self.names.iter().filter_map(|name| catalog.publication(name).ok()).cloned().collect();
+    /// A name that means nothing at this point of the stream means what it does at present. So no change is lost
+    /// between two names of a publication, or between its end and its return. If it means nothing at present either,
+    /// the stream stops here until the consumer asks for another, or the publication is back.
+    fn adopt(&mut self, catalog: &Catalog, present: &Catalog) -> Result<()> {
+        let find = |name: &String| {
+            let renamed =
+                |newest: &Publication| catalog.publications().find(|it| it.oid == newest.oid).cloned();
+            let later = |_| present.publication(name).map(|it| renamed(it).unwrap_or_else(|| it.clone()));
+            catalog.publication(name).cloned().or_else(later)
+        };
+        self.publications = self.names.iter().map(find).collect::<Result<_>>()?;
         self.described.clear();
+        Ok(())
     }
 
     fn wants(&self, table: &Table, action: PublishedAction) -> bool {

@@ -46,7 +46,7 @@ impl History {
             }
             let before = self.row(change.key, NOW);
             let row = match change.operation {
-                Operation::Mark => continue,
+                Operation::Mark | Operation::Note(_) => continue,
                 Operation::Put(row) | Operation::Load(row) => Some(Bytes::copy_from_slice(row)),
                 Operation::Extend(piece) => {
                     Some([before.expect("half a transaction: a row has no beginning"), piece].concat().into())
@@ -77,7 +77,10 @@ impl History {
         let mut resolved: Vec<RowChange> = Vec::new();
         for change in changes.iter() {
             let key = Key::from(change.key);
-            if key.table() < Some(TableId::FIRST_FOR_SQL) && KeyRange::emptied_by(&key).is_none() {
+            if key.table() < Some(TableId::FIRST_FOR_SQL)
+                && KeyRange::emptied_by(&key).is_none()
+                && key.table() != Some(TableId::TRAILS)
+            {
                 continue;
             }
             let before = match resolved.last().filter(|last| last.key == key) {
@@ -92,7 +95,9 @@ impl History {
                     *begun = [begun, piece].concat().into();
                     continue;
                 }
-                Operation::Put(row) | Operation::Load(row) => Some(Bytes::copy_from_slice(row)),
+                Operation::Put(row) | Operation::Load(row) | Operation::Note(row) => {
+                    Some(Bytes::copy_from_slice(row))
+                }
                 Operation::Add(delta) => {
                     before.as_ref().and_then(|row| delta.apply(row).ok()).map(Bytes::from)
                 }

@@ -1,0 +1,207 @@
+//! What a transaction did to the rows of some tables, step by step, for the readers of the row log.
+//!
+//! The write set has only the last state of each key. It does not say in which order the rows changed, which moved
+//! to another key, or what a row was in between. The *trail* does. It travels in the entry, and only the row log keeps it.
+//!
+//! A step carries no row that the log has anyway. It says what it found, and what it left is what the next step
+//! at that key found, or else what the transaction committed.
+//!
+//! Invariant: a table is *followed* from the transaction's first change of it, or not at all.
+
+use super::buffer::Write;
+use crate::Transaction;
+use bytes::Bytes;
+use protocol::codec::{self, Malformed, put_bytes, take_bytes};
+use protocol::{AttemptId, Key, TableId, Time};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+/// A table that does not have to be followed is given up once the trail is this long.
+const MOST_OPTIONAL_BYTES: usize = 8 << 20;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Step {
+    Insert(Key),
+    Update(Key, Found),
+    /// An update that gives the row the second key.
+    Move(Key, Key, Found),
+    Delete(Key, Found),
+    /// Something that the caller has to say about a table.
+    Remark(TableId, Bytes),
+}
+
+/// The row that a step changed.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Found {
+    /// The committed one, with these amounts added to its columns.
+    Committed(Vec<(u16, i128)>),
+    /// One of the transaction's own.
+    Own(Bytes),
+}
+
+/// A trail, as a reader gets it.
+pub struct Trail {
+    /// Microseconds since 1970, just before the commit.
+    pub time: i64,
+    /// The steps of any other table are not all there.
+    pub followed: Vec<TableId>,
+    pub steps: Vec<Step>,
+}
+
+impl Trail {
+    /// `bytes` are the rows of one attempt's keys in [`TableId::TRAILS`], joined in order. It calls `pace` for each step.
+    pub fn decode(mut bytes: &[u8], pace: impl Fn()) -> Result<Trail, Malformed> {
+        let ((time, followed), mut steps) = (codec::decode(take_bytes(&mut bytes)?)?, Vec::new());
+        while !bytes.is_empty() {
+            pace();
+            steps.push(codec::decode(take_bytes(&mut bytes)?)?);
+        }
+        Ok(Trail { time, followed, steps })
+    }
+}
+
+/// Whether a table is followed.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Following {
+    No,
+    /// Unless that takes much room.
+    IfCheap,
+    Always,
+}
+
+/// A trail in the making.
+#[derive(Default)]
+pub struct Recording {
+    tables: SmallVec<[(TableId, Following); 4]>,
+    /// The storage of the rows that steps have named, each with its table.
+    storages: Vec<(TableId, TableId)>,
+    steps: Vec<u8>,
+    /// Where the steps begin that stand and fall with the write at each mark.
+    marks: Vec<(usize, usize)>,
+    /// One moment, by the time of day and by the node's clock.
+    clock: (i64, Time),
+}
+
+impl Recording {
+    pub fn bytes(&self) -> usize {
+        self.steps.len()
+    }
+
+    fn following(&self, table: TableId) -> Option<Following> {
+        self.tables.iter().find(|known| known.0 == table).map(|known| known.1)
+    }
+
+    fn give_up(&mut self, table: TableId) {
+        self.tables.retain(|known| known.0 != table);
+        self.tables.push((table, Following::No));
+    }
+
+    fn push(&mut self, table: TableId, step: &Step, mark: usize) {
+        match self.following(table) {
+            Some(Following::IfCheap) if self.steps.len() > MOST_OPTIONAL_BYTES => return self.give_up(table),
+            Some(Following::IfCheap | Following::Always) => {}
+            Some(Following::No) | None => return,
+        }
+        if self.marks.last().is_none_or(|last| last.0 < mark) {
+            self.marks.push((mark, self.steps.len()));
+        }
+        put_bytes(&mut self.steps, &codec::encode(step));
+    }
+
+    pub fn undo_to(&mut self, mark: usize) {
+        while let Some((_, length)) = self.marks.pop_if(|last| last.0 >= mark) {
+            self.steps.truncate(length);
+        }
+    }
+
+    /// The writes to these storages leave the transaction, so the steps that name them mean nothing any more.
+    pub fn forget(&mut self, storages: &[TableId]) {
+        let forgotten: Vec<_> = self.storages.extract_if(.., |it| storages.contains(&it.0)).collect();
+        forgotten.into_iter().for_each(|(_, table)| self.give_up(table));
+    }
+
+    /// The keys and the rows in which it travels, in order. None if no table is followed.
+    pub fn pieces(&self, bucket: u8, attempt: AttemptId, now: Time, piece_bytes: usize) -> Vec<(Key, Bytes)> {
+        let followed: Vec<_> = self.tables.iter().filter(|it| it.1 != Following::No).map(|it| it.0).collect();
+        if followed.is_empty() {
+            return Vec::new();
+        }
+        let (time, mut whole) = (self.clock.0 + (now - self.clock.1).as_micros() as i64, Vec::new());
+        put_bytes(&mut whole, &codec::encode(&(time, followed)));
+        whole.extend_from_slice(&self.steps);
+        let whole = Bytes::from(whole);
+        let piece = |(number, piece): (u32, &[u8])| {
+            let mut key = Key::new(bucket, TableId::TRAILS, &codec::encode(&attempt));
+            key.extend(&number.to_be_bytes());
+            (key, whole.slice_ref(piece))
+        };
+        (0..).zip(whole.chunks(piece_bytes)).map(piece).collect()
+    }
+}
+
+impl Transaction {
+    /// To be asked before each change of `table`. Only the first time is `decide` called.
+    #[inline]
+    pub fn follows(
+        &self,
+        table: TableId,
+        decide: impl FnOnce() -> Following,
+        time_of_day: impl FnOnce() -> i64,
+    ) -> bool {
+        let known = self.state().writes.trail.following(table);
+        let following = known.unwrap_or_else(|| {
+            let (following, now) = (decide(), self.database.now());
+            let trail = &mut self.state().writes.trail;
+            trail.tables.push((table, following));
+            if following != Following::No {
+                trail.clock = (time_of_day(), now);
+            }
+            following
+        });
+        following != Following::No
+    }
+
+    /// For a table that is about to change in a way that the trail cannot tell.
+    pub fn stop_following(&self, table: TableId) {
+        self.state().writes.trail.give_up(table);
+    }
+
+    /// Whether the writes to `storage` must stay in the write set, since a trail that is needed refers to them.
+    pub fn must_keep_writes_to(&self, storage: TableId) -> bool {
+        let trail = &self.state().writes.trail;
+        trail.storages.iter().any(|it| it.0 == storage && trail.following(it.1) == Some(Following::Always))
+    }
+
+    /// Adds the change of a row of `table`, from the key `old` to `new`, which has yet to be written. `found` is the
+    /// row as it was, if an earlier step has left it otherwise than the write set has it.
+    pub fn add_step(&self, table: TableId, old: Option<Key>, new: Option<Key>, found: Option<Bytes>) {
+        let writes = &mut self.state().writes;
+        let storage = old.as_ref().or(new.as_ref()).and_then(Key::table).expect("a row has a key");
+        if !writes.trail.storages.contains(&(storage, table)) {
+            writes.trail.storages.push((storage, table));
+        }
+        let found = match (found, old.as_ref().and_then(|key| writes.get(key))) {
+            (Some(row), _) => Found::Own(row),
+            (None, Some(Write::Put(row))) => Found::Own(row.clone()),
+            (None, Some(Write::Add { counters, .. })) => {
+                Found::Committed(counters.iter().map(|counter| (counter.column, counter.amount)).collect())
+            }
+            (None, _) => Found::Committed(Vec::new()),
+        };
+        let step = match (old, new) {
+            (Some(old), Some(new)) if old == new => Step::Update(old, found),
+            (Some(old), Some(new)) => Step::Move(old, new, found),
+            (Some(old), None) => Step::Delete(old, found),
+            (None, new) => Step::Insert(new.expect("a row has a key")),
+        };
+        let mark = writes.mark();
+        writes.trail.push(table, &step, mark);
+    }
+
+    /// Adds a remark, which is undone with the last write. That must be of the same statement.
+    pub fn add_remark(&self, table: TableId, remark: Bytes) {
+        let writes = &mut self.state().writes;
+        let mark = writes.mark().checked_sub(1).expect("a remark follows a write");
+        writes.trail.push(table, &Step::Remark(table, remark), mark);
+    }
+}

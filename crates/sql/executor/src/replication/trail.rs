@@ -1,0 +1,263 @@
+//! Tells the transaction's [trail](transaction::Trail) what statements do, so that a consumer is sent just that.
+//!
+//! Invariant: after each step, the rows of a published table satisfy its unique indexes. A subscriber checks them
+//! row by row, whereas a statement here is checked at its end.
+
+use std::rc::Rc;
+
+use catalog::{Catalog, Generated, Object, Oid, Table};
+use planner::plan::Layout;
+use protocol::{HashMap, Key, Node, TableId, codec};
+use serde::{Deserialize, Serialize};
+use transaction::{Following, Transaction};
+use types::{Error, Result, Value};
+
+use super::PREFIX;
+use crate::context::Context;
+use crate::execute::{Change, Changes, complete_row, pace, unique_violation};
+
+/// What happened to a table as a whole.
+#[derive(Serialize, Deserialize)]
+pub enum Remark {
+    /// It has new storage. This was its definition, by which the rows of the earlier steps are read.
+    Replaced(Box<Table>),
+    Truncated,
+    /// So many new rows have been put into this storage, which was empty.
+    Loaded {
+        storage: Oid,
+        rows: u64,
+    },
+}
+
+/// The oids of a catalog's published tables.
+struct Published(Vec<Oid>);
+
+fn is_published(catalog: &Catalog, table: Oid) -> bool {
+    // Every transaction that writes asks this. No table has the database's oid.
+    let published = catalog.derived::<Published>(catalog.database).unwrap_or_else(|| {
+        let publications: Vec<_> = catalog.publications().collect();
+        let tables = catalog.tables().filter(|table| publications.iter().any(|it| it.includes(table)));
+        let published = Rc::new(Published(tables.map(|table| table.oid).collect()));
+        catalog.keep_derived(catalog.database, published.clone());
+        published
+    });
+    published.0.contains(&table)
+}
+
+/// A table in no publication is seen by `test_decoding`, and may be added to one before the commit.
+#[inline]
+fn follows(context: &Context, transaction: &Transaction, table: &Table) -> bool {
+    let decide = || {
+        let catalog = context.catalog();
+        let has_slot = || context.services.database.topology().slots.keys().any(|it| it.starts_with(PREFIX));
+        let following = match is_published(&catalog, table.oid) {
+            true => Following::Always,
+            false if has_slot() => Following::IfCheap,
+            false => return Following::No,
+        };
+        if catalog.is_temporary(table.schema) { Following::No } else { following }
+    };
+    transaction.follows(TableId(table.oid), decide, || context.services.host.now_micros())
+}
+
+fn remark(transaction: &Transaction, table: Oid, remark: &Remark) {
+    transaction.add_remark(TableId(table), codec::encode(remark).into());
+}
+
+/// Each table that has other storage in `after`, as it was and as it is.
+fn replaced<'a>(before: &'a Catalog, after: &'a Catalog) -> impl Iterator<Item = (&'a Table, &'a Table)> {
+    after.tables().filter_map(|new| match before.get(new.oid)? {
+        Object::Table(old) if old.indexes[0].storage != new.indexes[0].storage => Some((&**old, &**new)),
+        _ => None,
+    })
+}
+
+/// For a change of schema that has just been written. Whatever gives a table new storage and does not truncate it is a
+/// rewrite, of which a consumer is told nothing.
+pub(crate) fn note_schema_change(
+    context: &Context,
+    transaction: &Transaction,
+    [before, after]: [&Catalog; 2],
+    truncated: &[Oid],
+) {
+    for (old, _) in replaced(before, after).filter(|(old, _)| follows(context, transaction, old)) {
+        remark(transaction, old.oid, &Remark::Replaced(Box::new(old.clone())));
+        if truncated.contains(&old.oid) {
+            remark(transaction, old.oid, &Remark::Truncated);
+        }
+    }
+}
+
+/// For a huge write whose new storage has just been written. If old rows were copied there, nothing tells them from the new.
+pub(crate) fn note_new_storage(context: &Context, transaction: &Transaction, after: &Catalog) {
+    for (old, new) in replaced(&context.catalog(), after) {
+        if new.loaded_over != Some(old.indexes[0].storage) {
+            transaction.stop_following(TableId(old.oid));
+        } else if follows(context, transaction, old) {
+            remark(transaction, old.oid, &Remark::Replaced(Box::new(old.clone())));
+        }
+    }
+}
+
+/// For a statement that has given a table empty storage, and has now filled that with new rows.
+pub(crate) fn note_load(context: &Context, transaction: &Transaction, table: Oid, rows: u64) {
+    let table = context.catalog().table(table).clone();
+    if follows(context, transaction, &table) {
+        remark(transaction, table.oid, &Remark::Loaded { storage: table.indexes[0].storage, rows });
+    }
+}
+
+/// For changes that are about to be written.
+#[inline]
+pub(crate) fn note_changes(context: &Context, transaction: &Transaction, changes: &Changes) -> Result<()> {
+    if follows(context, transaction, &changes.layout.table) {
+        add_steps(context, transaction, changes)
+    } else {
+        Ok(())
+    }
+}
+
+fn add_steps(context: &Context, transaction: &Transaction, Changes { layout, rows }: &Changes) -> Result<()> {
+    let is_successor = |table: &Table| {
+        table.successor.as_ref().is_some_and(|it| it.table.indexes[0].storage == layout.indexes[0].storage.0)
+    };
+    if matches!(context.catalog().get(layout.table.oid), Some(Object::Table(table)) if is_successor(table)) {
+        return Ok(());
+    }
+    let mut steps =
+        Steps { context, transaction, layout, rows, parked: HashMap::default(), scratch: Vec::new() };
+    let has = |is_new| rows.iter().any(|change| sides(change)[usize::from(is_new)].is_some());
+    if rows.len() > 1 && has(false) && has(true) {
+        return steps.add_in_order();
+    }
+    governor::paced(0..rows.len()).for_each(|place| steps.add(place));
+    Ok(())
+}
+
+/// The row before and after. A delta has neither, and changes no key.
+fn sides(change: &Change) -> [Option<&[Value]>; 2] {
+    match change {
+        Change::Row { old, new } => [old.as_deref(), new.as_deref()],
+        Change::Add { .. } => [None, None],
+    }
+}
+
+/// One statement's changes to one table, on their way into the trail.
+struct Steps<'a> {
+    context: &'a Context,
+    transaction: &'a Transaction,
+    layout: &'a Layout,
+    rows: &'a [Change],
+    /// What has become of some of the rows ahead of their own steps, by their places. `None` if they are gone.
+    parked: HashMap<usize, Option<Vec<Value>>>,
+    scratch: Vec<u8>,
+}
+
+impl Steps<'_> {
+    fn add(&mut self, place: usize) {
+        let rows = self.rows;
+        match &rows[place] {
+            Change::Row { new, .. } => self.add_change(place, new.as_deref()),
+            Change::Add { key, .. } => self.transaction.add_step(
+                TableId(self.layout.table.oid),
+                Some(key.clone()),
+                Some(key.clone()),
+                None,
+            ),
+        }
+    }
+
+    fn add_change(&mut self, place: usize, new: Option<&[Value]>) {
+        let (layout, scratch, parked) = (self.layout, &mut self.scratch, self.parked.remove(&place));
+        let found = parked.as_ref().and_then(|row| Some(layout.encode(row.as_ref()?, scratch)));
+        let old = parked.as_ref().map_or(sides(&self.rows[place])[0], Option::as_deref);
+        let [old, new] = [old, new].map(|row| row.map(|row| layout.row_key(row, scratch)));
+        if old.is_some() || new.is_some() {
+            self.transaction.add_step(TableId(layout.table.oid), old, new, found);
+        }
+    }
+
+    fn unique_keys(&mut self, row: Option<&[Value]>) -> Result<Vec<Key>> {
+        let (Some(row), mut keys) = (row, Vec::new()) else { return Ok(Vec::new()) };
+        for (index, _) in
+            self.layout.table.indexes.iter().enumerate().filter(|it| it.1.is_unique() && it.1.ready)
+        {
+            let entry = self.layout.entry(index, row, self.context, &mut self.scratch)?;
+            keys.extend(entry.filter(|entry| entry.unique).map(|entry| entry.key));
+        }
+        Ok(keys)
+    }
+
+    /// A row that takes a unique value comes after the one that gives it up.
+    fn add_in_order(&mut self) -> Result<()> {
+        let (rows, mut givers, mut taken) = (self.rows, HashMap::default(), HashMap::default());
+        for (place, change) in rows.iter().enumerate() {
+            pace(1);
+            let [old, new] = sides(change);
+            let (old, mut new) = (self.unique_keys(old)?, self.unique_keys(new)?);
+            givers.extend(old.iter().filter(|key| !new.contains(key)).map(|key| (key.clone(), place)));
+            new.retain(|key| !old.contains(key));
+            taken.extend(Some((place, new)).filter(|it| !it.1.is_empty()));
+        }
+        let (mut is_begun, mut is_done, mut waiting) =
+            (vec![false; rows.len()], vec![false; rows.len()], Vec::new());
+        for first in 0..rows.len() {
+            waiting.extend(Some(first).filter(|_| !is_begun[first]));
+            while let Some(&place) = waiting.last() {
+                pace(1);
+                is_begun[place] = true;
+                let Some(key) = taken.get_mut(&place).and_then(Vec::pop) else {
+                    self.add(place);
+                    is_done[place] = true;
+                    waiting.pop();
+                    continue;
+                };
+                match givers.get(&key) {
+                    Some(&giver) if !is_begun[giver] => waiting.push(giver),
+                    Some(&giver) if !is_done[giver] => self.park(giver, &key)?,
+                    _ => {}
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Rows have swapped unique values, so no order will do. The one at `place` first gives `key` up for a NULL.
+    fn park(&mut self, place: usize, key: &Key) -> Result<()> {
+        let (layout, context) = (self.layout, self.context);
+        let unparked = || sides(&self.rows[place])[0].map(<[Value]>::to_vec);
+        let Some(row) = self.parked.get(&place).cloned().unwrap_or_else(unparked) else { return Ok(()) };
+        let held = self.unique_keys(Some(&row))?;
+        if !held.contains(key) {
+            return Ok(());
+        }
+        for (column, _) in layout.table.visible().filter(|(_, column)| column.generated != Generated::Stored)
+        {
+            let mut parked = row.clone();
+            parked[column] = Value::Null;
+            if complete_row(layout, &mut parked, context).is_ok()
+                && let Ok(keys) = self.unique_keys(Some(&parked))
+                && keys.iter().all(|kept| kept != key && held.contains(kept))
+            {
+                self.add_change(place, Some(&parked));
+                self.parked.insert(place, Some(parked));
+                return Ok(());
+            }
+        }
+        // To delete the row and insert it again would wipe a subscriber's own columns, or stop one that gets no deletes.
+        if is_published(&context.catalog(), layout.table.oid) {
+            return Err(refuse_swap(layout, key, &row, context));
+        }
+        self.add_change(place, None);
+        self.parked.insert(place, None);
+        Ok(())
+    }
+}
+
+/// PostgreSQL refuses every such statement.
+fn refuse_swap(layout: &Layout, key: &Key, row: &[Value], context: &Context) -> Error {
+    let index = layout.indexes.iter().position(|index| key.table() == Some(index.storage));
+    unique_violation(layout, index.expect("the key is of one of the indexes"), row, context).with_hint(
+        "A subscriber cannot swap unique values in one step. Give one of the rows an unused value first.",
+    )
+}

@@ -1,0 +1,36 @@
+# A subscriber is sent what nobody did
+
+## How it showed
+
+An update of a key, or of a unique value that another row took over, came as a delete and an insert. That wiped a subscriber's own columns, or stopped one
+that got no deletes. A row that was inserted and deleted at once did not come at all. A rewrite, or a `DELETE` before a large load, came as a `TRUNCATE`,
+which deleted a subscriber's rows from other sources, stopped it at a foreign key, or was left out while its inserts were sent.
+A commit before an outage was stamped as later by the length of that outage.
+
+## Cause
+
+The decoder had only the last state of each key, and guessed the rest. It took all new storage for a truncation, and reckoned times from epochs.
+
+## Fix
+
+A transaction that writes a published table, or any table while there is a logical slot, records a *trail*: each row's change in order, each truncation and load,
+the definition of a table that gets new storage, and the time. It travels in the entry as notes, which only the row log keeps. The decoder walks it back from
+the committed rows, so the trail carries only those versions that the transaction overwrote itself. A rewrite leaves no step, and sends nothing.
+
+A statement's rows are put in an order that breaks no unique index. Where they swap values, one first goes through a NULL. If none can, the statement fails
+with 23505 on a published table, as it does in PostgreSQL.
+
+## Tests
+
+`replication` in the session's tests. In tests/bugs/feed, the reproductions of updates, the outbox, rewrites, a publication without `truncate` and a commit's time,
+and `subscribers_end_equal_to_those_of_postgresql`, which is random and has all 15 sets of `publish` options.
+
+## Attempts to break it
+
+None yet.
+
+## Cost
+
+Every transaction looks once for each table that it writes whether that is published. If so, or beside a logical slot, its entry grows by about 40 bytes and a key for each row,
+and by the versions that it overwrites, all of which count towards its 255 MiB. Entries have a new operation.
+A subscriber has to make a rewrite's `USING` itself, as beside PostgreSQL. A swap of values that cannot be NULL now fails on a published table.
