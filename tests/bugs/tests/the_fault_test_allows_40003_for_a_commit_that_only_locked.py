@@ -8,7 +8,6 @@ if the transaction has taken a lock, and stay strict for one that has only read.
 
 The recorder is connected through a relay, which freezes the sequencer for six seconds just as such a COMMIT passes.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long, depends on a race.
 import re
 from urllib.parse import urlsplit

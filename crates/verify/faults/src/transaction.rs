@@ -127,6 +127,14 @@ impl<'a> Transaction<'a> {
         self.write("COMMIT", &[]).await.map(drop)
     }
 
+    /// Commits a transaction that only read and locked. Its locks are confirmed through a journal, so it may be
+    /// left in doubt as any other commit may.
+    pub async fn finish_with_locks(&mut self) -> Result<()> {
+        let result = self.finish().await;
+        self.commit_sent = result.as_ref().is_err_and(|error| error.code() == "40003");
+        result
+    }
+
     pub async fn roll_back(&mut self) -> Result<()> {
         self.rolled_back = true;
         self.connection.roll_back().await

@@ -151,7 +151,7 @@ impl Call {
                 for _ in 0..2 {
                     lasts.extend(transaction.read(LAST_NUMBER, &roll, integer).await?);
                 }
-                transaction.finish().await
+                transaction.finish_with_locks().await
             }
             Call::Pay { from, to, amount } => {
                 transaction.write(PAY, &[*from, -*amount]).await?;
