@@ -78,7 +78,23 @@ pub fn uncharged<T>(code: impl FnOnce() -> T) -> T {
 
 /// Whether this code runs for one session alone, so that a panic here need not end the process.
 pub fn is_governed() -> bool {
-    fiber::with_running(|_| ()).is_some() || helper::is_helping()
+    fiber::with_running(|_| ()).is_some() || helper::is_helping() || IS_CONTAINED.get()
+}
+
+thread_local! {
+    static IS_CONTAINED: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Runs `code` on what clients have chosen, but for no session. `None` if it panics, so it must change nothing.
+pub fn contained<T>(code: impl FnOnce() -> T) -> Option<T> {
+    // A statement has its own way out, and may be stopped or set aside in the middle.
+    if is_governed() {
+        return Some(code());
+    }
+    IS_CONTAINED.set(true);
+    let ended = catch_unwind(AssertUnwindSafe(code));
+    IS_CONTAINED.set(false);
+    ended.ok()
 }
 
 /// Runs `code`, unless a checkpoint within it stops the statement. That drops all that `code` holds, as

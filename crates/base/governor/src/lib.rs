@@ -37,8 +37,8 @@ use std::pin::Pin;
 use std::time::Duration;
 
 pub use checkpoint::{
-    is_beside_traffic, is_governed, measured, memory_left, paced, reserve, stoppable, uncharged, work,
-    work_on_bytes,
+    contained, is_beside_traffic, is_governed, measured, memory_left, paced, reserve, stoppable, uncharged,
+    work, work_on_bytes,
 };
 pub use fiber::STACK_BYTES;
 pub use helper::{allow_helper_threads, discard, offload};

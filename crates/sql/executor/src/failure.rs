@@ -71,6 +71,15 @@ pub fn describe(
     catalog: &Catalog,
     environment: &dyn Environment,
 ) -> Option<(Rc<Table>, Option<String>)> {
+    // The console asks too, where a panic in some type's code would end the whole gateway.
+    governor::contained(|| describe_unguarded(key, catalog, environment))?
+}
+
+fn describe_unguarded(
+    key: &Key,
+    catalog: &Catalog,
+    environment: &dyn Environment,
+) -> Option<(Rc<Table>, Option<String>)> {
     let storage = key.table()?.0;
     let (table, index) = catalog
         .tables()

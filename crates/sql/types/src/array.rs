@@ -68,6 +68,14 @@ pub(crate) fn lower_bound(ty: Type) -> i64 {
     i64::from(!is_vector(ty))
 }
 
+/// Passes `value` unless it is to be a vector, and has a NULL or a second dimension, for which those have no text.
+pub(crate) fn check_vector(value: Value, ty: Type) -> Result<Value> {
+    if is_vector(ty) && !value.array().iter().all(|element| matches!(element, Value::Int(_))) {
+        return Err(Error::new(code::INVALID_BINARY_REPRESENTATION, format!("invalid {ty} data")));
+    }
+    Ok(value)
+}
+
 pub(crate) fn is_vector(ty: Type) -> bool {
     matches!(ty, Type::INT2VECTOR | Type::OIDVECTOR)
 }

@@ -71,7 +71,9 @@ pub fn parse_binary(ty: Type, mut bytes: &[u8], environment: &dyn Environment) -
         Type::JSONB | Type::JSONPATH if take(input)? != [JSONB_VERSION] => return Err(malformed()),
         _ if ty == Type::OID || ty == Type::XID || ty.is_object_name() => (take_i32(input)? as u32).into(),
         _ => match ty.element() {
-            Some(element) => read_array(input, element, array::lower_bound(ty), environment)?,
+            Some(element) => {
+                array::check_vector(read_array(input, element, array::lower_bound(ty), environment)?, ty)?
+            }
             None => parse_text(ty, utf8(std::mem::take(input))?, environment)?,
         },
     };

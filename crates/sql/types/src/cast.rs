@@ -228,7 +228,7 @@ fn convert_array(value: Value, cast: &Cast, environment: &dyn Environment) -> Re
     if array::is_vector(cast.from) && !value.array().is_empty() {
         return Err(array::unsupported_bounds());
     }
-    convert_elements(value, cast, environment)
+    array::check_vector(convert_elements(value, cast, environment)?, cast.to)
 }
 
 fn convert_elements(value: Value, cast: &Cast, environment: &dyn Environment) -> Result<Value> {

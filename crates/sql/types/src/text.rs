@@ -225,7 +225,10 @@ pub fn write_text(value: &Value, ty: Type, environment: &dyn Environment, out: &
                 display(out, hex::encode(piece));
             }
         }
-        Value::Array(elements) if array::is_vector(ty) => {
+        // One that release 0.3 stored may have a NULL, and is then written as the array that it is.
+        Value::Array(elements)
+            if array::is_vector(ty) && elements.iter().all(|it| matches!(it, Value::Int(_))) =>
+        {
             display(
                 out,
                 elements.iter().map(|element| element.int().to_string()).collect::<Vec<_>>().join(" "),
