@@ -6,7 +6,6 @@ batch. So purging 10 GB of documents takes 30 GB on every replica at once. If th
 die again, and the database stays down. Count a deleted or overwritten row's size towards its transaction, as state/row_sizes.rs in
 crates/commit/transaction does for deltas, or write the row log of a large epoch in parts, ahead of its commit.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long, takes gigabytes.
 from rig import *
 

@@ -5,7 +5,6 @@
 minute, such as pg_dump's, while small transactions change rows of 4 MB, costs every storage process 16 GB in the same second. Commit
 the fork by bytes too.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long, takes gigabytes.
 from rig import *
 

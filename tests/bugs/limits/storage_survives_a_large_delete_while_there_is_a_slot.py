@@ -7,7 +7,6 @@ memory, 400 MB above what it uses, stands here for a machine's. The same delete 
 
 A fix: count old rows against the transaction's limit while there is a slot, or write an epoch's log in bounded pieces.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long, takes gigabytes.
 import resource
 from rig import *

@@ -86,8 +86,11 @@ pub struct Config {
     pub most_lag: Duration,
     /// So is one that would have to wait with this many others.
     pub most_waiting_reads: usize,
-    /// How many short reads other threads may be making from the disk. More wait, under the same two limits.
+    /// How many short reads other threads may be making from the disk. More wait, for `most_lag` at most.
     pub most_disk_reads: usize,
+    /// Beyond this many they are sent elsewhere. A scan of a table is a lookup for each bucket at once, and if those
+    /// do not fit it may never finish.
+    pub most_queued_disk_reads: usize,
     /// Once a turn has sent one reader this much in long answers, its other reads are told to come again.
     pub reader_bytes_per_turn: usize,
     /// A scan looks at this many rows at once. If it needs more, it is a long one.
@@ -134,6 +137,7 @@ impl Default for Config {
             most_lag: Duration::from_millis(500),
             most_waiting_reads: limits::LONG_QUEUE,
             most_disk_reads: limits::SHORT_QUEUE,
+            most_queued_disk_reads: limits::LONG_QUEUE,
             reader_bytes_per_turn: 2 << 20,
             short_scan_rows: 64,
             long_scan_rows_per_turn: 512,

@@ -277,7 +277,7 @@ impl Reader {
     }
 
     fn queue_for_disk(&mut self, asker: Asker, lookup: Lookup, applied: Epoch, context: &mut Context) {
-        if self.disk_queue.len() < self.config.most_waiting_reads {
+        if self.disk_queue.len() < self.config.most_queued_disk_reads {
             self.disk_queue.push_back((context.now + self.config.most_lag, asker, lookup));
         } else {
             self.refuse(asker, applied, context);

@@ -1,7 +1,7 @@
 //! Keeps the committed stream on disk while the topology has a slot, for logical replication and continuous backup.
 //!
 //! Invariant: for the keys and epochs of each [`Span`], but for those of a [`Hole`], the log has every change, and the
-//! row that it found. An epoch's entries are committed with its rows, so this holds after a crash too.
+//! row that it found. An epoch's entries are committed with its rows or before them, so this holds after a crash too.
 //!
 //! A node owes the slots the whole past of the keys that it logs. What lies before their arrival is a hole, until the
 //! [copier](crate::log_copier) has filled it.
@@ -123,16 +123,17 @@ impl RowLog {
             && self.logged.around(change.key).is_some()
     }
 
-    /// The entries for one epoch. `found` gives a key's row as the epoch before left it.
+    /// Hands `write` the entries for one epoch. `found` gives a key's row as the epoch before left it.
     pub fn entries(
         &self,
         epoch: Epoch,
         changes: &Changes,
         found: impl Fn(&[u8]) -> Result<Option<Bytes>>,
-    ) -> Result<Vec<(Key, Changes)>> {
+        mut write: impl FnMut(Key, Changes) -> Result<()>,
+    ) -> Result<()> {
         assert!(self.start < epoch, "{epoch} is logged after trimming through {}", self.start);
         let mut changes = changes.iter().filter(|change| self.takes(change)).peekable();
-        let (mut entries, mut entry) = (Vec::new(), ChangesBuilder::default());
+        let mut entry = ChangesBuilder::default();
         while let Some(&Change { key, .. }) = changes.peek() {
             if let Some(row) = found(key)? {
                 entry.push(Change { key, attempt: FOUND, operation: Operation::Put(&row) });
@@ -141,10 +142,17 @@ impl RowLog {
                 entry.push(change);
             }
             if entry.offset() >= ENTRY_BYTES || changes.peek().is_none() {
-                entries.push((entry_key(epoch, key), std::mem::take(&mut entry).finish()));
+                write(entry_key(epoch, key), std::mem::take(&mut entry).finish())?;
             }
         }
-        Ok(entries)
+        Ok(())
+    }
+
+    /// Deletes what was written ahead of an epoch that a crash kept from being applied.
+    pub fn forget_after(&self, applied: Epoch, engine: &mut impl Engine) {
+        if self.is_wanted() {
+            engine.delete_range(&KeyRange { start: end_of(applied), ..Record::RowLog.all() });
+        }
     }
 
     /// Throws away entries that may be damaged. They are fetched again once it [follows](Self::follow) their keys.

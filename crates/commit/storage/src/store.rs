@@ -94,6 +94,7 @@ pub struct Store<E: Engine> {
     versions: VecDeque<Shared<E>>,
     commits: u64,
     most_rows_deleted_singly: usize,
+    logged_bytes_per_commit: usize,
 }
 
 impl<E: Engine> Store<E> {
@@ -116,6 +117,7 @@ impl<E: Engine> Store<E> {
             holds: Holds::new(config.clone()),
             commits: 0,
             most_rows_deleted_singly: config.most_rows_deleted_singly,
+            logged_bytes_per_commit: config.page_bytes,
         }
     }
 
@@ -155,6 +157,7 @@ impl<E: Engine> Store<E> {
                 self.engine.delete_range(strays);
             }
         }
+        self.row_log.forget_after(self.applied, &mut self.engine);
         self.engine.commit().map(drop)
     }
 

@@ -54,12 +54,18 @@ impl<S: Snapshot> Version<S> {
                 }
                 Continue(())
             })?;
+            let mut bytes = 0;
             for key in changed {
                 for table in self.held.within(KeyRange::emptied_by(&key)).ranges() {
                     self.restore(table, fork)?;
                 }
                 if let Some(row) = self.rows.get(&key)? {
                     fork.put(&key, &row);
+                    bytes += row.len();
+                    if bytes >= REWOUND_BYTES_PER_COMMIT {
+                        fork.commit()?;
+                        bytes = 0;
+                    }
                     continue;
                 }
                 fork.delete(&key);

@@ -386,7 +386,7 @@ impl Shrinker {
             hold_lease: self.dice.millis(500..=3_000),
             ..Default::default()
         };
-        shrink! { self, brisk;
+        let shrunk = shrink! { self, brisk;
             retention: millis 300..=2_000,
             snapshot_lifetime: millis 1_000..=8_000,
             change_log_retention: millis 200..=5_000,
@@ -406,7 +406,8 @@ impl Shrinker {
             copy_patience: millis 50..=300,
             copy_buffer_bytes: count 256..=4_096,
             copy_file_bytes: count 1..=1_024,
-        }
+        };
+        storage::Config { most_queued_disk_reads: shrunk.most_waiting_reads, ..shrunk }
     }
 
     fn admission(&mut self) -> transaction::admission::Config {

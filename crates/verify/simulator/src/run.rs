@@ -129,7 +129,9 @@ impl Run {
             }
             // A change of schema writes 50 KB, which pieces of 30 bytes would never carry in time.
             Scenario::OnSale | Scenario::Migrations | Scenario::Loads => {
-                plan.settings.journal.piece_bytes *= 40
+                plan.settings.journal.piece_bytes *= 40;
+                // SQL scans all buckets at once. Two such scans still overflow a shrunken queue.
+                plan.settings.storage.most_queued_disk_reads += protocol::BUCKETS;
             }
             Scenario::Gibberish | Scenario::Twins => plan = Plan::ordinary(),
             // A storm's ranges fit in one page, and only a range of many pages is copied as a file.

@@ -21,6 +21,7 @@ struct Platter {
     /// The size of each key that has a value now. In a long run most have been deleted.
     sizes: BTreeMap<Key, u64>,
     commits: u64,
+    largest_commit_bytes: usize,
     durable: u64,
     /// The last commit that deleted a range.
     range_deleted: u64,
@@ -58,6 +59,13 @@ impl Disk {
         let mut platter = self.lock();
         let key = platter.keys.keys().choose(random).cloned();
         platter.corrupt.extend(key);
+    }
+
+    /// Of the values in any one commit since this was last asked. A real engine holds those in memory.
+    pub fn take_largest_commit_bytes(&self) -> usize {
+        let platter = &mut *self.lock();
+        let of_saved = platter.saved.values().map(Disk::take_largest_commit_bytes);
+        of_saved.fold(std::mem::take(&mut platter.largest_commit_bytes), usize::max)
     }
 
     pub fn is_corrupt(&self) -> bool {
@@ -149,6 +157,8 @@ impl Engine for Memory {
         let mut platter = self.disk.lock();
         platter.commits += 1;
         let commit = platter.commits;
+        let bytes = self.staged.iter().filter_map(|(_, value)| value.as_ref()).map(Bytes::len).sum();
+        platter.largest_commit_bytes = platter.largest_commit_bytes.max(bytes);
         for (key, value) in self.staged.drain(..) {
             platter.write(key, value, commit);
         }

@@ -2,8 +2,9 @@
 
 use super::Store;
 use crate::engine::{Engine, Result, Snapshot};
+use crate::record::Record;
 use protocol::message::row_log::{LogPage, ReadLog};
-use protocol::{Changes, Epoch};
+use protocol::{Changes, Epoch, Key};
 
 impl<E: Engine> Store<E> {
     /// Only rows that are held are right. A range that is being copied is logged once all of it is there.
@@ -16,15 +17,26 @@ impl<E: Engine> Store<E> {
     }
 
     /// Must come before the epoch's first write.
+    ///
+    /// A deletion is a few bytes, however long its row, so nothing bounds the rows that an epoch finds. They are
+    /// therefore committed in parts, ahead of the epoch. Nobody reads the log beyond what has been applied.
     pub(super) fn log_rows(&mut self, epoch: Epoch, changes: &Changes) -> Result<()> {
         let logged = changes.iter().filter(|change| self.row_log.takes(change));
         let uncached = logged.filter(|change| !self.cache.knows(change.key));
         self.engine.prefetch(uncached.map(|change| change.key));
-        let rows = self.cache.over(self.newest(), epoch);
-        for (key, entry) in self.row_log.entries(epoch, changes, |key| rows.get(key))? {
+        let newest = self.versions.back().expect("a store is loaded before it is used");
+        let (rows, mut staged_bytes) = (self.cache.over(&newest.rows, epoch), 0);
+        let write = |key: Key, entry: Changes| {
             self.engine.put(&key, entry.as_bytes());
-        }
-        Ok(())
+            staged_bytes += entry.as_bytes().len();
+            if staged_bytes >= self.logged_bytes_per_commit {
+                Record::Applied.write(&[], &self.applied, &mut self.engine);
+                self.engine.commit()?;
+                staged_bytes = 0;
+            }
+            Ok(())
+        };
+        self.row_log.entries(epoch, changes, |key| rows.get(key), write)
     }
 
     /// Takes in a page of another node's log, which begins in epoch `first`.

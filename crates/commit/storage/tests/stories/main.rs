@@ -1,6 +1,7 @@
 //! What a storage node promises, seen from its messages.
 
 mod absence;
+mod long_rows;
 mod long_snapshots;
 mod world;
 
@@ -162,7 +163,7 @@ fn scans_jump_the_taken_head_of_a_queue_but_miss_no_row_that_is_given_back() {
 #[test]
 fn reads_that_the_disk_cannot_keep_up_with_are_sent_elsewhere() {
     let (mut world, disks) = stocked();
-    (world.config.cache_bytes, world.config.most_disk_reads, world.config.most_waiting_reads) = (0, 2, 3);
+    (world.config.cache_bytes, world.config.most_disk_reads, world.config.most_queued_disk_reads) = (0, 2, 3);
     world.start(0, disks[0].copy().open());
     // The engine takes only some snapshots to be on the disk.
     let refusals = (0..10).map(|_| {

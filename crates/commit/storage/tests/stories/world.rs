@@ -22,6 +22,8 @@ const TURN: Duration = Duration::from_millis(5);
 #[derive(Clone, Copy)]
 pub enum Write {
     Put(i64),
+    /// Puts a row of so many bytes.
+    Long(usize),
     Add(i64),
     Delete,
     Touch,
@@ -187,6 +189,14 @@ impl World {
             Arc::new(Topology { version: old.version + 1, since: self.epoch, ranges, ..old.clone() });
     }
 
+    pub fn add_slot(&mut self) {
+        self.epoch.0 += 1;
+        let slot = Slot { id: AttemptId::default(), after: self.epoch, state: Bytes::new() };
+        let (old, slots) = (&*self.topology, [("feed".into(), slot)].into());
+        self.topology =
+            Arc::new(Topology { version: old.version + 1, since: self.epoch, slots, ..old.clone() });
+    }
+
     pub fn ranges(&self) -> Vec<KeyRange> {
         self.topology.ranges.pieces().iter().map(|(keys, _)| keys.clone()).collect()
     }
@@ -211,6 +221,10 @@ impl World {
             let operation = match (write, self.rows.get_mut(&key)) {
                 (Write::Put(value), _) => {
                     self.rows.insert(key.clone(), row(value));
+                    Operation::Put(&self.rows[&key])
+                }
+                (Write::Long(bytes), _) => {
+                    self.rows.insert(key.clone(), from_cells([Cell::Bytes(&vec![7; bytes])]));
                     Operation::Put(&self.rows[&key])
                 }
                 (Write::Add(amount), Some(row)) => {

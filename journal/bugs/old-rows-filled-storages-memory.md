@@ -1,0 +1,25 @@
+# Old rows filled storage's memory
+
+## How it showed
+
+While there was a slot or a continuous backup, one transaction that deleted more bytes than storage had memory killed all three replicas, and again at each restart. Saving a long snapshot took gigabytes in the same way.
+
+## Cause
+
+A deletion is a few bytes, but the row log keeps the row that it found, and all of an epoch's went into one batch. Saving a snapshot counted its batches in keys.
+
+## Fix
+
+Both are bounded in bytes. The log of a large epoch is committed in parts, ahead of the epoch. Nobody reads the log beyond what has been applied, and a restart deletes what lies there.
+
+## Tests
+
+`crates/commit/storage/tests/stories/long_rows.rs`. In `tests/bugs/limits`, `storage_survives_a_large_delete_while_there_is_a_slot.py`, `deleting_wide_rows_beside_a_slot_stays_within_storages_memory.py` and `saving_a_snapshot_stays_within_storages_memory.py`.
+
+## Attempts to break it
+
+None yet.
+
+## Cost
+
+None for an epoch that logs less than 256 KB. A larger one still holds up that replica's readers until it is applied.
