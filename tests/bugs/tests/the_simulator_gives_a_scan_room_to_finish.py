@@ -12,7 +12,6 @@ Each change of a role deals those seeds anew, so an innocent change can make `ma
 
 A seed goes down another path after any change. So once the code has changed, passing here proves nothing.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: depends on a race.
 from rig import *
 

@@ -34,7 +34,7 @@ pub const SEQUENCES: TableId = TableId(CATALOG.0 + 1);
 /// The storage of dropped tables and indexes that has yet to be emptied.
 pub const RETIRED: TableId = TableId(CATALOG.0 + 2);
 pub const ADVISORY_LOCKS: TableId = TableId(CATALOG.0 + 3);
-/// The one row that holds the first oid that nobody has reserved.
+/// The one row that holds the first oid that nobody has reserved in the present [`Lap`].
 pub const OID_COUNTER: TableId = TableId(CATALOG.0 + 4);
 /// Keys that stand for the names of objects. Nothing is stored under them.
 pub const NAMES: TableId = TableId(CATALOG.0 + 5);
@@ -66,6 +66,8 @@ pub struct Catalog {
     unstored_owners: Rc<BTreeSet<Oid>>,
     /// Empty, except in the copy that DDL edits.
     pub oids: Oids,
+    /// Its edits may use only oids that were reserved in this.
+    pub lap: Lap,
     /// It shows changes that its transaction has yet to commit.
     pub is_private: bool,
     /// Present in the copy that a session with temporary objects keeps for itself. It sees no other session's.
@@ -107,6 +109,7 @@ impl Catalog {
             elsewhere,
             unstored_owners: Rc::default(),
             oids,
+            lap: 0,
             is_private: false,
             temporary_schema: None,
             derived,

@@ -9,6 +9,9 @@ pub const FIRST_OID: Oid = protocol::TableId::FIRST_FOR_USERS.0;
 /// Each object may define types, whose oids are derived from its own. Those of larger oids would not fit.
 pub const END_OF_OIDS: Oid = 1 << 29;
 
+/// How often the counter of oids has reached the end, and begun again with those that are free.
+pub type Lap = u32;
+
 /// The oids that an edit of the catalog may give out.
 ///
 /// An edit cannot wait for more, and does not know beforehand how many it needs. So it may overdraw: it
@@ -16,18 +19,15 @@ pub const END_OF_OIDS: Oid = 1 << 29;
 /// therefore reserves nothing.
 #[derive(Clone, Debug, Default)]
 pub struct Oids {
-    unused: Range<Oid>,
+    pub lap: Lap,
+    pub unused: Range<Oid>,
     drawn: Oid,
     is_overdrawn: bool,
 }
 
 impl Oids {
-    pub fn new(unused: Range<Oid>) -> Oids {
-        Oids { unused, ..Oids::default() }
-    }
-
-    pub fn into_unused(self) -> Range<Oid> {
-        self.unused
+    pub fn new(lap: Lap, unused: Range<Oid>) -> Oids {
+        Oids { lap, unused, ..Oids::default() }
     }
 
     pub(super) fn draw(&mut self) -> Oid {

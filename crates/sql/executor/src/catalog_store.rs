@@ -17,6 +17,7 @@ use transaction::{Reading, Transaction};
 use types::{Error, code};
 
 use crate::failure::Outcome;
+use crate::services::oids::counter_in;
 
 /// Follows the oid in the key of a row of rights.
 const RIGHTS_SUFFIX: u8 = b'r';
@@ -78,6 +79,7 @@ pub fn from_rows(stored: impl IntoIterator<Item = (Key, Bytes)>, database: Oid) 
     if rows.contains_key(&Key::unfinished_restore()) {
         return Err(being_restored());
     }
+    let lap = rows.remove(&lap_key()).map_or(Ok(0), |row| counter_in(&row))?;
     let (mut objects, mut rights) = (Vec::new(), Vec::new());
     for (key, row) in rows {
         match key.columns().split_first_chunk() {
@@ -90,6 +92,7 @@ pub fn from_rows(stored: impl IntoIterator<Item = (Key, Bytes)>, database: Oid) 
     }
     let mut catalog = Catalog::from_stored(database, objects, rights)?;
     catalog.adopt_from_0_3(inherited);
+    catalog.lap = lap;
     Ok(catalog)
 }
 
@@ -100,13 +103,13 @@ pub(crate) fn being_restored() -> Error {
 
 /// Puts rows of the catalog, and deletes those that are `None`.
 pub(crate) fn write(transaction: &Transaction, rows: BTreeMap<Key, Option<Bytes>>) -> Outcome<()> {
-    // Only a restore changes the catalog as a whole.
+    // Only a restore, or a new lap of oids, changes the catalog as a whole.
     transaction.guard_schema(CATALOG);
     let implied = implied_rows();
     for (key, row) in rows {
         match row {
             Some(row) => transaction.put(key, row)?,
-            None if implied.contains_key(&key) => transaction.put(key, row::from_cells([Cell::Null]))?,
+            None if implied.contains_key(&key) => transaction.put(key, tombstone())?,
             None => transaction.delete(key)?,
         }
     }
@@ -117,7 +120,7 @@ pub(crate) fn write(transaction: &Transaction, rows: BTreeMap<Key, Option<Bytes>
 pub fn to_rows(catalog: &Catalog) -> Vec<(Key, Bytes)> {
     let mut rows = rows_of(catalog);
     for key in implied_rows().into_keys() {
-        rows.entry(key).or_insert_with(|| row::from_cells([Cell::Null]));
+        rows.entry(key).or_insert_with(tombstone);
     }
     rows.into_iter().collect()
 }
@@ -136,6 +139,16 @@ pub(crate) fn object_key(oid: Oid) -> Key {
     Key::new(0, CATALOG, &oid.to_be_bytes())
 }
 
+/// The row that says which [`catalog::Lap`] it is, unless that is the first.
+pub(crate) fn lap_key() -> Key {
+    Key::new(0, CATALOG, b"lap")
+}
+
+/// A row that stands for no object. It hides one of a new cluster's, or keeps an oid from being used again.
+pub(crate) fn tombstone() -> Bytes {
+    row::from_cells([Cell::Null])
+}
+
 pub(crate) fn rights_key(oid: Oid) -> Key {
     let mut key = object_key(oid);
     key.extend(&[RIGHTS_SUFFIX]);
@@ -147,7 +160,7 @@ pub(crate) fn encode(value: &impl Serialize) -> Bytes {
     row::from_cells([Cell::Bytes(&bytes), Cell::integer(FORM)])
 }
 
-/// `None` for the row that hides one of a new cluster's.
+/// `None` for a [`tombstone`].
 fn decode<T: DeserializeOwned, Old: DeserializeOwned + Into<T>>(mut row: &[u8]) -> types::Result<Option<T>> {
     let decoded = match Cell::take(&mut row) {
         Ok(Cell::Null) => return Ok(None),

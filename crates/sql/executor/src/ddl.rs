@@ -239,7 +239,7 @@ impl Drop for Editor<'_> {
 impl<'a> Editor<'a> {
     fn new(context: &'a Context, transaction: &'a Transaction) -> Editor<'a> {
         let mut catalog = Catalog::clone(&context.catalog());
-        catalog.oids = context.services.borrow_oids();
+        catalog.oids = context.services.borrow_oids(catalog.lap);
         catalog.is_private = true;
         Editor {
             context,
@@ -275,7 +275,7 @@ impl<'a> Editor<'a> {
         self.check_stored_calls(&before)?;
         self.keep_temporary_objects_apart(&before)?;
         if let Some(needed) = self.catalog.oids.shortage() {
-            self.context.services.reserve_oids(needed).await?;
+            self.context.services.reserve_oids(needed, self.catalog.lap).await?;
             // To start the whole of a routine again would use the new oids up before it came back to here.
             if self.context.routines_may_change_schema.get() {
                 return Err(Failure::OidsReserved);

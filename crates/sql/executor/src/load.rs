@@ -279,7 +279,7 @@ async fn is_empty(transaction: &Transaction, storage: TableId) -> Outcome<bool> 
 /// A copy of the catalog in which a table and its indexes have new, empty storage, and the table's layout there.
 async fn with_new_storage(context: &Context, oid: Oid) -> Outcome<(Catalog, Rc<Layout>)> {
     let mut table = Table::clone(context.catalog().table(oid));
-    let storages = context.services.draw_oids(table.indexes.len()).await?;
+    let storages = context.services.draw_oids(table.indexes.len(), context.catalog().lap).await?;
     table.indexes.iter_mut().zip(storages).for_each(|(index, storage)| index.storage = storage);
     let mut catalog = Catalog::clone(&context.catalog());
     catalog.put(table);

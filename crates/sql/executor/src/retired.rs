@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use catalog::{FIRST_DATABASE, Oid, RETIRED};
 use futures_util::future::select;
-use protocol::row::Cell;
+use protocol::row::{Cell, Columns};
 use protocol::{Key, TableId};
 use transaction::{LockMode, Reading};
 
@@ -54,6 +54,12 @@ impl Services {
         self.patiently(async |transaction| {
             if transaction.lock_some(std::slice::from_ref(&listing), 1, LockMode::Write).await?.is_empty() {
                 return Ok(false);
+            }
+            // If another engine has finished meanwhile, the oid may by now be that of a living table.
+            let listed =
+                transaction.get(std::slice::from_ref(&listing), Reading::Required(Columns::ALL)).await?;
+            if listed[0].is_none() {
+                return Ok(true);
             }
             (0..=u8::MAX).try_for_each(|bucket| transaction.delete(Key::to_empty(bucket, storage)))?;
             transaction.delete(listing.clone())?;

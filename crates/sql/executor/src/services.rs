@@ -3,7 +3,7 @@
 
 pub mod advisory;
 pub mod leases;
-mod oids;
+pub(crate) mod oids;
 mod queues;
 pub mod sequence_block;
 pub mod serials;
@@ -48,7 +48,7 @@ pub struct Services {
     pub samples: statistics::Samples,
     /// The size of the statements and plans that the newer generation of their cache has taken in.
     pub cached_bytes: Cell<usize>,
-    pub(crate) unused_oids: Cell<std::ops::Range<Oid>>,
+    pub(crate) unused_oids: Cell<catalog::Oids>,
     /// Raised after a change of schema, for [`Self::empty_retired`].
     pub untidy: Signal,
     /// Raised when a session stops using a replication slot, for [`Self::reap_slots`].

@@ -156,7 +156,8 @@ impl<'a> Stage<'a> {
                 0 if !is_temporary => Purpose::Rows { database: self.context.database },
                 _ => Purpose::Unpublished,
             };
-            self.pipeline = Some(Pipeline::new(services, services.lease(storages.collect(), purpose).await?));
+            let lease = services.lease(storages.collect(), self.context.catalog().lap, purpose).await?;
+            self.pipeline = Some(Pipeline::new(services, lease));
         }
         self.unwatched_bytes +=
             self.buffer.bytes().saturating_sub(kept_bytes).max(services.stride().batch_bytes);

@@ -7,8 +7,8 @@ use types::{Error, Result, code};
 
 use crate::{Catalog, Object, Oid, Table};
 
-/// A set of tables, and the kinds of change to them that are sent. Oids are never reused, so it may go on naming
-/// a table or a schema that has been dropped.
+/// A set of tables, and the kinds of change to them that are sent. No oid that is mentioned is reused, so it may go
+/// on naming a table or a schema that has been dropped.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Publication {
     pub oid: Oid,

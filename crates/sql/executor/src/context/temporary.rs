@@ -43,7 +43,7 @@ impl Context {
     #[inline]
     pub fn own_view(&self, shared: Rc<Catalog>) -> Result<Rc<Catalog>> {
         let Some(temporary) = &self.state.borrow().temporary else { return Ok(shared) };
-        if !shared.exists(temporary.oid) {
+        if !shared.is_temporary(temporary.oid) {
             let message = "this session's temporary schema is not there at this snapshot";
             return Err(Error::new(code::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
                 .with_hint("If it was removed while the gateway was out of touch, use DISCARD TEMP."));

@@ -53,7 +53,9 @@ impl Difference {
             let [old, new] = [before, after].map(|catalog| catalog.get(oid).map(encode));
             // A role may differ only in its rights, which have rows of their own.
             if old != new {
-                self.rows.insert(object_key(oid), new);
+                // Sessions and slots outlast their roles and databases, so those oids must never mean others.
+                let is_shared = before.get(oid).is_some_and(Object::is_shared);
+                self.rows.insert(object_key(oid), new.or_else(|| is_shared.then(catalog_store::tombstone)));
                 self.note_alterations(oid, before, after);
                 if let Some(object) = after.get(oid) {
                     self.note_reliance(object, before, after);

@@ -405,6 +405,8 @@ impl Editor<'_> {
             .iter()
             .map(|name| Ok(self.table(unpack!(name, RangeVar)?)?.oid))
             .collect::<Result<Vec<_>>>()?;
+        let mut listed = std::collections::BTreeSet::new();
+        tables.retain(|&table| listed.insert(table));
         let unlisted = |tables: &[Oid]| {
             let mut children = tables.iter().flat_map(|&table| self.catalog.references_to(table));
             children.find(|(child, _)| !tables.contains(&child.oid)).map(|(child, _)| child.clone())

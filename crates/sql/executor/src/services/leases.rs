@@ -16,7 +16,7 @@ use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
-use catalog::{LEASES, Oid, corrupt};
+use catalog::{LEASES, Lap, Oid, corrupt};
 use protocol::row::{self, Cell};
 use protocol::{Epoch, Key};
 use serde::{Deserialize, Serialize};
@@ -24,6 +24,7 @@ use transaction::{Reading, Transaction};
 use types::{Error, code};
 
 use super::Services;
+use super::oids::present_lap;
 use crate::client::Signal;
 use crate::failure::{Failure, Outcome};
 
@@ -33,6 +34,8 @@ const RENEWALS_PER_LEASE: u32 = 10;
 /// The right to fill some storage. Once it is dropped, the storage is reclaimed unless it has been published.
 pub struct Lease {
     key: Key,
+    /// A row under its key that began later is of another lease, which has been given the same oid.
+    began: Epoch,
     pub(crate) storages: Vec<Oid>,
     is_renewed: std::cell::Cell<bool>,
     dropped: Rc<Signal>,
@@ -141,7 +144,8 @@ impl Lease {
     /// Fails if the lease is gone, and has `transaction` fail if it goes first. Renewals do not disturb that.
     pub(crate) async fn require(&self, transaction: &Transaction) -> Outcome<()> {
         transaction.require_existence(&self.key);
-        Terms::read(transaction, &self.key).await?.map(drop).ok_or_else(expired)
+        let terms = Terms::read(transaction, &self.key).await?;
+        terms.filter(|terms| terms.began <= self.began).map(drop).ok_or_else(expired)
     }
 
     /// Once `transaction` has committed, nothing that [required](Self::require) the lease before can commit any more.
@@ -171,24 +175,23 @@ fn expired() -> Failure {
 }
 
 impl Services {
-    /// Takes a lease on storage that nothing has used yet.
-    pub(crate) async fn lease(&self, storages: Vec<Oid>, purpose: Purpose) -> Outcome<Rc<Lease>> {
+    /// Takes a lease on storage that nothing has used yet, whose oids were reserved in `lap`.
+    pub(crate) async fn lease(&self, storages: Vec<Oid>, lap: Lap, purpose: Purpose) -> Outcome<Rc<Lease>> {
         let (key, mut first_expiry) = (key_of(storages[0]), None);
         let take = async |transaction: &Transaction| {
             // Exported, so that the commit cannot move it past the test below.
             let now = transaction.export_snapshot().await?;
             let expires = *first_expiry.get_or_insert(now.after(self.bulk.lease));
             // An earlier try may have committed unbeknown to us. What has been reclaimed must not be leased again.
-            if now >= expires {
+            if now >= expires || present_lap(transaction).await? != lap {
                 return Err(expired());
             }
-            Ok(transaction.put(
-                key.clone(),
-                Terms { began: now, expires, storages: storages.clone(), purpose }.encode(),
-            )?)
+            let terms = Terms { began: now, expires, storages: storages.clone(), purpose };
+            transaction.put(key.clone(), terms.encode())?;
+            Ok(now)
         };
-        self.patiently(take).await?;
-        Ok(self.hold(key, storages))
+        let began = self.patiently(take).await?;
+        Ok(self.hold(key, began, storages))
     }
 
     /// Takes a lease on a part that `transaction` adds to a table, and which is to be finished after its commit.
@@ -197,12 +200,12 @@ impl Services {
         let (key, began) = (key_of(part.oid), transaction.snapshot().await?);
         let expires = began.after(self.bulk.lease);
         transaction.put(key.clone(), Terms { began, expires, storages: Vec::new(), purpose }.encode())?;
-        Ok(self.hold(key, Vec::new()))
+        Ok(self.hold(key, began, Vec::new()))
     }
 
-    fn hold(&self, key: Key, storages: Vec<Oid>) -> Rc<Lease> {
+    fn hold(&self, key: Key, began: Epoch, storages: Vec<Oid>) -> Rc<Lease> {
         let dropped = self.leases.dropped.clone();
-        let lease = Rc::new(Lease { key: key.clone(), storages, is_renewed: true.into(), dropped });
+        let lease = Rc::new(Lease { key: key.clone(), began, storages, is_renewed: true.into(), dropped });
         self.leases.held.borrow_mut().push((key, Rc::downgrade(&lease)));
         lease
     }

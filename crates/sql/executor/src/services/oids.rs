@@ -1,76 +1,135 @@
 //! New oids. Each engine reserves a block of them in a transaction of its own, so changes of schema
-//! share no counter.
+//! share no counter. When the counter reaches the end it begins another *lap*, in which it passes over every oid
+//! that is still mentioned. So no amount of creating and dropping uses the oids up.
 //!
-//! Invariant: an oid is stored only after a commit has moved the counter past it, and is never reused.
+//! Invariant: an oid is stored only after a commit has moved the counter past it, and only in that same lap. The
+//! commit that begins a lap changes the catalog as a whole, which fails every change of schema that is under way, and
+//! a lease names its lap. So nothing can still be about to store an oid that looks free in the new lap.
 
-use catalog::{END_OF_OIDS, FIRST_OID, OID_COUNTER, Oid, Oids, corrupt};
-use protocol::Key;
+use std::ops::Range;
+
+use catalog::{CATALOG, END_OF_OIDS, FIRST_OID, LEASES, Lap, OID_COUNTER, Oid, Oids, RETIRED, corrupt};
 use protocol::row::{self, Cell, Columns};
-use transaction::{LockMode, Reading, Wait};
+use protocol::{Key, codec};
+use transaction::{LockMode, Reading, Transaction, Wait};
 use types::{Error, code};
 
 use super::Services;
+use super::leases::Terms;
+use crate::catalog_store::{self, lap_key, scan_rows};
 use crate::failure::Outcome;
 
 const BLOCK_SIZE: Oid = 256;
 
 impl Services {
-    /// Lends all that this engine has. An edit that overlaps with the borrower's reserves its own.
-    pub(crate) fn borrow_oids(&self) -> Oids {
-        Oids::new(self.unused_oids.take())
+    /// Lends all that this engine has of `lap`. An edit that overlaps with the borrower's reserves its own.
+    pub(crate) fn borrow_oids(&self, lap: Lap) -> Oids {
+        let own = self.unused_oids.take();
+        if own.lap == lap {
+            return Oids::new(lap, own.unused);
+        }
+        self.unused_oids.set(own);
+        Oids::new(lap, 0..0)
     }
 
     pub(crate) fn return_oids(&self, oids: Oids) {
         let others = self.unused_oids.take();
-        self.unused_oids.set(std::cmp::max_by_key(others, oids.into_unused(), ExactSizeIterator::len));
+        self.unused_oids.set(std::cmp::max_by_key(others, oids, |it| (it.lap, it.unused.len())));
     }
 
-    /// For work that can wait for its oids, and so need not be done twice.
-    pub(crate) async fn draw_oids(&self, count: usize) -> Outcome<Vec<Oid>> {
+    /// For work that can wait for its oids, and so need not be done twice. `lap` is that of its catalog.
+    pub(crate) async fn draw_oids(&self, count: usize, lap: Lap) -> Outcome<Vec<Oid>> {
         loop {
-            let mut unused = self.unused_oids.take();
-            let drawn = (unused.len() >= count).then(|| unused.by_ref().take(count).collect());
-            self.unused_oids.set(unused);
+            let mut oids = self.borrow_oids(lap);
+            let drawn = (oids.unused.len() >= count).then(|| oids.unused.by_ref().take(count).collect());
+            self.return_oids(oids);
             match drawn {
                 Some(drawn) => return Ok(drawn),
-                None => self.reserve_oids(count as Oid).await?,
+                None => self.reserve_oids(count as Oid, lap).await?,
             }
         }
     }
 
-    /// Reserves `needed` oids for the next borrower, and a block beyond them.
-    pub(crate) async fn reserve_oids(&self, needed: Oid) -> Outcome<()> {
-        let key = [Key::new(0, OID_COUNTER, &[])];
+    /// Reserves `needed` oids for the next borrower, and a block beyond them. Fails if `lap` is over.
+    pub(crate) async fn reserve_oids(&self, needed: Oid, lap: Lap) -> Outcome<()> {
+        let (key, count) = ([Key::new(0, OID_COUNTER, &[])], needed.saturating_add(BLOCK_SIZE));
         let reserved = self.patiently(async |transaction| {
             // A restore will replace the counter, so a block taken meanwhile would be the restored tables' oids.
             let marker = [Key::unfinished_restore()];
             if transaction.get(&marker, Reading::Required(Columns::ALL)).await?[0].is_some() {
-                return Err(crate::catalog_store::being_restored().into());
+                return Err(catalog_store::being_restored().into());
+            }
+            if present_lap(transaction).await? != lap {
+                return Ok(None);
             }
             let stored = transaction.get(&key, Columns::ALL).await?.remove(0);
             transaction.lock(&key, LockMode::Write, Wait::Forever).await?;
             // After a long wait the commit would fail as too old, and the next try would queue at the back.
             transaction.advance_schema();
             transaction.catch_up_with_schema().await?;
-            let first = match stored.as_deref().map(|mut row| Cell::take(&mut row).map(counter_value)) {
-                None => FIRST_OID,
-                Some(Ok(Some(next))) => next,
-                Some(_) => return Err(corrupt("the counter of oids cannot be read").into()),
-            };
-            let end = first + needed + BLOCK_SIZE;
-            if end > END_OF_OIDS {
-                return Err(
-                    Error::new(code::PROGRAM_LIMIT_EXCEEDED, "the cluster has run out of oids").into()
-                );
+            let next = stored.map_or(Ok(FIRST_OID), |row| counter_in(&row))?;
+            let taken = if lap == 0 { Vec::new() } else { mentioned_oids(transaction).await? };
+            let block = free_block(next, count, &taken);
+            if block.is_none() {
+                if next == FIRST_OID {
+                    let message = "the cluster has run out of oids";
+                    return Err(Error::new(code::PROGRAM_LIMIT_EXCEEDED, message).into());
+                }
+                transaction.put(lap_key(), row::from_cells([Cell::integer((lap + 1).into())]))?;
+                transaction.change_schema(CATALOG);
             }
-            transaction.put(key[0].clone(), row::from_cells([Cell::integer(end.into())]))?;
-            Ok(first..end)
+            let next = block.as_ref().map_or(FIRST_OID, |block| block.end);
+            transaction.put(key[0].clone(), row::from_cells([Cell::integer(next.into())]))?;
+            Ok(block)
         });
-        self.return_oids(Oids::new(reserved.await?));
+        let block = reserved.await?.ok_or(transaction::Error::SchemaChanged)?;
+        self.return_oids(Oids::new(lap, block));
         Ok(())
     }
 }
 
-fn counter_value(cell: Cell) -> Option<Oid> {
-    if let Cell::Number { mantissa, .. } = cell { mantissa.try_into().ok() } else { None }
+/// `transaction` cannot commit once the answer has changed.
+pub(super) async fn present_lap(transaction: &Transaction) -> Outcome<Lap> {
+    let stored = transaction.get(&[lap_key()], Reading::Required(Columns::ALL)).await?.remove(0);
+    Ok(stored.map_or(Ok(0), |row| counter_in(&row))?)
+}
+
+pub(crate) fn counter_in(mut row: &[u8]) -> types::Result<u32> {
+    match Cell::take(&mut row) {
+        Ok(Cell::Number { mantissa, .. }) if let Ok(counter) = mantissa.try_into() => Ok(counter),
+        _ => Err(corrupt("the counter of oids cannot be read")),
+    }
+}
+
+/// The first `count` oids in a row from `next` on that are not among the `taken`, which are sorted.
+fn free_block(mut next: Oid, count: Oid, taken: &[Oid]) -> Option<Range<Oid>> {
+    for &oid in &taken[taken.partition_point(|&oid| oid < next)..] {
+        if oid - next >= count {
+            break;
+        }
+        next = oid + 1;
+    }
+    Some(next..next.checked_add(count).filter(|&end| end <= END_OF_OIDS)?)
+}
+
+/// Every oid that anything stored may still speak of, sorted. A publication or a role may name an object that is gone,
+/// and must not come to name another. So any bytes of the catalog that could be an oid count as one, which no
+/// new field can escape.
+async fn mentioned_oids(transaction: &Transaction) -> Outcome<Vec<Oid>> {
+    let mut oids = Vec::new();
+    for table in [CATALOG, RETIRED, LEASES] {
+        for (key, row) in scan_rows(transaction, table, Reading::Untracked).await? {
+            governor::work(row.len());
+            oids.extend(key.columns().first_chunk().copied().map(Oid::from_be_bytes));
+            if table == LEASES {
+                oids.extend(Terms::decode(&row).into_iter().flat_map(|terms| terms.storages));
+            }
+            let numbers = (0..row.len()).filter_map(|start| codec::take_varint(&mut &row[start..]).ok());
+            let numbers = numbers.filter_map(|number| Oid::try_from(number).ok());
+            oids.extend(numbers.filter(|oid| (FIRST_OID..END_OF_OIDS).contains(oid)));
+        }
+    }
+    oids.sort_unstable();
+    oids.dedup();
+    Ok(oids)
 }

@@ -1,0 +1,69 @@
+//! The counter of oids reaches its end, and begins again with those that are free.
+
+mod support;
+
+use catalog::{END_OF_OIDS, OID_COUNTER};
+use protocol::Key;
+use protocol::row::{self, Cell};
+use support::{Connection, World};
+use transaction::Isolation;
+
+/// As if all the others had been drawn and dropped.
+fn use_up_oids(world: &mut World, connection: &Connection) {
+    world.cluster.block_on(async {
+        let transaction = connection.database.begin(Isolation::Snapshot);
+        transaction.snapshot().await.unwrap();
+        let end = row::from_cells([Cell::integer((END_OF_OIDS - 1).into())]);
+        transaction.put(Key::new(0, OID_COUNTER, &[]), end).unwrap();
+        transaction.commit().await.unwrap();
+    });
+}
+
+const REPEATED: &str = "SELECT count(*) - count(DISTINCT oid) FROM pg_class";
+
+#[test]
+fn tables_can_be_made_for_ever_and_none_gets_the_rows_or_the_place_of_another() {
+    let mut world = World::new();
+    let mut first = world.set_up(
+        "CREATE TABLE t0 (id int PRIMARY KEY); INSERT INTO t0 VALUES (0);
+         CREATE TABLE gone (id int PRIMARY KEY); INSERT INTO gone VALUES (-1); CREATE PUBLICATION shop FOR TABLE gone",
+    );
+    world.ask(&mut first, "DROP TABLE gone");
+    for lap in 1..4 {
+        use_up_oids(&mut world, &first);
+        let mut other = world.connect();
+        let script = format!("CREATE TABLE t{lap} (id int PRIMARY KEY); INSERT INTO t{lap} VALUES ({lap})");
+        assert_eq!(world.ask(&mut other, &script), "CREATE TABLE; INSERT 0 1");
+        // This engine still has a block from the lap before.
+        assert_eq!(world.ask(&mut first, &format!("CREATE TABLE u{lap} (id int UNIQUE)")), "CREATE TABLE");
+        world.tidy(&[&first, &other], 2);
+    }
+    let all = "TABLE t0 UNION ALL TABLE t1 UNION ALL TABLE t2 UNION ALL TABLE t3 UNION ALL TABLE u1 UNION ALL TABLE u3";
+    assert_eq!(world.ask(&mut first, all), "0; 1; 2; 3");
+    assert_eq!(world.ask(&mut first, REPEATED), "0");
+    assert_eq!(world.ask(&mut first, "SELECT count(*) FROM pg_publication_tables"), "0");
+}
+
+#[test]
+fn a_table_that_is_uncommitted_when_a_lap_begins_does_not_share_its_oids() {
+    let mut world = World::new();
+    let (mut slow, mut quick) = (world.connect(), world.connect());
+    world.ask(&mut slow, "BEGIN; CREATE TABLE early (id int PRIMARY KEY); INSERT INTO early VALUES (1)");
+    use_up_oids(&mut world, &quick);
+    assert_eq!(world.ask(&mut quick, "CREATE TABLE late (id int PRIMARY KEY)"), "CREATE TABLE");
+    assert_eq!(world.ask(&mut slow, "COMMIT"), "ERROR 40001");
+    assert_eq!(world.ask(&mut quick, "SELECT count(*) FROM late"), "0");
+}
+
+#[test]
+fn the_oid_of_a_dropped_role_is_never_given_again() {
+    let mut world = World::new();
+    let mut founder = world.set_up("CREATE USER eve");
+    let oid = |name| format!("SELECT oid FROM pg_roles WHERE rolname = '{name}'");
+    let dropped = world.ask(&mut founder, &oid("eve"));
+    world.ask(&mut founder, "DROP USER eve");
+    use_up_oids(&mut world, &founder);
+    let mut other = world.connect();
+    assert_eq!(world.ask(&mut other, "CREATE USER chief SUPERUSER"), "CREATE ROLE");
+    assert_ne!(world.ask(&mut other, &oid("chief")), dropped);
+}

@@ -1,0 +1,33 @@
+# One role used up the oids for ever
+
+## How it showed
+
+A role with no grant truncated a temporary table with many indexes, naming it thousands of times. After 98 s nobody could create or truncate anything, not even after a restart. Honest temporary tables would have got there too, in weeks.
+
+## Cause
+
+There are 2^29 oids, and none was ever used twice.
+
+## Fix
+
+The counter now runs in laps. At its end it begins again, and passes over every oid that the catalog, a lease or the list of retired storage still mentions. It looks for anything that could be an oid in those rows, so that no field can be forgotten.
+
+The commit that begins a lap fails every change of schema that is under way, and blocks reserved in an earlier lap are not used. So nothing can store an oid that was found free. Three holders outlast their objects, and each is guarded:
+
+- A dropped role or database leaves a tombstone, since sessions and slots may still name it.
+- A lease knows when it began, and so tells itself from a later one on the same oid.
+- Whoever empties retired storage first makes sure that it is still listed.
+
+`TRUNCATE` also takes a table once, however often it is named.
+
+## Tests
+
+`crates/sql/session/tests/oids.rs`, and `tests/bugs/limits/one_role_cannot_use_up_the_clusters_oids.py`.
+
+## Attempts to break it
+
+None yet.
+
+## Cost
+
+Changes of schema that are open when a lap begins fail with 40001, as do loads that have yet to stage a row. From the second lap on, each block of 256 oids takes a scan of the catalog. Each dropped role or database leaves a row of a few bytes for good.
