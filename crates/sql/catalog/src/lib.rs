@@ -68,6 +68,8 @@ pub struct Catalog {
     pub oids: Oids,
     /// Its edits may use only oids that were reserved in this.
     pub lap: Lap,
+    /// One of the objects, in any database, that have been left out because their rows cannot be read.
+    pub unreadable: Option<Oid>,
     /// It shows changes that its transaction has yet to commit.
     pub is_private: bool,
     /// Present in the copy that a session with temporary objects keeps for itself. It sees no other session's.
@@ -110,10 +112,17 @@ impl Catalog {
             unstored_owners: Rc::default(),
             oids,
             lap: 0,
+            unreadable: None,
             is_private: false,
             temporary_schema: None,
             derived,
         }
+    }
+
+    /// Fails if any object has been left out. Whoever lists or copies everything must say so.
+    pub fn check_whole(&self) -> Result<()> {
+        let left_out = |oid| corrupt(&format!("the object with oid {oid} cannot be read, and is left out"));
+        self.unreadable.map(left_out).map_or(Ok(()), Err)
     }
 
     /// In this database or any other.
@@ -314,7 +323,7 @@ impl Catalog {
         });
         own.into_iter().for_each(|object| catalog.put(object));
         catalog.elsewhere = Rc::new(others.iter().map(Object::oid).collect());
-        rights.into_iter().try_for_each(|(object, rights)| catalog.add_rights(object, rights))?;
+        rights.into_iter().for_each(|(object, rights)| catalog.add_rights(object, rights));
         let dropped = || Error::new(code::INVALID_CATALOG_NAME, "this session's database has been dropped");
         catalog.exists(database).then_some(catalog).ok_or_else(dropped)
     }

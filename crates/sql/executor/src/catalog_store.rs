@@ -4,10 +4,10 @@
 //! two objects never writes the same row. The rows of a new cluster are implied until they are
 //! overwritten, for the same reason.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use catalog::{CATALOG, Catalog, FOUNDER, Object, Oid, RETIRED, Rights, Role, corrupt, release_0_3};
+use catalog::{CATALOG, Catalog, Column, FOUNDER, Object, Oid, RETIRED, Rights, Role, corrupt, release_0_3};
 use protocol::message::read::Scan;
 use protocol::row::{self, Cell};
 use protocol::{Key, KeyRange, TableId, codec};
@@ -73,27 +73,62 @@ pub fn from_rows(stored: impl IntoIterator<Item = (Key, Bytes)>, database: Oid) 
     let (implied, mut rows) = (implied_rows(), BTreeMap::from_iter(stored));
     let is_from_0_3 = |key: &Key| rows.get(key).is_none_or(|row| row::cells(row).count() == 1);
     let oid_of = |key: &Key| Some(Oid::from_be_bytes(key.columns().try_into().ok()?));
-    let inherited: Vec<Oid> =
+    let mut inherited: Vec<Oid> =
         rows.keys().chain(implied.keys()).filter(|key| is_from_0_3(key)).filter_map(oid_of).collect();
     implied.into_iter().for_each(|(key, row)| _ = rows.entry(key).or_insert(row));
     if rows.contains_key(&Key::unfinished_restore()) {
         return Err(being_restored());
     }
     let lap = rows.remove(&lap_key()).map_or(Ok(0), |row| counter_in(&row))?;
-    let (mut objects, mut rights) = (Vec::new(), Vec::new());
+    let (mut objects, mut rights, mut unreadable) = (Vec::new(), Vec::new(), BTreeSet::new());
     for (key, row) in rows {
-        match key.columns().split_first_chunk() {
-            Some((oid, [RIGHTS_SUFFIX])) => {
-                let found = decode::<Rights, release_0_3::Rights>(&row)?;
-                rights.extend(found.map(|found| (Oid::from_be_bytes(*oid), found)));
-            }
-            _ => objects.extend(decode::<Object, release_0_3::Object>(&row)?),
-        }
+        let (oid, suffix) =
+            key.columns().split_first_chunk().ok_or_else(|| corrupt("the catalog has a stray row"))?;
+        let oid = Oid::from_be_bytes(*oid);
+        let read = match suffix {
+            [RIGHTS_SUFFIX] => decode::<Rights, release_0_3::Rights>(&row)
+                .map(|found| rights.extend(found.map(|found| (oid, found)))),
+            _ => decode::<Object, release_0_3::Object>(&row).map(|found| objects.extend(found)),
+        };
+        unreadable.extend(read.is_err().then_some(oid));
     }
+    set_aside(&mut objects, &mut unreadable);
+    let has_owner: BTreeSet<Oid> =
+        rights.iter().filter(|(_, it)| it.owner.is_some()).map(|(oid, _)| *oid).collect();
     let mut catalog = Catalog::from_stored(database, objects, rights)?;
+    inherited.retain(|oid| !has_owner.contains(oid));
     catalog.adopt_from_0_3(inherited);
-    catalog.lap = lap;
+    (catalog.lap, catalog.unreadable) = (lap, unreadable.first().copied());
     Ok(catalog)
+}
+
+/// Leaves out the objects whose rows cannot be read, and those that could not be used rightly without them. The rows
+/// stay, and so does their data. No statement is known to store such a row, but one must not cost everything else.
+fn set_aside(objects: &mut Vec<Object>, unreadable: &mut BTreeSet<Oid>) {
+    let foundations = |object: &Object| {
+        let mut oids = vec![object.oid()];
+        oids.extend(object.fields().into_iter().flatten().flat_map(Column::user_types));
+        match object {
+            Object::Table(table) => {
+                oids.extend(table.foreign_keys.iter().map(|key| key.parent));
+                oids.extend(table.triggers.iter().map(|trigger| trigger.function));
+            }
+            Object::Sequence(sequence) => oids.extend(sequence.owner.map(|(table, _)| table)),
+            Object::Routine(routine) => oids.extend(routine.foundations()),
+            Object::Type(ty) => oids.extend(ty.parts().iter().flat_map(Column::user_types)),
+            _ => {}
+        }
+        oids
+    };
+    while !unreadable.is_empty() {
+        let is_unusable =
+            |object: &mut Object| foundations(object).iter().any(|oid| unreadable.contains(oid));
+        let unusable: Vec<Oid> = objects.extract_if(.., is_unusable).map(|object| object.oid()).collect();
+        if unusable.is_empty() {
+            return;
+        }
+        unreadable.extend(unusable);
+    }
 }
 
 pub(crate) fn being_restored() -> Error {

@@ -39,6 +39,9 @@ pub async fn rows(table: &SystemTable, context: &Context) -> Result<Vec<Vec<Valu
     let blank = if is_about_sessions { vec![Value::Null; table.columns.len()] } else { table.blank_row()? };
     let mut rows = Rows { table, blank, rows: Vec::new() };
     let sight = Sight::of(context);
+    if let ("pg_class", Err(gap)) = (table.name, sight.catalog.check_whole()) {
+        context.report("WARNING", gap);
+    }
     match table.name {
         "pg_stat_activity" => context
             .sessions(None)

@@ -1,8 +1,8 @@
-//! The counter of oids reaches its end, and begins again with those that are free.
+//! The counter of oids reaches its end and begins again, and a row of the catalog cannot be read.
 
 mod support;
 
-use catalog::{END_OF_OIDS, OID_COUNTER};
+use catalog::{CATALOG, END_OF_OIDS, OID_COUNTER};
 use protocol::Key;
 use protocol::row::{self, Cell};
 use support::{Connection, World};
@@ -66,4 +66,26 @@ fn the_oid_of_a_dropped_role_is_never_given_again() {
     let mut other = world.connect();
     assert_eq!(world.ask(&mut other, "CREATE USER chief SUPERUSER"), "CREATE ROLE");
     assert_ne!(world.ask(&mut other, &oid("chief")), dropped);
+}
+
+#[test]
+fn an_object_that_cannot_be_read_takes_with_it_only_what_rests_on_it() {
+    let mut world = World::new();
+    let mut founder = world.set_up(
+        "CREATE TABLE broken (id serial PRIMARY KEY); CREATE TABLE child (id int REFERENCES broken);
+         CREATE TABLE orders (id int); INSERT INTO orders VALUES (1)",
+    );
+    let oid: u32 = world.ask(&mut founder, "SELECT 'broken'::regclass::oid").parse().unwrap();
+    world.cluster.block_on(async {
+        let transaction = founder.database.begin(Isolation::Snapshot);
+        transaction.snapshot().await.unwrap();
+        let garbage = row::from_cells([Cell::Bytes(&[0xff; 3])]);
+        transaction.put(Key::new(0, CATALOG, &oid.to_be_bytes()), garbage).unwrap();
+        transaction.announce_schema();
+        transaction.commit().await.unwrap();
+    });
+    let mut other = world.connect();
+    assert_eq!(world.ask(&mut other, "TABLE orders"), "1");
+    assert_eq!(world.ask(&mut other, "INSERT INTO child VALUES (1)"), "ERROR 42P01");
+    assert_eq!(world.ask(&mut other, "CREATE TABLE more (id int)"), "CREATE TABLE");
 }

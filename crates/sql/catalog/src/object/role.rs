@@ -14,7 +14,7 @@ use std::rc::Rc;
 use serde::{Deserialize, Serialize};
 use types::{Error, Result, code};
 
-use crate::{Catalog, FIRST_DATABASE, Object, Oid, PUBLIC_SCHEMA, Verifier, corrupt};
+use crate::{Catalog, FIRST_DATABASE, Object, Oid, PUBLIC_SCHEMA, Verifier};
 
 /// Stands in for the schema of roles' names.
 pub(crate) const ROLES: Oid = 1;
@@ -259,7 +259,7 @@ impl Catalog {
     /// objects whose rows have not been written since. Whoever writes such a row must store its owner too.
     pub fn adopt_from_0_3(&mut self, mut inherited: Vec<Oid>) {
         inherited.retain(|&oid| self.exists(oid) && self.role(oid).is_none() && self.owner(oid) == NOBODY);
-        if let Ok(founder) = self.stored_role(FOUNDER) {
+        if let Some(founder) = self.stored_role(FOUNDER) {
             founder.owns.extend(&inherited);
         }
         self.unstored_owners = Rc::new(inherited.into_iter().collect());
@@ -291,14 +291,16 @@ impl Catalog {
         rights
     }
 
-    pub(crate) fn add_rights(&mut self, object: Oid, Rights { owner, grants }: Rights) -> Result<()> {
-        if let Some(owner) = owner {
-            self.stored_role(owner)?.owns.insert(object);
+    /// A role that is not there gets nothing, and what it owned is then nobody's.
+    pub(crate) fn add_rights(&mut self, object: Oid, Rights { owner, grants }: Rights) {
+        if let Some(owner) = owner.and_then(|owner| self.stored_role(owner)) {
+            owner.owns.insert(object);
         }
         for (grantee, privileges) in grants {
-            self.stored_role(grantee)?.grants.insert(object, privileges);
+            if let Some(grantee) = self.stored_role(grantee) {
+                grantee.grants.insert(object, privileges);
+            }
         }
-        Ok(())
     }
 
     /// Takes an object out of what the roles own and may use.
@@ -312,11 +314,8 @@ impl Catalog {
         }
     }
 
-    fn stored_role(&mut self, oid: Oid) -> types::Result<&mut Role> {
-        match self.objects.get_mut(&oid) {
-            Some(Object::Role(role)) => Ok(Rc::make_mut(role)),
-            _ => Err(corrupt(&format!("the catalog gives rights to role {oid}, which does not exist"))),
-        }
+    fn stored_role(&mut self, oid: Oid) -> Option<&mut Role> {
+        if let Object::Role(role) = self.objects.get_mut(&oid)? { Some(Rc::make_mut(role)) } else { None }
     }
 
     pub fn is_superuser(&self, role: Oid) -> bool {

@@ -78,8 +78,8 @@ impl Services {
                 transaction.put(lap_key(), row::from_cells([Cell::integer((lap + 1).into())]))?;
                 transaction.change_schema(CATALOG);
             }
-            let next = block.as_ref().map_or(FIRST_OID, |block| block.end);
-            transaction.put(key[0].clone(), row::from_cells([Cell::integer(next.into())]))?;
+            let end = block.as_ref().map_or(FIRST_OID, |block| block.end);
+            transaction.put(key[0].clone(), row::from_cells([Cell::integer(end.into())]))?;
             Ok(block)
         });
         let block = reserved.await?.ok_or(transaction::Error::SchemaChanged)?;
