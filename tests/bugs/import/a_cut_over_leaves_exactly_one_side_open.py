@@ -27,7 +27,7 @@ with postgres() as p, cluster() as c:
             if user == "keeper":
                 stubborn = Session(as_superuser)
                 expect(moving.cut_over(), False, what="the cut-over has succeeded beside a session that it cannot end")
-                stubborn.connection.close()
+                Session(p.url).must(f"SELECT pg_terminate_backend({stubborn('SELECT pg_backend_pid()')}, 30000)")
             assert overriding(new, "DELETE FROM orders WHERE id = 2") == 1
             expect(moving.cut_over(), False, what="the cut-over has succeeded although the sides differ")
             assert "the two sides differ" in moving.answer.stderr, moving.answer.stderr
