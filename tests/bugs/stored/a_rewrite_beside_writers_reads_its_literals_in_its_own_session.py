@@ -4,7 +4,6 @@
 `can_succeed` (ddl/rewrite.rs) finds the bound constant immutable, and `fix_moments` never sees a successor's text. The same goes for
 the order of dates, and for 'now'. Fix such literals before the successor is stored.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: depends on a race.
 from rig import *
 

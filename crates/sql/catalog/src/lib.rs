@@ -2,7 +2,7 @@
 //! those rows, and a [`Catalog`] leaves out what belongs to any but its own.
 //!
 //! It describes schemas, tables, views, sequences, routines, roles and their privileges, and resolves names to
-//! them. It must never know a plan, a session or a transaction: expressions are kept as text, which
+//! them. It must never know a plan, a session or a transaction: expressions are kept as [`Sql`], which
 //! the planner binds, and the executor loads and saves the rows.
 //!
 //! Invariant: a [`Catalog`] that has been shared never changes. DDL edits a copy and writes the
@@ -64,6 +64,9 @@ pub struct Catalog {
     elsewhere: Rc<BTreeSet<Oid>>,
     /// See [`Self::adopt_from_0_3`].
     unstored_owners: Rc<BTreeSet<Oid>>,
+    /// The objects whose SQL is still stored as an earlier release's text, and was resolved when it was read. That
+    /// holds only while no name changes, so the first change of schema stores them as they are here.
+    pub converted: Rc<[Oid]>,
     /// Empty, except in the copy that DDL edits.
     pub oids: Oids,
     /// Its edits may use only oids that were reserved in this.
@@ -97,7 +100,16 @@ impl Clone for Catalog {
     fn clone(&self) -> Catalog {
         let (objects, names, elsewhere) = (self.objects.clone(), self.names.clone(), self.elsewhere.clone());
         let (unstored_owners, (oids, derived)) = (self.unstored_owners.clone(), Default::default());
-        Catalog { objects, names, elsewhere, unstored_owners, oids, derived, ..*self }
+        Catalog {
+            objects,
+            names,
+            elsewhere,
+            unstored_owners,
+            converted: self.converted.clone(),
+            oids,
+            derived,
+            ..*self
+        }
     }
 }
 
@@ -110,6 +122,7 @@ impl Catalog {
             names,
             elsewhere,
             unstored_owners: Rc::default(),
+            converted: Rc::new([]),
             oids,
             lap: 0,
             unreadable: None,
@@ -233,11 +246,12 @@ impl Catalog {
         self.get(oid).map_or("", |schema| schema.identity().2)
     }
 
-    /// Where the names in stored text are looked up, since it must mean the same in every session.
-    pub fn path_for_stored(&self, schema: Oid) -> Rc<[String]> {
+    /// A search path of these schemas, as far as they are still there.
+    pub fn path_of(&self, schemas: impl IntoIterator<Item = Oid>) -> Rc<[String]> {
+        let names =
+            schemas.into_iter().map(|schema| self.schema_name(schema)).filter(|name| !name.is_empty());
         // The reader's temporary schema would come first if it were not listed.
-        let own = self.schema_name(schema);
-        Rc::new([own, "public", TEMPORARY_SCHEMA].map(str::to_owned))
+        names.chain([TEMPORARY_SCHEMA]).map(str::to_owned).collect()
     }
 
     /// As [`Self::named`], in the name's own schema or else along `path`. The temporary schema comes first, unless

@@ -1,8 +1,9 @@
-//! What the catalog stores. Expressions and queries are kept as SQL text.
+//! What the catalog stores. Expressions and queries are kept as [`Sql`].
 
 mod publication;
 mod role;
 mod routine;
+mod sql;
 mod user_type;
 
 use std::rc::Rc;
@@ -14,6 +15,7 @@ use types::{Collation, Type};
 pub use self::publication::*;
 pub use self::role::*;
 pub use self::routine::*;
+pub use self::sql::*;
 pub use self::user_type::*;
 use super::DATABASES;
 
@@ -117,7 +119,7 @@ pub struct Successor {
     /// It has the same oid as the present table, and storage of its own.
     pub table: Rc<Table>,
     /// The place of the column whose type changes, and its `USING` expression.
-    pub retyped: Option<(usize, Option<String>)>,
+    pub retyped: Option<(usize, Option<Sql>)>,
     /// Storage with an entry for each row that has been copied, which leads to the copy.
     pub copies: Oid,
 }
@@ -134,7 +136,7 @@ pub struct Column {
     #[serde(with = "collation_as_name")]
     pub collation: Option<Collation>,
     pub not_null: bool,
-    pub default: Option<String>,
+    pub default: Option<Sql>,
     pub generated: Generated,
     /// The cell that stands in for this column in rows that were written before it was added.
     pub missing: Option<Vec<u8>>,
@@ -168,7 +170,7 @@ pub struct Index {
     pub method: IndexMethod,
     pub keys: Vec<IndexKey>,
     pub included: Vec<usize>,
-    pub predicate: Option<String>,
+    pub predicate: Option<Sql>,
     pub nulls_distinct: bool,
     /// Writers maintain every index. Readers use only those that have been filled.
     pub ready: bool,
@@ -226,14 +228,14 @@ pub struct IndexKey {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum KeySource {
     Column(usize),
-    Expression(String),
+    Expression(Sql),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Check {
     pub oid: Oid,
     pub name: String,
-    pub expression: String,
+    pub expression: Sql,
     /// Rows older than the constraint are known to satisfy it.
     pub validated: bool,
     /// Present if it is the table's copy of a domain's constraint, which no statement can name.
@@ -290,20 +292,9 @@ pub struct View {
     pub oid: Oid,
     pub schema: Oid,
     pub name: String,
-    pub query: String,
+    pub query: Sql,
     pub columns: Vec<Column>,
-    pub sources: Vec<ViewSource>,
     pub comment: Option<String>,
-}
-
-/// What a name in a view meant when the view was made, so that it goes on meaning that.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct ViewSource {
-    pub written: String,
-    pub oid: Oid,
-    /// The name of each of its columns, by place.
-    pub columns: Vec<String>,
-    pub used: Vec<usize>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -358,25 +349,6 @@ impl Object {
     /// Whether every database has it.
     pub fn is_shared(&self) -> bool {
         matches!(self, Object::Role(_) | Object::Database(_))
-    }
-
-    /// All the SQL that it holds.
-    pub fn texts_mut(&mut self) -> Vec<&mut String> {
-        match self {
-            Object::Table(table) => Rc::make_mut(table).expressions_mut(),
-            Object::View(view) => vec![&mut Rc::make_mut(view).query],
-            Object::Type(ty) => match &mut Rc::make_mut(ty).definition {
-                Definition::Domain(domain) => {
-                    let checks = domain.checks.iter_mut().map(|check| &mut check.expression);
-                    checks.chain(&mut domain.base.default).collect()
-                }
-                _ => Vec::new(),
-            },
-            Object::Routine(routine) => {
-                Rc::make_mut(routine).parameters.iter_mut().flat_map(|it| &mut it.default).collect()
-            }
-            _ => Vec::new(),
-        }
     }
 
     pub fn kind(&self) -> &'static str {
@@ -451,21 +423,6 @@ impl Table {
     /// The number that clients know a column by: its place, not counting a hidden key.
     pub fn attribute_number(&self, place: usize) -> i16 {
         self.columns[..=place].iter().filter(|column| column.state != ColumnState::RowId).count() as i16
-    }
-
-    /// The text of every default, check, trigger's condition, and index's key or predicate.
-    pub fn expressions_mut(&mut self) -> Vec<&mut String> {
-        let mut texts: Vec<_> = self.checks.iter_mut().map(|check| &mut check.expression).collect();
-        texts.extend(self.columns.iter_mut().flat_map(|column| &mut column.default));
-        texts.extend(self.triggers.iter_mut().flat_map(|trigger| &mut trigger.condition));
-        for index in &mut self.indexes {
-            texts.extend(&mut index.predicate);
-            texts.extend(index.keys.iter_mut().filter_map(|key| match &mut key.source {
-                KeySource::Expression(text) => Some(text),
-                KeySource::Column(_) => None,
-            }));
-        }
-        texts
     }
 
     /// The names that its indexes take up in its schema.

@@ -1,5 +1,6 @@
 //! The catalog as release 0.3 stored it, and its translation into today's. A restore copies those rows as they are, so
-//! each is translated whenever it is read, until its object next changes.
+//! each is translated whenever it is read, until its object next changes. Its SQL becomes a draft, which is resolved
+//! once the whole catalog has been read.
 //!
 //! These types must never change, since they are encoded by position. Those that are taken from the rest of the crate
 //! have not changed since 0.3. Whoever changes one of them must leave a copy here, or the test of old backups fails.
@@ -7,13 +8,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use types::{Collation, Type, Volatility};
 
 use crate::object::{StoredVolatility, collation_as_name, type_as_oid};
 use crate::{
     ColumnState, Database, DefaultGrant, Defaults, DomainConstraint, Event, ForeignKey, Generated, IndexKind,
-    IndexMethod, Language, Mode, Oid, PlannerHints, Privileges, Publication, Schema, Timing, ViewSource,
+    IndexMethod, Language, Mode, Oid, PlannerHints, Privileges, Publication, Schema, Sql, Timing,
 };
 
 #[derive(Deserialize)]
@@ -135,6 +136,16 @@ pub struct View {
     pub columns: Vec<Column>,
     pub sources: Vec<ViewSource>,
     pub comment: Option<String>,
+}
+
+/// What a name in a view's FROM meant when the view was made.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ViewSource {
+    pub written: String,
+    pub oid: Oid,
+    /// The name of each of its columns, by place.
+    pub columns: Vec<String>,
+    used: Vec<usize>,
 }
 
 #[derive(Deserialize)]
@@ -268,7 +279,8 @@ impl From<Table> for crate::Table {
 
 impl From<Successor> for crate::Successor {
     fn from(old: Successor) -> Self {
-        Self { oid: old.oid, table: Rc::new(old.table.into()), retyped: old.retyped, copies: old.copies }
+        let retyped = old.retyped.map(|(place, using)| (place, using.as_deref().map(Sql::draft)));
+        Self { oid: old.oid, table: Rc::new(old.table.into()), retyped, copies: old.copies }
     }
 }
 
@@ -281,7 +293,7 @@ impl From<Column> for crate::Column {
             domain: old.domain,
             collation: old.collation,
             not_null: old.not_null,
-            default: old.default,
+            default: old.default.as_deref().map(Sql::draft),
             generated: old.generated,
             missing: old.missing,
             state: old.state,
@@ -300,7 +312,7 @@ impl From<Index> for crate::Index {
             method: old.method,
             keys: each(old.keys),
             included: old.included,
-            predicate: old.predicate,
+            predicate: old.predicate.as_deref().map(Sql::draft),
             nulls_distinct: old.nulls_distinct,
             ready: old.ready,
             comment: old.comment,
@@ -313,7 +325,7 @@ impl From<IndexKey> for crate::IndexKey {
         Self {
             source: match old.source {
                 KeySource::Column(place) => crate::KeySource::Column(place),
-                KeySource::Expression(text) => crate::KeySource::Expression(text),
+                KeySource::Expression(text) => crate::KeySource::Expression(Sql::draft(&text)),
             },
             descending: old.descending,
             nulls_first: old.nulls_first,
@@ -328,7 +340,7 @@ impl From<Check> for crate::Check {
         Self {
             oid: old.oid,
             name: old.name,
-            expression: old.expression,
+            expression: Sql::draft(&old.expression),
             validated: old.validated,
             copied: old.copied,
         }
@@ -346,7 +358,7 @@ impl From<Trigger> for crate::Trigger {
             for_each_row: old.for_each_row,
             events: old.events,
             columns: old.columns,
-            condition: old.condition,
+            condition: old.condition.as_deref().map(Sql::draft),
             enabled: old.enabled,
             comment: old.comment,
         }
@@ -359,9 +371,8 @@ impl From<View> for crate::View {
             oid: old.oid,
             schema: old.schema,
             name: old.name,
-            query: old.query,
+            query: Sql { former_sources: old.sources, ..Sql::draft(&old.query) },
             columns: each(old.columns),
-            sources: old.sources,
             comment: old.comment,
         }
     }
@@ -453,6 +464,6 @@ impl From<Routine> for crate::Routine {
 
 impl From<Parameter> for crate::Parameter {
     fn from(old: Parameter) -> Self {
-        Self { name: old.name, ty: old.ty, mode: old.mode, default: old.default }
+        Self { name: old.name, ty: old.ty, mode: old.mode, default: old.default.as_deref().map(Sql::draft) }
     }
 }

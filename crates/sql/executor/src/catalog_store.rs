@@ -99,7 +99,7 @@ pub fn from_rows(stored: impl IntoIterator<Item = (Key, Bytes)>, database: Oid) 
     inherited.retain(|oid| !has_owner.contains(oid));
     catalog.adopt_from_0_3(inherited);
     (catalog.lap, catalog.unreadable) = (lap, unreadable.first().copied());
-    Ok(catalog)
+    planner::bind::resolve_former_sql(&mut catalog).map(|()| catalog)
 }
 
 /// Leaves out the objects whose rows cannot be read, and those that could not be used rightly without them. The rows

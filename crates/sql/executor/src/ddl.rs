@@ -20,6 +20,7 @@ mod rename;
 mod rewrite;
 mod routine;
 mod sequence;
+mod storage;
 mod table;
 mod task;
 mod template;
@@ -113,7 +114,11 @@ pub async fn run(
         }
         Syntax::ReindexStmt(reindex) => {
             require_alone(is_alone || !reindex_must_be_alone(reindex), "this form of REINDEX")?;
-            return Ok((editor.reindex(reindex)?, None));
+            editor.reindex(reindex)?;
+            if editor.tasks.is_empty() {
+                return Ok(("REINDEX", None));
+            }
+            "REINDEX"
         }
         // Every commit is durable already.
         Syntax::CheckPointStmt(_) => {
@@ -271,8 +276,8 @@ impl<'a> Editor<'a> {
             return Ok(());
         }
         self.authorize()?;
-        self.settle_texts(&before)?;
-        self.check_stored_calls(&before)?;
+        self.carry_rows_over(&before)?;
+        self.settle_sql(&before)?;
         self.keep_temporary_objects_apart(&before)?;
         if let Some(needed) = self.catalog.oids.shortage() {
             self.context.services.reserve_oids(needed, self.catalog.lap).await?;
@@ -297,6 +302,7 @@ impl<'a> Editor<'a> {
     async fn save(&mut self, before: &Catalog) -> Outcome<()> {
         let mut difference = std::mem::take(&mut self.elsewhere);
         difference.add(before, &self.catalog);
+        difference.add_converted(before, &mut self.catalog);
         let is_superuser = before.is_superuser(self.context.role());
         let wait = self.context.lock_wait();
         let is_table = |&&oid: &&Oid| matches!(before.get(oid), Some(Object::Table(_)));
@@ -414,23 +420,39 @@ impl<'a> Editor<'a> {
         Ok(if vacuum.is_vacuumcmd { "VACUUM" } else { "ANALYZE" })
     }
 
-    /// An index here does not bloat, so rebuilding it would give the same entries in the same space.
-    fn reindex(&self, reindex: &ast::ReindexStmt) -> Result<&'static str> {
-        let is_of_index = reindex.kind() == ast::ReindexObjectType::ReindexObjectIndex;
-        let kind = if is_of_index { ast::ObjectType::ObjectIndex } else { ast::ObjectType::ObjectTable };
-        if let Some(name) = reindex.relation.as_ref().map(Name::of) {
-            let Some(Object::Table(table)) = self.object(kind, name)? else {
-                return Err(undefined_relation(name));
-            };
-            refuse([(
-                table.indexes.iter().any(|index| !index.ready),
-                "REINDEX of an index that is being built",
-            )])?;
-        } else if reindex.kind() == ast::ReindexObjectType::ReindexObjectSchema {
-            self.require_own(self.catalog.schema_oid(&reindex.name)?)?;
+    /// An index here does not bloat, so only one whose entries are computed can be the better for being rebuilt.
+    fn reindex(&mut self, reindex: &ast::ReindexStmt) -> Result<()> {
+        use ast::ReindexObjectType::*;
+        let name = reindex.relation.as_ref().map(Name::of);
+        let only = name.filter(|_| reindex.kind() == ReindexObjectIndex).map(|name| name.name);
+        let kind = if only.is_some() { ast::ObjectType::ObjectIndex } else { ast::ObjectType::ObjectTable };
+        let mut tables: Vec<_> = self.catalog.tables().cloned().collect();
+        match (name, reindex.kind()) {
+            (Some(name), _) => {
+                let Some(Object::Table(table)) = self.object(kind, name)? else {
+                    return Err(undefined_relation(name));
+                };
+                let is_building = table.indexes.iter().any(|index| !index.ready);
+                refuse([(is_building, "REINDEX of an index that is being built")])?;
+                tables = vec![table];
+            }
+            (None, ReindexObjectSchema) => {
+                let schema = self.catalog.schema_oid(&reindex.name)?;
+                self.require_own(schema)?;
+                tables.retain(|table| table.schema == schema);
+            }
+            (None, ReindexObjectDatabase) => tables.retain(|table| !self.catalog.is_temporary(table.schema)),
+            (None, _) => tables.clear(),
         }
-        Ok("REINDEX")
+        tables.retain(|table| self.require_own(table.oid).is_ok());
+        for table in tables {
+            let computed = table.indexes.iter().filter(|index| index.ready && index.sql().next().is_some());
+            let wanted = computed.filter(|index| only.is_none_or(|name| name == index.name));
+            self.refill(table.oid, &wanted.map(|index| index.oid).collect::<Vec<_>>())?;
+        }
+        Ok(())
     }
+
     async fn lock(&self, lock: &ast::LockStmt) -> Outcome<&'static str> {
         let mode = Mode::try_from(lock.mode).map_err(|_| parser::malformed())?;
         if mode != Mode::AccessShareLock && !self.context.locks_keys() {

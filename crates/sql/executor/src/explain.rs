@@ -225,6 +225,7 @@ impl<'a> Printer<'a> {
             }
             Op::Call(call) => format!("{}({})", call.name, self.list(&expr.arguments, ", ")),
             Op::Routine(callee) => format!("{}({})", callee.routine.name, self.list(&expr.arguments, ", ")),
+            Op::Broken(_) => "(broken)".into(),
             Op::Inline(inline) => format!("{}({})", inline.routine.name, self.list(&expr.arguments, ", ")),
             Op::Domain(test) => format!("{}::{}", self.expr(&expr.arguments[0]), test.name),
             Op::Collate(_) => self.expr(&expr.arguments[0]),

@@ -5,6 +5,7 @@
 
 mod activity;
 mod definitions;
+mod dependencies;
 mod information_schema;
 mod inquiries;
 mod names;
@@ -21,7 +22,7 @@ use catalog::Catalog;
 use catalog::system::{INFORMATION_SCHEMA, PG_CATALOG, SYSTEM_SCHEMAS, SystemTable, TABLES, relation_oid};
 use types::{Result, Value};
 
-pub use self::definitions::{keep_meaning, mentions, names_in};
+pub use self::definitions::mentions;
 use crate::context::Context;
 
 /// The rows of `table` as this session sees them.

@@ -6,6 +6,7 @@
 //! Invariant: no tree is deeper than [`MAX_DEPTH`], so recursion over it fits [`governor::STACK_BYTES`].
 
 pub mod plpgsql;
+mod spans;
 
 use std::sync::Arc;
 
@@ -14,6 +15,11 @@ use types::{Error, Result, code};
 
 pub use pg_query::NodeEnum as Syntax;
 pub use pg_query::protobuf as ast;
+
+pub use self::spans::{Tokens, replace_spans};
+
+/// How far the locations in a tree from [`parse_expression`] are ahead of those in its text.
+pub const EXPRESSION_SHIFT: usize = "SELECT ".len();
 
 const MAX_DEPTH: usize = 4000;
 /// The parser is a C library, which has no checkpoints. It reads a longer text than this on a helper thread.
@@ -189,28 +195,6 @@ pub fn statement_text(statement: &Syntax) -> Result<String> {
     }
     let statement = statement.clone();
     governor::offload(0, move || statement.deparse(Default::default()).map_err(from_parser))
-}
-
-/// An expression's text with every mention of one column renamed. A word that is spelled the same
-/// may be a type, a function or a keyword, so the parser is asked about each.
-pub fn rename_column(text: &str, old: &str, new: &str) -> Result<String> {
-    let mut renamed = text.to_owned();
-    for token in pg_query::scan_tokens(text).map_err(from_parser)?.iter().rev() {
-        let span = token.start as usize..token.end as usize;
-        if split_identifiers(&text[span.clone()], '.') != [old] {
-            continue;
-        }
-        // In a place that only a column can take, so can any expression.
-        let (before, after) = (&text[..span.start], &text[span.end..]);
-        let is_column = match before.ends_with('.') {
-            true => !after.starts_with('(') && parse_expression(&format!("{before}*{after}")).is_ok(),
-            false => !after.starts_with('.') && parse_expression(&format!("{before}(a.b){after}")).is_ok(),
-        };
-        if is_column {
-            renamed.replace_range(span, &types::quote_identifier(new));
-        }
-    }
-    Ok(renamed)
 }
 
 pub fn node(syntax: Syntax) -> ast::Node {

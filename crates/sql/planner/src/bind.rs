@@ -9,6 +9,7 @@ mod cte;
 mod declared;
 mod domain;
 mod expression;
+mod former;
 mod from;
 mod grouping;
 mod inline;
@@ -16,7 +17,10 @@ mod lock;
 mod merge;
 mod operator;
 mod part;
+mod print;
 mod query;
+mod reference;
+mod resolve;
 mod rewrite;
 mod routine;
 mod scope;
@@ -33,12 +37,15 @@ use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
-use catalog::{Catalog, Oid, Privileges, Routine, ViewSource};
+use catalog::{Catalog, Conditions, Oid, Privileges, Routine};
 use parser::{Syntax, unsupported};
 use types::{Environment, Error, NO_MODIFIER, Result, Text, Type, code};
 
 pub use self::collation::collation_named;
+pub use self::former::resolve_former_sql;
+pub use self::print::Subject;
 pub use self::query::{column_name, nulls_first};
+pub use self::resolve::Resolver;
 pub use self::rewrite::compile_rewrite;
 pub use self::routine::{language_named, result_columns, row_type};
 pub use self::variable::{Reference, Scope, Variable, compile_in};
@@ -102,14 +109,16 @@ pub struct Binder<'a> {
     allow_deltas: bool,
     made_deltas: bool,
 
-    /// Within a view, what its names mean.
-    view_sources: Option<Vec<ViewSource>>,
-    /// The relations that the statement names, each with the slot of each of its places.
-    sources: Vec<(ViewSource, Vec<(usize, Slot)>)>,
+    within: Option<reference::Within>,
+    resolving: Option<Rc<resolve::Resolving>>,
+    /// Within an expression of a table, how many columns that has.
+    row_width: Option<usize>,
+    /// Within such an expression, the settings under which the bodies of functions are read.
+    conditions: Option<Rc<Conditions>>,
+    /// It binds stored SQL to see whether that is sound, and not to use it.
+    is_checking: bool,
     /// The tables and views that have been named in FROM so far.
     uses: Vec<lock::Use>,
-    /// Collected only if wanted.
-    moments: Option<&'a RefCell<Vec<Moment>>>,
     /// Within a routine, its variables.
     scope: Option<Scope<'a>>,
     /// What each parameter stands for, if there is a `scope`.
@@ -127,9 +136,6 @@ pub struct Binder<'a> {
     has_before_triggers: bool,
     shows_updated_rows: bool,
 }
-
-/// A literal whose meaning depends on the time, its zone or the order of dates, and a form of it that does not.
-type Moment = (String, String);
 
 #[derive(Clone)]
 struct SlotInfo {
@@ -223,10 +229,12 @@ impl<'a> Binder<'a> {
             allow_deltas: false,
             made_deltas: false,
 
-            view_sources: None,
-            sources: Vec::new(),
+            within: None,
+            resolving: None,
+            row_width: None,
+            conditions: None,
+            is_checking: false,
             uses: Vec::new(),
-            moments: None,
             scope: None,
             references: Vec::new(),
             unsettled_arrays: 0,
@@ -243,6 +251,10 @@ impl<'a> Binder<'a> {
     /// For looking at what stored text means, which is not running it.
     pub fn unrestricted(self) -> Self {
         Binder { role: None, ..self }
+    }
+
+    fn along(self, search_path: Rc<[String]>) -> Self {
+        Binder { search_path, ..self }
     }
 
     pub fn statement(&mut self, statement: &Syntax) -> Result<Query> {
@@ -349,7 +361,7 @@ impl<'a> Binder<'a> {
     }
 
     fn is_in_stored_text(&self) -> bool {
-        self.stored_depth > 0 || self.view_sources.is_some()
+        self.stored_depth > 0 || self.within.is_some()
     }
 
     /// Naming a type takes USAGE on its schema. Stored text was named by whoever wrote it.

@@ -6,6 +6,7 @@
 pub mod expression;
 mod layout;
 mod parts;
+mod pinned;
 mod routine;
 mod statistics;
 
@@ -20,6 +21,7 @@ use types::{Collation, Function, Text, Type};
 
 use self::expression::{Comparison, Expr, Slot};
 pub use self::layout::{Entry, IndexLayout, Layout};
+pub use self::pinned::{Pinned, PinnedSettings};
 pub use self::routine::{Callee, Nesting};
 pub use self::statistics::{Assumption, Statistics};
 

@@ -219,12 +219,54 @@ fn of_two_changes_that_clash_one_fails_although_neither_waits() {
 #[test]
 fn a_name_in_stored_sql_keeps_its_meaning() {
     let mention = "CREATE TABLE empty.x (n int DEFAULT nextval('numbers'))";
-    for rival in
-        ["DROP SEQUENCE numbers", "ALTER SEQUENCE numbers RENAME TO y", "CREATE SEQUENCE empty.numbers"]
-    {
+    for rival in ["DROP SEQUENCE numbers", "ALTER SEQUENCE numbers RENAME TO y"] {
         for [first, second] in [[mention, rival], [rival, mention]] {
             tell(&format!(
                 "
+                a BEGIN; {first}
+                b BEGIN; {second}
+                b COMMIT
+                a COMMIT                            => ERROR 40001"
+            ));
+        }
+    }
+}
+
+#[test]
+fn a_newcomer_does_not_take_a_name_in_stored_sql() {
+    let mention = "CREATE TABLE empty.x (n int DEFAULT nextval('numbers'))";
+    let newcomer = "CREATE SEQUENCE empty.numbers START 500";
+    for [first, second] in [[mention, newcomer], [newcomer, mention]] {
+        tell(&format!(
+            "
+            a BEGIN; {first}
+            b BEGIN; {second}
+            b COMMIT
+            a COMMIT
+            c INSERT INTO empty.x DEFAULT VALUES RETURNING n => 1"
+        ));
+    }
+}
+
+#[test]
+fn what_an_index_calls_does_not_change_beside_its_creation() {
+    let function = |name: &str, body: &str| {
+        format!(
+            "CREATE OR REPLACE FUNCTION {name}(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT {body}'"
+        )
+    };
+    let (inner, outer) = (function("inside", "$1"), function("outside", "inside($1)"));
+    let index = "CREATE INDEX ON calls (outside(n), digest(s, 'md5'))";
+    for rival in [
+        &function("outside", "0"),
+        &function("inside", "0"),
+        "DROP FUNCTION inside",
+        "DROP EXTENSION pgcrypto",
+    ] {
+        for [first, second] in [[index, rival], [rival, index]] {
+            tell(&format!(
+                "
+                c CREATE EXTENSION pgcrypto; CREATE TABLE calls (n int, s text); {inner}; {outer}
                 a BEGIN; {first}
                 b BEGIN; {second}
                 b COMMIT

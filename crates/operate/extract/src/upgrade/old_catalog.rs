@@ -5,10 +5,10 @@
 
 use anyhow::{Context, Result, bail};
 use backup::{Release, Rows};
-use catalog::release_0_3::{self as newer, KeySource, Sequence};
+use catalog::release_0_3::{self as newer, KeySource, Sequence, ViewSource};
 use catalog::{
     Catalog, ColumnState, Definition, EVERYONE, FIRST_DATABASE, ForeignKey, Generated, IndexKind,
-    IndexMethod, OID_COUNTER, Object, Oid, PUBLIC_SCHEMA, Privileges, UserType, ViewSource,
+    IndexMethod, OID_COUNTER, Object, Oid, PUBLIC_SCHEMA, Privileges, UserType,
 };
 use protocol::row::{self, Cell};
 use protocol::{Key, codec};

@@ -6,7 +6,7 @@ use parser::Name;
 use serde::{Deserialize, Serialize};
 use types::{Type, Volatility};
 
-use super::{Defaults, Object, Oid, type_as_oid};
+use super::{Defaults, Object, Oid, Sql, type_as_oid};
 use crate::Catalog;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -70,7 +70,7 @@ pub struct Parameter {
     #[serde(with = "type_as_oid")]
     pub ty: Type,
     pub mode: Mode,
-    pub default: Option<String>,
+    pub default: Option<Sql>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -94,7 +94,7 @@ pub struct Trigger {
     /// From `UPDATE OF`. Empty if any update fires it.
     pub columns: Vec<usize>,
     /// From `WHEN`.
-    pub condition: Option<String>,
+    pub condition: Option<Sql>,
     pub enabled: bool,
     pub comment: Option<String>,
 }

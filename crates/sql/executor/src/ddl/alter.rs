@@ -3,19 +3,18 @@
 use std::rc::Rc;
 
 use catalog::{Check, Column, Generated, IndexKind, Table, Validity};
-use parser::{
-    Name, Syntax, ast, expression_text, parse_expression, refuse, required, syntax_error, unpack, unsupported,
-};
+use parser::{Name, ast, expression_text, refuse, required, syntax_error, unpack, unsupported};
 use planner::expression::Expr;
 use types::{Error, Result, Type, Value, code};
 
 use super::constraint::{add_check, check_key_types};
 use super::table::identity_kind;
 use super::task::Task;
+use super::text::draft;
 use super::{Editor, check_storage_options};
 use crate::execute::carried_values;
 use crate::failure::Outcome;
-use crate::system::{Sight, mentions};
+use crate::system::mentions;
 
 /// For a command that has the rows rewritten: the columns that change, computed from the old row.
 type Rewrite = Option<Vec<(usize, Expr)>>;
@@ -209,17 +208,11 @@ impl Editor<'_> {
                     command.name
                 )));
             }
-            AtColumnDefault => {
-                column.default = command
-                    .def
-                    .as_deref()
-                    .map(|value| self.store_expression(value, table.schema))
-                    .transpose()?
-            }
+            AtColumnDefault => column.default = command.def.as_deref().map(draft).transpose()?,
             AtSetNotNull if column.not_null => {}
             AtSetNotNull if self.online => {
-                let test = format!("{} IS NOT NULL", types::quote_identifier(&command.name));
-                let (oid, expression) = (self.catalog.allocate_oid(), self.store(&test, table.schema)?);
+                let expression = catalog::Sql::around("", catalog::Meaning::Column(place), " IS NOT NULL");
+                let oid = self.catalog.allocate_oid();
                 let name = self.invent_name(table, &[&command.name], "not_null");
                 add_check(table, Check { oid, name, expression, validated: false, copied: None });
                 self.tasks.push(Task::NotNull { table: table.oid, column: place, stand_in: Some(oid) });
@@ -278,19 +271,11 @@ impl Editor<'_> {
         let mut binder = self.binder().over_table(table);
         let old = table.columns[place].clone();
         let value = match &definition.raw_default {
-            Some(using) => {
-                let using = parse_expression(&self.store_expression(using, table.schema)?)?;
-                binder.row_expression("transform expression", &using)?
-            }
+            Some(using) => binder.stored_expression("transform expression", &draft(using)?)?,
             None => Expr::slot(place, old.ty),
         };
-        // A default that is a bare string was read as the old type, and is cast from that.
-        if let Some(text) = table.columns[place].default.as_mut().filter(|_| ty != old.ty)
-            && let Some(Syntax::AConst(ast::AConst { val: Some(ast::a_const::Val::Sval(_)), .. })) =
-                parse_expression(text)?.node
-        {
-            let old_type = Sight::of(self.context).name_for_cast(old.ty);
-            *text = self.store(&format!("{text}::{old_type}"), table.schema)?;
+        if ty != old.ty {
+            self.redraft_around(table, place)?;
         }
         (table.columns[place].ty, table.columns[place].modifier) = (ty, modifier);
         let value = binder.assign(value, &table.columns[place])?;

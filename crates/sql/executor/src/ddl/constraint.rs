@@ -5,12 +5,13 @@ use std::collections::BTreeSet;
 use catalog::{
     Check, ForeignKey, Index, IndexKey, IndexKind, IndexMethod, KeySource, ReferentialAction, Table, Validity,
 };
-use parser::{Name, Syntax, ast, parse_expression, refuse, required, strings, unpack, unsupported};
+use parser::{Name, Syntax, ast, refuse, required, strings, unpack, unsupported};
 use planner::bind::{check_distinct, collation_named, column_name, nulls_first};
 use planner::plan::Slots;
 use types::{Cast, Coercion, Error, Result, code};
 
 use super::task::Task;
+use super::text::draft;
 use super::{Editor, check_storage_options};
 
 fn places(table: &Table, names: &[ast::Node]) -> Result<Vec<usize>> {
@@ -57,11 +58,7 @@ impl Editor<'_> {
             create.idxname.clone()
         };
         if self.is_free(table.schema, &name, create.if_not_exists)? {
-            let predicate = create
-                .where_clause
-                .as_deref()
-                .map(|test| self.store_expression(test, table.schema))
-                .transpose()?;
+            let predicate = create.where_clause.as_deref().map(draft).transpose()?;
             let index =
                 self.new_index(name, if create.unique { IndexKind::Unique } else { IndexKind::Plain }, keys);
             self.add_index(
@@ -115,10 +112,10 @@ impl Editor<'_> {
             ConstrPrimary | ConstrUnique => return self.add_key(table, constraint),
             ConstrCheck => {
                 let (test, mut read) = (required(&constraint.raw_expr)?, Slots::new());
-                let expression = self.store_expression(test, table.schema)?;
+                let expression = draft(test)?;
                 self.binder()
                     .over_table(table)
-                    .row_expression("check constraint", &parse_expression(&expression)?)?
+                    .stored_expression("check constraint", &expression)?
                     .add_slots_to(&mut read);
                 let name = name(self, &names(table, read.iter().filter(|_| read.len() == 1)), "check");
                 add_check(table, Check { oid, name, expression, validated, copied: None });
@@ -339,7 +336,7 @@ fn index_key(
         Some(expr @ ast::Node { node: Some(Syntax::ColumnRef(_)) }) => {
             KeySource::Column(table.place_of(column_name(expr).0)?)
         }
-        Some(expr) => KeySource::Expression(editor.store_expression(expr, table.schema)?),
+        Some(expr) => KeySource::Expression(draft(expr)?),
     };
     if let (IndexMethod::Gin, KeySource::Column(place)) = (method, &source)
         && let ty = table.columns[*place].ty

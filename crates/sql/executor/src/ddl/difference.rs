@@ -14,17 +14,19 @@
 //! into a wait. All of this is derived from the catalogs before and after, so no statement can forget it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
 
 use bytes::Bytes;
-use catalog::{Catalog, Column, NAMES, Object, Oid, Rights};
+use catalog::{Catalog, Column, NAMES, Object, Oid, Rights, Table};
 use parser::Name;
 use protocol::row::Columns;
 use protocol::{HashSet, Key, KeyRange, TableId};
 use transaction::{LockMode, Transaction, Wait};
+use types::{Extension, Volatility};
 
 use crate::catalog_store::{self, encode, object_key, retire, rights_key};
 use crate::failure::Outcome;
-use crate::system::names_in;
+use crate::system::mentions;
 
 /// How some catalogs differ from what they were.
 #[derive(Default)]
@@ -68,6 +70,27 @@ impl Difference {
         self.retired.extend(before.storages().filter(|storage| !kept.contains(storage)));
     }
 
+    /// Stores the [converted](Catalog::converted) objects too, if the change could alter what their old text means.
+    pub fn add_converted(&mut self, before: &Catalog, after: &mut Catalog) {
+        let is_lasting_change = |object: &Object| {
+            let (oid, schema, _) = object.identity();
+            let is_temporary =
+                [before, after].iter().any(|it| it.is_temporary(oid) || it.is_temporary(schema));
+            (!object.is_shared() || oid == before.database)
+                && !is_temporary
+                && before.get(oid) != after.get(oid)
+        };
+        if after.converted.is_empty() || !before.objects().chain(after.objects()).any(is_lasting_change) {
+            return;
+        }
+        for object in std::mem::take(&mut after.converted).iter().filter_map(|&oid| after.get(oid)) {
+            let key = object_key(object.oid());
+            self.rows.insert(key.clone(), Some(encode(object)));
+            self.contested_rows.insert(key.clone());
+            self.required_rows.insert(key);
+        }
+    }
+
     fn note_alterations(&mut self, oid: Oid, before: &Catalog, after: &Catalog) {
         let [old_names, new_names] = [before, after].map(|catalog| all_name_keys(catalog, oid));
         self.altered.extend(old_names.symmetric_difference(&new_names).cloned());
@@ -78,6 +101,9 @@ impl Difference {
             Some(Object::Schema(_) | Object::Database(_)) => _ = self.contested_rows.insert(object_key(oid)),
             Some(old) => {
                 self.altered.extend(key_of_name(before, oid));
+                if let Object::Routine(routine) = old {
+                    self.altered.insert(name_key(routine.schema, &routine.name));
+                }
                 self.redefined.extend(
                     matches!(
                         old,
@@ -133,24 +159,43 @@ impl Difference {
         self.relied_on.extend(foundations.into_iter().filter_map(|oid| key_of_name(after, oid)));
     }
 
-    /// Notes every place where a name in the object's SQL is looked for, whether or not it is found there.
+    /// Notes what the object's SQL names.
     fn note_mentions(&mut self, object: &Object, catalog: &Catalog) {
-        let path = catalog.path_for_stored(object.identity().1);
-        let texts: Vec<String> = object.clone().texts_mut().into_iter().map(std::mem::take).collect();
-        for parts in texts.iter().flat_map(|text| names_in(text)) {
-            let parts: Vec<_> = parts.iter().map(String::as_str).collect();
-            let Ok(name) = Name::from_parts(&parts) else { continue };
-            let schemas = name.schema.map_or_else(|| path.to_vec(), |schema| vec![schema.to_owned()]);
-            for schema in schemas {
-                self.mentioned.insert(name_key(catalog.database, &schema));
-                self.mentioned.extend(catalog.schema_oid(&schema).map(|oid| name_key(oid, name.name)));
+        for (_, sql) in object.sql() {
+            for oid in sql.foundations() {
+                let has_index = |table: &&Rc<Table>| table.indexes.iter().any(|index| index.oid == oid);
+                let table = || key_of_name(catalog, catalog.tables().find(has_index)?.oid);
+                self.mentioned.extend(key_of_name(catalog, oid).or_else(table));
             }
+            self.mentioned.extend(sql.extensions().map(|name| extension_key(catalog, name)));
+            let path = sql.conditions().iter().flat_map(|it| &it.search_path).copied().collect::<Vec<_>>();
+            let is_bound_with_bodies = matches!(object, Object::Table(_) | Object::Type(_));
+            self.note_calls(sql.routines().collect(), is_bound_with_bodies.then_some(&path), catalog);
         }
-        // A label mentions its enum without naming it.
-        for enumeration in catalog.user_types() {
-            let mut labels = enumeration.labels().iter();
-            if labels.any(|(_, label)| texts.iter().any(|text| may_name_label(text, label))) {
-                self.mentioned.extend(key_of_name(catalog, enumeration.oid));
+    }
+
+    /// Notes these routines, and any that could come to rival them. Given the `path` along which their bodies are
+    /// bound, it also notes every place where a name in those is looked for, whether or not it is found there.
+    fn note_calls(&mut self, mut routines: Vec<Oid>, path: Option<&Vec<Oid>>, catalog: &Catalog) {
+        let mut seen = BTreeSet::new();
+        while let Some(oid) = routines.pop() {
+            let Some(routine) = catalog.routine(oid).filter(|_| seen.insert(oid)) else { continue };
+            self.mentioned.insert(name_key(routine.schema, &routine.name));
+            self.mentioned.extend(routine.foundations().filter_map(|oid| key_of_name(catalog, oid)));
+            let Some(path) = path.filter(|_| routine.volatility == Volatility::Immutable) else { continue };
+            let path = catalog
+                .path_of(path.iter().copied().chain([routine.schema]).chain(catalog.schema_oid("public")));
+            for parts in mentions(&routine.body).names {
+                let Ok(name) = Name::from_parts(&parts.iter().map(String::as_str).collect::<Vec<_>>()) else {
+                    continue;
+                };
+                for schema in name.schema.map_or_else(|| path.to_vec(), |schema| vec![schema.to_owned()]) {
+                    self.mentioned.insert(name_key(catalog.database, &schema));
+                    self.mentioned.extend(catalog.schema_oid(&schema).map(|oid| name_key(oid, name.name)));
+                }
+                self.mentioned
+                    .extend(Extension::providing(name.name).map(|it| extension_key(catalog, it.name)));
+                routines.extend(catalog.overloads(name, &path).iter().map(|routine| routine.oid));
             }
         }
     }
@@ -226,18 +271,16 @@ impl Difference {
     }
 }
 
-/// Whether stored SQL has an enum's `label` as a literal, or as an element of one.
-pub fn may_name_label(text: &str, label: &str) -> bool {
-    governor::work_on_bytes(text.len());
-    text.contains(&types::quote_literal(label))
-        || text.contains('{') && text.split(['{', '}', ',', '"']).any(|element| element.trim() == label)
-}
-
 /// The key for `name` within a schema or a database, or among the roles or the databases. It ends in a
 /// zero byte, which no name contains, so no name's key starts with another's.
 fn name_key(scope: Oid, name: &str) -> Key {
     let columns = [&scope.to_be_bytes(), name.as_bytes(), &[0]].concat();
     Key::new(Key::bucket_for(&columns), NAMES, &columns)
+}
+
+/// No schema can have a name that starts so.
+fn extension_key(catalog: &Catalog, extension: &str) -> Key {
+    name_key(catalog.database, &format!("pg_extension {extension}"))
 }
 
 /// The key for the name that an object has.
@@ -248,7 +291,7 @@ fn key_of_name(catalog: &Catalog, oid: Oid) -> Option<Key> {
     })
 }
 
-/// The keys for an object's own name, for its indexes' names, and for the bare name that stored text calls a routine by.
+/// The keys for an object's own name, for those of its indexes or extensions, and for the bare name that SQL calls a routine by.
 fn all_name_keys(catalog: &Catalog, oid: Oid) -> BTreeSet<Key> {
     let mut keys = BTreeSet::from_iter(key_of_name(catalog, oid));
     match catalog.get(oid) {
@@ -256,6 +299,9 @@ fn all_name_keys(catalog: &Catalog, oid: Oid) -> BTreeSet<Key> {
             keys.extend(table.index_names().map(|name| name_key(table.schema, name)))
         }
         Some(Object::Routine(routine)) => keys.extend([name_key(routine.schema, &routine.name)]),
+        Some(Object::Schema(schema)) => {
+            keys.extend(schema.extensions.iter().map(|it| extension_key(catalog, &it.name)))
+        }
         _ => {}
     }
     keys
@@ -266,7 +312,7 @@ fn all_sources(catalog: &Catalog, view: Oid) -> BTreeSet<Oid> {
     let (mut found, mut unvisited) = (BTreeSet::new(), vec![view]);
     while let Some(next) = unvisited.pop() {
         if let Some(Object::View(view)) = catalog.get(next) {
-            unvisited.extend(view.sources.iter().map(|source| source.oid).filter(|&oid| found.insert(oid)));
+            unvisited.extend(view.sources().map(|source| source.oid).filter(|&oid| found.insert(oid)));
         }
     }
     found

@@ -2,11 +2,12 @@
 
 use std::rc::Rc;
 
-use catalog::{Column, ColumnState, ForeignKey, Generated, Object, Oid, Routine, Sequence, Table};
+use catalog::{
+    Column, ColumnState, Definition, ForeignKey, Generated, Holder, KeySource, Object, Oid, Sequence, Sql,
+    Table,
+};
 use parser::{Name, Syntax, ast, required, strings, unpack, unsupported};
-use planner::bind::Binder;
-use planner::expression::{Expr, Op};
-use types::{Error, Result, Type, Value, code};
+use types::{Error, Result, Type, code};
 
 use super::routine::is_routine_kind;
 use super::trigger::drop_dependent_triggers;
@@ -133,7 +134,9 @@ impl Editor<'_> {
     pub(super) fn drop_object(&mut self, oid: Oid, cascade: bool, doomed: &[Oid]) -> Result<()> {
         let Some(object) = self.catalog.get(oid).cloned() else { return Ok(()) };
         let what = object.description();
-        let mut dependants = self.views_using(oid, None);
+        // It goes first, since what depends on it may be among what it depends on.
+        self.catalog.remove(oid);
+        let (mut dependants, mut oids) = (Vec::new(), vec![oid]);
         let contents = governor::paced(self.catalog.objects()).filter(|other| other.identity().1 == oid);
         dependants.extend(contents.map(Object::oid));
         let routines = governor::paced(self.catalog.routines())
@@ -143,11 +146,11 @@ impl Editor<'_> {
         let views = self.catalog.views().filter(|view| view.columns.iter().any(is_of_type));
         dependants.extend(views.map(|view| view.oid));
         match &object {
-            Object::Routine(routine) => dependants.extend(self.drop_calls(&what, routine, cascade, doomed)?),
-            Object::Table(_) => {
+            Object::Routine(_) => self.drop_triggers_calling(&what, oid, cascade, doomed)?,
+            Object::Table(table) => {
+                oids.extend(table.indexes.iter().map(|index| index.oid));
                 self.drop_references(&what, |child, key| key.parent == oid && child != oid, cascade, doomed)?
             }
-            Object::Sequence(sequence) => self.drop_defaults(&what, sequence, cascade)?,
             Object::Type(_) => {
                 for user in self.catalog.user_types().filter(|user| user.parts().iter().any(is_of_type)) {
                     // PostgreSQL would take only the field away.
@@ -161,60 +164,105 @@ impl Editor<'_> {
                 self.drop_columns(&what, is_of_type, cascade)?;
             }
             Object::View(_)
+            | Object::Sequence(_)
             | Object::Schema(_)
             | Object::Role(_)
             | Object::Database(_)
             | Object::Publication(_) => {}
         }
         self.drop_dependants(&what, dependants, cascade, doomed)?;
-        self.catalog.remove(oid);
+        self.drop_uses(&what, &|sql| sql.foundations().iter().any(|it| oids.contains(it)), cascade, doomed)?;
         let owned = self.owned_sequences(oid, None);
         self.cascaded.extend(owned.iter().map(|sequence| sequence.oid));
         owned.iter().try_for_each(|sequence| self.drop_object(sequence.oid, cascade, doomed))
     }
 
-    /// Drops the triggers and defaults that call a routine. Returns the views and routines that do.
-    fn drop_calls(
+    fn drop_triggers_calling(
         &mut self,
         what: &str,
-        routine: &Routine,
+        routine: Oid,
         cascade: bool,
         doomed: &[Oid],
-    ) -> Result<Vec<Oid>> {
-        let (callers, before) = (self.callers_of(routine), self.context.catalog());
-        let is_call = &mut |expr: &Expr| calls(expr, routine.oid);
-        let is_affected = |table: &&Rc<Table>| {
-            table.triggers.iter().any(|trigger| trigger.function == routine.oid)
-                || callers.iter().any(|caller| caller.oid() == table.oid)
-        };
-        for table in self.catalog.tables().filter(is_affected).cloned().collect::<Vec<_>>() {
-            let (mut edited, cascade) = (Table::clone(&table), cascade || doomed.contains(&table.oid));
-            drop_dependent_triggers(&mut edited, what, cascade, |trigger| trigger.function == routine.oid)?;
-            for (place, column) in table.visible() {
-                let binder = Binder::new(self.context, &before).unrestricted();
-                if binder.default_value(&table, column)?.any(is_call) {
-                    depended_on(cascade, what, &format!("default value for column {}", column.name))?;
-                    edited.columns[place].default = None;
+    ) -> Result<()> {
+        let has_one = |table: &&Rc<Table>| table.triggers.iter().any(|trigger| trigger.function == routine);
+        for mut table in self.catalog.tables().filter(has_one).map(|it| Table::clone(it)).collect::<Vec<_>>()
+        {
+            let cascade = cascade || doomed.contains(&table.oid);
+            drop_dependent_triggers(&mut table, what, cascade, |trigger| trigger.function == routine)?;
+            self.cascade_to(table);
+        }
+        Ok(())
+    }
+
+    /// Drops all stored SQL that `depends` on `what`, and with it the least that cannot do without it.
+    pub(super) fn drop_uses(
+        &mut self,
+        what: &str,
+        depends: &dyn Fn(&Sql) -> bool,
+        cascade: bool,
+        doomed: &[Oid],
+    ) -> Result<()> {
+        let use_in = |object: &Object| object.sql().into_iter().find(|it| depends(it.1)).map(|it| it.0);
+        let users = governor::paced(self.catalog.objects()).filter(|object| use_in(object).is_some());
+        for oid in users.map(Object::oid).filter(|oid| !doomed.contains(oid)).collect::<Vec<_>>() {
+            // Each step may change any object, so this one is taken afresh.
+            while let Some((user, holder)) =
+                self.catalog.get(oid).and_then(|it| Some((it.clone(), use_in(it)?)))
+            {
+                match user {
+                    Object::Table(table) => self.drop_holder(what, Table::clone(&table), holder, cascade)?,
+                    Object::Type(mut ty) => {
+                        depended_on(
+                            cascade,
+                            what,
+                            &format!("a constraint or the default of type {}", ty.name),
+                        )?;
+                        if let Definition::Domain(domain) = &mut Rc::make_mut(&mut ty).definition {
+                            domain.checks.retain(|check| holder != Holder::Check(check.oid));
+                            domain.base.default.take_if(|_| holder == Holder::Default(0));
+                        }
+                        self.cascaded.insert(oid);
+                        self.catalog.put(Object::Type(ty));
+                    }
+                    _ => self.drop_dependants(what, vec![oid], cascade, doomed)?,
                 }
             }
-            let layout = Binder::new(self.context, &before).unrestricted().layout(&table)?;
-            let indexes = table.indexes.iter().zip(&layout.indexes);
-            let indexes = indexes
-                .filter(|(_, own)| own.keys.iter().chain(&own.predicate).any(|it| calls(it, routine.oid)));
-            let checks = table.checks.iter().zip(&layout.checks).filter(|(_, test)| calls(test, routine.oid));
-            let parts =
-                indexes.map(|(it, _)| (it.oid, &it.name)).chain(checks.map(|(it, _)| (it.oid, &it.name)));
-            for (part, name) in parts {
-                depended_on(cascade, what, name)?;
-                remove_part(&mut edited, part);
-            }
-            for (place, _) in layout.generated.iter().filter(|(_, value)| calls(value, routine.oid)) {
-                depended_on(cascade, what, &format!("column {}", table.columns[*place].name))?;
-                self.drop_column(&mut edited, *place, cascade)?;
-            }
-            self.cascade_to(edited);
         }
-        Ok(callers.iter().filter(|caller| !matches!(caller, Object::Table(_))).map(Object::oid).collect())
+        Ok(())
+    }
+
+    fn drop_holder(&mut self, what: &str, mut table: Table, holder: Holder, cascade: bool) -> Result<()> {
+        match holder {
+            Holder::Default(place) => {
+                let column = format!("column {} of table {}", table.columns[place].name, table.name);
+                if table.columns[place].generated == Generated::Stored {
+                    depended_on(cascade, what, &column)?;
+                    self.drop_column(&mut table, place, cascade)?;
+                } else {
+                    depended_on(cascade, what, &format!("default value for {column}"))?;
+                    (table.columns[place].default, table.columns[place].generated) = (None, Generated::No);
+                }
+            }
+            Holder::Check(oid) => {
+                for check in table.checks.extract_if(.., |check| check.oid == oid) {
+                    depended_on(
+                        cascade,
+                        what,
+                        &format!("constraint {} on table {}", check.name, table.name),
+                    )?;
+                }
+            }
+            Holder::Index(oid) => {
+                for index in table.indexes.iter().filter(|index| index.oid == oid) {
+                    depended_on(cascade, what, &format!("index {}", index.name))?;
+                }
+                self.drop_part(&mut table, oid, cascade)?;
+            }
+            Holder::Trigger(oid) => drop_dependent_triggers(&mut table, what, cascade, |it| it.oid == oid)?,
+            Holder::Query => unreachable!("only a view has a query"),
+        }
+        self.cascade_to(table);
+        Ok(())
     }
 
     fn drop_dependants(
@@ -261,55 +309,20 @@ impl Editor<'_> {
         Ok(())
     }
 
-    /// The table and place of each column whose default draws on a sequence.
-    fn users_of(&self, sequence: &Sequence) -> Vec<(Oid, usize)> {
-        let names_it = &mut |expr: &Expr| {
-            expr.ty == Type::REGCLASS && expr.as_constant() == Some(&Value::from(sequence.oid))
-        };
-        let columns = self
-            .catalog
-            .tables()
-            .flat_map(|table| table.visible().map(move |(place, column)| (table, place, column)));
-        let likely = columns
-            .filter(|(.., column)| column.default.as_ref().is_some_and(|text| text.contains("nextval")));
-        let users = likely.filter(|(table, _, column)| {
-            self.binder().unrestricted().default_value(table, column).is_ok_and(|value| value.any(names_it))
-        });
-        users.map(|(table, place, _)| (table.oid, place)).collect()
-    }
-
-    fn drop_defaults(&mut self, what: &str, sequence: &Sequence, cascade: bool) -> Result<()> {
-        for (table, place) in self.users_of(sequence) {
-            let mut table = Table::clone(self.catalog.table(table));
-            depended_on(
-                cascade,
-                what,
-                &format!("default value for column {} of table {}", table.columns[place].name, table.name),
-            )?;
-            (table.columns[place].default, table.columns[place].generated) = (None, Generated::No);
-            self.cascade_to(table);
-        }
-        Ok(())
-    }
-
     fn drop_columns(&mut self, what: &str, depends: impl Fn(&Column) -> bool, cascade: bool) -> Result<()> {
         for oid in self.catalog.tables().map(|table| table.oid).collect::<Vec<_>>() {
-            let mut table = Table::clone(self.catalog.table(oid));
-            for place in table
-                .visible()
-                .filter(|(_, column)| depends(column))
-                .map(|(place, _)| place)
-                .collect::<Vec<_>>()
+            // One column may take another with it.
+            while let Some(Object::Table(table)) = self.catalog.get(oid)
+                && let Some(place) = table.columns.iter().position(&depends)
             {
+                let mut table = Table::clone(table);
                 depended_on(
                     cascade,
                     what,
                     &format!("column {} of table {}", table.columns[place].name, table.name),
                 )?;
-                let is_key = table.indexes[0].columns().is_some_and(|key| key.contains(&place));
-                parser::refuse([(is_key, "dropping the type of a primary key before its table")])?;
+                self.cascaded.insert(oid);
                 self.drop_column(&mut table, place, true)?;
-                self.cascade_to(table.clone());
             }
         }
         Ok(())
@@ -317,10 +330,10 @@ impl Editor<'_> {
 
     /// The views that read a relation, or one of its columns.
     pub(super) fn views_using(&self, relation: Oid, column: Option<usize>) -> Vec<Oid> {
-        let uses = |source: &catalog::ViewSource| {
+        let uses = |source: &catalog::Source| {
             source.oid == relation && column.is_none_or(|place| source.used.contains(&place))
         };
-        self.catalog.views().filter(|view| view.sources.iter().any(uses)).map(|view| view.oid).collect()
+        self.catalog.views().filter(|view| view.sources().any(uses)).map(|view| view.oid).collect()
     }
 
     pub(super) fn owned_sequences(&self, table: Oid, column: Option<usize>) -> Vec<Rc<Sequence>> {
@@ -351,6 +364,8 @@ impl Editor<'_> {
             &[],
         )?;
         table.foreign_keys.retain(|key| key.parent_index != oid);
+        let what = format!("an index of table {}", table.name);
+        self.drop_uses(&what, &|sql| sql.foundations().contains(&oid), cascade, &[table.oid])?;
         if table.indexes[0].oid == oid {
             self.key_by_row_id(table);
         }
@@ -361,34 +376,24 @@ impl Editor<'_> {
     /// The cells stay in old rows, unread.
     pub(super) fn drop_column(&mut self, table: &mut Table, place: usize, cascade: bool) -> Result<()> {
         let what = format!("column {} of table {}", table.columns[place].name, table.name);
-        let layout = self.binder().unrestricted().layout(&Rc::new(table.clone()))?;
-        let reads = |expr: &Expr| expr.reads(|slot| slot == place);
         self.drop_dependants(&what, self.views_using(table.oid, Some(place)), cascade, &[])?;
-        let watching = layout.table.triggers.iter().zip(&layout.trigger_conditions);
-        let watching: Vec<_> = watching
-            .filter(|(trigger, condition)| {
-                trigger.columns.contains(&place)
-                    || condition.iter().any(|it| names_column(it, place, layout.width()))
-            })
-            .map(|(trigger, _)| trigger.oid)
-            .collect();
-        drop_dependent_triggers(table, &what, cascade, |trigger| watching.contains(&trigger.oid))?;
-        for (generated, _) in layout.generated.iter().filter(|(_, value)| reads(value)) {
-            depended_on(cascade, &what, &format!("column {}", table.columns[*generated].name))?;
-            self.drop_column(table, *generated, cascade)?;
+        let names_it = |sql: &Sql| sql.names_column(place);
+        let watches =
+            |it: &catalog::Trigger| it.columns.contains(&place) || it.condition.iter().any(names_it);
+        drop_dependent_triggers(table, &what, cascade, watches)?;
+        while let Some(generated) =
+            table.columns.iter().position(|column| column.default.iter().any(names_it))
+        {
+            depended_on(cascade, &what, &format!("column {}", table.columns[generated].name))?;
+            self.drop_column(table, generated, cascade)?;
         }
-        for (index, own) in layout.table.indexes.iter().zip(&layout.indexes) {
-            if own.keys.iter().chain(&own.predicate).any(reads) || index.included.contains(&place) {
+        for index in table.indexes.clone() {
+            let is_key = index.keys.iter().any(|key| key.source == KeySource::Column(place));
+            if is_key || index.included.contains(&place) || index.sql().any(names_it) {
                 self.drop_part(table, index.oid, cascade)?;
             }
         }
-        layout
-            .table
-            .checks
-            .iter()
-            .zip(&layout.checks)
-            .filter(|(_, test)| reads(test))
-            .for_each(|(check, _)| remove_part(table, check.oid));
+        table.checks.retain(|check| !names_it(&check.expression));
         table.checks.retain(|check| check.copied.is_none_or(|copied| copied.column != place));
         table.foreign_keys.retain(|key| !key.columns.contains(&place));
         table.columns[place] =
@@ -444,23 +449,6 @@ impl Editor<'_> {
         table.indexes.iter_mut().for_each(|index| index.storage = self.catalog.allocate_oid());
         self.catalog.put(table);
     }
-}
-
-/// Whether an expression calls this routine, also by way of the functions and domains that were bound with it.
-fn calls(expr: &Expr, routine: Oid) -> bool {
-    expr.any(&mut |part| match &part.op {
-        Op::Routine(callee) => callee.routine.oid == routine,
-        Op::Inline(inline) => inline.routine.oid == routine || calls(&inline.body, routine),
-        Op::Domain(test) => test.checks.iter().any(|(_, check)| calls(check, routine)),
-        _ => false,
-    })
-}
-/// Whether a trigger's condition names a column of the old or the new row, other than as part of the whole row.
-fn names_column(condition: &Expr, place: usize, width: usize) -> bool {
-    let is_whole_row =
-        matches!(&condition.op, Op::Record(names) if names.first().is_some_and(|name| name != "f1"));
-    condition.as_slot().is_some_and(|slot| slot % width == place)
-        || !is_whole_row && condition.arguments.iter().any(|part| names_column(part, place, width))
 }
 
 fn kind_name(kind: ast::ObjectType) -> String {

@@ -5,7 +5,7 @@ use parser::{Name, ast, refuse, text_option, unpack};
 use types::{Error, Extension, Result, code};
 
 use super::Editor;
-use super::drop::{depended_on, object_name};
+use super::drop::object_name;
 
 /// Every database has it.
 pub const PLPGSQL: &str = "plpgsql";
@@ -71,16 +71,9 @@ impl Editor<'_> {
                 }
                 Err(missing) => return Err(missing),
             }
-            if let Some(user) =
-                self.catalog.objects().find(|object| self.binder().check_stored(object).is_err())
-            {
-                depended_on(
-                    drop.behavior() == ast::DropBehavior::DropCascade,
-                    &format!("extension {name}"),
-                    &user.description(),
-                )?;
-                return Err(Error::unsupported("dropping an extension together with what uses it"));
-            }
+            let (what, cascade) =
+                (format!("extension {name}"), drop.behavior() == ast::DropBehavior::DropCascade);
+            self.drop_uses(&what, &|sql| sql.extensions().any(|used| used == name), cascade, &[])?;
         }
         Ok("DROP EXTENSION")
     }

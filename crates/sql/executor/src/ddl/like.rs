@@ -10,7 +10,6 @@ use types::{Error, Result, code};
 use super::constraint::{add_check, check_constraint_is_new};
 use super::table::push_column;
 use super::{Editor, wrong_kind};
-use crate::system::keep_meaning;
 
 /// Bits of `TableLikeClause::options`.
 const COMMENTS: u32 = 1;
@@ -32,10 +31,10 @@ impl Editor<'_> {
         if !matches!(source, Object::Type(_)) {
             self.require(Privileges::SELECT, source.oid())?;
         }
-        let [from, to] =
-            [source.identity().1, table.schema].map(|schema| self.catalog.path_for_stored(schema));
-        for text in source.texts_mut() {
-            *text = keep_meaning(text, (&self.catalog, &from), (&self.catalog, &to))?;
+        if let Object::Table(old) = source.clone() {
+            let new_place =
+                |place| table.columns.len() + old.visible().filter(|(other, _)| *other < place).count();
+            source.sql_mut().into_iter().for_each(|sql| *sql = sql.moved(new_place));
         }
         let fields = source.fields().filter(|_| source.identity().2 == name.name);
         for column in fields.ok_or_else(|| wrong_kind(name, "table, view or composite type"))? {
@@ -95,8 +94,9 @@ impl Editor<'_> {
     pub(super) fn add_copied_index(&mut self, table: &mut Table, index: Index) -> Result<()> {
         let label = |source: &KeySource| match source {
             KeySource::Column(place) => Ok(table.columns[*place].name.clone()),
-            KeySource::Expression(text) => {
-                Ok(super::constraint::expression_label(&parser::parse_expression(text)?).into())
+            KeySource::Expression(sql) => {
+                let text = self.binder().print(sql, planner::bind::Subject::Table(table));
+                Ok(super::constraint::expression_label(&parser::parse_expression(&text)?).into())
             }
         };
         let included = index.included.iter().map(|&place| KeySource::Column(place)).collect::<Vec<_>>();

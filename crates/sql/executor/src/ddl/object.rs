@@ -2,12 +2,11 @@
 
 use std::rc::Rc;
 
-use catalog::{Definition, Object, Routine, Schema, UserType, View};
+use catalog::{Definition, Object, Routine, Schema, Sql, UserType, View};
 use parser::{Name, ast, refuse, required, statement_text, strings, syntax_error};
 use types::{Error, Result, code};
 
 use super::Editor;
-use super::difference::may_name_label;
 use super::drop::{missing, object_name};
 use super::routine::is_routine_kind;
 use super::temporary::TEMPORARY;
@@ -20,7 +19,7 @@ impl Editor<'_> {
         let has_check = create.with_check_option() > ast::ViewCheckOption::NoCheckOption;
         refuse([(has_check || !create.options.is_empty(), "a view with options")])?;
         let (relation, query) = (required(&create.view)?, required(&required(&create.query)?.node)?);
-        let (mut columns, sources) = self.binder().describe_view(query)?;
+        let mut columns = self.binder().describe_view(query)?;
         let aliases = strings(&create.aliases)?;
         if aliases.len() > columns.len() {
             return Err(syntax_error("CREATE VIEW specifies more column names than columns"));
@@ -34,17 +33,21 @@ impl Editor<'_> {
                 format!("column \"{}\" specified more than once", columns[place].name),
             ));
         }
-        let mut relation = relation.clone();
+        let (name, query) = (relation.relname.clone(), Sql::draft(&statement_text(query)?));
+        let mut view = Object::from(View { oid: 0, schema: 0, name, query, columns, comment: None });
+        self.resolver()?.object(&mut view)?;
+        let Object::View(view) = view else { unreachable!("it was made as a view") };
+        let (mut view, mut relation) = (Rc::unwrap_or_clone(view), relation.clone());
         let is_temporary =
             |oid| self.catalog.get(oid).is_some_and(|it| self.catalog.is_temporary(it.identity().1));
-        if relation.relpersistence != TEMPORARY && sources.iter().any(|source| is_temporary(source.oid)) {
+        if relation.relpersistence != TEMPORARY && view.sources().any(|source| is_temporary(source.oid)) {
             self.context.notice(format!("view \"{}\" will be a temporary view", relation.relname));
             relation.relpersistence = TEMPORARY.into();
         }
         let schema = self.schema_for_relation(&relation)?;
         let oid = match self.catalog.named(schema, &relation.relname) {
             Some(Object::View(old)) if create.replace => {
-                let kept = old.columns.iter().zip(&columns).filter(|(old, new)| {
+                let kept = old.columns.iter().zip(&view.columns).filter(|(old, new)| {
                     old.name == new.name
                         && (old.ty, old.modifier, old.collation) == (new.ty, new.modifier, new.collation)
                 });
@@ -54,24 +57,29 @@ impl Editor<'_> {
                         "cannot drop, rename or retype columns of a view",
                     ));
                 }
-                if sources.iter().any(|source| self.reads_view(source.oid, old.oid)) {
+                if view.sources().any(|source| self.reads_view(source.oid, old.oid)) {
                     return Err(Error::new(
                         code::INVALID_OBJECT_DEFINITION,
                         format!("view \"{}\" would read itself", old.name),
                     ));
                 }
+                // A dump may comment on a view before it gives the view its query.
+                view.comment.clone_from(&old.comment);
+                view.columns
+                    .iter_mut()
+                    .zip(&old.columns)
+                    .for_each(|(new, old)| new.comment = old.comment.clone());
                 old.oid
             }
             _ => self.place_for(&relation, false).map(|_| self.catalog.allocate_oid())?,
         };
-        let (name, query) = (relation.relname.clone(), self.store(&statement_text(query)?, schema)?);
-        self.catalog.put(View { oid, schema, name, query, columns, sources, comment: None });
+        self.catalog.put(View { oid, schema, ..view });
         Ok("CREATE VIEW")
     }
 
     fn reads_view(&self, relation: u32, view: u32) -> bool {
         relation == view
-            || matches!(self.catalog.get(relation), Some(Object::View(own)) if own.sources.iter().any(|source| self.reads_view(source.oid, view)))
+            || matches!(self.catalog.get(relation), Some(Object::View(own)) if own.sources().any(|source| self.reads_view(source.oid, view)))
     }
 
     pub(super) fn create_schema(&mut self, create: &ast::CreateSchemaStmt) -> Result<&'static str> {
@@ -120,13 +128,6 @@ impl Editor<'_> {
             let place = place_of(&alter.old_val)?;
             check_label_is_new(&labels, &alter.new_val)?;
             labels[place].1.clone_from(&alter.new_val);
-            // Stored expressions name labels, so they must not name this one.
-            let names_it = |text: &&mut String| may_name_label(text, &alter.old_val);
-            let is_user = |object: &Object| object.clone().texts_mut().iter().any(names_it);
-            refuse([(
-                self.catalog.objects().any(is_user),
-                "renaming a label that a default, constraint, index or view may use",
-            )])?;
         } else if !(alter.skip_if_new_val_exists && place_of(&alter.new_val).is_ok()) {
             let place = match alter.new_val_neighbor.as_str() {
                 "" => labels.len(),

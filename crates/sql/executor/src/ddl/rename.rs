@@ -1,9 +1,9 @@
-//! RENAME and SET SCHEMA. Stored text follows a column here, and all else in [`super::text`].
+//! RENAME and SET SCHEMA. Stored SQL goes by oids and places, and so needs no change.
 
 use std::rc::Rc;
 
 use catalog::{Object, Oid, Table, undefined_relation};
-use parser::{Name, ast, rename_column, required};
+use parser::{Name, ast, required};
 use types::{Error, Result};
 
 use super::Editor;
@@ -108,7 +108,6 @@ impl Editor<'_> {
     fn relocate(&mut self, oid: Oid, schema: Oid, name: &str) -> Result<()> {
         self.is_free(schema, name, false)?;
         let mut object = self.catalog.get(oid).expect("the caller found it").clone();
-        let is_renamed_table = matches!(&object, Object::Table(table) if table.name != name);
         match &mut object {
             Object::Role(_) | Object::Database(_) | Object::Routine(_) | Object::Publication(_) => {
                 return Err(Error::unsupported("renaming this"));
@@ -128,14 +127,8 @@ impl Editor<'_> {
             }
             Object::Type(own) => (Rc::make_mut(own).schema, Rc::make_mut(own).name) = (schema, name.into()),
         }
-        self.catalog.put(object.clone());
-        let self_named =
-            |why: Error| Error::unsupported("renaming a table that names itself").with_detail(&why.message);
-        if is_renamed_table {
-            self.binder().check_stored(&object).map(drop).map_err(self_named)
-        } else {
-            Ok(())
-        }
+        self.catalog.put(object);
+        Ok(())
     }
 
     fn rename_part(&mut self, oid: Oid, mut table: Table, new: &str) -> Result<()> {
@@ -155,9 +148,6 @@ impl Editor<'_> {
         let place = table.place_of(old)?;
         check_column_is_new(&table, new)?;
         table.columns[place].name = new.into();
-        for text in table.expressions_mut() {
-            *text = rename_column(text, old, new)?;
-        }
         self.catalog.put(table);
         Ok(())
     }

@@ -19,11 +19,11 @@ use types::{Result, Volatility};
 
 use super::Editor;
 use super::task::{Task, given_up};
+use super::text::draft;
 use crate::context::Context;
 use crate::execute::successor_values;
 use crate::failure::Outcome;
 use crate::services::leases;
-use crate::system::names_in;
 
 /// Which run of its statement a rewrite is in.
 #[derive(Clone, Copy, PartialEq)]
@@ -47,9 +47,18 @@ impl Editor<'_> {
         let mut retyped = None;
         if command.subtype() == ast::AlterTableType::AtAlterColumnType {
             let using = unpack!(required(&command.def)?, ColumnDef)?.raw_default.as_deref();
-            let using = using.map(|using| self.store_expression(using, table.schema)).transpose()?;
-            retyped = Some((table.place_of(&command.name)?, using));
+            let (place, mut using) = (table.place_of(&command.name)?, using.map(draft).transpose()?);
+            if let Some(using) = &mut using {
+                self.resolver()?.row_expression(
+                    &old.table,
+                    "transform expression",
+                    using,
+                    &table.columns[place],
+                )?;
+            }
+            retyped = Some((place, using));
         }
+        self.resolver()?.table(table)?;
         let (oid, copies) = (self.catalog.allocate_oid(), self.catalog.allocate_oid());
         let successor = Successor { oid, table: Rc::new(table.clone()), retyped, copies };
         let is_possible = self.can_succeed(&old.table, &successor)?;
@@ -99,14 +108,8 @@ impl Editor<'_> {
         };
         let added = new.columns.iter().skip(old.columns.len()).flat_map(|column| &column.default);
         let using = successor.retyped.iter().flat_map(|(_, using)| using);
-        let is_users_name = |parts: Vec<String>| {
-            catalog.objects().any(|object| match object {
-                Object::Routine(routine) => parts.last() == Some(&routine.name),
-                other => parts.last().is_some_and(|name| name == other.identity().2),
-            })
-        };
         Ok(values.iter().enumerate().all(is_computable)
-            && !added.chain(using).flat_map(|text| names_in(text)).any(is_users_name)
+            && !added.chain(using).any(|sql| !sql.foundations().is_empty() || sql.extensions().next().is_some())
             && self.tasks.is_empty()
             && old.indexes.iter().all(|index| index.ready)
             && (old.successor.is_none() || matches!(self.rewriting, Rewriting::Finishing(_)))

@@ -7,10 +7,11 @@ use parser::{
     Name, Syntax, ast, boolean_option, literal_text, refuse, required, strings, syntax_error, text_option,
     unpack,
 };
-use planner::bind::{Binder, language_named};
+use planner::bind::language_named;
 use types::{Category, Error, Result, Type, Volatility, code};
 
 use super::Editor;
+use super::text::draft;
 use crate::context::Context;
 use crate::execute::check_body;
 use crate::settings::{self, Settings};
@@ -92,8 +93,7 @@ impl Editor<'_> {
         };
         let ty = self.binder().type_name(required(&written.arg_type)?)?.0;
         refuse([(ty.element_or_self().category() == Category::Pseudo, "a parameter of a pseudo-type")])?;
-        let default =
-            written.defexpr.as_ref().map(|it| self.store_expression(it, routine.schema)).transpose()?;
+        let default = written.defexpr.as_deref().map(draft).transpose()?;
         let new = Parameter { name: written.name.clone(), ty, mode, default };
         // In SQL an output is no variable, so it may have the name of an input.
         let clashes = |old: &Parameter| {
@@ -282,38 +282,6 @@ impl Editor<'_> {
         })
     }
 
-    /// The objects whose stored text calls a routine. They are bound under the catalog from before the statement,
-    /// of which it may already have dropped a part.
-    pub(super) fn callers_of(&self, routine: &Routine) -> Vec<Object> {
-        let before = self.context.catalog();
-        let calls_it = |object: &&Object| {
-            let called = || Binder::new(self.context, &before).routines_called_by(object);
-            may_name(object, routine) && called().is_ok_and(|called| called.contains(&routine.oid))
-        };
-        before.objects().filter(calls_it).cloned().collect()
-    }
-
-    /// Refuses to let a new, renamed or moved routine change what the calls in stored text mean.
-    pub(super) fn check_stored_calls(&self, before: &catalog::Catalog) -> Result<()> {
-        let both = before.routines().chain(self.catalog.routines());
-        let changed: Vec<_> = both.filter(|it| before.get(it.oid) != self.catalog.get(it.oid)).collect();
-        for old in before.objects().filter(|old| changed.iter().any(|routine| may_name(old, routine))) {
-            let Some(new) = self.catalog.get(old.oid()) else { continue };
-            let was_called = Binder::new(self.context, before).routines_called_by(old)?;
-            let is_called = self.binder().routines_called_by(new);
-            let is_redefined = self.unchecked_routine == Some(old.oid());
-            // A function that is replaced may come to call others, which are then bound with it.
-            let is_replaced = self.unchecked_routine.is_some_and(|oid| was_called.contains(&oid));
-            if !is_redefined
-                && !is_called
-                    .is_ok_and(|called| is_replaced || called.iter().all(|oid| was_called.contains(oid)))
-            {
-                return Err(Error::unsupported("a change of the function that a view or a default calls"));
-            }
-        }
-        Ok(())
-    }
-
     /// Checks the body of a routine that has just been published. It may call itself, so it had to be there first.
     pub(super) fn check_new_body(&mut self) -> Result<()> {
         let Some(routine) = self.unchecked_routine.take().and_then(|oid| self.catalog.routine(oid)) else {
@@ -329,12 +297,6 @@ impl Editor<'_> {
             error
         })
     }
-}
-
-/// A quick test that spares most objects from being bound.
-fn may_name(object: &Object, routine: &Routine) -> bool {
-    let name = types::quote_identifier(&routine.name).trim_matches('"').to_ascii_lowercase();
-    object.clone().texts_mut().iter().any(|text| text.to_ascii_lowercase().contains(&name))
 }
 
 fn body_text(written: &ast::Node) -> Result<String> {

@@ -1,8 +1,8 @@
 //! Sequences, and the serial and identity columns that draw on them.
 
-use catalog::{Catalog, Generated, Object, Oid, PUBLIC_SCHEMA, Sequence, Table};
+use catalog::{Catalog, Generated, Object, Oid, Sequence, Table};
 use parser::{Name, ast, boolean_option, literal_text, required, unpack};
-use types::{Error, Result, Type, code, quote_identifier, quote_literal};
+use types::{Error, Result, Type, code};
 
 use super::Editor;
 use super::drop::{missing, object_name};
@@ -204,18 +204,11 @@ impl Editor<'_> {
         let sequence = self.new_sequence(table.schema, name, table.columns[place].ty, options)?;
         self.is_free(table.schema, &sequence.name, false)?;
         let column = &mut table.columns[place];
-        (column.default, column.generated, column.not_null) =
-            (Some(self.next_value_text(&sequence)), kind, true);
+        let name = catalog::Meaning::literal(&sequence.oid.into(), Type::REGCLASS);
+        let next_value = catalog::Sql::around("nextval(", name, "::regclass)");
+        (column.default, column.generated, column.not_null) = (Some(next_value), kind, true);
         self.catalog.put(Sequence { owner: Some((table.oid, place)), ..sequence });
         Ok(())
-    }
-
-    pub(super) fn next_value_text(&self, sequence: &Sequence) -> String {
-        let mut name = quote_identifier(&sequence.name);
-        if sequence.schema != PUBLIC_SCHEMA {
-            name = format!("{}.{name}", quote_identifier(self.catalog.schema_name(sequence.schema)));
-        }
-        format!("nextval({}::regclass)", quote_literal(&name))
     }
 
     pub(super) fn alter_identity(

@@ -7,6 +7,7 @@ use planner::plan::Program;
 use transaction::Transaction;
 use types::{Category, Error, NO_MODIFIER, Result, Type, Value, code};
 
+use super::text::draft;
 use super::{Editor, check_storage_options, task};
 use crate::client::Completion;
 use crate::context::Context;
@@ -132,16 +133,11 @@ impl Editor<'_> {
                 }
                 (ConstrNull | ConstrAttrNotDeferrable | ConstrAttrImmediate, _) => {}
                 (ConstrNotnull, _) => column.not_null = true,
-                (ConstrDefault, _) => {
-                    column.default =
-                        Some(self.store_expression(required(&constraint.raw_expr)?, table.schema)?)
-                }
+                (ConstrDefault, _) => column.default = Some(draft(required(&constraint.raw_expr)?)?),
                 (ConstrGenerated, _) => {
                     refuse([(constraint.generated_kind != "s", "a virtual generated column")])?;
-                    (column.default, column.generated) = (
-                        Some(self.store_expression(required(&constraint.raw_expr)?, table.schema)?),
-                        Generated::Stored,
-                    );
+                    (column.default, column.generated) =
+                        (Some(draft(required(&constraint.raw_expr)?)?), Generated::Stored);
                 }
                 (ConstrIdentity, _) => {
                     self.number_from_sequence(table, place, identity_kind(constraint), &constraint.options)?

@@ -1,6 +1,6 @@
 //! CREATE DATABASE … TEMPLATE: a copy of another database as it is at one snapshot, made in one commit.
 //!
-//! Oids are unique in the cluster, so every object of the copy gets a new one. Stored SQL goes by names, and stays as it is.
+//! Oids are unique in the cluster, so every object of the copy gets a new one.
 
 use std::collections::BTreeMap;
 use std::rc::Rc;
@@ -47,6 +47,12 @@ impl Editor<'_> {
             contents.put(object);
         }
         let new = renumbering.new;
+        // Stored SQL may also name system tables and roles, which keep their oids.
+        for mut object in contents.objects().filter(|it| !it.sql().is_empty()).cloned().collect::<Vec<_>>() {
+            let renumber = &mut |oid: &mut Oid| *oid = *new.get(oid).unwrap_or(oid);
+            object.sql_mut().into_iter().for_each(|sql| sql.renumber(renumber));
+            contents.put(object);
+        }
         self.copy_rights(&source, &new);
         self.elsewhere.add(&Catalog::empty(copy), &contents);
         self.publish().await?;
@@ -171,7 +177,6 @@ impl Renumbering<'_> {
             Object::View(view) => {
                 let view = Rc::make_mut(view);
                 self.oids([&mut view.oid, &mut view.schema]);
-                self.oids(view.sources.iter_mut().map(|source| &mut source.oid));
                 self.columns(&mut view.columns);
             }
             Object::Sequence(sequence) => {

@@ -71,6 +71,8 @@ impl Editor<'_> {
         }
         let Some(own) = catalog.temporary_schema else { return Ok(()) };
         let is_own = |oid: Oid| catalog.get(oid).is_some_and(|object| object.identity().1 == own);
+        let own_indexes = || catalog.tables().filter(|it| it.schema == own).flat_map(|it| &it.indexes);
+        let is_own_index = |oid: Oid| !catalog.exists(oid) && own_indexes().any(|index| index.oid == oid);
         for new in catalog.objects().filter(|new| before.get(new.oid()) != Some(new)) {
             let is_temporary = is_own(new.oid());
             if let Object::Table(table) = new
@@ -78,8 +80,8 @@ impl Editor<'_> {
             {
                 return Err(invalid("constraints cannot join a temporary table and a permanent one"));
             }
-            let mentions_one = || new.clone().texts_mut().iter().any(|text| text.contains(TEMPORARY_SCHEMA));
-            let depends = !is_temporary && (foundations(new).into_iter().any(is_own) || mentions_one());
+            let mut foundations = foundations(new).into_iter().chain(new.named_in_sql());
+            let depends = !is_temporary && foundations.any(|oid| is_own(oid) || is_own_index(oid));
             refuse([(depends, "a permanent object that depends on a temporary one")])?;
         }
         Ok(())
@@ -142,7 +144,7 @@ pub fn remove_schema(transaction: &Transaction, catalog: &Catalog, schema: Oid) 
     difference.write(transaction)
 }
 
-/// The objects that an object's definition names by oid, but for the parents of foreign keys.
+/// The objects that an object's definition names by oid, but for the parents of foreign keys and what is in its SQL.
 fn foundations(object: &Object) -> Vec<Oid> {
     let types =
         |columns: &[Column]| columns.iter().flat_map(Column::user_types).collect::<Vec<_>>().into_iter();
@@ -150,7 +152,7 @@ fn foundations(object: &Object) -> Vec<Oid> {
         Object::Table(table) => {
             types(&table.columns).chain(table.triggers.iter().map(|it| it.function)).collect()
         }
-        Object::View(view) => types(&view.columns).chain(view.sources.iter().map(|it| it.oid)).collect(),
+        Object::View(view) => types(&view.columns).collect(),
         Object::Type(ty) => types(ty.parts()).collect(),
         Object::Routine(routine) => routine.foundations().collect(),
         Object::Sequence(sequence) => sequence.owner.iter().map(|owner| owner.0).collect(),

@@ -1,72 +1,214 @@
-//! The SQL that the catalog keeps as text, and that is bound afresh at every use.
+//! What a change of schema does to stored SQL.
 //!
-//! Invariant: a name in it goes on meaning what it meant to its author. Whenever a search path, a
-//! rename or a newcomer would change that, the name is respelled. A view's relations are kept by oid.
+//! A statement writes drafts, which are resolved when it publishes them. From then on they go by oids and places, and
+//! are never edited. Only two things in them are still found by name: what the body of a function says, and the fields
+//! of a table's row type.
+//!
+//! Invariant: no change leaves stored SQL that cannot be bound, or an index whose entries would now be computed
+//! differently.
 
 use std::collections::BTreeSet;
+use std::rc::Rc;
 
-use catalog::{Catalog, Object, Oid};
-use parser::{ast, expression_text};
-use types::{Error, Result};
+use catalog::{Catalog, Conditions, Holder, Index, IndexMethod, Object, Oid, Sql, Table};
+use parser::{Syntax, ast, expression_text, parse_expression, refuse};
+use planner::bind::{Binder, Resolver, Subject};
+use planner::expression::{Expr, Op};
+use planner::plan::IndexLayout;
+use types::{Environment, Error, Result, Volatility};
 
-use super::Editor;
-use crate::system::keep_meaning;
+use super::{Editor, Task};
+use crate::system::Sight;
+
+pub(super) fn draft(expression: &ast::Node) -> Result<Sql> {
+    Ok(Sql::draft(&expression_text(expression)?))
+}
 
 impl Editor<'_> {
-    /// What the session wrote, as text for an object in `schema`.
-    pub(super) fn store(&self, text: &str, schema: Oid) -> Result<String> {
-        let (written, stored) = (self.context.search_path(), self.catalog.path_for_stored(schema));
-        keep_meaning(text, (&self.catalog, &written), (&self.catalog, &stored))
+    pub(super) fn resolver(&self) -> Result<Resolver<'_>> {
+        let settings = self.context.settings();
+        let path = self.context.search_path();
+        let schemas = path.iter().filter_map(|schema| self.catalog.schema_oid(schema).ok());
+        Ok(self.binder().resolver(Conditions {
+            search_path: schemas.filter(|&schema| !self.catalog.is_temporary(schema)).collect(),
+            time_zone: settings.get("timezone")?.to_owned(),
+            date_order: settings.styles.date_order,
+            time: self.context.transaction_time(),
+        }))
     }
 
-    pub(super) fn store_expression(&self, expression: &ast::Node, schema: Oid) -> Result<String> {
-        self.store(&expression_text(expression)?, schema)
-    }
-
-    /// Makes the text that was there `before` fit the edits so far, and binds all that they may have broken.
-    pub(super) fn settle_texts(&mut self, before: &Catalog) -> Result<()> {
-        let (old_names, new_names) = (full_names(before), full_names(&self.catalog));
-        let moved: Vec<_> = old_names.symmetric_difference(&new_names).cloned().collect();
-        for old in before.objects().filter(|_| !moved.is_empty()) {
-            let Some(mut new) = self.catalog.get(old.oid()).cloned() else { continue };
-            let paths =
-                [before.path_for_stored(old.identity().1), self.catalog.path_for_stored(new.identity().1)];
-            let is_at_risk = |text: &str| {
-                moved
-                    .iter()
-                    .any(|(oid, _, name)| *oid == old.oid() || text.to_ascii_lowercase().contains(name))
-            };
-            let (mut old, mut has_changed) = (old.clone(), false);
-            let known = old.texts_mut();
-            for text in new.texts_mut().into_iter().filter(|text| is_at_risk(text) && known.contains(text)) {
-                let kept = keep_meaning(text, (before, &paths[0]), (&self.catalog, &paths[1]))?;
-                has_changed |= std::mem::replace(text, kept) != *text;
-            }
-            if has_changed {
-                self.catalog.put(new);
+    /// Makes drafts again of the expressions that concern a column whose type is about to change. As in PostgreSQL,
+    /// their literals keep their types, and their functions and operators are chosen anew.
+    pub(super) fn redraft_around(&self, table: &mut Table, place: usize) -> Result<()> {
+        let (old, binder) = (table.clone(), self.binder());
+        for ((holder, known), sql) in old.sql().zip(table.sql_mut()) {
+            let subject =
+                if let Holder::Trigger(_) = holder { Subject::Trigger(&old) } else { Subject::Table(&old) };
+            if holder == Holder::Default(place) || known.names_column(place) {
+                *sql = Sql::draft(&binder.print_with_types(known, subject));
             }
         }
-        let is_changed = |oid| before.get(oid) != self.catalog.get(oid);
-        for view in
-            self.catalog.views().filter(|view| view.sources.iter().any(|source| is_changed(source.oid)))
+        // A default that is a bare string was read as the old type, and is cast from that.
+        if let Some(sql) = &mut table.columns[place].default
+            && let Some(Syntax::AConst(ast::AConst { val: Some(ast::a_const::Val::Sval(_)), .. })) =
+                parse_expression(&sql.text)?.node
         {
-            let broken =
-                |why: Error| Error::unsupported("a change that breaks a view").with_detail(&why.message);
-            self.binder().check_stored(&Object::View(view.clone())).map_err(broken)?;
+            let old_type = Sight::of(self.context).name_for_cast(old.columns[place].ty);
+            *sql = Sql::draft(&format!("{}::{old_type}", sql.text));
         }
+        Ok(())
+    }
+
+    /// Resolves the statement's drafts, and keeps this module's invariant.
+    pub(super) fn settle_sql(&mut self, before: &Catalog) -> Result<()> {
+        let has_draft = |object: &&Object| object.sql().iter().any(|(_, sql)| sql.is_draft());
+        for mut object in self.catalog.objects().filter(has_draft).cloned().collect::<Vec<_>>() {
+            self.resolver()?.object(&mut object)?;
+            self.catalog.put(object);
+        }
+        for oid in affected(before, &self.catalog) {
+            let Some(object) = self.catalog.get(oid).cloned() else { continue };
+            self.check_sound(before, &object)?;
+            if let (Some(Object::Table(old)), Object::Table(new)) = (before.get(oid), &object) {
+                self.refill_changed_indexes(before, old, new)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn check_sound(&self, before: &Catalog, object: &Object) -> Result<()> {
+        // Anybody could otherwise keep an owner from changing what is hers.
+        let schema = object.identity().1;
+        if self.catalog.is_temporary(schema) && self.catalog.temporary_schema != Some(schema) {
+            return Ok(());
+        }
+        let has = |catalog: &Catalog, oid: Oid| {
+            catalog.exists(oid)
+                || catalog.tables().flat_map(|table| &table.indexes).any(|index| index.oid == oid)
+        };
+        let dangles =
+            object.named_in_sql().into_iter().any(|oid| !has(&self.catalog, oid) && has(before, oid));
+        refuse([(dangles, "dropping what a default, constraint, index or view names")])?;
+        let faults = self.binder().faults(object);
+        let old = before.get(object.oid()).filter(|_| !faults.is_empty());
+        let known = old.map(|old| Binder::new(self.context, before).faults(old)).unwrap_or_default();
+        match faults.into_iter().find(|(holder, _)| known.iter().all(|known| known.0 != *holder)) {
+            None => Ok(()),
+            Some((holder, why)) if object.sql().iter().all(|(own, _)| *own != holder) => Err(why),
+            Some((_, why)) => {
+                let error = Error::unsupported(format_args!("a change that breaks {}", object.description()));
+                Err(error.with_detail(&why.message))
+            }
+        }
+    }
+
+    fn refill_changed_indexes(&mut self, before: &Catalog, old: &Rc<Table>, new: &Rc<Table>) -> Result<()> {
+        let may_vary =
+            |index: &Index| index.sql().any(|sql| sql.names_row() || !sql.foundations().is_empty());
+        if !new.indexes.iter().any(may_vary) {
+            return Ok(());
+        }
+        let (was, is) = (Binder::new(self.context, before).layout(old)?, self.binder().layout(new)?);
+        let is_relabelled = |oid| {
+            let [old, new] =
+                [before, &self.catalog].map(|it| it.user_type(oid).map_or(&[][..], |it| it.labels()));
+            old.iter().any(|label| !new.contains(label))
+        };
+        let has_changed = |(index, layout): &(&Index, &IndexLayout)| {
+            let kept = old.indexes.iter().position(|known| known.storage == index.storage);
+            kept.is_some_and(|place| {
+                may_vary(index) && !are_alike(&was.indexes[place], layout, &is_relabelled)
+            })
+        };
         let changed: Vec<_> =
-            self.catalog.objects().filter(|object| is_changed(object.oid())).cloned().collect();
-        for object in changed {
-            self.catalog.put(self.binder().fix_moments(object)?);
+            new.indexes.iter().zip(&is.indexes).filter(has_changed).map(|it| it.0.oid).collect();
+        self.refill(new.oid, &changed)
+    }
+
+    /// Gives these indexes new storage, and has their entries computed again.
+    pub(super) fn refill(&mut self, table: Oid, indexes: &[Oid]) -> Result<()> {
+        let mut table = Table::clone(self.catalog.table(table));
+        let is_wanted = |index: &&mut Index| indexes.contains(&index.oid) && index.method != IndexMethod::Gin;
+        let tasks_before = self.tasks.len();
+        for index in table.indexes.iter_mut().filter(is_wanted) {
+            refuse([(!index.ready, "changing the meaning of an index that is being built")])?;
+            index.storage = self.catalog.allocate_oid();
+            self.tasks.push(Task::Fill { table: table.oid, index: index.oid });
+        }
+        if self.tasks.len() > tasks_before {
+            self.catalog.put(table);
         }
         Ok(())
     }
 }
 
-/// Each object's oid, schema, and name in lower case.
-fn full_names(catalog: &Catalog) -> BTreeSet<(Oid, String, String)> {
-    let identities = catalog.objects().map(Object::identity);
-    identities
-        .map(|(oid, schema, name)| (oid, catalog.schema_name(schema).into(), name.to_ascii_lowercase()))
-        .collect()
+/// The objects that have changed, and those whose SQL may be bound differently for that.
+fn affected(before: &Catalog, after: &Catalog) -> BTreeSet<Oid> {
+    let objects = before.objects().chain(after.objects()).filter(|object| !object.is_shared());
+    let mut found: BTreeSet<_> =
+        objects.map(Object::oid).filter(|&oid| before.get(oid) != after.get(oid)).collect();
+    if found.is_empty() {
+        return found;
+    }
+    let routine_names: BTreeSet<_> =
+        found.iter().filter_map(|&oid| Some(&after.routine(oid)?.name)).collect();
+    let mut users = Vec::new();
+    for object in after.objects() {
+        let mut foundations = object.named_in_sql();
+        if let Object::Routine(routine) = object {
+            foundations.extend(routine.foundations());
+        }
+        // The body of a function may name anything, and any new function may be a rival to it.
+        let has_bodies = |holder: Holder| match (object, holder) {
+            (Object::Table(table), Holder::Default(place)) => {
+                table.columns[place].generated == catalog::Generated::Stored
+            }
+            (_, holder) => !matches!(holder, Holder::Query | Holder::Default(_)),
+        };
+        let is_rivalled = |oid: Oid| after.routine(oid).is_some_and(|it| routine_names.contains(&it.name));
+        if object
+            .sql()
+            .iter()
+            .any(|(holder, sql)| sql.routines().any(|it| has_bodies(*holder) || is_rivalled(it)))
+        {
+            found.insert(object.oid());
+        }
+        users.extend(foundations.into_iter().map(|foundation| (foundation, object.oid())));
+    }
+    while let Some(&(_, user)) =
+        governor::paced(&users).find(|(it, user)| found.contains(it) && !found.contains(user))
+    {
+        found.insert(user);
+    }
+    found
+}
+
+/// Whether two forms of an index give every row the same entry. One that is broken gives none, and can wait.
+fn are_alike(old: &IndexLayout, new: &IndexLayout, is_relabelled: &dyn Fn(Oid) -> bool) -> bool {
+    new.predicate.iter().any(|it| matches!(it.op, Op::Broken(_)))
+        || old.collations == new.collations
+            && compute_alike(&old.keys, &new.keys, is_relabelled)
+            && compute_alike(&old.predicate, &new.predicate, is_relabelled)
+}
+
+fn compute_alike(old: &[Expr], new: &[Expr], is_relabelled: &dyn Fn(Oid) -> bool) -> bool {
+    let is_alike = |(old, new): (&Expr, &Expr)| {
+        let is_same_step = match (&old.op, &new.op) {
+            (Op::Constant(old), Op::Constant(new)) => old.is_identical(new),
+            (Op::Domain(_), Op::Domain(_)) => true,
+            (Op::Inline(old), Op::Inline(new)) => {
+                let [old_body, new_body] = [old, new].map(|it| std::slice::from_ref(&it.body));
+                old.routine.strict == new.routine.strict && compute_alike(old_body, new_body, is_relabelled)
+            }
+            (old, new) => old == new,
+        };
+        // Within a function that only claims to be immutable, a value may be turned into its label, or back.
+        let mut types = new.arguments.iter().chain([new]).filter_map(|it| it.ty.user_id());
+        let shows_label = new.op.volatility() != Volatility::Immutable && types.any(is_relabelled);
+        is_same_step
+            && !shows_label
+            && old.ty == new.ty
+            && compute_alike(&old.arguments, &new.arguments, is_relabelled)
+    };
+    old.len() == new.len() && governor::paced(old.iter().zip(new)).all(is_alike)
 }

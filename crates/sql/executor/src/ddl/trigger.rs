@@ -10,6 +10,7 @@ use types::{Error, Result, Type, code};
 
 use super::Editor;
 use super::drop::{depended_on, object_name};
+use super::text::draft;
 
 /// Bits of `CreateTrigStmt::timing` and `CreateTrigStmt::events`.
 const BEFORE: i32 = 2;
@@ -46,11 +47,7 @@ impl Editor<'_> {
             for_each_row: create.row,
             events: Event::ALL.into_iter().filter(|event| create.events & *event as i32 != 0).collect(),
             columns,
-            condition: create
-                .when_clause
-                .as_ref()
-                .map(|it| self.store_expression(it, table.schema))
-                .transpose()?,
+            condition: create.when_clause.as_deref().map(draft).transpose()?,
             enabled: true,
             comment: replaced.and_then(|old| old.comment),
         };

@@ -1,14 +1,16 @@
 //! Composite types and domains.
 
-use catalog::{Check, Column, Definition, Domain, DomainConstraint, Object, Oid, Table, UserType};
-use parser::{Name, ast, refuse, rename_column, required, syntax_error, unpack};
-use types::{Error, Result, code, quote_identifier};
+use catalog::{
+    Check, Column, Definition, Domain, DomainConstraint, Meaning, Object, Oid, Sql, Table, UserType,
+};
+use parser::{Name, ast, refuse, required, syntax_error, unpack};
+use types::{Error, Result, code};
 
 use super::constraint::add_check;
 use super::drop::missing;
 use super::table::check_column_type;
+use super::text::draft;
 use super::{Editor, Task};
-use crate::system::keep_meaning;
 
 impl Editor<'_> {
     pub(super) fn new_type(&mut self, name: Name, definition: Definition) -> Result<UserType> {
@@ -83,10 +85,7 @@ impl Editor<'_> {
                 ConstrDefault if domain.base.default.is_some() => {
                     return Err(syntax_error("multiple default expressions"));
                 }
-                ConstrDefault => {
-                    domain.base.default =
-                        Some(self.store_expression(required(&constraint.raw_expr)?, ty.schema)?)
-                }
+                ConstrDefault => domain.base.default = Some(draft(required(&constraint.raw_expr)?)?),
                 _ => self.add_domain_check(&ty, &mut domain, constraint)?,
             }
         }
@@ -112,7 +111,7 @@ impl Editor<'_> {
         } else {
             constraint.conname.clone()
         };
-        let expression = self.store_expression(required(&constraint.raw_expr)?, ty.schema)?;
+        let expression = draft(required(&constraint.raw_expr)?)?;
         add_check(
             &mut table,
             Check { oid: self.catalog.allocate_oid(), name, expression, validated: true, copied: None },
@@ -126,10 +125,7 @@ impl Editor<'_> {
         let mut domain = ty.domain().expect("it was found as a domain").clone();
         // The grammar names each form by a letter.
         match alter.subtype.as_str() {
-            "T" => {
-                domain.base.default =
-                    alter.def.as_deref().map(|it| self.store_expression(it, ty.schema)).transpose()?
-            }
+            "T" => domain.base.default = alter.def.as_deref().map(draft).transpose()?,
             "N" | "O" => domain.base.not_null = alter.subtype == "O",
             "C" => self.add_domain_check(&ty, &mut domain, unpack!(required(&alter.def)?, Constraint)?)?,
             _ if !domain.checks.iter().any(|check| check.name == alter.name) => {
@@ -143,10 +139,11 @@ impl Editor<'_> {
             "X" => domain.checks.retain(|check| check.name != alter.name),
             _ => {}
         }
-        let (oid, altered) =
+        let (oid, mut altered) =
             (ty.oid, Object::from(UserType { definition: Definition::Domain(Box::new(domain)), ..ty }));
         self.catalog.put(altered.clone());
-        self.catalog.put(self.binder().fix_moments(altered)?);
+        self.resolver()?.object(&mut altered)?;
+        self.catalog.put(altered);
         for mut table in self.catalog.tables().map(|table| Table::clone(table)).collect::<Vec<_>>() {
             let uses_it = |column: &Column| self.catalog.domains(column.domain).any(|(ty, _)| ty.oid == oid);
             let places: Vec<_> =
@@ -164,16 +161,12 @@ impl Editor<'_> {
         let old: Vec<_> =
             table.checks.extract_if(.., |check| check.copied.is_some_and(|it| it.column == place)).collect();
         let (column, mut wanted) = (&table.columns[place], Vec::new());
-        for (ty, domain) in self.catalog.domains(column.domain) {
-            let [from, to] = [ty.schema, table.schema].map(|schema| self.catalog.path_for_stored(schema));
+        for (_, domain) in self.catalog.domains(column.domain) {
             if domain.base.not_null {
                 // Unlike IS NOT NULL, this does not look into the fields of a record.
-                wanted.push((String::new(), format!("num_nulls({}) = 0", quote_identifier(&column.name))));
+                wanted.push((String::new(), Sql::around("num_nulls(", Meaning::Column(place), ") = 0")));
             }
-            for check in &domain.checks {
-                let text = keep_meaning(&check.expression, (&self.catalog, &from), (&self.catalog, &to))?;
-                wanted.push((check.name.clone(), rename_column(&text, Domain::VALUE, &column.name)?));
-            }
+            wanted.extend(domain.checks.iter().map(|it| (it.name.clone(), it.expression.moved(|_| place))));
         }
         for (name, expression) in wanted {
             let known = old.iter().find(|check| check.name == name && check.expression == expression);

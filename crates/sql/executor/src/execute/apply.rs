@@ -257,7 +257,9 @@ pub fn duplicate_key(layout: &Layout, index: usize, values: &[Value], context: &
     let (table, definition) = (&layout.table, &layout.table.indexes[index]);
     let name = |source: &KeySource| match source {
         KeySource::Column(place) => types::quote_identifier(&table.columns[*place].name),
-        KeySource::Expression(text) => text.clone(),
+        KeySource::Expression(sql) => {
+            crate::system::Sight::of(context).print(sql, planner::bind::Subject::Table(table))
+        }
     };
     let names: Vec<_> = definition.keys.iter().map(|key| name(&key.source)).collect();
     let keys = layout.indexes[index].keys.iter();

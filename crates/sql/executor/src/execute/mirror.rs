@@ -9,7 +9,6 @@
 use std::rc::Rc;
 
 use catalog::{Column, ColumnState, Successor, Table, corrupt};
-use parser::parse_expression;
 use planner::bind::Binder;
 use planner::expression::Expr;
 use planner::plan::Layout;
@@ -48,7 +47,7 @@ pub fn successor_values(binder: &Binder, table: &Table, successor: &Successor) -
     if let Some((place, using)) = &successor.retyped {
         let mut binder = binder.over_table(table);
         let value = match using {
-            Some(using) => binder.row_expression("transform expression", &parse_expression(using)?)?,
+            Some(using) => binder.stored_expression("transform expression", using)?,
             None => values[*place].clone(),
         };
         values[*place] = binder.assign(value, &successor.table.columns[*place])?;

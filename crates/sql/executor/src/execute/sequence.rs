@@ -221,7 +221,13 @@ pub(super) fn foresee_keys(context: &Context, version: Epoch, layout: &Layout, r
             serials.set_aside.push((sequence.incarnation, Block { range, ..stock.block.get() }));
             values.push(value);
         }
-        let index = IndexLayout { storage, keys: Vec::new(), collations: Vec::new(), predicate: Vec::new() };
+        let index = IndexLayout {
+            storage,
+            keys: Vec::new(),
+            collations: Vec::new(),
+            predicate: Vec::new(),
+            settings: None,
+        };
         keys.extend(values.into_iter().map(|value| index.key([&Value::Int(value)], &mut scratch)));
     }
     keys

@@ -74,14 +74,15 @@ impl Sight<'_> {
             "pg_get_userbyid" => {
                 self.role_name(oid()).unwrap_or_else(|| format!("unknown (OID={})", oid())).into()
             }
+            "pg_get_expr" if says_yes => super::definitions::unenclosed(arguments[0].text()).into(),
             "pg_get_expr" => arguments[0].clone(),
             "pg_get_indexdef" => {
                 self.describe_index(oid(), arguments.get(1).map_or(0, Value::int), says_yes).into()
             }
             "pg_get_constraintdef"
-                if let Some((ty, check)) = self.domain_checks().find(|it| it.1.oid == oid()) =>
+                if let Some((_, check)) = self.domain_checks().find(|it| it.1.oid == oid()) =>
             {
-                format!("CHECK ({})", self.domain_condition(ty, check, says_yes)).into()
+                format!("CHECK ({})", self.domain_condition(check, says_yes)).into()
             }
             "pg_get_constraintdef" => self
                 .constraints()

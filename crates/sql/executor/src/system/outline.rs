@@ -89,8 +89,7 @@ impl Constraint<'_> {
             Rule::Key(index) => index.columns().unwrap_or_default(),
             Rule::Foreign(key) => key.columns.clone(),
             Rule::Check(check) => {
-                let mentioned = super::definitions::mentions(&check.expression).columns;
-                let columns = self.table.visible().filter(|(_, column)| mentioned.contains(&column.name));
+                let columns = self.table.visible().filter(|(place, _)| check.expression.names_column(*place));
                 columns.map(|(place, _)| place).collect()
             }
         }
@@ -209,9 +208,10 @@ impl Sight<'_> {
         (1..).zip(columns).collect()
     }
 
-    fn type_of(&self, table: &Table, expression: &str) -> types::Result<Type> {
-        let mut binder = planner::bind::Binder::new(self.context, &self.catalog).over_table(table);
-        Ok(binder.row_expression("index expression", &parser::parse_expression(expression)?)?.ty)
+    fn type_of(&self, table: &Table, expression: &catalog::Sql) -> types::Result<Type> {
+        let mut binder =
+            planner::bind::Binder::new(self.context, &self.catalog).unrestricted().over_table(table);
+        Ok(binder.stored_expression("index expression", expression)?.ty)
     }
 
     pub(super) fn constraints(&self) -> impl Iterator<Item = Constraint<'_>> {

@@ -3,22 +3,22 @@
 use std::collections::BTreeSet;
 
 use catalog::*;
+use planner::bind::Subject;
 use types::{Category, Collation, Extension, Type, Value};
 
-use super::definitions::mentions;
 use super::names::PROCEDURES;
 use super::outline::{Relation, Rule, action_names, array_element};
 use super::routines::{PG_PROC, PG_TRIGGER, pg_language};
-use super::{PG_CATALOG, Rows, Sight, relation_oid, row};
+use super::{PG_CATALOG, Rows, Sight, row};
 
 pub const PG_TYPE: Oid = 1247;
 pub const PG_CLASS: Oid = 1259;
 pub const PG_NAMESPACE: Oid = 2615;
-const PG_ATTRDEF: Oid = 2604;
-const PG_CONSTRAINT: Oid = 2606;
-const PG_REWRITE: Oid = 2618;
+pub const PG_ATTRDEF: Oid = 2604;
+pub const PG_CONSTRAINT: Oid = 2606;
+pub const PG_REWRITE: Oid = 2618;
 
-const PG_EXTENSION: Oid = 3079;
+pub const PG_EXTENSION: Oid = 3079;
 const PLPGSQL_EXTENSION: Oid = 13_500;
 const HEAP: Oid = 2;
 const BTREE: Oid = 403;
@@ -71,7 +71,7 @@ impl Sight<'_> {
                 self.pg_constraint(rows);
                 for (ty, check) in self.domain_checks() {
                     row!(rows; oid: check.oid, conname: check.name.as_str(), connamespace: ty.schema, contype: "c",
-                        contypid: ty.oid, connoinherit: false, conbin: self.domain_condition(ty, check, false));
+                        contypid: ty.oid, connoinherit: false, conbin: self.domain_condition(check, false));
                 }
             }
             "pg_extension" => {
@@ -95,9 +95,10 @@ impl Sight<'_> {
                 self.pg_depend(rows);
                 self.pg_depend_of_parts(rows);
                 self.pg_depend_on_types(rows);
+                self.pg_depend_of_sql(rows);
             }
             "pg_enum" => self.pg_enum(rows),
-            "pg_index" => self.indexes().for_each(|(table, index)| pg_index(table, index, rows)),
+            "pg_index" => self.indexes().for_each(|(table, index)| pg_index(self, table, index, rows)),
             "pg_range" => {
                 for [subtype, range, multirange] in Type::RANGES.map(|family| family.map(Type::oid)) {
                     row!(rows; rngtypid: range, rngsubtype: subtype, rngmultitypid: multirange);
@@ -229,7 +230,7 @@ impl Sight<'_> {
         }
     }
 
-    fn defaults(&self) -> impl Iterator<Item = (Oid, &Table, usize)> {
+    pub(super) fn defaults(&self) -> impl Iterator<Item = (Oid, &Table, usize)> {
         let columns =
             self.catalog.tables().flat_map(|table| table.visible().map(move |column| (table, column)));
         let with_default =
@@ -271,60 +272,9 @@ impl Sight<'_> {
         }
         for (oid, table, place) in self.defaults() {
             depend(PG_ATTRDEF, oid, table.oid, table.attribute_number(place), "a");
-            for (_, name, _) in mentions(table.columns[place].default.as_deref().unwrap_or_default()).classes
-            {
-                let sequence =
-                    relation_oid(&self.catalog, &self.catalog.path_for_stored(table.schema), &name);
-                sequence.into_iter().for_each(|sequence| depend(PG_ATTRDEF, oid, sequence, 0, "n"));
-            }
         }
         for view in self.catalog.views() {
             depend(PG_REWRITE, view.oid, view.oid, 0, "i");
-            let sources = BTreeSet::from_iter(view.sources.iter().map(|source| source.oid));
-            sources.into_iter().for_each(|source| depend(PG_REWRITE, view.oid, source, 0, "n"));
-        }
-        // pg_dump orders functions before all tables and views, and so needs to hear only of the exceptions.
-        for routine in self.catalog.routines() {
-            routine.row_of.into_iter().for_each(|relation| depend(PG_PROC, routine.oid, relation, 0, "n"));
-        }
-        self.depend_on_routines(rows);
-    }
-
-    /// pg_dump orders types by name, unless one is made of another or needs a function.
-    fn pg_depend_on_types(&self, rows: &mut Rows) {
-        let mut depend = |(class, oid): (Oid, Oid), (on_class, on): (Oid, Oid)| {
-            row!(rows; classid: class, objid: oid, refclassid: on_class, refobjid: on, deptype: "n");
-        };
-        let binder = planner::bind::Binder::new(self.context, &self.catalog);
-        for ty in self.catalog.user_types() {
-            for part in
-                ty.parts().iter().flat_map(Column::user_types).filter_map(|oid| self.catalog.user_type(oid))
-            {
-                depend((PG_TYPE, ty.type_oid()), (PG_TYPE, part.type_oid()));
-            }
-            for called in binder.routines_called_by(&ty.clone().into()).unwrap_or_default() {
-                depend((PG_TYPE, ty.type_oid()), (PG_PROC, called));
-            }
-        }
-        for routine in self.catalog.routines() {
-            let relations = routine
-                .foundations()
-                .filter(|&oid| Some(oid) != routine.row_of && self.catalog.user_type(oid).is_none());
-            relations.for_each(|relation| depend((PG_PROC, routine.oid), (PG_CLASS, relation)));
-        }
-    }
-    /// What views, and the defaults of parameters, call.
-    fn depend_on_routines(&self, rows: &mut Rows) {
-        let binder = planner::bind::Binder::new(self.context, &self.catalog);
-        for object in self.catalog.objects().filter(|_| self.catalog.routines().next().is_some()) {
-            let class = match object {
-                Object::View(_) => PG_REWRITE,
-                Object::Routine(_) => PG_PROC,
-                _ => continue,
-            };
-            for called in BTreeSet::from_iter(binder.routines_called_by(object).unwrap_or_default()) {
-                row!(rows; classid: class, objid: object.oid(), refclassid: PG_PROC, refobjid: called, deptype: "n");
-            }
         }
     }
 
@@ -418,7 +368,8 @@ impl Sight<'_> {
 
     fn pg_type_of_domain(&self, ty: &UserType, rows: &mut Rows) {
         let Some(Domain { base, .. }) = ty.domain() else { return };
-        let default = base.default.as_ref().map(|text| self.value_definition(text, base.ty, ty.schema));
+        let default =
+            base.default.as_ref().map(|text| self.value_definition(text, base.ty, Subject::Nothing));
         row!(rows; oid: ty.oid, typname: ty.name.as_str(), typnamespace: ty.schema, typowner: self.owner(ty.oid),
             typtype: "d", typlen: base.ty.length(), typstorage: storage(base.ty), typbyval: (1..=8).contains(&base.ty.length()),
             typcategory: char::from(base.ty.category() as u8).to_string(), typnotnull: base.not_null,
@@ -453,14 +404,14 @@ impl Sight<'_> {
     }
 }
 
-fn pg_index(table: &Table, index: &Index, rows: &mut Rows) {
+fn pg_index(sight: &Sight, table: &Table, index: &Index, rows: &mut Rows) {
     let (mut attributes, mut expressions) = (Vec::new(), Vec::new());
     for key in &index.keys {
         match &key.source {
             KeySource::Column(place) => attributes.push(table.attribute_number(*place)),
-            KeySource::Expression(text) => {
+            KeySource::Expression(sql) => {
                 attributes.push(0);
-                expressions.push(text.as_str());
+                expressions.push(sight.print(sql, Subject::Table(table)));
             }
         }
     }
@@ -478,7 +429,7 @@ fn pg_index(table: &Table, index: &Index, rows: &mut Rows) {
         indcollation: Value::from_iter(collations), indclass: each_key(operator_class),
         indoption: each_key(|key| u32::from(key.descending) | u32::from(key.nulls_first) << 1),
         indexprs: (!expressions.is_empty()).then(|| expressions.join(", ")),
-        indpred: index.predicate.as_ref().map(|text| format!("({text})")));
+        indpred: index.predicate.as_ref().map(|sql| sight.condition(table, sql, false)));
 }
 
 fn operator_class(key: &IndexKey) -> Oid {

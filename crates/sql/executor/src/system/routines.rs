@@ -2,7 +2,7 @@
 
 use catalog::{Event, FOUNDER, Language, Mode, Oid, Parameter, Privileges, Routine, Table, Timing, Trigger};
 use parser::{Name, Syntax, parse, split_identifiers, unpack};
-use planner::bind::Binder;
+use planner::bind::{Binder, Subject};
 use types::{Error, NO_MODIFIER, Result, Type, Value, Volatility, code, quote_identifier, quote_literal};
 
 use super::{Rows, Sight, row};
@@ -97,7 +97,7 @@ impl Sight<'_> {
         let arguments: Vec<u8> = trigger.arguments.iter().flat_map(|it| it.bytes().chain([0])).collect();
         row!(rows; oid: trigger.oid, tgrelid: table.oid, tgname: trigger.name.as_str(), tgfoid: trigger.function,
             tgtype: kind, tgenabled: if trigger.enabled { "O" } else { "D" }, tgargs: arguments,
-            tgnargs: trigger.arguments.len() as i64, tgqual: trigger.condition.as_deref(),
+            tgnargs: trigger.arguments.len() as i64, tgqual: self.trigger_condition(table, trigger),
             tgattr: Value::from_iter(trigger.columns.iter().map(|&place| table.attribute_number(place))));
     }
 
@@ -194,8 +194,8 @@ impl Sight<'_> {
         let name =
             if parameter.name.is_empty() { String::new() } else { quote_identifier(&parameter.name) + " " };
         let default = parameter.default.as_ref().filter(|_| with_default);
-        let default =
-            default.map(|it| format!(" DEFAULT {}", self.value_definition(it, parameter.ty, routine.schema)));
+        let default = default
+            .map(|it| format!(" DEFAULT {}", self.value_definition(it, parameter.ty, Subject::Nothing)));
         format!("{mode}{name}{}{}", self.format_type(parameter.ty, NO_MODIFIER), default.unwrap_or_default())
     }
 
@@ -248,7 +248,7 @@ impl Sight<'_> {
     }
 
     fn trigger_condition(&self, table: &Table, trigger: &Trigger) -> Option<String> {
-        trigger.condition.as_ref().map(|text| format!("({})", self.respell(text, table.schema, &[])))
+        trigger.condition.as_ref().map(|sql| format!("({})", self.print(sql, Subject::Trigger(table))))
     }
 
     fn trigger_action(&self, trigger: &Trigger) -> String {

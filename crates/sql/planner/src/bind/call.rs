@@ -381,6 +381,9 @@ impl Binder<'_> {
     /// CURRENT_DATE and the like.
     pub(super) fn keyword_function(&mut self, function: &ast::SqlValueFunction) -> Result<Expr> {
         use ast::SqlValueFunctionOp::*;
+        // Tools look for these in capitals.
+        let keyword = super::query::keyword_name(function.op());
+        self.note_edit(function.location, || super::resolve::Edit::Replace(keyword.to_uppercase()));
         let ty = match function.op() {
             SvfopCurrentDate => Type::DATE,
             SvfopCurrentTimestamp | SvfopCurrentTimestampN => Type::TIMESTAMPTZ,
@@ -401,7 +404,13 @@ impl Binder<'_> {
         refuse([(call.func_variadic, "VARIADIC")])?;
         let name = Name::from_nodes(&call.funcname)?;
         let missing = || Error::new(code::UNDEFINED_FUNCTION, format!("function {name} does not exist"));
-        self.may_be_built_in(name).then_some(name.name).ok_or_else(missing)
+        // The schema of an extension may have been renamed since.
+        let is_there = self.may_be_built_in(if self.is_resolved() { Name::bare(name.name) } else { name });
+        let is_systems = matches!(name.schema, Some("pg_catalog" | "information_schema"));
+        if !is_systems || Extension::providing(name.name).is_some() {
+            self.note(call.location, || catalog::Meaning::BuiltIn(name.name.into()));
+        }
+        is_there.then_some(name.name).ok_or_else(missing)
     }
 
     /// An extension's functions are there once it has been created, and are in its schema.

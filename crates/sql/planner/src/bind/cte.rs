@@ -87,6 +87,7 @@ impl Binder<'_> {
         columns: Option<Vec<Output>>,
     ) -> (usize, Slot) {
         let name = Text::from(definition.ctename.as_str());
+        self.note_anywhere(catalog::Meaning::WithQuery(definition.ctename.clone()));
         let (cte, generation) = (self.ctes.len(), self.new_slot(name.clone()));
         self.ctes.push(body);
         self.cte_names.push(CteName { name, cte, generation, columns });

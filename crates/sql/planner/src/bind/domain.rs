@@ -2,8 +2,8 @@
 
 use std::rc::Rc;
 
-use catalog::{Column, Domain, Object, Oid, Table, UserType};
-use parser::{Name, ast, parse_expression, refuse, syntax_error};
+use catalog::{Column, Domain, Meaning, Object, Oid, Table, UserType};
+use parser::{Name, ast, refuse, syntax_error};
 use types::{Function, Kind, Result, Type};
 
 use super::Binder;
@@ -17,6 +17,7 @@ impl Binder<'_> {
             return Ok(Column::new(name, ty, modifier));
         };
         refuse([(!written.array_bounds.is_empty(), "an array of a domain")])?;
+        self.note(written.location, || Meaning::Type(ty.oid));
         if !written.typmods.is_empty() {
             return Err(syntax_error(format!("type modifier is not allowed for type \"{}\"", ty.name)));
         }
@@ -33,7 +34,7 @@ impl Binder<'_> {
         }
         let name = Name::from_nodes(&written.names)?;
         let is_builtin = name.schema.is_none() && Type::from_name(name.name).is_some();
-        let found = self.find_type(name)?.filter(|_| !is_builtin);
+        let found = self.type_object(written)?.filter(|_| !is_builtin);
         Ok(self.catalog.domains(found.map(Object::oid)).next())
     }
 
@@ -59,11 +60,7 @@ impl Binder<'_> {
         // A check that casts to its own domain would be bound for ever.
         refuse([(self.stored_depth > MOST_NESTED_DOMAINS, "a domain whose checks use domains so deeply")])?;
         let mut binder = self.over_table(&as_table(ty, domain));
-        let bind = |check: &catalog::Check| {
-            let condition =
-                binder.row_expression("check constraint", &parse_expression(&check.expression)?)?;
-            Ok((check.name.clone(), binder.coerce_argument(condition, Type::BOOL, "CHECK")?))
-        };
+        let bind = |check: &catalog::Check| Ok((check.name.clone(), binder.check(&check.expression)?));
         domain.checks.iter().map(bind).collect()
     }
 

@@ -106,7 +106,7 @@ impl Binder<'_> {
                 }
             },
             Some(Val::Boolval(truth)) => Expr::constant(truth.boolval, Type::BOOL),
-            Some(Val::Sval(text)) => Expr::constant(text.sval.as_str(), Type::UNKNOWN),
+            Some(Val::Sval(text)) => self.string_literal(&text.sval, constant.location)?,
             Some(Val::Bsval(bits)) => {
                 Expr::constant(parse_text(Type::BIT, &bits.bsval, self.context)?, Type::BIT)
             }
@@ -114,11 +114,15 @@ impl Binder<'_> {
     }
 
     fn column_reference(&mut self, reference: &ast::ColumnRef) -> Result<Expr> {
-        match star_qualifier(reference)? {
+        if let Some(value) = self.resolved_column(reference)? {
+            return Ok(value);
+        }
+        let value = match star_qualifier(reference)? {
             Some(Some(name)) => self.record_variable(name).map_or_else(|| self.whole_row(name), Ok),
             Some(None) => Err(syntax_error("* is not allowed here")),
             None => self.column_or_variable(&strings(&reference.fields)?),
-        }
+        };
+        value.inspect(|value| self.note_column(reference, value))
     }
 
     fn parameter(&mut self, number: i32) -> Result<Expr> {
@@ -287,6 +291,7 @@ impl Binder<'_> {
                 }
                 _ => value,
             };
+            self.note_use([&value]);
         }
         Ok(value)
     }

@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use catalog::system;
-use catalog::{Column, ColumnState, Object, Privileges, View, ViewSource, undefined_relation};
+use catalog::{Column, ColumnState, Meaning, Object, Privileges, View, undefined_relation};
 use parser::{
     Name, Syntax, ast, malformed, parse, refuse, required, strings, syntax_error, unpack, unsupported,
 };
@@ -13,13 +13,14 @@ use super::collation::Derived;
 use super::expression::at;
 use super::lock::{Lockable, Use};
 use super::query::column_name;
+use super::resolve::Edit;
 use super::routine::named_results;
 use super::scope::{Allows, Relation, only_match, unqualified};
 use super::{Binder, Output, Query};
 use crate::plan::expression::{Expr, Op, Slot};
 use crate::plan::{Callee, JoinKind, Layout, Node, OutputColumn, Plan, SetCall};
 
-impl Binder<'_> {
+impl<'a> Binder<'a> {
     /// Joins `items`, and brings their names into this level.
     pub(super) fn from(&mut self, items: &[ast::Node]) -> Result<Plan> {
         let mut plan: Option<Plan> = None;
@@ -39,7 +40,7 @@ impl Binder<'_> {
         let earlier_uses = self.uses.len();
         let ((plan, mut relation), alias) = match required(&item.node)? {
             Syntax::JoinExpr(join) => return self.join(join),
-            Syntax::RangeVar(name) => (self.named_source(name).map_err(at(name.location))?, &name.alias),
+            Syntax::RangeVar(name) => (self.named_source(name)?, &None),
             Syntax::RangeFunction(function) => (self.function_source(function)?, &function.alias),
             Syntax::RangeSubselect(subselect) => {
                 let select = unpack!(required(&subselect.subquery)?, SelectStmt)?;
@@ -53,6 +54,12 @@ impl Binder<'_> {
         };
         if let Some(Syntax::RangeVar(written)) = &item.node {
             relation.home = self.home_of(written, &relation);
+            if self.is_noting()
+                && relation.home.is_some()
+                && self.level().relations.iter().any(|it| it.name == relation.name)
+            {
+                self.note_rival_source(written.location);
+            }
         }
         if relation.table.is_none() && !relation.is_constant {
             relation.lockable = Some(Lockable::of(&plan, self.uses[earlier_uses..].to_vec()));
@@ -75,14 +82,53 @@ impl Binder<'_> {
         Ok(Query { plan: query.plan.project(projected), outputs: query.outputs })
     }
 
+    /// The relation has its aliases.
     fn named_source(&mut self, written: &ast::RangeVar) -> Result<(Plan, Relation)> {
-        let name = Name::of(written);
-        let relation = |columns| Relation { name: name.name.into(), columns, ..Relation::default() };
-        if let Some(query) = self.cte_reference(name)? {
-            return Ok((query.plan, Relation { is_constant: true, ..relation(query.outputs) }));
+        let (name, resolved) = (Name::of(written), self.resolved_source(written));
+        if resolved.is_none()
+            && let Some(query) = self.cte_reference(name).map_err(at(written.location))?
+        {
+            let (name, columns) = (name.name.into(), query.outputs);
+            let relation = Relation { name, columns, is_constant: true, ..Relation::default() };
+            return Ok((query.plan, aliased(relation, &written.alias)?));
         }
-        if let Some(table) = system::find(name, &self.search_path) {
-            let first = self.slots.len();
+        let mut former = self.within.iter().flat_map(|within| &within.former_sources);
+        let former = former.find(|source| source.written == name.to_string()).cloned();
+        let known = resolved
+            .as_ref()
+            .map(|it| (it.oid, &it.columns))
+            .or(former.as_ref().map(|it| (it.oid, &it.columns)));
+        let looked_up = || {
+            let object = self.catalog.find(name, &self.search_path).filter(|it| it.identity().2 == name.name);
+            system::find(name, &self.search_path).map(|table| table.oid).or(object.map(Object::oid))
+        };
+        let oid = known.map(|known| known.0).or_else(|| looked_up().filter(|_| !self.is_resolved()));
+        let oid = oid.ok_or_else(|| undefined_relation(name)).map_err(at(written.location))?;
+        let (plan, mut relation, columns) = self.relation_by_oid(oid, name).map_err(at(written.location))?;
+        // A view knows the columns by the names that they had for it, and knows none that came later.
+        if let Some((_, names)) = known.filter(|_| !columns.is_empty()) {
+            let places = (0..columns.len()).filter(|&place| columns[place].state == ColumnState::Visible);
+            for (place, column) in places.zip(std::mem::take(&mut relation.columns)) {
+                match names.get(place) {
+                    Some(name) => relation.columns.push(Output { name: name.as_str().into(), ..column }),
+                    None => relation.later_columns.push(column),
+                }
+            }
+        }
+        let relation = match resolved.filter(|_| !columns.is_empty()) {
+            Some(source) => Relation { name: source.name.as_str().into(), ..relation },
+            None => aliased(relation, &written.alias)?,
+        };
+        self.note_source(written, oid, columns, &relation);
+        Ok((plan, relation))
+    }
+
+    /// Also returns the columns of a table or a view.
+    fn relation_by_oid(&mut self, oid: u32, name: Name) -> Result<(Plan, Relation, &'a [Column])> {
+        let relation = |columns| Relation { name: name.name.into(), columns, ..Relation::default() };
+        let Some(object) = self.catalog.get(oid) else {
+            let table = system::TABLES.iter().find(|table| table.oid == oid);
+            let (table, first) = (table.ok_or_else(|| undefined_relation(name))?, self.slots.len());
             let column = |&(name, ty): &(&str, Type)| Output {
                 name: name.into(),
                 value: Expr::slot(self.new_slot(name), ty),
@@ -92,67 +138,28 @@ impl Binder<'_> {
                 .iter_mut()
                 .for_each(|slot| slot.collation = Derived::Implicit(types::Collation::C));
             let hidden_column = columns.pop_if(|last| last.name == "tableoid");
-            return Ok((
-                Plan::leaf(Node::System { table, first }),
-                Relation { hidden_column, ..relation(columns) },
-            ));
-        }
-        let frozen =
-            self.view_sources.iter().flatten().find(|source| source.written == name.to_string()).cloned();
-        let object = match &frozen {
-            Some(source) => self.catalog.get(source.oid),
-            None => {
-                self.catalog.find(name, &self.search_path).filter(|object| object.identity().2 == name.name)
-            }
+            let plan = Plan::leaf(Node::System { table, first });
+            return Ok((plan, Relation { hidden_column, ..relation(columns) }, &[]));
         };
-        object.into_iter().try_for_each(|object| self.require(Privileges::SELECT, object.oid()))?;
-        self.uses.extend(object.map(|object| Use { object: object.oid(), role: self.role }));
-        let (plan, mut relation, columns) = match object.ok_or_else(|| undefined_relation(name))? {
+        self.require(Privileges::SELECT, oid)?;
+        self.uses.push(Use { object: oid, role: self.role });
+        Ok(match object {
             Object::Table(table) => {
                 let (layout, first) = (self.layout(table)?, self.slots.len());
-                (
-                    Plan::scan(layout.clone(), first),
-                    self.table_relation(layout, name.name),
-                    &table.columns[..],
-                )
+                (Plan::scan(layout.clone(), first), self.table_relation(layout, name.name), &table.columns)
             }
             Object::View(view) => {
                 let query = self.view(view)?;
                 let row_type = Some(Type::composite(view.oid));
-                (query.plan, Relation { row_type, ..relation(query.outputs) }, &view.columns[..])
+                let field_names = Some(query.outputs.iter().map(|output| output.name.clone()).collect());
+                (query.plan, Relation { row_type, field_names, ..relation(query.outputs) }, &view.columns)
             }
             Object::Sequence(sequence) => {
                 let query = self.sequence_row(sequence.oid)?;
-                (query.plan, relation(query.outputs), &[][..])
+                (query.plan, relation(query.outputs), &[])
             }
             _ => return Err(undefined_relation(name)),
-        };
-        let places = (0..columns.len()).filter(|&place| columns[place].state == ColumnState::Visible);
-        match frozen {
-            Some(source) if !columns.is_empty() => {
-                for (place, column) in places.zip(std::mem::take(&mut relation.columns)) {
-                    match source.columns.get(place) {
-                        Some(name) => relation.columns.push(Output { name: name.as_str().into(), ..column }),
-                        None => relation.later_columns.push(column),
-                    }
-                }
-            }
-            Some(_) => {}
-            None => {
-                let slots = places
-                    .zip(&relation.columns)
-                    .filter_map(|(place, column)| Some((place, column.value.as_slot()?)));
-                let (oid, columns) = (
-                    object.map_or(0, Object::oid),
-                    columns.iter().map(|column| column.name.clone()).collect(),
-                );
-                self.sources.push((
-                    ViewSource { written: name.to_string(), oid, columns, used: Vec::new() },
-                    slots.collect(),
-                ));
-            }
-        }
-        Ok((plan, relation))
+        })
     }
 
     /// Gives each of a table's columns a slot.
@@ -188,16 +195,19 @@ impl Binder<'_> {
     }
 
     pub(super) fn view(&mut self, view: &View) -> Result<Query> {
-        let Some(Syntax::SelectStmt(select)) = parse(&view.query)?.pop() else { return Err(malformed()) };
-        let path = self.catalog.path_for_stored(view.schema);
-        let path = std::mem::replace(&mut self.search_path, path);
-        let sources = self.view_sources.replace(view.sources.clone());
-        let ctes = std::mem::take(&mut self.cte_names);
-        let role = self.role;
+        let Some(Syntax::SelectStmt(select)) = parse(&view.query.text)?.pop() else {
+            return Err(malformed());
+        };
+        // It sees nothing of the statement that uses it.
+        let outer: Vec<_> =
+            self.levels.iter_mut().map(|level| std::mem::take(&mut level.relations)).collect();
+        let (within, ctes, role) = (self.within.take(), std::mem::take(&mut self.cte_names), self.role);
         self.role = role.map(|_| self.catalog.owner(view.oid));
-        let query = self.select(&select);
-        (self.search_path, self.view_sources, self.cte_names, self.role) = (path, sources, ctes, role);
-        let mut query = self.materialize_outputs(query?)?;
+        self.enter(&view.query, 0);
+        let query = self.select(&select).and_then(|query| self.materialize_outputs(query));
+        (self.within, self.cte_names, self.role) = (within, ctes, role);
+        self.levels.iter_mut().zip(outer).for_each(|(level, relations)| level.relations = relations);
+        let mut query = query?;
         for (output, column) in query.outputs.iter_mut().zip(&view.columns) {
             output.name = column.name.as_str().into();
         }
@@ -236,6 +246,14 @@ impl Binder<'_> {
         }
         let alias = source.alias.as_ref().filter(|_| named.len() == 1).map(|alias| alias.aliasname.as_str());
         let mut relation = Relation { name: named[0].0.into(), is_constant: true, ..Relation::default() };
+        // Without an alias, it and its column would be renamed with the function.
+        if let ([(name, call)], None, false) = (&named[..], &source.alias, source.is_rowsfrom)
+            && matches!(call.op, Op::Routine(_) | Op::Inline(_))
+            && let Some(Ok(written)) =
+                unpack!(source.functions[0], List)?.items.first().map(|it| unpack!(it, FuncCall))
+        {
+            self.note_edit(written.location, || Edit::NameSource((*name).into()));
+        }
         let mut calls = Vec::new();
         for (name, call) in named {
             let results = match self.catalog.get(call.ty.composite_id().unwrap_or(0)).and_then(Object::fields)
@@ -405,6 +423,10 @@ impl Binder<'_> {
         let sides = [&relations[start..middle], &relations[middle..]]
             .map(|side| unqualified(side).cloned().collect::<Vec<_>>());
         let columns = self.join_columns(join, sides, &mut condition)?;
+        if let Some(alias) = join.alias.as_ref().filter(|alias| !alias.colnames.is_empty()) {
+            self.note_use(columns.iter().take(alias.colnames.len()).map(|column| &column.value));
+            self.note_anywhere(Meaning::Positions);
+        }
         let relations = &mut self.level().relations;
         if join.alias.is_some() {
             relations.truncate(start);
@@ -466,6 +488,7 @@ impl Binder<'_> {
                 found.ok_or_else(|| Error::new(code::UNDEFINED_COLUMN, missing()))
             };
             let mut pair = vec![find(left)?, find(right)?];
+            self.note_use(&pair);
             condition.push(self.operator("=", pair.clone())?);
             let ty = self.unify("JOIN/USING", pair.iter_mut().collect())?;
             let value = match join.jointype() {

@@ -5,14 +5,14 @@
 
 use std::rc::Rc;
 
-use catalog::{Language, Routine};
+use catalog::{Catalog, Language, Oid, Privileges, Routine};
 use parser::plpgsql::Precedence;
 use parser::{Syntax, parse};
-use types::{Collation, Volatility};
+use types::{Collation, Result, Volatility};
 
-use super::{Binder, Scope, Variable};
-use crate::plan::Node;
+use super::{BindContext, Binder, Scope, Variable};
 use crate::plan::expression::{Inline, Op};
+use crate::plan::{Layout, Node, Pinned, PinnedSettings, Statistics};
 
 /// Deeper calls, and so those of a function that calls itself, are made in the ordinary way.
 const MOST_NESTED_CALLS: usize = 4;
@@ -28,6 +28,27 @@ impl Binder<'_> {
         if !is_plain || self.stored_depth > MOST_NESTED_CALLS {
             return None;
         }
+        let Some(conditions) = &self.conditions else {
+            return self.inline_under(self.context, self.search_path.clone(), routine, collation);
+        };
+        let settings = &PinnedSettings::of(conditions).ok()?;
+        let context = &Pinned { session: self.context, settings, catalog: Some(self.catalog) };
+        let along = |more: &[Oid]| {
+            let path = self.catalog.path_of(conditions.search_path.iter().chain(more).copied());
+            self.inline_under(context, path, routine, collation)
+        };
+        // A dump is restored with an empty search path, which the author of the body did not reckon with.
+        let public = self.catalog.schema_oid("public").unwrap_or(routine.schema);
+        along(&[]).or_else(|| along(&[routine.schema, public]))
+    }
+
+    fn inline_under(
+        &self,
+        context: &dyn BindContext,
+        search_path: Rc<[String]>,
+        routine: &Rc<Routine>,
+        collation: Option<Collation>,
+    ) -> Option<Inline> {
         let [select @ Syntax::SelectStmt(_)] = &parse(&routine.body).ok()?[..] else { return None };
         let variables: Vec<_> = routine
             .inputs()
@@ -39,10 +60,11 @@ impl Binder<'_> {
                 numbered: variables.len(),
                 precedence: Precedence::Column,
             }),
-            search_path: self.search_path.clone(),
+            context,
+            search_path,
             callees: Rc::default(),
-            moments: None,
-            ..self.for_stored(routine.schema)
+            conditions: self.conditions.clone(),
+            ..self.for_stored()
         };
         let query = binder.statement(select).ok()?;
         let ([output], Node::Unit, []) = (&query.outputs[..], &query.plan.node, &binder.ctes[..]) else {
@@ -59,5 +81,27 @@ impl Binder<'_> {
         });
         self.callees.borrow_mut().append(&mut binder.callees.take());
         Some(Inline { routine: routine.clone(), body })
+    }
+}
+
+impl BindContext for Pinned<'_, dyn BindContext + '_> {
+    fn catalog(&self) -> Rc<Catalog> {
+        self.session.catalog()
+    }
+
+    fn search_path(&self) -> Rc<[String]> {
+        Rc::new([])
+    }
+
+    fn role(&self) -> Oid {
+        self.session.role()
+    }
+
+    fn require(&self, catalog: &Catalog, role: Oid, wanted: Privileges, object: Oid) -> Result<()> {
+        self.session.require(catalog, role, wanted, object)
+    }
+
+    fn statistics(&self, _: &Layout) -> Option<Rc<Statistics>> {
+        None
     }
 }

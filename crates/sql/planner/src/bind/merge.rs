@@ -37,7 +37,7 @@ impl Binder<'_> {
                 if clauses.iter().all(|it| it.is_for_matches) { JoinKind::Inner } else { JoinKind::Left };
             let rows = source.join(kind, Plan::scan(layout.clone(), first), condition);
             let write = Write { layout, first, action: Action::Merge(clauses) };
-            binder.note_triggers(&write);
+            binder.note_triggers(&write)?;
             Ok(Query { plan: rows.then(Node::Write(Box::new(write))), outputs: Vec::new() })
         })
     }

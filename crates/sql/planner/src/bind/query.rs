@@ -96,7 +96,7 @@ impl Binder<'_> {
 
     /// What `*`, `relation.*` or `(record).*` stands for.
     pub(super) fn star(&mut self, node: &ast::Node) -> Result<Option<Vec<Output>>> {
-        Ok(match required(&node.node)? {
+        let columns = match required(&node.node)? {
             Syntax::ColumnRef(reference) => match star_qualifier(reference)? {
                 Some(Some(name)) if let Some(record) = self.record_variable(name) => {
                     Some(self.fields(&record)?)
@@ -115,7 +115,11 @@ impl Binder<'_> {
                 Some(self.fields(&record)?)
             }
             _ => None,
-        })
+        };
+        if let (Some(columns), Ok(star)) = (&columns, unpack!(node, ColumnRef)) {
+            self.note_star(star, star_qualifier(star)?.flatten(), columns);
+        }
+        Ok(columns)
     }
 
     pub(super) fn targets(&mut self, targets: &[ast::Node]) -> Result<Vec<Output>> {
@@ -128,7 +132,12 @@ impl Binder<'_> {
                 continue;
             }
             let name = if target.name.is_empty() { column_name(node).0 } else { &target.name };
+            let names_before = self.names_noted();
             outputs.push(Output { name: name.into(), value: self.expression(node)? });
+            // It may be named after a function or a type, and would be renamed with that.
+            if target.name.is_empty() && name != "?column?" && self.names_noted() > names_before {
+                self.note_edit(target.location, || super::resolve::Edit::NameOutput(name.into()));
+            }
         }
         if outputs.len() > 1664 {
             return Err(Error::new(code::TOO_MANY_COLUMNS, "target lists can have at most 1664 entries"));
@@ -279,6 +288,14 @@ impl Binder<'_> {
             replace_computed(expr, &projected);
             expr.add_slots_to(&mut read);
         }
+        let shows_others = |(layout, first): &&(std::rc::Rc<crate::plan::Layout>, Slot)| {
+            layout
+                .slots(*first)
+                .any(|slot| determined.contains(&slot) && read.contains(&slot) && !keys.contains(&slot))
+        };
+        let tables =
+            level.relations.iter().filter_map(|relation| relation.table.as_ref()).filter(shows_others);
+        let needed_keys: Vec<_> = tables.map(|(layout, _)| layout.table.indexes[0].oid).collect();
         for &slot in read.intersection(inputs) {
             if !keys.contains(&slot) && !determined.contains(&slot) {
                 return Err(ungrouped(&self.slots[slot].name));
@@ -286,6 +303,7 @@ impl Binder<'_> {
             keys.extend((!keys.contains(&slot)).then_some(slot));
         }
         let aggregate = Node::Aggregate { keys, calls: std::mem::take(&mut level.aggregates) };
+        needed_keys.into_iter().for_each(|key| self.note_anywhere(catalog::Meaning::Key(key)));
         Ok(plan.project(projected).then(aggregate).filter(having.map_or_else(Vec::new, Expr::into_conjuncts)))
     }
 
@@ -532,7 +550,7 @@ pub fn column_name(node: &ast::Node) -> (&str, bool) {
     }
 }
 
-fn keyword_name(keyword: ast::SqlValueFunctionOp) -> &'static str {
+pub(super) fn keyword_name(keyword: ast::SqlValueFunctionOp) -> &'static str {
     use ast::SqlValueFunctionOp::*;
     match keyword {
         SvfopCurrentDate => "current_date",

@@ -2,8 +2,8 @@
 
 use std::rc::Rc;
 
-use catalog::{Catalog, Language, Object, Oid, Parameter, Privileges, Routine};
-use parser::{Name, ast, parse_expression, refuse, required, syntax_error, text_option, unpack};
+use catalog::{Catalog, Language, Meaning, Object, Parameter, Privileges, Routine};
+use parser::{Name, ast, refuse, required, syntax_error, text_option, unpack};
 use types::{Error, Function, NO_MODIFIER, Result, Text, Type, code};
 
 use super::operator::types_of;
@@ -23,7 +23,10 @@ impl Binder<'_> {
     /// A call of a user's function or procedure. `None` if the call means a built-in function, or nothing.
     pub(super) fn routine_call(&mut self, call: &ast::FuncCall, is_procedure: bool) -> Result<Option<Expr>> {
         let name = Name::from_nodes(&call.funcname)?;
-        let overloads = self.catalog.overloads(name, &self.search_path);
+        let overloads = match self.is_resolved() {
+            true => Vec::from_iter(self.resolved_routine(call)?.and_then(|oid| self.catalog.routine(oid))),
+            false => self.catalog.overloads(name, &self.search_path),
+        };
         if overloads.is_empty() || call.agg_star {
             return Ok(None);
         }
@@ -31,13 +34,19 @@ impl Binder<'_> {
         let (names, arguments) = self.named_arguments(&call.args)?;
         let candidates: Vec<_> = overloads.into_iter().filter_map(|it| Candidate::of(it, &names)).collect();
         let signatures: Vec<_> = candidates.iter().map(Candidate::types).collect();
-        let with_builtins =
-            name.schema.is_none() && self.may_be_built_in(name) && names.iter().all(Option::is_none);
+        let with_builtins = name.schema.is_none()
+            && !self.is_resolved()
+            && self.may_be_built_in(name)
+            && names.iter().all(Option::is_none);
         let chosen = Function::choose(name.name, with_builtins, &signatures, &types_of(&arguments))?;
         let Some(Candidate { routine, places }) = chosen.map(|place| &candidates[place]) else {
             let missing =
                 Error::new(code::UNDEFINED_FUNCTION, format!("function {name} has no such parameters"));
-            return if names.iter().any(Option::is_some) { Err(missing) } else { Ok(None) };
+            return if self.is_resolved() || names.iter().any(Option::is_some) {
+                Err(missing)
+            } else {
+                Ok(None)
+            };
         };
         let is_aggregate = call.over.is_some()
             || call.agg_distinct
@@ -45,6 +54,10 @@ impl Binder<'_> {
             || !call.agg_order.is_empty();
         if routine.is_procedure != is_procedure || is_aggregate {
             return Err(Error::new(code::WRONG_OBJECT_TYPE, format!("{name} is a {}", routine.kind())));
+        }
+        self.note(call.location, || Meaning::Routine(routine.oid));
+        if self.is_checking && self.is_resolved() {
+            self.check_unrivalled(routine, &names, &types_of(&arguments))?;
         }
         // Even within a view, it is the session's role that needs the right.
         if self.role.is_some() {
@@ -57,10 +70,21 @@ impl Binder<'_> {
                 self.coerce(given, parameter.ty).map(|it| Expr::null(it.ty))
             }
             Some(given) => self.coerce(given, parameter.ty),
-            None => self.default_argument(routine, parameter),
+            None => self.default_argument(parameter),
         };
         let arguments = given.into_iter().zip(routine.passed()).map(argument).collect::<Result<_>>()?;
         self.invoke(Rc::clone(routine), arguments).map(Some)
+    }
+
+    /// A dump says only the schema and the name of what stored SQL calls. That must be enough to find it again.
+    fn check_unrivalled(&self, routine: &Routine, names: &[Option<&str>], arguments: &[Type]) -> Result<()> {
+        let name =
+            Name { schema: Some(self.catalog.schema_name(routine.schema)), ..Name::bare(&routine.name) };
+        let rivals = self.catalog.overloads(name, &[]).into_iter().filter_map(|it| Candidate::of(it, names));
+        let (oids, signatures): (Vec<_>, Vec<_>) = rivals.map(|it| (it.routine.oid, it.types())).collect();
+        let chosen = Function::choose(name.name, false, &signatures, arguments).ok().flatten();
+        let is_rivalled = oids.len() > 1 && chosen.is_none_or(|place| oids[place] != routine.oid);
+        refuse([(is_rivalled, "an overload that fits a stored call as well as the function that it means")])
     }
 
     fn invoke(&mut self, routine: Rc<Routine>, arguments: Vec<Expr>) -> Result<Expr> {
@@ -96,9 +120,10 @@ impl Binder<'_> {
         Ok((names, arguments))
     }
 
-    pub(super) fn default_argument(&self, routine: &Routine, parameter: &Parameter) -> Result<Expr> {
-        let Some(text) = &parameter.default else { return Ok(Expr::null(parameter.ty)) };
-        let (mut binder, node) = (self.for_stored(routine.schema), parse_expression(text)?);
+    pub(super) fn default_argument(&self, parameter: &Parameter) -> Result<Expr> {
+        let Some(sql) = &parameter.default else { return Ok(Expr::null(parameter.ty)) };
+        let mut binder = self.for_stored();
+        let node = binder.enter_expression(sql)?;
         // One default could otherwise call for another without end.
         binder.is_in_default_argument = true;
         refuse([(self.is_in_default_argument, "a parameter's default that relies on another's")])?;
@@ -182,13 +207,6 @@ impl Binder<'_> {
     /// Whether anything that has been bound so far calls a volatile routine.
     pub fn calls_volatile(&self) -> bool {
         self.callees.borrow().iter().any(|routine| routine.is_volatile())
-    }
-
-    /// The routines that the stored text of an object calls.
-    pub fn routines_called_by(&self, object: &Object) -> Result<Vec<Oid>> {
-        let binder = Binder::new(self.context, self.catalog).unrestricted();
-        binder.check_stored(object)?;
-        Ok(binder.callees.take().iter().map(|routine| routine.oid).collect())
     }
 }
 

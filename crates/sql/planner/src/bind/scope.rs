@@ -55,6 +55,8 @@ pub struct Relation {
     pub hidden_column: Option<Output>,
     /// The type of its whole row, unless that is `record`.
     pub row_type: Option<Type>,
+    /// If it is a view: the names of its columns, which no alias changes in a whole row.
+    pub field_names: Option<Rc<[Text]>>,
     /// Its columns are shown through a join, and here only by their qualified names.
     pub qualified_only: bool,
     /// If it is a table: the table, and the slot of its first column.
@@ -76,6 +78,8 @@ pub struct Home {
     schema: Text,
     /// FROM has named it, as opposed to the search path.
     is_written: bool,
+    /// Where FROM names the relation.
+    pub location: i32,
 }
 
 impl Relation {
@@ -96,6 +100,7 @@ impl Relation {
             Some((layout, _)) => {
                 layout.table.visible().map(|(_, column)| column.name.as_str().into()).collect()
             }
+            _ if let Some(names) = &self.field_names => names.clone(),
             _ => columns().map(|column| column.name.clone()).collect(),
         };
         let values = columns().map(|column| column.value.clone()).collect();
@@ -180,7 +185,7 @@ impl Binder<'_> {
             }
             (None, None) => self.catalog.schema_name(found()?.identity().1),
         };
-        Some(Home { schema: schema.into(), is_written: name.schema.is_some() })
+        Some(Home { schema: schema.into(), is_written: name.schema.is_some(), location: written.location })
     }
 
     /// The temporary schema has two names.

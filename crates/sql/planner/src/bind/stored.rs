@@ -1,93 +1,120 @@
-//! The expressions and queries that the catalog keeps as text.
+//! Binds the expressions that the catalog keeps.
 
-use std::cell::RefCell;
-use std::collections::BTreeSet;
 use std::rc::Rc;
 
-use catalog::{Column, ColumnState, Generated, IndexKind, KeySource, Object, Table, ViewSource};
-use parser::{Syntax, ast, parse_expression, refuse};
+use catalog::{Column, ColumnState, Generated, Holder, Index, IndexKind, KeySource, Object, Oid, Sql, Table};
+use parser::{ast, malformed, refuse};
 use protocol::TableId;
-use types::{Error, Result, Type, Volatility, code, quote_literal};
+use types::{Error, Result, Type, Volatility, code};
 
 use super::scope::Relation;
 use super::typing::check_comparable;
-use super::{Binder, Moment, Output};
+use super::{Binder, Output};
 use crate::plan::expression::{Effect, Expr, Op};
-use crate::plan::{IndexLayout, Layout};
+use crate::plan::{IndexLayout, Layout, PinnedSettings};
 
 impl Binder<'_> {
-    pub(super) fn for_stored(&self, schema: catalog::Oid) -> Self {
-        let (search_path, callees) = (self.catalog.path_for_stored(schema), self.callees.clone());
+    pub(super) fn for_stored(&self) -> Self {
         Binder {
-            search_path,
-            callees,
+            search_path: self.search_path.clone(),
+            callees: self.callees.clone(),
             role: self.role.map(|_| self.context.role()),
-            moments: self.moments,
+            resolving: self.resolving.clone(),
+            is_checking: self.is_checking,
             stored_depth: self.stored_depth + 1,
             ..Binder::new(self.context, self.catalog)
         }
     }
 
-    /// Binds all the text of a table or a view, and returns its literals that depend on the time or its zone.
-    pub fn check_stored(&self, object: &Object) -> Result<Vec<Moment>> {
-        let moments = RefCell::default();
-        let mut binder =
-            Binder { moments: Some(&moments), ..Binder::new(self.context, self.catalog).unrestricted() };
-        binder.callees = self.callees.clone();
-        match object {
-            Object::Table(table) => {
-                binder.over_table(table).lay_out(table)?;
-                table.columns.iter().try_for_each(|column| binder.default_value(table, column).map(drop))?;
-            }
-            Object::View(view) => _ = binder.view(view)?,
-            Object::Type(ty) if let Some(domain) = ty.domain() => {
-                binder.domain_checks(ty, domain)?;
-                binder.default_value(&super::domain::as_table(ty, domain), &domain.base)?;
-            }
-            Object::Routine(routine) => {
-                routine.inputs().try_for_each(|input| binder.default_argument(routine, input).map(drop))?;
-            }
-            _ => {}
+    /// The parts of an object that cannot be bound, or that a dump could not restore, each with the reason.
+    pub fn faults(&self, object: &Object) -> Vec<(Holder, Error)> {
+        let mut holders: Vec<_> = object.sql().into_iter().map(|(holder, _)| holder).collect();
+        holders.dedup();
+        if let Object::Table(table) = object {
+            let plain = table.indexes.iter().filter(|index| index.sql().next().is_none());
+            holders.extend(plain.map(|index| Holder::Index(index.oid)));
         }
-        Ok(moments.take())
+        let binder = Binder { is_checking: true, stored_depth: 0, ..self.for_stored().unrestricted() };
+        holders
+            .into_iter()
+            .filter_map(|holder| Some((holder, binder.bind_part(object, holder).err()?)))
+            .collect()
     }
 
-    /// Replaces `'today'`, and times without a zone, with what they mean here and now. A literal that
-    /// is spelled the same may be text, so the binder is asked about each.
-    pub fn fix_moments(&self, mut object: Object) -> Result<Object> {
-        let mut moments = self.check_stored(&object)?;
-        for moment in BTreeSet::from_iter(moments.clone()).into_iter().filter(|moment| moment.0 != moment.1) {
-            let count = |moments: &[Moment]| moments.iter().filter(|other| **other == moment).count();
-            let (written, fixed) = (quote_literal(&moment.0), quote_literal(&moment.1));
-            for (which, text) in object.clone().texts_mut().into_iter().enumerate() {
-                for (start, _) in text.rmatch_indices(&written) {
-                    let mut edited = object.clone();
-                    edited.texts_mut()[which].replace_range(start..start + written.len(), &fixed);
-                    if let Some(left) =
-                        self.check_stored(&edited).ok().filter(|left| count(left) < count(&moments))
-                    {
-                        (object, moments) = (edited, left);
-                    }
+    /// The routines that an object's SQL calls, and those that are bound with them.
+    pub fn routines_called_by(&self, object: &Object) -> Vec<Oid> {
+        let binder = Binder::new(self.context, self.catalog);
+        binder.faults(object);
+        binder.callees.take().iter().map(|routine| routine.oid).collect()
+    }
+
+    pub(super) fn bind_part(&self, object: &Object, holder: Holder) -> Result<()> {
+        // The rights that a default or a view needs are asked for whenever it is used.
+        let unrestricted = || Binder { stored_depth: 0, ..self.for_stored().unrestricted() };
+        match (object, holder) {
+            (Object::Table(table), Holder::Default(place))
+                if table.columns[place].generated == Generated::Stored =>
+            {
+                let value = self.over_table(table).generation(table, &table.columns[place])?;
+                // Every update computes the column again, perhaps in another time zone.
+                let varies = !self.is_lenient() && value.volatility() != Volatility::Immutable;
+                refuse([(varies, "a generated column whose conversion to its type depends on the session")])
+            }
+            (Object::Table(table), Holder::Default(place)) => {
+                unrestricted().default_value(table, &table.columns[place]).map(drop)
+            }
+            (Object::Table(table), Holder::Check(oid)) => {
+                let check = table.checks.iter().find(|check| check.oid == oid).ok_or_else(malformed)?;
+                self.over_table(table).check(&check.expression).map(drop)
+            }
+            (Object::Table(table), Holder::Index(oid)) => {
+                let index = table.indexes.iter().find(|index| index.oid == oid).ok_or_else(malformed)?;
+                self.over_table(table).index_layout(table, index).map(drop)
+            }
+            (Object::Table(table), Holder::Trigger(oid)) => {
+                let trigger =
+                    table.triggers.iter().find(|trigger| trigger.oid == oid).ok_or_else(malformed)?;
+                self.trigger_condition(table, trigger).map(drop)
+            }
+            (Object::View(view), _) => {
+                let outputs = unrestricted().view(view)?.outputs;
+                let is_alike = outputs.iter().map(|it| it.value.ty).eq(view.columns.iter().map(|it| it.ty));
+                refuse([(!is_alike, "changing the columns that a view shows")])
+            }
+            (Object::Type(ty), _) if let Some(domain) = ty.domain() => {
+                let table = super::domain::as_table(ty, domain);
+                match domain.checks.iter().find(|check| holder == Holder::Check(check.oid)) {
+                    Some(check) => self.over_table(&table).check(&check.expression).map(drop),
+                    None => unrestricted().default_value(&table, &domain.base).map(drop),
                 }
             }
+            (Object::Routine(routine), Holder::Default(place)) => {
+                unrestricted().default_argument(&routine.parameters[place]).map(drop)
+            }
+            _ => Err(malformed()),
         }
-        Ok(object)
     }
 
+    /// It is the same for every session and role, which share it.
     pub fn layout(&self, table: &Rc<Table>) -> Result<Rc<Layout>> {
         if let Some(layout) =
             self.catalog.derived::<Layout>(table.oid).filter(|known| Rc::ptr_eq(&known.table, table))
         {
             return Ok(layout);
         }
-        let layout = Rc::new(self.over_table(table).lay_out(table)?);
-        self.catalog.keep_derived(table.oid, layout.clone());
+        let (mut binder, mut is_sound) =
+            (Binder::new(self.context, self.catalog).unrestricted().over_table(table), true);
+        let layout = Rc::new(binder.lay_out(table, &mut is_sound)?);
+        // What failed may have been this statement, by running out of time or memory.
+        if is_sound {
+            self.catalog.keep_derived(table.oid, layout.clone());
+        }
         Ok(layout)
     }
 
     /// A binder that sees only the columns of `table`, each in the slot of its place.
     pub fn over_table(&self, table: &Table) -> Self {
-        let mut binder = self.for_stored(table.schema);
+        let mut binder = Binder { row_width: Some(table.columns.len()), ..self.for_stored() };
         let columns = binder.column_slots(table, &table.name);
         binder.levels.push(Default::default());
         binder.level().relations.push(Relation {
@@ -98,62 +125,44 @@ impl Binder<'_> {
         binder
     }
 
-    fn lay_out(&mut self, table: &Rc<Table>) -> Result<Layout> {
+    fn lay_out(&mut self, table: &Rc<Table>, is_sound: &mut bool) -> Result<Layout> {
+        let mut broken = |error: Error, sql: &Sql, ty: Type| {
+            *is_sound = false;
+            let named = table.visible().filter(|(place, _)| sql.names_row() || sql.names_column(*place));
+            let columns = named.map(|(place, column)| Expr::slot(place, column.ty)).collect();
+            if sql.is_draft() { Err(error) } else { Ok(Expr::new(Op::Broken(error), columns, ty)) }
+        };
         let mut indexes = Vec::new();
         for index in &table.indexes {
-            let key = |key: &catalog::IndexKey| {
-                let value = match &key.source {
-                    KeySource::Column(place) => Expr::slot(*place, table.columns[*place].ty),
-                    KeySource::Expression(text) => self.immutable("index expression", text)?,
+            indexes.push(self.index_layout(table, index).or_else(|error| {
+                let predicate = index.sql().map(|sql| broken(error.clone(), sql, Type::BOOL));
+                let predicate = predicate.collect::<Result<Vec<_>>>()?;
+                let key = |key: &catalog::IndexKey| match key.source {
+                    KeySource::Column(place) => Expr::slot(place, table.columns[place].ty),
+                    KeySource::Expression(_) => predicate[0].clone(),
                 };
-                refuse([(value.ty.element_or_self().is_record(), "an index on a composite type")])?;
-                check_comparable(value.ty)?;
-                let collation = match key.collation {
-                    // The operator classes for patterns order by bytes.
-                    _ if key.operator_class.is_some() => None,
-                    Some(collation) => collation.if_it_orders(),
-                    None => self.ordering_of(std::slice::from_ref(&value))?,
-                };
-                Ok((value.uncollated(), collation))
-            };
-            let (keys, mut collations): (_, Vec<_>) = index.keys.iter().map(key).collect::<Result<_>>()?;
-            if collations.iter().all(Option::is_none) {
-                collations = Vec::new();
-            }
-            let mut predicate = Vec::new();
-            if let Some(text) = &index.predicate {
-                let condition = self.immutable("index predicate", text)?;
-                predicate = self.coerce_argument(condition, Type::BOOL, "WHERE")?.into_conjuncts();
-            }
-            if index.method == catalog::IndexMethod::Gin {
-                predicate.insert(0, Expr::constant(false, Type::BOOL));
-            }
-            indexes.push(IndexLayout { storage: TableId(index.storage), keys, collations, predicate });
+                let (storage, keys) = (TableId(index.storage), index.keys.iter().map(key).collect());
+                let is_computed = !predicate.is_empty();
+                let layout = IndexLayout { storage, keys, collations: Vec::new(), predicate, settings: None };
+                is_computed.then_some(layout).ok_or(error)
+            })?);
         }
-        let check = |check: &catalog::Check| {
-            let condition = self.row_expression("check constraint", &parse_expression(&check.expression)?)?;
-            self.coerce_argument(condition, Type::BOOL, "CHECK")
+        let check = |catalog::Check { expression, .. }: &catalog::Check| {
+            self.check(expression).or_else(|error| broken(error, expression, Type::BOOL))
         };
         let checks = table.checks.iter().map(check).collect::<Result<_>>()?;
         let mut generated = Vec::new();
         for (place, column) in table.visible().filter(|(_, column)| column.generated == Generated::Stored) {
-            let value =
-                self.immutable("generation expression", column.default.as_deref().unwrap_or("NULL"))?;
-            if value.reads(|slot| table.columns[slot].generated == Generated::Stored) {
-                return Err(Error::new(
-                    code::INVALID_OBJECT_DEFINITION,
-                    "a generated column cannot use another",
-                ));
-            }
-            let value = self.assign(value, column)?;
-            // Every update computes the column again, perhaps in another time zone.
-            refuse([(
-                self.moments.is_some() && value.volatility() != Volatility::Immutable,
-                "a generated column whose conversion to its type depends on the session",
-            )])?;
-            generated.push((place, value));
+            let sql = column.default.as_ref().ok_or_else(malformed)?;
+            generated.push((
+                place,
+                self.generation(table, column).or_else(|error| broken(error, sql, column.ty))?,
+            ));
         }
-        let conditions = table.triggers.iter().map(|trigger| self.trigger_condition(table, trigger));
+        let conditions = table.triggers.iter().map(|trigger| {
+            let Some(sql) = &trigger.condition else { return Ok(None) };
+            self.trigger_condition(table, trigger).or_else(|error| broken(error, sql, Type::BOOL).map(Some))
+        });
         let trigger_conditions = conditions.collect::<Result<_>>()?;
         let key = table.indexes[0].columns().expect("a primary key is made of columns");
         let is_referenced = self.catalog.references_to(table.oid).next().is_some();
@@ -168,7 +177,69 @@ impl Binder<'_> {
             key,
             is_referenced,
             definitions,
+            routines: self.callees.borrow().iter().map(|routine| routine.oid).collect(),
         })
+    }
+
+    fn index_layout(&mut self, table: &Table, index: &Index) -> Result<IndexLayout> {
+        let key = |key: &catalog::IndexKey| {
+            let value = match &key.source {
+                KeySource::Column(place) => Expr::slot(*place, table.columns[*place].ty),
+                KeySource::Expression(sql) => self.immutable("index expression", sql)?,
+            };
+            refuse([(value.ty.element_or_self().is_record(), "an index on a composite type")])?;
+            check_comparable(value.ty)?;
+            let collation = match key.collation {
+                // The operator classes for patterns order by bytes.
+                _ if key.operator_class.is_some() => None,
+                Some(collation) => collation.if_it_orders(),
+                None => self.ordering_of(std::slice::from_ref(&value))?,
+            };
+            Ok((value.uncollated(), collation))
+        };
+        let (keys, mut collations): (_, Vec<_>) = index.keys.iter().map(key).collect::<Result<_>>()?;
+        if collations.iter().all(Option::is_none) {
+            collations = Vec::new();
+        }
+        let mut predicate = Vec::new();
+        if let Some(sql) = &index.predicate {
+            let condition = self.immutable("index predicate", sql)?;
+            predicate = self.coerce_argument(condition, Type::BOOL, "WHERE")?.into_conjuncts();
+        }
+        if index.method == catalog::IndexMethod::Gin {
+            predicate.insert(0, Expr::constant(false, Type::BOOL));
+        }
+        let settings = index.sql().find_map(Sql::conditions).map(|it| PinnedSettings::of(it)).transpose()?;
+        Ok(IndexLayout { storage: TableId(index.storage), keys, collations, predicate, settings })
+    }
+
+    pub(super) fn check(&mut self, sql: &Sql) -> Result<Expr> {
+        let condition = self.stored_expression("check constraint", sql)?;
+        self.coerce_argument(condition, Type::BOOL, "CHECK")
+    }
+
+    fn generation(&mut self, table: &Table, column: &Column) -> Result<Expr> {
+        let value =
+            self.immutable("generation expression", column.default.as_ref().ok_or_else(malformed)?)?;
+        if value.reads(|slot| table.columns[slot].generated == Generated::Stored) {
+            return Err(Error::new(code::INVALID_OBJECT_DEFINITION, "a generated column cannot use another"));
+        }
+        self.assign(value, column)
+    }
+
+    /// Fails unless the session may call what a table's expressions call.
+    pub(super) fn require_routines_of(&self, layout: &Layout) -> Result<()> {
+        let require = |&routine: &Oid| {
+            self.context.require(self.catalog, self.context.role(), catalog::Privileges::EXECUTE, routine)
+        };
+        layout.routines.iter().filter(|_| self.role.is_some()).try_for_each(require)
+    }
+
+    /// As [`Self::row_expression`], for stored SQL.
+    pub fn stored_expression(&mut self, clause: &'static str, sql: &Sql) -> Result<Expr> {
+        let node = self.enter_expression(sql)?;
+        self.conditions = self.conditions_of(sql);
+        self.row_expression(clause, &node)
     }
 
     /// An expression that needs nothing but a row.
@@ -184,8 +255,8 @@ impl Binder<'_> {
         Ok(value)
     }
 
-    fn immutable(&mut self, clause: &'static str, text: &str) -> Result<Expr> {
-        let value = self.row_expression(clause, &parse_expression(text)?)?;
+    fn immutable(&mut self, clause: &'static str, sql: &Sql) -> Result<Expr> {
+        let value = self.stored_expression(clause, sql)?;
         if value.volatility() != Volatility::Immutable {
             return Err(Error::new(
                 code::INVALID_OBJECT_DEFINITION,
@@ -197,11 +268,11 @@ impl Binder<'_> {
 
     /// What a column gets when an INSERT leaves it out. A generated column is computed later.
     pub fn default_value(&self, table: &Table, column: &Column) -> Result<Expr> {
-        let text = match (&column.default, column.state) {
+        let sql = match (&column.default, column.state) {
             (_, ColumnState::RowId) if table.indexes[0].kind == IndexKind::RowId => {
                 return Ok(Expr::new(Op::Effect(Effect::RowId), Vec::new(), column.ty));
             }
-            (Some(text), ColumnState::Visible) if column.generated != Generated::Stored => text,
+            (Some(sql), ColumnState::Visible) if column.generated != Generated::Stored => sql,
             (None, ColumnState::Visible)
                 if let Some((ty, domain)) = self.catalog.domains(column.domain).next() =>
             {
@@ -209,8 +280,8 @@ impl Binder<'_> {
             }
             _ => return Ok(Expr::null(column.ty)),
         };
-        let mut binder = self.for_stored(table.schema);
-        let node = parse_expression(text)?;
+        let mut binder = self.for_stored();
+        let node = binder.enter_expression(sql)?;
         let mut value =
             binder.within_level(|binder| binder.scalar("DEFAULT", &node)).map_err(without_position)?;
         if matches!(column.generated, Generated::IdentityAlways | Generated::IdentityByDefault)
@@ -237,26 +308,6 @@ impl Binder<'_> {
         }
         refuse([(!self.parameters.is_empty(), "a parameter in EXECUTE")])?;
         self.finish(super::Query { plan: Default::default(), outputs }, "SELECT")
-    }
-
-    /// The columns of a view of `select`, and what it depends on.
-    pub fn describe_view(mut self, select: &Syntax) -> Result<(Vec<Column>, Vec<ViewSource>)> {
-        let mut query = self.within_level(|binder| binder.statement(select))?;
-        if !self.parameters.is_empty() {
-            return Err(Error::new(code::UNDEFINED_PARAMETER, "there is no parameter $1"));
-        }
-        // The view's columns would change with the table's.
-        let has_rows_of_table = self.callees.borrow().iter().any(|routine| routine.row_of.is_some());
-        refuse([(has_rows_of_table, "a view of a function that returns a table's rows")])?;
-        self.settle_outputs(&mut query)?;
-        let columns = query.outputs.iter().map(|output| self.describe(output).to_column()).collect();
-        let mut outputs = query.values();
-        let read = crate::optimize::looked_at(&mut query.plan, &mut outputs, &mut self.ctes);
-        let used = |(source, slots): (ViewSource, Vec<(usize, usize)>)| ViewSource {
-            used: slots.into_iter().filter(|(_, slot)| read.contains(slot)).map(|(place, _)| place).collect(),
-            ..source
-        };
-        Ok((columns, self.sources.into_iter().map(used).collect()))
     }
 }
 

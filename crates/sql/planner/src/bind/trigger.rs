@@ -1,7 +1,6 @@
 //! What a table's triggers mean for the plans that write it.
 
 use catalog::{Event, Table, Timing, Trigger};
-use parser::parse_expression;
 use types::{Error, Result, Type, code};
 
 use super::Binder;
@@ -12,14 +11,14 @@ use crate::plan::expression::Expr;
 impl Binder<'_> {
     /// A trigger's WHEN, over the old row followed by the new one.
     pub(super) fn trigger_condition(&self, table: &Table, trigger: &Trigger) -> Result<Option<Expr>> {
-        let Some(text) = &trigger.condition else { return Ok(None) };
-        let mut binder = self.for_stored(table.schema);
+        let Some(sql) = &trigger.condition else { return Ok(None) };
+        let mut binder = Binder { row_width: Some(table.columns.len()), ..self.for_stored() };
         binder.levels.push(Default::default());
         for name in ["old", "new"] {
             let columns = binder.column_slots(table, name);
             binder.add_relation(Relation { name: name.into(), columns, ..Relation::default() })?;
         }
-        let condition = binder.row_expression("trigger's condition", &parse_expression(text)?)?;
+        let condition = binder.stored_expression("trigger's condition", sql)?;
         let width = table.columns.len();
         let is_absent = |slot: usize| {
             let lacking = if slot < width { Event::Insert } else { Event::Delete };
@@ -35,14 +34,18 @@ impl Binder<'_> {
         binder.coerce_argument(condition, Type::BOOL, "WHEN").map(Some)
     }
 
-    pub(super) fn note_triggers(&mut self, write: &Write) {
+    pub(super) fn note_triggers(&mut self, write: &Write) -> Result<()> {
         let assigned = write.assigned();
         for event in write.events() {
+            if event != Event::Delete {
+                self.require_routines_of(&write.layout)?;
+            }
             for trigger in write.layout.table.triggers.iter().filter(|it| it.fires_on(event, &assigned)) {
                 self.has_before_triggers |= trigger.timing == Timing::Before;
                 // A delta never learns the row that it makes, and the trigger must be shown that.
                 self.shows_updated_rows |= trigger.for_each_row && event == Event::Update;
             }
         }
+        Ok(())
     }
 }

@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use catalog::system;
-use catalog::{Column, Object};
+use catalog::{Column, Meaning, Object};
 use parser::{Name, ast, literal_text, refuse, syntax_error};
 use types::{
     Cast, Category, Coercion, Error, NO_MODIFIER, Result, Type, Value, Volatility, code, common_type,
@@ -27,7 +27,7 @@ impl Binder<'_> {
         }
         let name = Name::from_nodes(&written.names)?;
         let builtin = Type::from_name(name.name).filter(|_| matches!(name.schema, None | Some("pg_catalog")));
-        let element = match (builtin, self.find_type(name)?) {
+        let element = match (builtin, self.type_object(written)?) {
             (Some(ty), _) if ty.category() != Category::Pseudo || matches!(ty, Type::RECORD | Type::VOID) => {
                 ty
             }
@@ -35,9 +35,7 @@ impl Binder<'_> {
                 return Err(Error::unsupported("a domain other than in a column or a cast"));
             }
             (_, Some(Object::Type(ty))) => ty.ty(),
-            (_, Some(relation)) if relation.fields().is_some() && relation.identity().2 == name.name => {
-                Type::composite(relation.oid())
-            }
+            (_, Some(relation)) if relation.fields().is_some() => Type::composite(relation.oid()),
             (None, None) if system::find(name, &self.search_path).is_some() => {
                 return Err(Error::unsupported("a system table's row type"));
             }
@@ -48,6 +46,7 @@ impl Binder<'_> {
             }
             _ => return Err(Error::new(code::UNDEFINED_OBJECT, format!("type \"{name}\" does not exist"))),
         };
+        element.user_id().into_iter().for_each(|oid| self.note(written.location, || Meaning::Type(oid)));
         let number = |node| literal_text(node)?.parse().map_err(|_| syntax_error("invalid type modifier"));
         let modifier =
             element.modifier(&written.typmods.iter().map(number).collect::<Result<Vec<i32>>>()?)?;
@@ -85,6 +84,7 @@ impl Binder<'_> {
         if let Some(value) = expr.as_constant()
             && let Some(value) = self.cast_now(&cast, value)?
         {
+            self.note_literal(&expr, &value, to);
             let constant = Expr::constant(value, to);
             // Only the cast remembers the modifier, which a column made from this should have.
             let keeps_modifier = modifier != NO_MODIFIER && how == Coercion::Explicit;
@@ -124,22 +124,15 @@ impl Binder<'_> {
             (Type::UNKNOWN, Value::Text(name)) if cast.to == Type::REGCLASS => {
                 Ok(Some(system::relation_oid(self.catalog, &self.search_path, name)?.into()))
             }
+            (Type::UNKNOWN, _) if cast.to.element_or_self().is_object_name() && self.is_lenient() => Ok(None),
             (Type::UNKNOWN, Value::Text(text)) => {
                 let value = cast.apply(value.clone(), self.context);
                 let is_relative = || {
                     let text = text.to_ascii_lowercase();
                     ["now", "today", "tomorrow", "yesterday"].iter().any(|word| text.contains(word))
                 };
-                let is_moment = cast.to.element_or_self().category() == Category::DateTime;
-                let starts_with_year = text.bytes().take_while(u8::is_ascii_digit).count() >= 4;
-                let needs_order = cast.to.element_or_self() != Type::TIME && !starts_with_year;
-                let depends = is_moment
-                    && (is_relative() || needs_order || cast.to.element_or_self() == Type::TIMESTAMPTZ);
-                if let (Some(moments), Ok(value), true) = (self.moments, &value, depends) {
-                    moments
-                        .borrow_mut()
-                        .push((text.to_string(), types::to_text(value, cast.to, &types::Fixed::default())?));
-                }
+                // In stored SQL they stand for the moment at which it was written.
+                let waits = !self.is_noting() && self.has_moment(cast.to) && is_relative();
                 match value {
                     Err(error)
                         if [code::STRING_DATA_RIGHT_TRUNCATION, code::STRING_DATA_LENGTH_MISMATCH]
@@ -147,7 +140,7 @@ impl Binder<'_> {
                     {
                         Ok(None)
                     }
-                    value => Ok(Some(value?).filter(|_| !(is_moment && is_relative()))),
+                    value => Ok(Some(value?).filter(|_| !waits)),
                 }
             }
             _ if cast.volatility() == Volatility::Immutable => {

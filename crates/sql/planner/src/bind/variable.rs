@@ -153,7 +153,7 @@ impl Scope<'_> {
 impl<'a> Binder<'a> {
     /// A view's query sees no variables, wherever the view is used.
     pub(super) fn variables(&self) -> Option<Scope<'a>> {
-        self.scope.filter(|_| self.view_sources.is_none())
+        self.scope.filter(|_| self.within.is_none())
     }
 
     /// What a name in an expression means: a column or a variable.

@@ -93,7 +93,7 @@ fn not_updatable(view: &View) -> Error {
 
 /// A plan does not show whether its table came by way of a subquery or WITH, which PostgreSQL does not write through.
 fn check_source(view: &View) -> Result<()> {
-    let Some(Syntax::SelectStmt(select)) = parse(&view.query)?.pop() else { return Err(malformed()) };
+    let Some(Syntax::SelectStmt(select)) = parse(&view.query.text)?.pop() else { return Err(malformed()) };
     let is_named = matches!(&select.from_clause[..], [source] if unpack!(source, RangeVar).is_ok());
     if is_named && select.with_clause.is_none() { Ok(()) } else { Err(not_updatable(view)) }
 }

@@ -23,7 +23,11 @@ impl Binder<'_> {
         }
         match self.catalog.find(name, &self.search_path) {
             Some(Object::Table(table)) if table.name == name.name => {
-                self.require(purpose, table.oid).and_then(|()| self.layout(table))
+                let layout = self.require(purpose, table.oid).and_then(|()| self.layout(table))?;
+                if purpose == Privileges::INSERT {
+                    self.require_routines_of(&layout)?;
+                }
+                Ok(layout)
             }
             Some(Object::View(_)) => Err(Error::unsupported("this statement on a view")),
             Some(_) => Err(Error::new(code::WRONG_OBJECT_TYPE, format!("\"{name}\" is not a table"))),
@@ -92,7 +96,7 @@ impl Binder<'_> {
                 binder.try_deltas(update, &mut Vec::new(), &layout, first, &outputs);
             }
             let write = Write { layout, first, action: Action::Insert { values, on_conflict } };
-            binder.note_triggers(&write);
+            binder.note_triggers(&write)?;
             Ok(Query { plan: source.then(Node::Write(Box::new(write))), outputs })
         })
     }
@@ -371,7 +375,7 @@ impl Binder<'_> {
                 binder.try_deltas(&mut update, &mut filter, &layout, first, &outputs);
             }
             let write = Write { layout, first, action: Action::Update(update) };
-            binder.note_triggers(&write);
+            binder.note_triggers(&write)?;
             Ok(Query { plan: rows.filter(filter).then(Node::Write(Box::new(write))), outputs })
         })
     }
@@ -401,7 +405,7 @@ impl Binder<'_> {
                 &layout,
             )?;
             let write = Write { layout, first, action: Action::Delete };
-            binder.note_triggers(&write);
+            binder.note_triggers(&write)?;
             Ok(Query { plan: rows.then(Node::Write(Box::new(write))), outputs })
         })
     }

@@ -76,6 +76,9 @@ pub enum Op {
     SortKey(Collation),
     /// GREATEST or LEAST, under a collation that orders.
     CollatedExtreme(Ordering, Collation),
+    /// Stands for an expression of a table that can no longer be bound, so that the table can still be read and
+    /// altered. Its arguments are the columns that the expression names.
+    Broken(Error),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -14,6 +14,7 @@ use protocol::{Key, TableId};
 use types::{Collation, Environment, Error, Result, Type, Value, code};
 
 use crate::plan::expression::{Expr, Slot};
+use crate::plan::{Pinned, PinnedSettings};
 
 /// Longer keys would slow every checker that holds them.
 const MAX_KEY_BYTES: usize = 8191;
@@ -35,6 +36,8 @@ pub struct Layout {
     pub is_referenced: bool,
     /// The definitions by which its rows are read: its own, and those of its columns' types.
     pub definitions: Vec<TableId>,
+    /// Those that its expressions call. Whoever stores a row needs the right to execute them.
+    pub routines: Vec<catalog::Oid>,
 }
 
 #[derive(Debug)]
@@ -44,6 +47,8 @@ pub struct IndexLayout {
     /// For each key, the collation whose sort keys stand for its values. Empty if no key has one.
     pub collations: Vec<Option<Collation>>,
     pub predicate: Vec<Expr>,
+    /// Present if it calls a function that claims to be immutable. An entry must be the same whoever computes it.
+    pub settings: Option<PinnedSettings>,
 }
 
 /// What a row puts in one index.
@@ -119,6 +124,9 @@ impl Layout {
         scratch: &mut Vec<u8>,
     ) -> Result<Option<Entry>> {
         let (layout, definition): (_, &Index) = (&self.indexes[index], &self.table.indexes[index]);
+        let pinned =
+            layout.settings.as_ref().map(|settings| Pinned { session: environment, settings, catalog: None });
+        let environment = pinned.as_ref().map_or(environment, |pinned| pinned);
         for conjunct in &layout.predicate {
             if conjunct.compute(row, environment)? != Value::Bool(true) {
                 return Ok(None);

@@ -47,8 +47,6 @@ CREATE SEQUENCE named;
 --> CREATE SEQUENCE
 CREATE VIEW namer AS SELECT nextval('named');
 --> CREATE VIEW
-DROP SEQUENCE named;
---> ERROR 0A000
 -- A cursor cannot wait past a write, and its side effects cannot be had early.
 BEGIN;
 --> BEGIN

@@ -1,4 +1,4 @@
--- Defaults, checks and views are kept as text, and must go on meaning what they meant.
+-- Defaults, checks and views must go on meaning what they meant.
 CREATE TABLE moments (at timestamptz DEFAULT '2020-01-01', same text DEFAULT '2020-01-01', word text DEFAULT 'today', day date DEFAULT 'today');
 --> CREATE TABLE
 SET timezone = 'Asia/Tokyo';

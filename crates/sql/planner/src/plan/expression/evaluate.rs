@@ -177,6 +177,7 @@ impl<'a, 'e> Evaluator<'a, 'e> {
                 self.operand = outer;
                 value?
             }
+            Op::Broken(error) => return Err(Some(error.clone())),
             Op::Operand => self.operand.clone(),
             Op::Collate(_) => self.value(&arguments[0])?,
             Op::SortKey(collation) => collation.sort_key(&self.value(&arguments[0])?)?,

@@ -1,0 +1,339 @@
+//! Stored SQL: the text of a view or an expression, with what each name and literal in it meant to its author.
+//!
+//! Invariant: no name in the text is looked up again. Binding, printing and dependencies all go by its
+//! [`Reference`]s, so a rename changes a name and nothing else.
+
+use std::ops::Range;
+use std::rc::Rc;
+
+use protocol::row::{Cell, from_cells};
+use serde::{Deserialize, Serialize};
+use types::{DateOrder, Extension, Field, Result, Type, Value};
+
+use super::{Definition, KeySource, Object, Oid, Table, View, type_as_oid};
+use crate::release_0_3::ViewSource;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Sql {
+    /// Its names are those of the time when it was written, so it is not fit to be shown.
+    pub text: Rc<str>,
+    /// `None` in a *draft*, which the statement that wrote it resolves before it publishes it.
+    pub resolution: Option<Rc<Resolution>>,
+    /// Empty, unless it is the draft that a view of an earlier release has become.
+    pub former_sources: Vec<ViewSource>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Resolution {
+    /// In the order of the text. A function or a type that has none is built in, and a relation is a WITH query.
+    pub references: Vec<Reference>,
+    /// Present if it calls a routine.
+    pub conditions: Option<Rc<Conditions>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Reference {
+    /// The bytes of the text that say it.
+    pub span: Range<usize>,
+    pub meaning: Meaning,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Meaning {
+    /// In an expression of a table or a domain: the column in this place.
+    Column(usize),
+    /// Likewise, the whole row, whichever columns it comes to have.
+    Row,
+    /// An item of a view's FROM, with its alias.
+    Source(Source),
+    Routine(Oid),
+    /// A call that meant no user's function, although one could have its name.
+    BuiltIn(String),
+    /// A user's type or domain, or the row type of a relation.
+    Type(Oid),
+    /// A literal that could be read differently by another session, or after a rename. `cell` has its value.
+    Literal {
+        #[serde(with = "type_as_oid")]
+        ty: Type,
+        cell: Vec<u8>,
+    },
+    /// The name of a WITH query, which hides any relation that comes to have it.
+    WithQuery(String),
+    /// The primary key by which a view groups, and so may show the other columns of its table.
+    Key(Oid),
+    /// A `*` that could not be spread out, or the aliases of a join's columns. Both go by position.
+    Positions,
+}
+
+/// A table, a view or a sequence, as a view sees it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Source {
+    pub oid: Oid,
+    /// What the rest of the query calls it.
+    pub name: String,
+    pub has_alias: bool,
+    /// What the query calls the column in each place. Later columns show only in a whole row.
+    pub columns: Vec<String>,
+    /// The places of the columns that the query names.
+    pub used: Vec<usize>,
+}
+
+/// The author's settings. A table's expressions are bound once for all sessions, so the bodies of the functions that
+/// they call are read under these, and the entries of an index are computed under them.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Conditions {
+    pub search_path: Vec<Oid>,
+    pub time_zone: String,
+    #[serde(with = "StoredDateOrder")]
+    pub date_order: DateOrder,
+    /// In microseconds since 1970.
+    pub time: i64,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "DateOrder")]
+#[expect(clippy::enum_variant_names, reason = "they are those of `DateOrder`")]
+enum StoredDateOrder {
+    MonthFirst,
+    DayFirst,
+    YearFirst,
+}
+
+/// The part of an object that has some SQL.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Holder {
+    /// The default or the generation expression in this place among columns or parameters.
+    Default(usize),
+    Check(Oid),
+    Index(Oid),
+    Trigger(Oid),
+    Query,
+}
+
+impl Sql {
+    pub fn draft(text: &str) -> Sql {
+        Sql { text: text.into(), resolution: None, former_sources: Vec::new() }
+    }
+
+    /// An expression of our own making: `before`, a name that has this meaning, and `after`.
+    pub fn around(before: &str, meaning: Meaning, after: &str) -> Sql {
+        let name = if let Meaning::Literal { .. } = meaning { "''" } else { "value" };
+        let references = vec![Reference { span: before.len()..before.len() + name.len(), meaning }];
+        let resolution = Some(Rc::new(Resolution { references, conditions: None }));
+        Sql { resolution, ..Sql::draft(&[before, name, after].concat()) }
+    }
+
+    pub fn is_draft(&self) -> bool {
+        self.resolution.is_none()
+    }
+
+    pub fn references(&self) -> &[Reference] {
+        self.resolution.as_ref().map_or(&[], |resolution| &resolution.references)
+    }
+
+    pub fn meanings(&self) -> impl Iterator<Item = &Meaning> {
+        self.references().iter().map(|reference| &reference.meaning)
+    }
+
+    pub fn conditions(&self) -> Option<&Rc<Conditions>> {
+        self.resolution.as_ref()?.conditions.as_ref()
+    }
+
+    pub fn names_column(&self, place: usize) -> bool {
+        self.meanings().any(|meaning| *meaning == Meaning::Column(place))
+    }
+
+    pub fn names_row(&self) -> bool {
+        self.meanings().any(|meaning| *meaning == Meaning::Row)
+    }
+
+    pub fn routines(&self) -> impl Iterator<Item = Oid> {
+        self.meanings().filter_map(|it| if let Meaning::Routine(oid) = it { Some(*oid) } else { None })
+    }
+
+    pub fn extensions(&self) -> impl Iterator<Item = &'static str> {
+        self.meanings().filter_map(|meaning| match meaning {
+            Meaning::BuiltIn(name) => Some(Extension::providing(name)?.name),
+            _ => None,
+        })
+    }
+
+    /// The objects and indexes that it depends on. Some may be there twice.
+    pub fn foundations(&self) -> Vec<Oid> {
+        let mut oids = Vec::new();
+        for meaning in governor::paced(self.meanings()) {
+            match meaning {
+                Meaning::Source(Source { oid, .. })
+                | Meaning::Routine(oid)
+                | Meaning::Type(oid)
+                | Meaning::Key(oid) => oids.push(*oid),
+                Meaning::Literal { .. } => meaning.clone().each_oid(&mut |oid| oids.push(*oid)),
+                _ => {}
+            }
+        }
+        oids
+    }
+
+    /// For a copy in another database.
+    pub fn renumber(&mut self, change: &mut dyn FnMut(&mut Oid)) {
+        let Some(resolution) = self.resolution.as_mut().map(Rc::make_mut) else { return };
+        resolution.references.iter_mut().for_each(|reference| reference.meaning.each_oid(change));
+        let paths = resolution.conditions.iter_mut().flat_map(|it| &mut Rc::make_mut(it).search_path);
+        paths.for_each(change);
+    }
+
+    /// A copy for a table that has the columns in other places.
+    pub fn moved(&self, new_place: impl Fn(usize) -> usize) -> Sql {
+        let mut moved = self.clone();
+        for reference in moved.resolution.iter_mut().flat_map(|it| &mut Rc::make_mut(it).references) {
+            if let Meaning::Column(place) = &mut reference.meaning {
+                *place = new_place(*place);
+            }
+        }
+        moved
+    }
+}
+
+impl Meaning {
+    pub fn literal(value: &Value, ty: Type) -> Meaning {
+        Meaning::Literal { ty, cell: from_cells([value.to_cell(&mut Vec::new())]).to_vec() }
+    }
+
+    fn each_oid(&mut self, visit: &mut dyn FnMut(&mut Oid)) {
+        match self {
+            Meaning::Source(Source { oid, .. })
+            | Meaning::Routine(oid)
+            | Meaning::Type(oid)
+            | Meaning::Key(oid) => visit(oid),
+            Meaning::Literal { ty, cell } => {
+                if let Ok(value) = literal_value(*ty, cell) {
+                    *self = Meaning::literal(&visit_value(&value, *ty, visit), visit_type(*ty, visit));
+                }
+            }
+            _ => {}
+        }
+    }
+}
+
+/// The value of a [`Meaning::Literal`].
+pub fn literal_value(ty: Type, mut cell: &[u8]) -> Result<Value> {
+    Value::from_cell(Cell::take(&mut cell).map_err(|_| crate::corrupt("a literal cannot be read"))?, ty)
+}
+
+fn visit_type(ty: Type, visit: &mut dyn FnMut(&mut Oid)) -> Type {
+    let Some(mut id) = ty.user_id() else { return ty };
+    visit(&mut id);
+    let element = if ty.element_or_self().is_record() { Type::composite(id) } else { Type::enumeration(id) };
+    element.array().filter(|_| ty.element().is_some()).unwrap_or(element)
+}
+
+fn visit_value(value: &Value, ty: Type, visit: &mut dyn FnMut(&mut Oid)) -> Value {
+    match value {
+        Value::Array(items) => Value::Array(items.iter().map(|it| visit_value(it, ty, visit)).collect()),
+        Value::Record(fields) => {
+            let field = |Field { name, ty, value }: &Field| Field {
+                name: name.clone(),
+                value: visit_value(value, *ty, visit),
+                ty: visit_type(*ty, visit),
+            };
+            Value::Record(fields.iter().map(field).collect())
+        }
+        Value::Int(oid) if ty.element_or_self().is_object_name() => {
+            let mut oid = *oid as Oid;
+            match Type::from_oid(oid).filter(|_| ty.element_or_self() == Type::REGTYPE) {
+                Some(named) => oid = visit_type(named, visit).oid(),
+                None => visit(&mut oid),
+            }
+            oid.into()
+        }
+        other => other.clone(),
+    }
+}
+
+impl View {
+    pub fn sources(&self) -> impl Iterator<Item = &Source> {
+        self.query.meanings().filter_map(|it| if let Meaning::Source(it) = it { Some(it) } else { None })
+    }
+}
+
+impl super::Index {
+    /// The expressions among its keys, and its predicate.
+    pub fn sql(&self) -> impl Iterator<Item = &Sql> {
+        let keys = self.keys.iter().map(|key| &key.source);
+        keys.filter_map(|it| if let KeySource::Expression(sql) = it { Some(sql) } else { None })
+            .chain(&self.predicate)
+    }
+}
+
+impl Table {
+    /// Every default, check, trigger's condition, and index's key or predicate.
+    pub fn sql(&self) -> impl Iterator<Item = (Holder, &Sql)> {
+        let columns = self.columns.iter().enumerate();
+        let defaults = columns.filter_map(|(place, it)| Some((Holder::Default(place), it.default.as_ref()?)));
+        let checks = self.checks.iter().map(|check| (Holder::Check(check.oid), &check.expression));
+        let indexes = self.indexes.iter().flat_map(|it| it.sql().map(|sql| (Holder::Index(it.oid), sql)));
+        let triggers =
+            self.triggers.iter().filter_map(|it| Some((Holder::Trigger(it.oid), it.condition.as_ref()?)));
+        defaults.chain(checks).chain(indexes).chain(triggers)
+    }
+
+    /// As [`Self::sql`].
+    pub fn sql_mut(&mut self) -> Vec<&mut Sql> {
+        let mut all: Vec<_> = self.columns.iter_mut().flat_map(|column| &mut column.default).collect();
+        all.extend(self.checks.iter_mut().map(|check| &mut check.expression));
+        for index in &mut self.indexes {
+            all.extend(index.keys.iter_mut().filter_map(|key| match &mut key.source {
+                KeySource::Expression(sql) => Some(sql),
+                KeySource::Column(_) => None,
+            }));
+            all.extend(&mut index.predicate);
+        }
+        all.extend(self.triggers.iter_mut().flat_map(|trigger| &mut trigger.condition));
+        all
+    }
+}
+
+impl Object {
+    /// All the SQL that it holds, but for the body of a routine.
+    pub fn sql(&self) -> Vec<(Holder, &Sql)> {
+        match self {
+            Object::Table(table) => table.sql().collect(),
+            Object::View(view) => vec![(Holder::Query, &view.query)],
+            Object::Type(ty) if let Some(domain) = ty.domain() => {
+                let checks = domain.checks.iter().map(|check| (Holder::Check(check.oid), &check.expression));
+                domain.base.default.iter().map(|sql| (Holder::Default(0), sql)).chain(checks).collect()
+            }
+            Object::Routine(routine) => {
+                let parameters = routine.parameters.iter().enumerate();
+                parameters
+                    .filter_map(|(place, it)| Some((Holder::Default(place), it.default.as_ref()?)))
+                    .collect()
+            }
+            _ => Vec::new(),
+        }
+    }
+
+    /// As [`Self::sql`].
+    pub fn sql_mut(&mut self) -> Vec<&mut Sql> {
+        match self {
+            Object::Table(table) => Rc::make_mut(table).sql_mut(),
+            Object::View(view) => vec![&mut Rc::make_mut(view).query],
+            Object::Type(ty) => match &mut Rc::make_mut(ty).definition {
+                Definition::Domain(domain) => {
+                    let checks = domain.checks.iter_mut().map(|check| &mut check.expression);
+                    domain.base.default.iter_mut().chain(checks).collect()
+                }
+                _ => Vec::new(),
+            },
+            Object::Routine(routine) => {
+                Rc::make_mut(routine).parameters.iter_mut().flat_map(|it| &mut it.default).collect()
+            }
+            _ => Vec::new(),
+        }
+    }
+
+    /// The objects and indexes that its SQL depends on.
+    pub fn named_in_sql(&self) -> Vec<Oid> {
+        self.sql().into_iter().flat_map(|(_, sql)| sql.foundations()).collect()
+    }
+}

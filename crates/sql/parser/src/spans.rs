@@ -1,0 +1,110 @@
+//! Where the parts of a text end. A tree says only where they start.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use pg_query::protobuf::Token;
+use types::Result;
+
+use crate::{ast, malformed, parse_expression, scan, split_identifiers};
+
+/// Text as the deparser writes it: without comments, and with `AS` before each alias or not at all.
+pub struct Tokens<'a> {
+    text: &'a str,
+    tokens: Vec<ast::ScanToken>,
+}
+
+impl<'a> Tokens<'a> {
+    pub fn of(text: &'a str) -> Result<Tokens<'a>> {
+        Ok(Tokens { text, tokens: scan(text)? })
+    }
+
+    /// The place of the token that starts at this byte.
+    fn place(&self, start: usize) -> Result<usize> {
+        self.tokens.binary_search_by_key(&start, |token| token.start as usize).map_err(|_| malformed())
+    }
+
+    fn is(&self, place: usize, kind: Token) -> bool {
+        self.tokens.get(place).is_some_and(|token| token.token() == kind)
+    }
+
+    fn end(&self, place: usize) -> Result<usize> {
+        self.tokens.get(place).map(|token| token.end as usize).ok_or_else(malformed)
+    }
+
+    fn last_of_name(&self, mut place: usize) -> usize {
+        while self.is(place + 1, Token::Ascii46) {
+            place += 2;
+        }
+        place
+    }
+
+    /// The parenthesis that closes the one after `place`, or `place` itself if none comes next.
+    fn last_of_list(&self, place: usize) -> usize {
+        let mut depth = 0;
+        let closes = |&next: &usize| {
+            depth += i32::from(self.is(next, Token::Ascii40)) - i32::from(self.is(next, Token::Ascii41));
+            depth == 0
+        };
+        let last = governor::paced(place + 1..self.tokens.len()).find(closes);
+        last.filter(|_| self.is(place + 1, Token::Ascii40)).unwrap_or(place)
+    }
+
+    /// The literal or the dotted name that starts here.
+    pub fn name(&self, start: usize) -> Result<Range<usize>> {
+        Ok(start..self.end(self.last_of_name(self.place(start)?))?)
+    }
+
+    /// A relation's name and its alias, and if asked for, the aliases of its columns.
+    pub fn aliased_name(&self, start: usize, with_columns: bool) -> Result<Range<usize>> {
+        let mut last = self.last_of_name(self.place(start)?) + 1;
+        last += usize::from(self.is(last, Token::As));
+        Ok(start..self.end(if with_columns { self.last_of_list(last) } else { last })?)
+    }
+
+    /// Where the alias would go for the call in FROM that starts here.
+    pub fn end_of_source(&self, start: usize) -> Result<usize> {
+        let last = self.last_of_list(self.last_of_name(self.place(start)?));
+        self.end(if self.is(last + 2, Token::Ordinality) { last + 2 } else { last })
+    }
+
+    /// Where the alias would go for the item of a select list that starts here.
+    pub fn end_of_output(&self, start: usize) -> Result<usize> {
+        use Token::*;
+        const ENDS: [Token; 15] = [
+            Ascii44, Ascii41, From, Where, GroupP, Having, Window, Order, Limit, Offset, Fetch, For, Union,
+            Intersect, Except,
+        ];
+        let (first, mut depth) = (self.place(start)?, 0);
+        for (place, token) in governor::paced(self.tokens.iter().enumerate().skip(first)) {
+            // Some of these words also occur within expressions, as in IS DISTINCT FROM.
+            if depth == 0 && place > first && ENDS.contains(&token.token()) {
+                let end = self.end(place - 1)?;
+                if parse_expression(&format!("({})", &self.text[start..end])).is_ok() {
+                    return Ok(end);
+                }
+            }
+            depth += i32::from(matches!(token.token(), Ascii40 | Ascii91));
+            depth -= i32::from(matches!(token.token(), Ascii41 | Ascii93));
+        }
+        Ok(self.text.len())
+    }
+
+    /// Every token that could be an identifier, as one.
+    pub fn words(&self) -> BTreeSet<String> {
+        let texts = self.tokens.iter().map(|token| &self.text[token.start as usize..token.end as usize]);
+        governor::paced(texts).flat_map(|text| split_identifiers(text, ' ')).collect()
+    }
+}
+
+/// `text` with these spans replaced. They must not overlap.
+pub fn replace_spans(text: &str, mut edits: Vec<(Range<usize>, String)>) -> String {
+    edits.sort_by_key(|(span, _)| (span.start, span.end));
+    edits.dedup();
+    let (mut edited, mut copied) = (String::new(), 0);
+    for (span, new) in edits {
+        edited.extend([&text[copied..span.start], &new]);
+        copied = span.end;
+    }
+    edited + &text[copied..]
+}

@@ -1,0 +1,192 @@
+//! Stored SQL as text that means the same now, to the session that asks.
+
+use std::collections::BTreeSet;
+
+use catalog::{
+    Column, ColumnState, Meaning, Object, Oid, Reference, Source, Sql, Table, literal_value, system,
+};
+use parser::{Name, Tokens, replace_spans, split_identifiers};
+use types::{Extension, NO_MODIFIER, Type, quote_identifier, quote_literal};
+
+use super::Binder;
+
+/// What the columns in an expression are those of.
+#[derive(Clone, Copy)]
+pub enum Subject<'a> {
+    Nothing,
+    Table(&'a Table),
+    /// The old and the new row.
+    Trigger(&'a Table),
+    Domain,
+}
+
+struct Printer<'a> {
+    binder: &'a Binder<'a>,
+    sql: &'a Sql,
+    subject: Subject<'a>,
+    /// Even a literal that would get its type from what is around it shows that type.
+    shows_types: bool,
+    /// For a view, every identifier in its text.
+    words: BTreeSet<String>,
+}
+
+impl Binder<'_> {
+    pub fn print(&self, sql: &Sql, subject: Subject) -> String {
+        self.print_with(sql, subject, false)
+    }
+
+    /// As [`Self::print`], for text that will be bound after a column has changed its type.
+    pub fn print_with_types(&self, sql: &Sql, subject: Subject) -> String {
+        self.print_with(sql, subject, true)
+    }
+
+    fn print_with(&self, sql: &Sql, subject: Subject, shows_types: bool) -> String {
+        let has_sources = sql.meanings().any(|meaning| matches!(meaning, Meaning::Source(_)));
+        let words = has_sources.then(|| Tokens::of(&sql.text).ok()).flatten();
+        let words = words.map(|tokens| tokens.words()).unwrap_or_default();
+        let printer = Printer { binder: self, sql, subject, shows_types, words };
+        let references = governor::paced(sql.references());
+        replace_spans(
+            &sql.text,
+            references.filter_map(|it| Some((it.span.clone(), printer.spell(it)?))).collect(),
+        )
+    }
+}
+
+impl Printer<'_> {
+    /// `None` if it stays as it was written.
+    fn spell(&self, reference: &Reference) -> Option<String> {
+        let (catalog, written) = (self.binder.catalog, &self.sql.text[reference.span.clone()]);
+        match (&reference.meaning, self.subject) {
+            (Meaning::Column(_) | Meaning::Row, Subject::Domain) => Some("VALUE".into()),
+            (Meaning::Column(place), Subject::Table(table)) => {
+                Some(quote_identifier(&table.columns[*place].name))
+            }
+            (Meaning::Column(place), Subject::Trigger(table)) => {
+                let row = split_identifiers(written, '.').into_iter().nth_back(1)?;
+                Some(format!("{row}.{}", quote_identifier(&table.columns[*place].name)))
+            }
+            (Meaning::Row, Subject::Table(table)) => Some(whole_row(table, &table.name, written)),
+            (Meaning::Row, Subject::Trigger(table)) => {
+                let row = split_identifiers(written, '.').into_iter().rfind(|name| name != "*")?;
+                Some(whole_row(table, &row, written))
+            }
+            (Meaning::Source(source), _) => self.source(source, reference.span.start),
+            (Meaning::Routine(oid), _) => {
+                let routine = catalog.routine(*oid)?;
+                let rivals = catalog.overloads(Name::bare(&routine.name), &self.binder.search_path);
+                let is_plain = rivals.iter().any(|it| it.oid == *oid)
+                    && rivals.iter().all(|it| it.schema == routine.schema)
+                    && !types::Function::is_built_in(&routine.name);
+                Some(self.qualified(!is_plain, routine.schema, &routine.name))
+            }
+            (Meaning::BuiltIn(name), _) => self.built_in(name, written),
+            (Meaning::Type(oid), _) => self.type_name(*oid),
+            (Meaning::Literal { ty, cell }, _) => {
+                let text = types::to_text(&literal_value(*ty, cell).ok()?, *ty, self.binder.context).ok()?;
+                let is_cast = self.sql.text[reference.span.end..].starts_with("::");
+                let shows_type = !is_cast && (self.shows_types || *ty == Type::REGCLASS);
+                let cast = if shows_type { format!("::{}", self.format_type(*ty)?) } else { String::new() };
+                Some(quote_literal(&text) + &cast)
+            }
+            _ => None,
+        }
+    }
+
+    fn qualified(&self, needs_schema: bool, schema: Oid, name: &str) -> String {
+        let schema = needs_schema.then(|| quote_identifier(self.binder.catalog.schema_name(schema)) + ".");
+        schema.unwrap_or_default() + &quote_identifier(name)
+    }
+
+    /// The name of a relation or a type. Something that is looked for earlier may have `taken` it.
+    fn object_name(&self, object: &Object, is_taken: bool) -> String {
+        let (oid, schema, name) = object.identity();
+        let found = self.binder.catalog.find(Name::bare(name), &self.binder.search_path);
+        self.qualified(is_taken || found.is_none_or(|found| found.oid() != oid), schema, name)
+    }
+
+    fn type_name(&self, oid: Oid) -> Option<String> {
+        let object = self.binder.catalog.get(oid)?;
+        Some(self.object_name(object, Type::from_name(object.identity().2).is_some()))
+    }
+
+    fn format_type(&self, ty: Type) -> Option<String> {
+        let Some(oid) = ty.user_id() else { return Some(ty.format(NO_MODIFIER)) };
+        Some(self.type_name(oid)? + if ty.element().is_some() { "[]" } else { "" })
+    }
+
+    fn built_in(&self, name: &str, written: &str) -> Option<String> {
+        let (catalog, path) = (self.binder.catalog, &self.binder.search_path);
+        let has_rivals = !catalog.overloads(Name::bare(name), path).is_empty();
+        match Extension::providing(name).and_then(|extension| catalog.extension(extension.name)) {
+            Some((home, _)) => Some(self.qualified(has_rivals || !path.contains(&home.name), home.oid, name)),
+            None if has_rivals => Some(format!("pg_catalog.{}", quote_identifier(name))),
+            None => written.contains('.').then(|| quote_identifier(name)),
+        }
+    }
+
+    /// If the relation or its columns have other names by now, aliases give them those that the query knows.
+    fn source(&self, source: &Source, start: usize) -> Option<String> {
+        let alias = format!(" {}", quote_identifier(&source.name));
+        let Some(object) = self.binder.catalog.get(source.oid) else {
+            let table = system::TABLES.iter().find(|table| table.oid == source.oid)?;
+            let schema = if table.schema() == system::PG_CATALOG { "" } else { "information_schema." };
+            let is_hidden = schema.is_empty() && self.has_with_query(table.name);
+            let schema = if is_hidden { "pg_catalog." } else { schema };
+            return Some([schema, table.name, if source.has_alias { &alias } else { "" }].concat());
+        };
+        let name = object.identity().2;
+        let is_system = system::find(Name::bare(name), &self.binder.search_path).is_some();
+        let mut text = self.object_name(object, is_system || self.has_with_query(name));
+        let columns: &[Column] = match object {
+            Object::Table(table) => &table.columns,
+            Object::View(view) => &view.columns,
+            _ => &[],
+        };
+        let visible = || columns.iter().enumerate().filter(|(_, it)| it.state == ColumnState::Visible);
+        let has_later = visible().any(|(place, _)| place >= source.columns.len());
+        if has_later && self.sql.meanings().any(|meaning| *meaning == Meaning::Positions) {
+            let column = |(place, column): (usize, &Column)| {
+                let known = quote_identifier(source.columns.get(place)?);
+                Some(format!("{} AS {known}", quote_identifier(&column.name)))
+            };
+            let list = visible().filter_map(column).collect::<Vec<_>>().join(", ");
+            return Some(format!("(SELECT {list} FROM {text}){alias}"));
+        }
+        let mut aliases: Vec<_> = visible()
+            .map(|(place, column)| match source.columns.get(place) {
+                Some(known) => (known.clone(), &column.name),
+                None => (self.unused_name(&column.name, source, (start, place)), &column.name),
+            })
+            .collect();
+        while aliases.pop_if(|(alias, name)| alias == *name).is_some() {}
+        if source.has_alias || source.name != name || !aliases.is_empty() {
+            text += &alias;
+        }
+        if !aliases.is_empty() {
+            let list: Vec<_> = aliases.iter().map(|(alias, _)| quote_identifier(alias)).collect();
+            text += &format!("({})", list.join(", "));
+        }
+        Some(text)
+    }
+
+    /// What to call a column that came later than the view, so that nothing in the query can mean it.
+    fn unused_name(&self, name: &str, source: &Source, (start, place): (usize, usize)) -> String {
+        let is_in_use = |name: &str| self.words.contains(name) || source.columns.iter().any(|it| it == name);
+        if !is_in_use(name) && !self.words.contains("natural") {
+            return name.to_owned();
+        }
+        let mut names = (0..).map(|number| format!("unused_{start}_{place}_{number}"));
+        names.find(|name| !is_in_use(name)).expect("some number is free")
+    }
+
+    fn has_with_query(&self, name: &str) -> bool {
+        self.sql.meanings().any(|meaning| matches!(meaning, Meaning::WithQuery(own) if own == name))
+    }
+}
+
+/// A bare name would mean the column that has it.
+fn whole_row(table: &Table, name: &str, written: &str) -> String {
+    let needs_star = written.ends_with('*') || table.place_of(name).is_ok();
+    quote_identifier(name) + if needs_star { ".*" } else { "" }
+}

@@ -1,0 +1,308 @@
+//! Resolves drafts of stored SQL: binds them under their author's settings, and keeps what that has found.
+//!
+//! A first pass may only edit the text, to spread out `*` and to spell out the names of outputs that would follow a
+//! function's or a type's. The next has nothing left to edit, and gives the references.
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::rc::Rc;
+
+use catalog::{Column, Conditions, Holder, Meaning, Object, Reference, Resolution, Sql, Table, View};
+use parser::{Syntax, Tokens, ast, malformed, node, parse, refuse, replace_spans, statement_text, unpack};
+use types::{Error, Result, code, quote_identifier};
+
+use super::query::column_name;
+use super::{Binder, Query};
+use crate::plan::Slots;
+use crate::plan::expression::Slot;
+
+/// One edit can call for another, as when a `*` is spread out beneath an output that is named after it.
+const MOST_PASSES: usize = 6;
+
+/// What binding has found in one draft. Each item has the byte at which it starts.
+#[derive(Default)]
+pub(super) struct Notes {
+    pub meanings: Vec<(usize, Meaning)>,
+    pub edits: Vec<(usize, Edit)>,
+    /// For each column of each source, its place and its slot.
+    pub source_slots: Vec<(usize, usize, Slot)>,
+    pub named_slots: Slots,
+    /// For each name that starts with that of a source: where the source is, and the rest of the name.
+    pub qualifiers: Vec<(usize, usize, String)>,
+    /// The sources that only their schemas tell from others.
+    pub rival_sources: BTreeSet<usize>,
+}
+
+pub(super) enum Edit {
+    /// The name that starts here.
+    Replace(String),
+    /// Give an alias to the output that starts here.
+    NameOutput(String),
+    /// Likewise to a call in FROM.
+    NameSource(String),
+}
+
+/// One pass over some drafts.
+pub(super) struct Resolving {
+    pub conditions: Rc<Conditions>,
+    pub is_lenient: bool,
+    drafts: Vec<(Rc<str>, Rc<RefCell<Notes>>)>,
+}
+
+impl Resolving {
+    /// Two drafts may have the same text, and so each is known by where its text is.
+    pub fn notes_for(&self, sql: &Sql) -> Option<Rc<RefCell<Notes>>> {
+        let is_it = |(text, _): &&(Rc<str>, _)| sql.is_draft() && Rc::ptr_eq(text, &sql.text);
+        self.drafts.iter().find(is_it).map(|(_, notes)| notes.clone())
+    }
+}
+
+/// Resolves the drafts of one author.
+pub struct Resolver<'a> {
+    binder: Binder<'a>,
+    conditions: Rc<Conditions>,
+    is_lenient: bool,
+}
+
+impl<'a> Binder<'a> {
+    /// This binder must have the author's search path, and its context the author's settings.
+    pub fn resolver(self, conditions: Conditions) -> Resolver<'a> {
+        Resolver { binder: self, conditions: Rc::new(conditions), is_lenient: false }
+    }
+
+    /// The columns of a view of `select`.
+    pub fn describe_view(mut self, select: &Syntax) -> Result<Vec<Column>> {
+        let mut query: Query = self.within_level(|binder| binder.statement(select))?;
+        if !self.parameters.is_empty() {
+            return Err(Error::new(code::UNDEFINED_PARAMETER, "there is no parameter $1"));
+        }
+        // The view's columns would change with the table's.
+        let has_rows_of_table = self.callees.borrow().iter().any(|routine| routine.row_of.is_some());
+        refuse([(has_rows_of_table, "a view of a function that returns a table's rows")])?;
+        self.settle_outputs(&mut query)?;
+        Ok(query.outputs.iter().map(|output| self.describe(output).to_column()).collect())
+    }
+}
+
+impl Resolver<'_> {
+    /// For SQL that an earlier release has accepted. A literal that cannot be given one value stays text.
+    pub(super) fn lenient(self) -> Self {
+        Resolver { is_lenient: true, ..self }
+    }
+
+    /// Resolves every draft that `object` has.
+    pub fn object(&self, object: &mut Object) -> Result<()> {
+        let mut holders: Vec<_> = object.sql().iter().filter(|it| it.1.is_draft()).map(|it| it.0).collect();
+        holders.dedup();
+        holders.into_iter().try_for_each(|holder| self.part(object, holder))
+    }
+
+    pub fn table(&self, table: &mut Table) -> Result<()> {
+        let mut object = Object::from(table.clone());
+        self.object(&mut object)?;
+        let Object::Table(resolved) = object else { return Err(malformed()) };
+        *table = Rc::unwrap_or_clone(resolved);
+        Ok(())
+    }
+
+    pub(super) fn part(&self, object: &mut Object, holder: Holder) -> Result<()> {
+        let former_sources =
+            object.sql().first().map(|(_, sql)| sql.former_sources.clone()).unwrap_or_default();
+        self.part_as_written(object, holder)?;
+        let Object::View(view) = object else { return Ok(()) };
+        let Some(text) = with_named_outputs(view)? else { return Ok(()) };
+        Rc::make_mut(view).query = Sql { former_sources, ..Sql::draft(&text) };
+        self.part_as_written(object, holder)
+    }
+
+    fn part_as_written(&self, object: &mut Object, holder: Holder) -> Result<()> {
+        for _ in 0..MOST_PASSES {
+            let is_wanted = |(own, sql): &(Holder, &Sql)| *own == holder && sql.is_draft();
+            let resolving = self.pass(object.sql().iter().filter(|it| is_wanted(it)).map(|it| it.1));
+            if resolving.drafts.is_empty() {
+                return Ok(());
+            }
+            self.binder_for(&resolving).bind_part(object, holder)?;
+            object.sql_mut().into_iter().try_for_each(|sql| self.apply(&resolving, sql))?;
+        }
+        Err(malformed())
+    }
+
+    /// An expression over the rows of `table` that the table itself does not hold.
+    pub fn row_expression(
+        &self,
+        table: &Table,
+        clause: &'static str,
+        sql: &mut Sql,
+        to: &Column,
+    ) -> Result<()> {
+        for _ in 0..MOST_PASSES {
+            if !sql.is_draft() {
+                return Ok(());
+            }
+            let resolving = self.pass([&*sql].into_iter());
+            let mut binder = self.binder_for(&resolving).over_table(table);
+            let value = binder.stored_expression(clause, sql)?;
+            binder.assign(value, to)?;
+            self.apply(&resolving, sql)?;
+        }
+        Err(malformed())
+    }
+
+    fn pass<'s>(&self, drafts: impl Iterator<Item = &'s Sql>) -> Rc<Resolving> {
+        let drafts = drafts.map(|sql| (sql.text.clone(), Rc::default())).collect();
+        Rc::new(Resolving { conditions: self.conditions.clone(), is_lenient: self.is_lenient, drafts })
+    }
+
+    fn binder_for(&self, resolving: &Rc<Resolving>) -> Binder<'_> {
+        Binder { resolving: Some(resolving.clone()), stored_depth: 0, ..self.binder.for_stored() }
+    }
+
+    /// Makes the edits that a pass has asked for, or if there are none, gives `sql` its references.
+    fn apply(&self, resolving: &Resolving, sql: &mut Sql) -> Result<()> {
+        let Some(notes) = resolving.notes_for(sql).map(|notes| notes.take()) else { return Ok(()) };
+        let tokens = Tokens::of(&sql.text)?;
+        let edit = |(start, edit): &(usize, Edit)| {
+            // As the deparser would write them, so that a restored dump is dumped as the same text.
+            let (end, word, name) = match edit {
+                Edit::Replace(text) => return Ok((tokens.name(*start)?, text.clone())),
+                Edit::NameOutput(name) => (tokens.end_of_output(*start)?, " AS ", name),
+                Edit::NameSource(name) => (tokens.end_of_source(*start)?, " ", name),
+            };
+            Ok((end..end, format!("{word}{}", quote_identifier(name))))
+        };
+        let edits = match notes.rival_sources.is_empty() {
+            true => notes.edits.iter().map(edit).collect::<Result<_>>()?,
+            false => notes.aliases_for_rivals(&tokens)?,
+        };
+        let edited = replace_spans(&sql.text, edits);
+        if edited != *sql.text {
+            sql.text = edited.into();
+            return Ok(());
+        }
+        let mut references = notes.references(&tokens)?;
+        references.sort_by_key(|reference| (reference.span.start, reference.span.end));
+        references.dedup();
+        let is_literal = |it: &Reference| matches!(it.meaning, Meaning::Literal { .. });
+        let pairs = references.windows(2).filter(|it| it[0].span == it[1].span && it.iter().all(is_literal));
+        let ambiguous: Vec<_> = pairs.map(|pair| pair[0].span.clone()).collect();
+        if !ambiguous.is_empty() && !self.is_lenient {
+            return Err(
+                Error::unsupported("storing a literal that is read as two types").with_hint("Cast it.")
+            );
+        }
+        references.retain(|reference| !ambiguous.contains(&reference.span));
+        let calls = references.iter().any(|reference| matches!(reference.meaning, Meaning::Routine(_)));
+        let conditions = calls.then(|| self.conditions.clone());
+        sql.former_sources.clear();
+        sql.resolution = Some(Rc::new(Resolution { references, conditions }));
+        Ok(())
+    }
+}
+
+impl Notes {
+    fn aliases_for_rivals(&self, tokens: &Tokens) -> Result<Vec<(Range<usize>, String)>> {
+        let (words, mut edits) = (tokens.words(), Vec::new());
+        let aliases = (1..).map(|number| format!("source_{number}")).filter(|alias| !words.contains(alias));
+        for (&source, alias) in self.rival_sources.iter().zip(aliases) {
+            let end = tokens.name(source)?.end;
+            edits.push((end..end, format!(" {alias}")));
+            for (start, _, rest) in governor::paced(&self.qualifiers).filter(|it| it.1 == source) {
+                edits.push((tokens.name(*start)?, format!("{alias}{rest}")));
+            }
+        }
+        Ok(edits)
+    }
+
+    fn references(self, tokens: &Tokens) -> Result<Vec<Reference>> {
+        let reference = |(start, mut meaning): (usize, Meaning)| {
+            let span = match &mut meaning {
+                Meaning::Source(source) => {
+                    let is_used =
+                        |it: &&(usize, usize, Slot)| it.0 == start && self.named_slots.contains(&it.2);
+                    source.used =
+                        governor::paced(&self.source_slots).filter(is_used).map(|it| it.1).collect();
+                    source.used.sort_unstable();
+                    source.used.dedup();
+                    match source.has_alias {
+                        true => tokens.aliased_name(start, !source.columns.is_empty())?,
+                        false => tokens.name(start)?,
+                    }
+                }
+                Meaning::WithQuery(_) | Meaning::Key(_) | Meaning::Positions => start..start,
+                _ => tokens.name(start)?,
+            };
+            Ok(Reference { span, meaning })
+        };
+        self.meanings.into_iter().map(reference).collect()
+    }
+}
+
+/// The view's query with the names of its columns as aliases, if it lacks them and can be given them.
+fn with_named_outputs(view: &View) -> Result<Option<String>> {
+    let Some(Syntax::SelectStmt(mut query)) = parse(&view.query.text)?.pop() else { return Err(malformed()) };
+    let first = std::iter::successors(Some(&*query), |it| it.larg.as_deref()).last().ok_or_else(malformed)?;
+    let old: Vec<_> = first.target_list.iter().map(|target| column_name(target).0.to_owned()).collect();
+    let new: Vec<_> = view.columns.iter().map(|column| column.name.clone()).collect();
+    let is_star = |names: &[ast::Node]| names.last().is_some_and(|last| unpack!(last, AStar).is_ok());
+    let has_star = first
+        .target_list
+        .iter()
+        .filter_map(|it| unpack!(it, ResTarget).ok()?.val.as_ref()?.node.as_ref())
+        .any(|value| match value {
+            Syntax::ColumnRef(reference) => is_star(&reference.fields),
+            Syntax::AIndirection(path) => is_star(&path.indirection),
+            _ => false,
+        });
+    if old == new || old.len() != new.len() || has_star {
+        return Ok(None);
+    }
+    let is_affected =
+        |name: &str| old.iter().zip(&new).any(|(old, new)| old != new && (old == name || new == name));
+    let mut select = &mut *query;
+    loop {
+        let is_at_risk = |key: &ast::Node| match &key.node {
+            Some(Syntax::GroupingSet(_) | Syntax::RowExpr(_)) => true,
+            _ => bare_name(key).is_some_and(is_affected),
+        };
+        // GROUP BY prefers a column to an output.
+        let is_column = |key: &&ast::Node| {
+            let mut values =
+                select.target_list.iter().filter_map(|it| unpack!(it, ResTarget).ok()?.val.as_deref());
+            bare_name(key).is_some_and(|name| values.any(|value| bare_name(value) == Some(name)))
+        };
+        if select
+            .group_clause
+            .iter()
+            .filter(|key| !is_column(key))
+            .chain(&select.distinct_clause)
+            .any(is_at_risk)
+        {
+            return Ok(None);
+        }
+        for item in &mut select.sort_clause {
+            let Some(Syntax::SortBy(item)) = &mut item.node else { return Err(malformed()) };
+            let Some(key) = item.node.as_deref_mut() else { return Err(malformed()) };
+            let Some(name) = bare_name(key).filter(|name| is_affected(name)) else { continue };
+            let Some(place) = old.iter().position(|old| old == name) else { return Ok(None) };
+            let number = ast::a_const::Val::Ival(ast::Integer { ival: place as i32 + 1 });
+            *key = node(Syntax::AConst(ast::AConst { val: Some(number), ..Default::default() }));
+        }
+        if select.larg.is_none() {
+            break;
+        }
+        select = select.larg.as_deref_mut().ok_or_else(malformed)?;
+    }
+    for (target, (old, new)) in select.target_list.iter_mut().zip(old.iter().zip(&new)) {
+        if let (Some(Syntax::ResTarget(target)), true) = (&mut target.node, old != new) {
+            target.name.clone_from(new);
+        }
+    }
+    statement_text(&Syntax::SelectStmt(query)).map(Some)
+}
+
+fn bare_name(key: &ast::Node) -> Option<&str> {
+    let [name] = &unpack!(key, ColumnRef).ok()?.fields[..] else { return None };
+    Some(&unpack!(name, String).ok()?.sval)
+}

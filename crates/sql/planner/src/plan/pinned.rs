@@ -1,0 +1,63 @@
+//! The settings of an expression's author, in place of those of whoever uses it.
+
+use std::rc::Rc;
+
+use catalog::{Catalog, Column, Conditions};
+use types::{Attribute, Enumeration, Environment, Result, Styles, TimeZone, Type};
+
+/// [`Conditions`] made ready for use.
+#[derive(Clone, Debug)]
+pub struct PinnedSettings {
+    time_zone: TimeZone,
+    styles: Styles,
+    time: i64,
+}
+
+/// An environment that is the same in every session. It answers no question about the session.
+pub struct Pinned<'a, E: ?Sized> {
+    pub session: &'a E,
+    pub settings: &'a PinnedSettings,
+    /// Where users' types are, if not in the session's catalog.
+    pub catalog: Option<&'a Catalog>,
+}
+
+impl PinnedSettings {
+    pub fn of(conditions: &Conditions) -> Result<PinnedSettings> {
+        Ok(PinnedSettings {
+            time_zone: types::calendar::time_zone(&conditions.time_zone)?,
+            styles: Styles { date_order: conditions.date_order, ..Styles::default() },
+            time: conditions.time,
+        })
+    }
+}
+
+impl<E: Environment + ?Sized> Environment for Pinned<'_, E> {
+    fn transaction_time(&self) -> i64 {
+        self.settings.time
+    }
+
+    fn time_zone(&self) -> TimeZone {
+        self.settings.time_zone.clone()
+    }
+
+    fn styles(&self) -> Styles {
+        self.settings.styles
+    }
+
+    fn random(&self) -> u64 {
+        self.session.random()
+    }
+
+    fn enumeration(&self, ty: Type) -> Option<Rc<Enumeration>> {
+        let Some(catalog) = self.catalog else { return self.session.enumeration(ty) };
+        let found = catalog.user_type(ty.enumeration_id()?)?;
+        Some(Rc::new(Enumeration { name: found.name.clone(), labels: found.labels().to_vec() }))
+    }
+
+    fn attributes(&self, ty: Type) -> Option<Vec<Attribute>> {
+        let Some(catalog) = self.catalog else { return self.session.attributes(ty) };
+        let attribute =
+            |it: &Column| Attribute { name: it.name.as_str().into(), ty: it.ty, modifier: it.modifier };
+        Some(catalog.get(ty.composite_id()?)?.fields()?.map(attribute).collect())
+    }
+}

@@ -1,0 +1,71 @@
+-- An index's entry is the same whoever computes it, and is computed again when its meaning changes.
+CREATE FUNCTION day_of(timestamptz) RETURNS date IMMUTABLE LANGUAGE sql AS 'SELECT $1::date';
+--> CREATE FUNCTION
+CREATE TABLE closings (id int PRIMARY KEY, at timestamptz);
+--> CREATE TABLE
+CREATE UNIQUE INDEX ON closings (day_of(at));
+--> CREATE INDEX
+INSERT INTO closings VALUES (1, '2024-01-01 20:00+00'), (2, '2024-01-02 10:00+00');
+--> INSERT 0 2
+SET timezone = 'Asia/Tokyo';
+--> SET
+DELETE FROM closings WHERE id = 1;
+--> DELETE 1
+RESET timezone;
+--> RESET
+INSERT INTO closings VALUES (3, '2024-01-02 11:00+00');
+--> ERROR 23505
+INSERT INTO closings VALUES (3, '2024-01-01 11:00+00');
+--> INSERT 0 1
+CREATE OR REPLACE FUNCTION day_of(timestamptz) RETURNS date IMMUTABLE LANGUAGE sql AS $$SELECT date_trunc('month', $1)::date$$;
+--> ERROR 23505
+CREATE OR REPLACE FUNCTION day_of(timestamptz) RETURNS date IMMUTABLE LANGUAGE sql AS 'SELECT $1::date + 1';
+--> CREATE FUNCTION
+SELECT id FROM closings WHERE day_of(at) = '2024-01-02';
+--> id:int4
+--> 3
+CREATE TABLE forms (owner text);
+--> CREATE TABLE
+CREATE UNIQUE INDEX ON forms (owner) WHERE forms IS NOT NULL;
+--> CREATE INDEX
+INSERT INTO forms VALUES ('Ann');
+--> INSERT 0 1
+ALTER TABLE forms ADD signed date;
+--> ALTER TABLE
+INSERT INTO forms VALUES ('Ann', '2020-01-01');
+--> INSERT 0 1
+CREATE TYPE mood AS ENUM ('calm');
+--> CREATE TYPE
+CREATE FUNCTION label(mood) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT $1::text';
+--> CREATE FUNCTION
+CREATE TABLE moods (mood mood);
+--> CREATE TABLE
+CREATE UNIQUE INDEX ON moods (label(mood));
+--> CREATE INDEX
+INSERT INTO moods VALUES ('calm');
+--> INSERT 0 1
+ALTER TYPE mood RENAME VALUE 'calm' TO 'serene';
+--> ALTER TYPE
+INSERT INTO moods VALUES ('serene');
+--> ERROR 23505
+-- No change may leave an expression that cannot be bound.
+CREATE FUNCTION inside(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1';
+--> CREATE FUNCTION
+CREATE FUNCTION outside(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT inside($1)';
+--> CREATE FUNCTION
+CREATE TABLE checked (n int CHECK (outside(n) > 0));
+--> CREATE TABLE
+DROP FUNCTION inside;
+--> ERROR 0A000
+ALTER FUNCTION inside RENAME TO another;
+--> ERROR 0A000
+CREATE FUNCTION wide(numeric) RETURNS int LANGUAGE sql AS 'SELECT 1';
+--> CREATE FUNCTION
+CREATE VIEW widened AS SELECT wide(1);
+--> CREATE VIEW
+CREATE FUNCTION wide(int) RETURNS int LANGUAGE sql AS 'SELECT 2';
+--> ERROR 0A000
+CREATE DOMAIN pg_temp.positive AS int;
+--> CREATE DOMAIN
+CREATE TABLE lasting (n int CHECK (n::positive > 0));
+--> ERROR 0A000

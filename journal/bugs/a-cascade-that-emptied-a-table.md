@@ -1,0 +1,27 @@
+# DROP … CASCADE emptied a table
+
+## How it showed
+
+`DROP FUNCTION … CASCADE` removed every row of a table whose primary key was a generated column that called the function.
+
+## Cause
+
+A table that loses its key gets new storage. Only `ALTER TABLE` knew to copy the rows there.
+
+## Fix
+
+`ddl/storage.rs` looks at every table when any statement publishes its catalog. One that has lost its key is rewritten. Any other new storage without a rewrite or a `TRUNCATE` is an internal error.
+
+## Tests
+
+`crates/sql/session/tests/scripts/stored_sql.sql`, and in `tests/bugs/stored`:
+
+- `dropping_a_function_keeps_the_rows_of_a_table_keyed_by_it.py`
+
+## Attempts to break it
+
+None yet.
+
+## Cost
+
+Such a drop reads the table, and fails with 40001 if the table is written meanwhile.

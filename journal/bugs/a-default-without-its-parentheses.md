@@ -1,0 +1,28 @@
+# A dump lost a table whose default needs parentheses
+
+## How it showed
+
+pg_dump wrote `DEFAULT now() AT TIME ZONE 'utc'`, which is a syntax error, so the restore lacked the table and its rows.
+
+## Cause
+
+An expression is kept without its outer parentheses, and was shown so.
+
+## Fix
+
+A default is shown in parentheses unless it is closed in itself, as a constant, a call or a cast is.
+
+## Tests
+
+`crates/sql/session/tests/scripts/stored_sql.sql`, and in `tests/bugs/stored`:
+
+- `a_dump_restores_a_table_whose_default_needs_parentheses.py`
+- `pg_dump_restores_a_table_whose_default_needs_parentheses.py`
+
+## Attempts to break it
+
+None yet.
+
+## Cost
+
+None.

@@ -1,0 +1,29 @@
+# A table could not be read once one of its expressions was broken
+
+## How it showed
+
+After a function behind a check was replaced, renamed or dropped, every statement on the table failed, even `DROP CONSTRAINT`. So it did when a function was replaced, or an extension dropped, beside the creation of an index on it.
+
+## Cause
+
+All of a table's expressions were bound at each use, and one failure failed them all. Changes looked only at objects whose own text named them, and did not alter the names that such text relied on.
+
+## Fix
+
+A change is refused if it breaks any stored SQL. It conflicts with a new use of the function or the extension, also by way of another function's body. An expression that is broken all the same fails only when it is evaluated.
+
+## Tests
+
+`crates/sql/session/tests/scripts/own_stored_sql.sql`, `what_an_index_calls_does_not_change_beside_its_creation` in `crates/sql/session/tests/schema_changes.rs`, and in `tests/bugs/stored`:
+
+- `a_table_stays_readable_when_a_function_behind_its_check_changes.py`
+- `replacing_a_function_conflicts_with_a_new_index_on_it.py`
+- `dropping_an_extension_conflicts_with_a_new_use_of_it.py`
+
+## Attempts to break it
+
+None yet.
+
+## Cost
+
+PostgreSQL allows some of the changes that are now refused with 0A000, and fails the next write instead.

@@ -1,0 +1,29 @@
+# An index kept its old entries when its meaning changed
+
+## How it showed
+
+After a function was replaced, queries missed rows and a unique index admitted duplicates, and `REINDEX` did nothing. With a function that only claims to be immutable, a delete in another time zone removed another row's entry.
+
+## Cause
+
+Nothing compared an index before and after a change, and an entry was computed under the writer's settings.
+
+## Fix
+
+Every change of schema binds again the indexes that it could affect, and refills those that differ. Entries are computed under the settings of the index's author. `REINDEX` rebuilds every index that has an expression or a predicate.
+
+## Tests
+
+`crates/sql/session/tests/scripts/own_stored_sql.sql`, and in `tests/bugs/stored`:
+
+- `reindex_rebuilds_an_index.py`
+- `reindex_rebuilds_an_index_whose_function_was_replaced.py`
+- `a_delete_in_another_time_zone_removes_its_own_index_entry.py`
+
+## Attempts to break it
+
+None yet.
+
+## Cost
+
+Such a replacement or `REINDEX` reads the table, and fails with 40001 if the table is written meanwhile. A function in an index cannot ask about the session, as `current_setting` does.

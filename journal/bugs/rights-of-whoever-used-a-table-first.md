@@ -1,0 +1,27 @@
+# The right to a check's function depended on who used the table first
+
+## How it showed
+
+A role without `EXECUTE` was refused a plain `SELECT`, or allowed an `INSERT`, according to whose statement came first on its thread.
+
+## Cause
+
+The right was asked for while the table's expressions were bound, and the result was kept for all roles.
+
+## Fix
+
+They are bound for nobody in particular. Each statement that stores rows asks for the right itself.
+
+## Tests
+
+In `tests/bugs/stored`:
+
+- `rights_do_not_depend_on_who_used_a_table_first.py`
+
+## Attempts to break it
+
+None yet.
+
+## Cost
+
+None.
