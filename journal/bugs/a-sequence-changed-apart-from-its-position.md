@@ -14,11 +14,11 @@ the old incarnation.
 
 Every change of how a sequence counts makes a new incarnation, and closes the old one at once (`execute/sequence/succession.rs`). Whoever
 finds it closed waits for the change, and then draws from the new one or opens the old one again. The reopening and the change write the
-same key, so a lost lock cannot let both happen.
+same key, so a lost lock cannot let both happen. A transaction whose sequence has been dropped gets 40001, since another may have its name.
 
 ## Tests
 
-In `crates/sql/session/tests/sequences.rs`: `an_older_transaction_draws_from_the_restarted_sequence`, `nextval_waits_for_a_change_of_its_sequence`, `a_wait_for_a_change_of_a_sequence_can_end_in_a_deadlock`, `a_change_that_has_lost_its_lock_does_not_commit_behind_a_later_number`, `a_rollback_undoes_all_that_was_done_to_an_altered_sequence`, `a_sequence_goes_on_through_several_changes_in_one_transaction`.
+In `crates/sql/session/tests/sequences.rs`: `an_older_transaction_draws_from_the_restarted_sequence`, `nextval_waits_for_a_change_of_its_sequence`, `a_wait_for_a_change_of_a_sequence_can_end_in_a_deadlock`, `a_change_that_has_lost_its_lock_does_not_commit_behind_a_later_number`, `a_rollback_undoes_all_that_was_done_to_an_altered_sequence`, `an_older_transaction_does_not_draw_from_a_sequence_that_was_made_anew`, `a_sequence_goes_on_through_several_changes_in_one_transaction`.
 In `tests/bugs/outcomes`: `a_restarted_sequence_gives_no_number_twice`, `nextval_waits_for_a_restart_of_its_sequence`, `a_change_of_a_sequence_that_is_rolled_back_repeats_no_number`, `a_rollback_undoes_the_reset_of_an_altered_sequence`.
 
 ## Attempts to break it

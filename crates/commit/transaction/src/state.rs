@@ -568,6 +568,7 @@ impl Transaction {
                 continue;
             };
             let (asked, began) = (missing.len(), self.database.now());
+            let is_bulk = missing.iter().any(|(_, lookup)| matches!(lookup, Lookup::Scan(scan) if scan.bulk));
             let pending: SmallVec<[_; 2]> = {
                 let State { nearby, waited, staged, .. } = &mut *self.state();
                 let mut read = |lookup| {
@@ -592,7 +593,7 @@ impl Transaction {
             // A cursor may have been left waiting here while later statements ran.
             let mut state = self.state();
             if asked > 0 {
-                state.count_exchange(began..self.database.now(), &answers);
+                state.count_exchange(began..self.database.now(), &answers, is_bulk);
             }
             let source = if asked == 0 { "the gateway" } else { "storage" };
             state.trace.note(format_args!("{source} has answered {} lookups at {snapshot}", items.len()));

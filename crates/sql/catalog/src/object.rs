@@ -309,6 +309,8 @@ pub struct Sequence {
     pub minimum: i64,
     pub maximum: i64,
     pub cache: i64,
+    /// It says `CACHE 1` in so many words, so its numbers rise in time.
+    pub is_ordered: bool,
     pub cycle: bool,
     /// The table and column that it is dropped with.
     pub owner: Option<(Oid, usize)>,

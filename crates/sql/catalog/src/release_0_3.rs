@@ -390,6 +390,7 @@ impl From<Sequence> for crate::Sequence {
             minimum: old.minimum,
             maximum: old.maximum,
             cache: old.cache,
+            is_ordered: false,
             cycle: old.cycle,
             owner: old.owner,
             incarnation: old.incarnation,

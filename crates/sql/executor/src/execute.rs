@@ -57,7 +57,7 @@ pub(crate) use mirror::{carried_values, copy_old_rows, successor_values};
 pub use reader::{Batches, TableReader};
 pub use routine::check_body;
 pub(crate) use sequence::{
-    hand_over as hand_sequence_over, key as sequence_key, overruled as overruled_sequences,
+    Draws, hand_over as hand_sequence_over, key as sequence_key, overruled as overruled_sequences,
 };
 
 use crate::context::Context;

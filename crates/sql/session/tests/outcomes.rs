@@ -233,3 +233,24 @@ fn the_snapshot_does_not_pass_a_change_of_a_table_that_a_cursor_has_yet_to_read(
     ";
     tell_at("REPEATABLE READ", WALLETS, story);
 }
+
+#[test]
+fn a_portal_does_not_see_what_is_written_after_its_bind() {
+    for write in ["DELETE FROM wallets", "TRUNCATE wallets", "UPDATE wallets SET balance = balance + 1"] {
+        let mut world = World::new();
+        let (mut client, mut out) =
+            (world.set_up(&format!("{WALLETS}; CREATE SEQUENCE s")), Transcript::default());
+        let session = &mut client.session;
+        world.cluster.block_on(async {
+            for (name, text) in [("sum", "SELECT sum(balance) FROM wallets"), ("draw", "SELECT nextval('s')")]
+            {
+                session.prepare(name, text, &[]).await.unwrap();
+                session.bind(name, name, &[], &Formats::default(), Formats::default()).await.unwrap();
+            }
+            pipe(session, &[write], &mut Transcript::default()).await.unwrap();
+            session.execute("sum", 0, false, &mut out).await.unwrap();
+            session.execute("draw", 0, true, &mut out).await.unwrap();
+        });
+        assert_eq!(out.lines, ["200", "SELECT 1", "1", "SELECT 1"], "{write}");
+    }
+}

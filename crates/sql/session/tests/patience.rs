@@ -114,8 +114,11 @@ fn a_long_query_outlasts_a_stall_only_if_its_client_has_asked_for_that() {
 fn only_a_short_read_has_one_limit_for_all_of_its_lookups() {
     let lookups =
         "(SELECT n FROM t WHERE a = wanted) FROM generate_series(1, 2) wanted WHERE pg_sleep(1) IS NOT NULL";
+    let after_a_scan =
+        lookups.replace("(1, 2)", "(1, (SELECT count(*) / 1000 FROM many WHERE random() < 2))");
     for (query, outcome) in [
         (format!("SELECT {lookups}"), "ERROR 40001"),
+        (format!("SELECT {after_a_scan}"), "1; 2"),
         (format!("INSERT INTO many SELECT {lookups}"), "INSERT 0 2"),
     ] {
         let mut world = World::new();

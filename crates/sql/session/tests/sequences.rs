@@ -201,3 +201,42 @@ fn a_second_run_has_the_currval_of_the_first() {
         tell(NUMBERS, &story);
     }
 }
+
+#[test]
+fn a_sequence_that_says_cache_1_rises_in_time() {
+    let mut world = World::new();
+    let gateways = [world.set_up("CREATE SEQUENCE s CACHE 1"), world.connect()];
+    let (clock, greatest) = (world.cluster.clock(), std::cell::Cell::new(0));
+    let draws = (0..8).map(async |client| {
+        let (mut connection, mut values) = (gateways[client % 2].neighbour(), Vec::new());
+        for _ in 0..50 {
+            let before = greatest.get();
+            let value: i64 = connection.ask("SELECT nextval('s')").await.parse().unwrap();
+            assert!(value > before, "{value} came after {before}");
+            greatest.update(|greatest| greatest.max(value));
+            values.push(value);
+        }
+        values
+    });
+    let values = world.cluster.block_on(futures_util::future::join_all(draws)).concat();
+    assert_eq!(values.into_iter().collect::<BTreeSet<_>>().len(), 400);
+
+    let ([mut loader, mut other], began) = (gateways, clock.now());
+    let loaded = draw(&mut world, &mut loader, 20_000);
+    assert!(loaded.is_sorted() && (clock.now() - began).as_secs() < 2, "a load must take blocks");
+    let later = [draw(&mut world, &mut other, 1)[0], draw(&mut world, &mut loader, 1)[0]];
+    assert!(loaded[19_999] < later[0] && later[0] < later[1]);
+}
+
+#[test]
+fn an_older_transaction_does_not_draw_from_a_sequence_that_was_made_anew() {
+    let story = "
+        a SELECT count(nextval('s')) FROM generate_series(1, 20)
+        a BEGIN
+        a SELECT n FROM t
+        b DROP SEQUENCE s; CREATE SEQUENCE s START 21
+        b SELECT pg_sleep(0.5)
+        a SELECT nextval('s') => ERROR 40001
+    ";
+    tell(NUMBERS, story);
+}

@@ -31,12 +31,15 @@ impl ShortRead {
 
 impl State {
     /// Counts the `wait` for some `answers` against the patience of a short read. Writers have a limit of their own.
-    pub(super) fn count_exchange(&mut self, wait: Range<Time>, answers: &[Option<Answer>]) {
+    pub(super) fn count_exchange(&mut self, wait: Range<Time>, answers: &[Option<Answer>], is_bulk: bool) {
         let Some(read) = &mut self.short_read else { return };
-        let rows = |answer: &Answer| if let Answer::Page(page) = answer { page.rows.len() } else { 1 };
+        let rows = |answer: &Answer| {
+            if let Answer::Page(page) = answer { page.rows.len() + page.groups.len() } else { 1 }
+        };
         read.exchanges += 1;
         read.rows += answers.iter().flatten().map(rows).sum::<usize>();
-        let is_long = read.exchanges > MOST_EXCHANGES || read.rows > MOST_ROWS;
+        // Storage may have folded any number of rows into a few groups.
+        let is_long = is_bulk || read.exchanges > MOST_EXCHANGES || read.rows > MOST_ROWS;
         if is_long || self.statement_is_writing || self.reads_patiently {
             self.waited = self.waited.saturating_sub(read.unanswered);
             self.short_read = None;

@@ -57,7 +57,7 @@ impl Editor<'_> {
                 self.number_from_sequence(table, place, column.generated, &[])?;
                 let [model, new] = [(source.oid, source.place_of(&column.name)?), (table.oid, place)]
                     .map(|(table, place)| self.owned_sequences(table, Some(place)).remove(0));
-                let Sequence { start, increment, minimum, maximum, cache, cycle, .. } = *model;
+                let Sequence { start, increment, minimum, maximum, cache, is_ordered, cycle, .. } = *model;
                 self.catalog.put(Sequence {
                     start,
                     first: start,
@@ -65,6 +65,7 @@ impl Editor<'_> {
                     minimum,
                     maximum,
                     cache,
+                    is_ordered,
                     cycle,
                     ..Sequence::clone(&new)
                 });

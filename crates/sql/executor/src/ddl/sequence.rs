@@ -113,6 +113,7 @@ impl Editor<'_> {
                 minimum,
                 maximum,
                 cache,
+                is_ordered: false,
                 cycle,
                 owner,
                 incarnation,
@@ -142,7 +143,10 @@ impl Editor<'_> {
                     self.binder().type_name(unpack!(required(&option.arg)?, TypeName)?)?.0,
                 )?,
                 "increment" => sequence.increment = number()?.unwrap_or(1),
-                "cache" => sequence.cache = number()?.unwrap_or(1),
+                "cache" => {
+                    sequence.cache = number()?.unwrap_or(1);
+                    sequence.is_ordered = sequence.cache == 1;
+                }
                 "cycle" => sequence.cycle = boolean_option(option)?,
                 "minvalue" => minimum = Some(number()?),
                 "maxvalue" => maximum = Some(number()?),
@@ -235,7 +239,10 @@ impl Editor<'_> {
         for sequence in self.owned_sequences(table.oid, Some(place)) {
             let mut retyped = Sequence::clone(&sequence);
             retype(&mut retyped, table.columns[place].ty)?;
-            if retyped != *sequence {
+            // Wider limits take no number back, and writers must not wait for the whole of a rewrite.
+            if retyped.minimum <= sequence.minimum && retyped.maximum >= sequence.maximum {
+                self.catalog.put(retyped);
+            } else {
                 self.put_as_new_incarnation(retyped);
             }
         }

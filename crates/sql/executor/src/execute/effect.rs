@@ -56,7 +56,8 @@ impl Execution<'_> {
             | Effect::LastValue
             | Effect::SetValue
             | Effect::SequenceState => {
-                super::sequence::call(context, self.transaction, effect, arguments).await?
+                super::sequence::call(context, self.transaction, effect, arguments, self.caller.is_some())
+                    .await?
             }
             Effect::ExportSnapshot => {
                 context.export(self.transaction.export_snapshot().await?, Exporter::Transaction)?.into()

@@ -6,6 +6,7 @@
 //! A sequence that is used slowly takes one value at a time, and so counts exactly as in PostgreSQL.
 //! Blocks follow demand, so a busy thread comes back about once in five seconds, before it has run out.
 
+mod order;
 mod position;
 mod succession;
 
@@ -21,6 +22,8 @@ use protocol::{Epoch, Key, TableId};
 use transaction::Transaction;
 use types::{Error, Field, Result, Type, Value, code};
 
+pub use self::order::Draws;
+use self::order::Request;
 use self::position::Position;
 pub use self::position::key;
 pub use self::succession::{hand_over, overruled};
@@ -41,6 +44,7 @@ enum Visit<T> {
     Done(T),
     /// It is closed for this successor.
     Closed(u64),
+    Dropped,
 }
 
 pub(super) async fn call(
@@ -48,6 +52,7 @@ pub(super) async fn call(
     transaction: &Transaction,
     effect: Effect,
     arguments: &[Value],
+    is_in_routine: bool,
 ) -> Outcome<Value> {
     let undefined = |what: String| {
         Error::new(code::OBJECT_NOT_IN_PREREQUISITE_STATE, what + " is not yet defined in this session")
@@ -74,7 +79,8 @@ pub(super) async fn call(
             let value = match earlier.or_else(|| draw_at_once(context, version, &sequence)) {
                 Some(value) => value,
                 None => {
-                    let visit = async |present: &Rc<Sequence>| next(context, version, present).await;
+                    let visit =
+                        async |present: &Rc<Sequence>| next(context, version, present, is_in_routine).await;
                     Box::pin(visit_present(context, transaction, &sequence, visit)).await?
                 }
             };
@@ -136,6 +142,7 @@ async fn visit_present<T>(
         let present = stock.successor.borrow().clone().unwrap_or(sequence.clone());
         match visit(&present).await? {
             Visit::Done(result) => return Ok(result),
+            Visit::Dropped => return Err(transaction::Error::SchemaChanged.into()),
             Visit::Closed(successor) => {
                 let present = succession::await_successor(context, transaction, &present, successor).await?;
                 if present.incarnation != sequence.incarnation {
@@ -177,7 +184,7 @@ fn draw_from_stock(
     sequence: &Sequence,
     stock: &Rc<Stock>,
 ) -> Option<i64> {
-    let mut block = stock.block.get();
+    let mut block = Some(stock.block.get()).filter(|_| !sequence.is_ordered)?;
     let value = draw(services, version, sequence, stock, &mut block)?;
     if block.runs_low(services.host.now_micros()) {
         services.sequences.low.borrow_mut().push((sequence.clone(), stock.clone()));
@@ -233,28 +240,56 @@ pub(super) fn foresee_keys(context: &Context, version: Epoch, layout: &Layout, r
     keys
 }
 
-async fn next(context: &Context, version: Epoch, sequence: &Sequence) -> Outcome<Visit<i64>> {
+async fn next(
+    context: &Context,
+    version: Epoch,
+    sequence: &Sequence,
+    is_in_routine: bool,
+) -> Outcome<Visit<i64>> {
     let (services, stock) = (&*context.services, &context.services.sequences.stock(sequence.incarnation));
-    let _replacing = stock.replacing.lock().await;
-    if let Some(value) = draw_from_stock(services, version, sequence, stock) {
+    let request = sequence.is_ordered.then(|| Request::new(context, sequence, stock, is_in_routine));
+    let at_hand = || {
+        let Some(request) = &request else { return draw_from_stock(services, version, sequence, stock) };
+        let mut block = Some(stock.block.get()).filter(|block| request.may_draw_from(block))?;
+        draw(services, version, sequence, stock, &mut block).inspect(|_| stock.block.set(block))
+    };
+    if let Some(value) = at_hand() {
         return Ok(Visit::Done(value));
     }
-    let (spent, version) = (stock.block.take(), newest(services, version));
+    let _replacing = stock.replacing.lock().await;
+    if let Some(value) = at_hand() {
+        return Ok(Visit::Done(value));
+    }
+    stock.takings.update(|count| count + 1);
+    let (taking, size) = (stock.takings.get(), request.as_ref().map(|_| stock.wanted.get()));
+    let (spent, known, version) = (stock.block.take(), version, newest(services, version));
     let taken = services.aside(async |transaction| {
         let mut position = Position::read_for_update(transaction, sequence).await?;
         if let Some(successor) = position.successor {
             return Ok(Visit::Closed(successor));
+        }
+        // Another of the same name may be counting by now.
+        let has_changed = services.database.may_have_changed(
+            TableId(sequence.oid),
+            known,
+            transaction.schema_version().await?,
+        );
+        if has_changed
+            && !context.catalog().is_private
+            && !services.catalog(transaction, context.database).await?.exists(sequence.oid)
+        {
+            return Ok(Visit::Dropped);
         }
         // If nobody has moved the position since we took our block, what we left of it need not become a gap.
         if let Some((used, end)) = spent.range.filter(|_| position.turn == spent.turn) {
             position.last = if position.last == end { used } else { position.last };
         }
         let spent = if stock.is_recalled(&spent) { Block::default() } else { spent };
-        take_block(transaction, sequence, position, &spent, services.host.now_micros()).map(Visit::Done)
+        take_block(transaction, sequence, position, &spent, size, services.host.now_micros()).map(Visit::Done)
     });
     Ok(match taken.await? {
         Visit::Done(taken) => {
-            stock.block.set(Block { version, used: 1, ..taken });
+            stock.block.set(Block { version, taking, used: 1, ..taken });
             Visit::Done(taken.range.expect("a new block has a value").0)
         }
         Visit::Closed(successor) => {
@@ -263,6 +298,7 @@ async fn next(context: &Context, version: Epoch, sequence: &Sequence) -> Outcome
             stock.block.set(spent);
             Visit::Closed(successor)
         }
+        Visit::Dropped => Visit::Dropped,
     })
 }
 
@@ -284,7 +320,7 @@ impl Services {
         let taken = self.aside(async |transaction| {
             let position = Position::read_for_update(transaction, sequence).await?;
             // After setval, the very next value belongs to whoever asks for it.
-            let take = || take_block(transaction, sequence, position, &low, self.host.now_micros());
+            let take = || take_block(transaction, sequence, position, &low, None, self.host.now_micros());
             (position.lent && position.successor.is_none()).then(take).transpose()
         });
         let Some(taken @ Block { range: Some((first, end)), .. }) = taken.await? else { return Ok(()) };
@@ -307,15 +343,17 @@ impl Services {
 }
 
 /// Moves the stored position past a block to follow `spent`. Its range runs from its first value to its last.
+/// Without a `size`, it follows demand.
 fn take_block(
     transaction: &Transaction,
     sequence: &Sequence,
     position: Position,
     spent: &Block,
+    size: Option<i64>,
     now: i64,
 ) -> Outcome<Block> {
     let pace = position.pace.after(spent, now);
-    let (first, last) = take(sequence, position, spent.next_size(pace, now))?;
+    let (first, last) = take(sequence, position, size.unwrap_or_else(|| spent.next_size(pace, now)))?;
     let size = ((i128::from(last) - i128::from(first)) / i128::from(sequence.increment)) as i64 + 1;
     let (lent, lent_at) = if size > 1 { (true, now) } else { (position.lent, position.lent_at) };
     let turn = position.turn + 1;
@@ -381,6 +419,7 @@ async fn set(
             Visit::Done(())
         }
         Visit::Closed(successor) => Visit::Closed(successor),
+        Visit::Dropped => Visit::Dropped,
     })
 }
 

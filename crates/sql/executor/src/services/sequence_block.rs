@@ -14,7 +14,7 @@ const BLOCK_MICROS: i64 = 5_000_000;
 /// …and is not used for longer than this.
 pub const LIFE_MICROS: i64 = 2 * BLOCK_MICROS;
 const SMALLEST_BLOCK: i64 = 32;
-const LARGEST_BLOCK: i64 = 65_536;
+pub const LARGEST_BLOCK: i64 = 65_536;
 /// A block holds at most this many times what was used of the last.
 const GROWTH: i64 = 8;
 /// So many values in a row must be taken briskly before blocks are: each this soon after the cluster's last…
@@ -39,6 +39,10 @@ pub struct Stock {
     pub block: Cell<Block>,
     /// Held by whoever is replacing the block. Meanwhile what is left of it may still be drawn.
     pub replacing: Mutex<()>,
+    /// How often a statement has begun to take a block.
+    pub takings: Cell<u64>,
+    /// How many values the calls want that are waiting, if the sequence is ordered.
+    pub wanted: Cell<i64>,
     /// Blocks of this turn or an earlier one are void, even if they have yet to arrive.
     recalled_turn: Cell<u64>,
     /// Once this incarnation has been replaced, the newest that is known.
@@ -51,6 +55,8 @@ pub struct Block {
     pub range: Option<(i64, i64)>,
     /// That of the stored position, once the block had been taken.
     pub turn: u64,
+    /// Its place among [`Stock::takings`].
+    pub taking: u64,
     pub taken_at: i64,
     /// The schema version up to which the sequence is known to have been neither altered nor set.
     pub version: Epoch,

@@ -11,6 +11,7 @@ use catalog::Oid;
 use protocol::{HashMap, TableId};
 
 use super::sequence_block::Block;
+use crate::execute::Draws;
 
 /// The most inserts that are foreseen after a transaction's first.
 const MOST_FORESEEN: usize = 12;
@@ -37,6 +38,7 @@ pub struct Serials {
     inserted: Vec<Serial>,
     /// Blocks of one value, in the order in which they were drawn, each with its sequence's incarnation.
     pub set_aside: Vec<(u64, Block)>,
+    pub(crate) draws: Draws,
 }
 
 impl Serials {

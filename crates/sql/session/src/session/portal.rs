@@ -41,7 +41,13 @@ pub enum Progress {
 impl Portal {
     /// Whether a write of the transaction could make a difference to the rows that are left.
     pub fn minds_writes(&self) -> bool {
-        matches!(&self.progress, Progress::Fetching(rest, _) if rest.minds_writes())
+        self.is_unstarted_query()
+            || matches!(&self.progress, Progress::Fetching(rest, _) if rest.minds_writes())
+    }
+
+    pub fn is_unstarted_query(&self) -> bool {
+        matches!(self.progress, Progress::Bound(_))
+            && self.prepared.statement.as_ref().is_some_and(|it| matches!(it.syntax, Syntax::SelectStmt(_)))
     }
 
     /// The size of the rows that were made ahead of their fetching.

@@ -62,7 +62,10 @@ impl Session {
         let completion = loop {
             match (self.run(call, sink).await, &history) {
                 (Err(failure), Some(history))
-                    if failure.is_conflict() && history.may_be_replayed(sink.client) && sink.retract() =>
+                    if failure.is_conflict()
+                        && history.may_be_replayed(sink.client)
+                        && !self.open.as_ref().is_some_and(|open| open.has_started_portals)
+                        && sink.retract() =>
                 {
                     Box::pin(self.replay(failure, history, &mut attempt, sink.client)).await?;
                 }
@@ -73,7 +76,7 @@ impl Session {
         let is_paused = sink.rest.as_ref().is_some_and(Rest::is_running);
         self.history = history.filter(|_| !call.is_last && !is_rolled_back && !is_paused);
         match (&mut self.history, &self.open) {
-            (Some(history), Some(open)) => {
+            (Some(history), Some(open)) if !open.has_started_portals => {
                 if history.first_lock.is_none()
                     && (open.transaction.has_promised_locks() || self.context.locks.in_use.get())
                 {

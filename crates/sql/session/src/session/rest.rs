@@ -15,14 +15,15 @@ use executor::failure::{Failure, Outcome};
 use executor::settings::Settings;
 use futures_util::future::LocalBoxFuture;
 use parser::refuse;
+use planner::expression::Expr;
 use planner::plan::Program;
 use transaction::Transaction;
 use types::{Error, Value, code};
 
-use super::Session;
 use super::portal::{Portal, Progress};
 use super::sink::Sink;
-use crate::OutputColumn;
+use super::{Call, Session};
+use crate::{Completion, OutputColumn};
 
 /// A snapshot lasts five minutes, so a query that is fetched for this long is run ahead.
 const LONGEST_RUN_MICROS: i64 = 180_000_000;
@@ -250,7 +251,51 @@ impl Session {
 
     /// To be called before anything that may write.
     pub(super) async fn run_portals_ahead(&mut self) -> Outcome<()> {
+        if self.portals.iter().any(Portal::is_unstarted_query) {
+            Box::pin(self.start_bound_queries()).await?;
+        }
+        self.run_started_portals_ahead().await
+    }
+
+    pub(super) async fn run_started_portals_ahead(&mut self) -> Outcome<()> {
         self.for_each_rest(|_| true, Rest::prepare_for_write).await
+    }
+
+    /// A query does not see what is written after its Bind, although it starts only at its first Execute.
+    async fn start_bound_queries(&mut self) -> Outcome<()> {
+        let transaction = self.load_catalog().await?;
+        transaction.confirm_snapshot().await?;
+        for place in 0..self.portals.len() {
+            let portal @ Portal { prepared, progress: Progress::Bound(parameters), .. } =
+                &self.portals[place]
+            else {
+                continue;
+            };
+            let Some(statement) = prepared.statement.as_ref().filter(|_| portal.is_unstarted_query()) else {
+                continue;
+            };
+            let call = Call { statement, prepared: Some(prepared), parameters, is_last: false };
+            let planned = self.program(call).and_then(|program| {
+                prepared.check_columns(program.columns.as_ref())?;
+                Ok(program)
+            });
+            let mut rest = Rest::default();
+            match planned {
+                // Its effects must wait for its Execute, and a volatile routine is meant to see all that came before.
+                Ok(program) if program.writes => continue,
+                Ok(program)
+                    if program.nesting.tables.is_empty() && program.outputs.iter().any(Expr::is_volatile) =>
+                {
+                    continue;
+                }
+                Ok(program) => rest = Rest::of(&self.context, &transaction, &program, parameters),
+                Err(failure) => rest.fail(failure),
+            }
+            self.portals[place].progress =
+                Progress::Fetching(rest, Completion { tag: "SELECT", rows: Some(0) });
+            self.begin().has_started_portals = true;
+        }
+        Ok(())
     }
 
     /// As in PostgreSQL, the commit makes the rows of a cursor WITH HOLD, and fails if that does.

@@ -140,7 +140,7 @@ impl Session {
 
     async fn renew_snapshot(&mut self) -> Outcome<()> {
         // A cursor's rows are those of the snapshot at which it was opened.
-        self.run_portals_ahead().await?;
+        self.run_started_portals_ahead().await?;
         let open = self.begin();
         open.transaction.renew_snapshot().await?;
         open.is_snapshot_spent = false;

@@ -152,6 +152,7 @@ impl Session {
         self.run_portals_ahead().await?;
         let occasion = if is_alone { Occasion::Alone } else { Occasion::AmongOthers };
         self.context.could_rewrite_online.set(false);
+        let mark = self.context.mark();
         let mut done = self.change_schema_once(statement, occasion).await;
         if !self.context.could_rewrite_online.take() {
             return done;
@@ -165,6 +166,7 @@ impl Session {
             _ => return done,
         }
         self.rollback();
+        self.context.go_back_between_transactions(&mark);
         self.begin().is_fresh = false;
         self.change_schema_once(statement, Occasion::AloneAgain).await
     }

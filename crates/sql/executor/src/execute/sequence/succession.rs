@@ -103,12 +103,13 @@ pub async fn await_successor(
     settle.await
 }
 
-/// The committed definition of a `sequence` whose position is closed.
+/// The committed definition of a `sequence`, unless it has been dropped.
 pub async fn present(context: &Context, errand: &Transaction, sequence: &Sequence) -> Outcome<Rc<Sequence>> {
     let catalog = context.services.catalog(errand, context.database).await?;
-    let missing =
-        || Error::new(code::UNDEFINED_TABLE, format!("relation \"{}\" does not exist", sequence.name));
-    Ok(find(&catalog, sequence).ok_or_else(missing)?)
+    let dropped = || {
+        Error::new(code::SERIALIZATION_FAILURE, format!("sequence \"{}\" has been dropped", sequence.name))
+    };
+    Ok(find(&catalog, sequence).ok_or_else(dropped)?)
 }
 
 /// The verdicts of `transaction` that have been given against it by the snapshot of `present`.
