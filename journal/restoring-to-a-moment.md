@@ -66,7 +66,7 @@ growing, shrinking, a rolling restart and a killed follower. After each round we
 In two such runs 15 of the 16 moments were restored, and every one of those dumps was the same. The first item below stopped the other.
 The fault test restored four full backups and four times through 13 faults, and found no breach. So we found no lost or invented row, and only these:
 
-- A restore that is killed in its first few milliseconds, while it formats the new directory, cannot be resumed. It says to empty the directory.
+- A restore that is killed in its first few milliseconds, while it formats the new directory, could not be resumed. It now begins again.
 - A restore that was refused a directory with someone's data had already marked it as unfinished. It now looks first.
 - A full disk ended a restore with no more than "timed out waiting for a snapshot", and a backup with the same cause three times over.
 

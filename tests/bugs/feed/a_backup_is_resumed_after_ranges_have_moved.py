@@ -8,7 +8,6 @@ still holds the snapshot. No process has failed. It takes a little over two minu
 
 A fix: let a reader ask any storage node that may hold the snapshot, as the reader of the row log does, and say "too old" once all have declined.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 from rig import *
 

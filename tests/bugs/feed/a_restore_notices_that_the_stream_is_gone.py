@@ -6,7 +6,6 @@ every later commit. Only the time in its last line tells.
 
 A fix: keep a small file beside the manifest that says how far the stream has been written, and ask for --until if less is there.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 import shutil
 from rig import *

@@ -3,7 +3,6 @@
 journal/restoring-to-a-moment.md admits it. crates/operate/ledgerline/src/backups.rs, `load_new_cluster`, calls `ensure_unused` on a directory that has its own mark of an unfinished restore.
 Fix: if that mark is there and the topology is not, empty the directory and begin again.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: depends on a race.
 from rig import *
 

@@ -8,7 +8,6 @@ about here. In 47 races without a stall it did not show.
 
 A fix: replace beginning.json by a conditional write before anything is deleted, tie the manifest to it, and have `take` check that the manifest is its own.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: depends on a race.
 import fcntl
 from rig import *

@@ -6,7 +6,6 @@ the other's slot, and each follower lets go of changes that the other still need
 
 A fix: put something unique, such as a random id, into the slot's name, and address the slot by its id.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: judges a time.
 from rig import *
 

@@ -6,7 +6,7 @@
 use crate::archive::{Archive, Store};
 use crate::cluster::{Cluster, persist};
 use crate::format::{Beginning, Mark, change_bytes};
-use crate::take::mark;
+use crate::take::{drop_slot, mark, slot_prefix};
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use protocol::{Epoch, KeyRange, TableId};
@@ -53,10 +53,16 @@ pub fn follow(
 /// Tells the cluster to keep no more changes for this archive. Returns false if it was keeping none.
 pub fn stop_following(cluster: &Cluster, archive: &Archive) -> Result<bool> {
     cluster.visit(async |database| {
-        // The archive may have been deleted already, or moved.
-        let recorded = async { archive.open().ok()?.beginning().await.ok()??.slot }.await;
-        let slot = recorded.unwrap_or_else(|| format!("backup:{archive}"));
-        persist(database, async || database.drop_slot(&slot).await).await
+        if let Some((beginning, _)) = async { archive.open().ok()?.beginning().await.ok()? }.await {
+            return drop_slot(database, beginning.slot).await;
+        }
+        // The archive has been deleted or moved. Its path may be given with the end of its slot's name.
+        let (exact, prefix) = (format!("backup:{archive}"), slot_prefix(archive));
+        let slots = persist(database, async || database.slots().await).await?.into_keys();
+        let mut slots: Vec<_> = slots.filter(|slot| *slot == exact || slot.starts_with(&prefix)).collect();
+        let names = Vec::from_iter(slots.iter().map(|slot| slot.trim_start_matches("backup:"))).join(", ");
+        ensure!(slots.len() < 2, "several backups were begun at {archive}; give --to one of {names}");
+        drop_slot(database, slots.pop()).await
     })
 }
 

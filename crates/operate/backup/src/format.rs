@@ -1,22 +1,28 @@
 //! A backup as stored.
 //!
 //! ```text
+//! id.json               tells this archive from others that have had its path
 //! beginning.json        the snapshot that is being copied
 //! EPOCH/BUCKET-PART     a few megabytes of one bucket's rows, in order
 //! EPOCH/BUCKET.index    that bucket's parts, with their checksums
+//! EPOCH.outcome         that this snapshot is the backup's, or else which has taken its place
 //! manifest.json         the checksum of every index
 //! EPOCH.stream/AFTER    a segment: the changes of some epochs after AFTER, and what time it was at them
+//! EPOCH.reach           how far the segments go, so that a loss of the last ones is noticed
 //! ```
 //!
 //! Invariant: a file is written only once all that it names is durable. So a bucket that has its index is done, and a
 //! backup that has its manifest is whole. Each segment begins where the one before it ends.
+//!
+//! Invariant: a snapshot's outcome is written once, and before either its manifest or the deletion of its files. So of
+//! a run that finishes a backup and one that gives it up, only one goes on.
 //!
 //! Every later release must read what this one writes. So these types are the backup's own, and shared with no
 //! message. `tests/backups` holds a backup of each release, which a test restores.
 
 use crate::archive::Store;
 use crate::share::position_of;
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use jiff::Timestamp;
 use protocol::codec::{self, FORMAT_VERSION};
@@ -26,10 +32,14 @@ use serde::{Deserialize, Serialize};
 use std::ops::Range;
 use xxhash_rust::xxh3::xxh3_64;
 
+const ID: &str = "id.json";
 const BEGINNING: &str = "beginning.json";
 pub(crate) const MANIFEST: &str = "manifest.json";
+pub(crate) const SUPERSEDED: &str = "another run has started this backup afresh";
 /// That of release 0.3. The backups of 0.1 and 0.2 have another layout, which `legacy` reads.
 const OLDEST_FORMAT: u16 = 6;
+/// From this format on, a continuous backup always says how far its segments go.
+const FIRST_FORMAT_WITH_REACH: u16 = 7;
 /// A segment starts with the length of its head, and the head's checksum.
 const PREAMBLE_BYTES: usize = 16;
 /// The first read of a segment takes this much, which holds the head and often all the rest.
@@ -65,6 +75,15 @@ pub struct Beginning {
     pub(crate) slot: Option<String>,
 }
 
+/// What has become of a [`Beginning`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Outcome {
+    /// Every bucket has its index.
+    Whole,
+    /// It was given up for this one, which has a later snapshot.
+    Replaced(Beginning),
+}
+
 /// Says that a full backup is whole.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Manifest {
@@ -77,7 +96,7 @@ pub struct Manifest {
     pub(crate) indexes: Vec<u64>,
 }
 
-/// The layout of the two JSON files. It never changes, so any release can tell which made a backup.
+/// The layout of the JSON files. It never changes, so any release can tell which made a backup.
 #[derive(Serialize, Deserialize)]
 struct Envelope<T> {
     format: u16,
@@ -131,6 +150,18 @@ impl Beginning {
         format!("{}.stream", self.epoch().0)
     }
 
+    fn outcome_name(&self) -> String {
+        format!("{}.outcome", self.epoch().0)
+    }
+
+    fn reach_name(&self) -> String {
+        format!("{}.reach", self.epoch().0)
+    }
+
+    pub(crate) fn segment_name(&self, after: Epoch) -> String {
+        format!("{}/{:020}", self.stream_folder(), after.0)
+    }
+
     pub(crate) fn index_name(&self, bucket: u8) -> String {
         format!("{}/{bucket:03}.index", self.rows_folder())
     }
@@ -156,7 +187,7 @@ impl Store<'_> {
         format!("the backup is damaged: {} fails its checksum", self.path(name))
     }
 
-    fn missing(&self, name: &str) -> String {
+    pub(crate) fn missing(&self, name: &str) -> String {
         format!("the backup is incomplete: {} is missing", self.path(name))
     }
 
@@ -172,6 +203,10 @@ impl Store<'_> {
     }
 
     async fn unsealed<T: Serialize + DeserializeOwned>(&self, name: &str) -> Result<Option<T>> {
+        Ok(self.envelope(name).await?.map(|envelope| envelope.contents))
+    }
+
+    async fn envelope<T: Serialize + DeserializeOwned>(&self, name: &str) -> Result<Option<Envelope<T>>> {
         #[derive(Deserialize)]
         struct Label {
             format: u16,
@@ -186,15 +221,41 @@ impl Store<'_> {
         let envelope = serde_json::from_slice(&bytes).ok();
         let envelope =
             envelope.filter(|it: &Envelope<T>| it.checksum == xxh3_64(&codec::encode(&it.contents)));
-        Ok(Some(envelope.with_context(|| self.damaged(name))?.contents))
+        Ok(Some(envelope.with_context(|| self.damaged(name))?))
     }
 
-    pub(crate) async fn beginning(&self) -> Result<Option<Beginning>> {
-        self.unsealed(BEGINNING).await
+    /// Writes a file unless somebody else has, and returns what it then holds.
+    async fn settle<T: Serialize + DeserializeOwned>(&self, name: &str, proposal: &T) -> Result<T> {
+        self.put_new(name, Self::sealed(proposal)?).await?;
+        self.unsealed(name).await?.with_context(|| self.missing(name))
     }
 
-    pub(crate) async fn put_beginning(&self, beginning: &Beginning) -> Result<()> {
-        self.put(BEGINNING, Self::sealed(beginning)?).await
+    pub(crate) async fn id(&self) -> Result<u64> {
+        self.settle(ID, &(Timestamp::now().as_microsecond() as u64)).await
+    }
+
+    /// The newest, and whether its copy is whole. A slow run may have written an older one over it.
+    pub(crate) async fn beginning(&self) -> Result<Option<(Beginning, bool)>> {
+        let Some(mut beginning) = self.unsealed::<Beginning>(BEGINNING).await? else { return Ok(None) };
+        loop {
+            match self.unsealed(&beginning.outcome_name()).await? {
+                Some(Outcome::Replaced(next)) if next.epoch() > beginning.epoch() => beginning = next,
+                Some(Outcome::Replaced(_)) => bail!(self.damaged(&beginning.outcome_name())),
+                outcome => return Ok(Some((beginning, outcome.is_some()))),
+            }
+        }
+    }
+
+    /// Makes `new` the first beginning, or the one after `abandoned`. Returns false, and changes nothing, if another
+    /// run has begun first, or has finished the one that was to be abandoned.
+    pub(crate) async fn put_beginning(&self, new: &Beginning, abandoned: Option<&Beginning>) -> Result<bool> {
+        let Some(abandoned) = abandoned else { return Ok(self.settle(BEGINNING, new).await? == *new) };
+        assert!(abandoned.epoch() < new.epoch(), "{new:?} would share the files of {abandoned:?}");
+        let replaced = Outcome::Replaced(new.clone());
+        if self.settle(&abandoned.outcome_name(), &replaced).await? != replaced {
+            return Ok(false);
+        }
+        self.put(BEGINNING, Self::sealed(new)?).await.map(|()| true)
     }
 
     pub(crate) async fn manifest_if_whole(&self) -> Result<Option<Manifest>> {
@@ -217,6 +278,11 @@ impl Store<'_> {
                 manifest.bytes += part.bytes;
             }
             manifest.indexes.push(xxh3_64(&index));
+        }
+        let outcome = self.settle(&beginning.outcome_name(), &Outcome::Whole).await?;
+        ensure!(outcome == Outcome::Whole, SUPERSEDED);
+        if beginning.slot.is_some() {
+            self.put_new(&beginning.reach_name(), Self::sealed(&beginning.epoch())?).await?;
         }
         self.put(MANIFEST, Self::sealed(&manifest)?).await?;
         Ok(manifest)
@@ -276,7 +342,22 @@ impl Store<'_> {
         let head = pack(&head);
         let bytes =
             [&(head.len() as u64).to_le_bytes()[..], &xxh3_64(&head).to_le_bytes(), &head, &body].concat();
-        self.put_new(&format!("{}/{:020}", beginning.stream_folder(), after.0), bytes).await
+        let is_new = self.put_new(&beginning.segment_name(after), bytes).await?;
+        if is_new {
+            self.put(&beginning.reach_name(), Self::sealed(&through)?).await?;
+        }
+        Ok(is_new)
+    }
+
+    /// An epoch that the segments of a whole backup have reached. The inner error says that the file is missing.
+    pub(crate) async fn reach(&self, beginning: &Beginning) -> Result<Result<Epoch, String>> {
+        let name = beginning.reach_name();
+        if let Some(reach) = self.unsealed(&name).await? {
+            return Ok(Ok(reach));
+        }
+        let format = self.envelope::<Manifest>(MANIFEST).await?.map(|manifest| manifest.format);
+        let is_missing = beginning.slot.is_some() && format >= Some(FIRST_FORMAT_WITH_REACH);
+        Ok(if is_missing { Err(self.missing(&name)) } else { Ok(beginning.epoch()) })
     }
 
     /// Oldest first.

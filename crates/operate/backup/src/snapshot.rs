@@ -116,6 +116,8 @@ impl Snapshot {
             };
             ensure!(!is_too_early, "the backup begins only at {} ({})", first.time(), first.epoch);
 
+            // This comes first, since a backup that goes on has more segments by the time that they are listed.
+            let reach = store.reach(&manifest.beginning).await?;
             let listed = store.segments(&manifest.beginning).await?;
             let mut heads =
                 stream::iter(&listed).map(|it| store.read_segment(it, 0..0)).buffered(READS_AT_ONCE);
@@ -140,6 +142,15 @@ impl Snapshot {
                 found = search.look(&head.marks, through)?;
             }
             let last = search.before;
+            let lost = match reach {
+                Ok(reach) => {
+                    (through < reach).then(|| store.missing(&manifest.beginning.segment_name(through)))
+                }
+                Err(missing) => Some(missing),
+            };
+            if let (None, Some(lost)) = (found, lost) {
+                bail!("{lost}. It can be restored until {} ({through})", last.time());
+            }
             let (epoch, time) = match (found, until) {
                 (Some(found), _) => found,
                 (None, None) => (through, (last.epoch == through).then(|| last.time())),

@@ -7,12 +7,12 @@
 
 use crate::archive::{Archive, Store};
 use crate::cluster::{Cluster, TableScan, persist};
-use crate::format::{Beginning, Manifest, Mark, Rows};
+use crate::format::{Beginning, Manifest, Mark, Rows, SUPERSEDED};
 use crate::share::{Share, bucket_at};
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use jiff::Timestamp;
-use protocol::{Key, KeyRange, TableId};
+use protocol::{Key, KeyRange, Node, TableId};
 use std::time::Duration;
 use transaction::{Database, Error, Isolation, Reading};
 
@@ -25,61 +25,81 @@ pub fn begin(cluster: &Cluster, archive: &Archive, share: Share, is_continuous: 
     cluster.visit(async |database| {
         let store = archive.create()?;
         let is_ours = |beginning: &Beginning| beginning.cluster == cluster.topology.cluster;
-        if let Some(Manifest { beginning, .. }) = store.manifest_if_whole().await? {
-            let can_go_on = is_continuous && beginning.slot.is_some() && is_ours(&beginning);
-            ensure!(can_go_on, "{archive} already holds a backup");
-            return Ok(beginning);
-        }
         let mut has_waited = false;
-        let abandoned = loop {
+        loop {
+            if let Some(Manifest { beginning, .. }) = store.manifest_if_whole().await? {
+                let can_go_on = is_continuous && beginning.slot.is_some() && is_ours(&beginning);
+                ensure!(can_go_on, "{archive} already holds a backup");
+                return Ok(beginning);
+            }
             let found = store.beginning().await?;
-            if let Some(beginning) = &found {
+            if let Some((beginning, is_whole)) = &found {
                 ensure!(is_ours(beginning), "{archive} holds part of a backup of another cluster");
-                if (beginning.slot.is_some() || !is_continuous) && is_readable(database, beginning).await? {
+                let is_fit = beginning.slot.is_some() || !is_continuous;
+                ensure!(is_fit || !is_whole, "{archive} already holds a backup");
+                if is_fit && (*is_whole || is_readable(database, beginning).await?) {
                     return Ok(beginning.clone());
                 }
             }
             if share.is_first() {
-                break found;
-            }
-            if !std::mem::replace(&mut has_waited, true) {
+                let abandoned = found.map(|(beginning, _)| beginning);
+                let slot = match is_continuous {
+                    true => Some(slot_name(archive, store.id().await?, abandoned.as_ref())),
+                    false => None,
+                };
+                let cluster = cluster.topology.cluster;
+                if let Some(beginning) = begin_afresh(database, &store, cluster, slot, abandoned).await? {
+                    warn_of_other_slots(database, archive, &beginning);
+                    return Ok(beginning);
+                }
+            } else if !std::mem::replace(&mut has_waited, true) {
                 tracing::warn!("waiting for part 0 to choose the snapshot");
             }
             database.sleep(POLL_INTERVAL).await;
-        };
-        if let Some(abandoned) = abandoned {
-            tracing::warn!(
-                "the backup that was begun at {} cannot be resumed; starting afresh",
-                abandoned.time()
-            );
-            store.clear(&abandoned.rows_folder()).await?;
-            store.clear(&abandoned.stream_folder()).await?;
-            if let Some(slot) = &abandoned.slot {
-                persist(database, async || database.drop_slot(slot).await).await?;
-            }
         }
-        begin_afresh(
-            database,
-            &store,
-            cluster.topology.cluster,
-            is_continuous.then(|| format!("backup:{archive}")),
-        )
-        .await
     })
 }
 
+/// The start of the names of the slots of all the backups that were begun at this path.
+pub(crate) fn slot_prefix(archive: &Archive) -> String {
+    format!("backup:{archive}#")
+}
+
+/// No two backups share it. But a run that is killed before it has recorded its slot leaves that to the next.
+fn slot_name(archive: &Archive, id: u64, abandoned: Option<&Beginning>) -> String {
+    format!("{}{:x}", slot_prefix(archive), id + abandoned.map_or(0, |it| it.epoch().0))
+}
+
+fn warn_of_other_slots(database: &Database, archive: &Archive, own: &Beginning) {
+    let (topology, prefix) = (database.topology(), slot_prefix(archive));
+    for slot in topology.slots.keys().filter(|it| it.starts_with(&prefix) && own.slot.as_ref() != Some(it)) {
+        let name = slot.trim_start_matches("backup:");
+        tracing::warn!(
+            "the cluster also keeps changes for an earlier backup at this path; `--stop --to '{name}'` ends that"
+        );
+    }
+}
+
+/// `None` if another run was first, and has begun or finished a backup.
 async fn begin_afresh(
     database: &Database,
     store: &Store<'_>,
     cluster: u64,
     slot: Option<String>,
-) -> Result<Beginning> {
+    abandoned: Option<Beginning>,
+) -> Result<Option<Beginning>> {
     // The slot comes first, so that it keeps all that follows the snapshot.
     if let Some(slot) = &slot {
         persist(database, async || database.create_slot(slot, Bytes::new()).await).await?;
     }
     let begin = async {
-        let snapshot = persist(database, async || mark(database).await).await?;
+        let snapshot = loop {
+            let snapshot = persist(database, async || mark(database).await).await?;
+            if abandoned.as_ref().is_none_or(|it| it.epoch() < snapshot.epoch) {
+                break snapshot;
+            }
+            database.sleep(POLL_INTERVAL).await;
+        };
         let marker = KeyRange::only(Key::unfinished_restore());
         let marker = TableScan::new(database, snapshot.epoch, marker).await?.next_page().await?;
         ensure!(
@@ -87,13 +107,29 @@ async fn begin_afresh(
             "the cluster is being restored, so it holds only part of its data"
         );
         let beginning = Beginning { cluster, snapshot, slot: slot.clone() };
-        store.put_beginning(&beginning).await.map(|()| beginning)
+        Ok(store.put_beginning(&beginning, abandoned.as_ref()).await?.then_some(beginning))
     };
-    let outcome = begin.await;
-    if let (Err(_), Some(slot)) = (&outcome, &slot) {
-        persist(database, async || database.drop_slot(slot).await).await?;
+    let begun = begin.await;
+    if !matches!(begun, Ok(Some(_))) {
+        // The run that was first may have chosen the same slot.
+        let recorded = store.beginning().await?.and_then(|(beginning, _)| beginning.slot);
+        drop_slot(database, slot.filter(|slot| recorded.as_ref() != Some(slot))).await?;
+    } else if let Some(abandoned) = abandoned {
+        drop_slot(database, abandoned.slot.clone()).await?;
+        store.clear(&abandoned.rows_folder()).await?;
+        store.clear(&abandoned.stream_folder()).await?;
+        tracing::warn!(
+            "the backup that was begun at {} cannot be resumed; starting afresh",
+            abandoned.time()
+        );
     }
-    outcome
+    begun
+}
+
+/// Returns false if there is no such slot.
+pub(crate) async fn drop_slot(database: &Database, slot: Option<String>) -> Result<bool> {
+    let Some(slot) = slot else { return Ok(false) };
+    persist(database, async || database.drop_slot(&slot).await).await
 }
 
 /// A fresh snapshot, and when it was taken.
@@ -120,6 +156,7 @@ async fn is_readable(database: &Database, beginning: &Beginning) -> Result<bool>
 /// Copies those of the share's buckets that are not there yet, and returns once the whole backup is.
 pub fn take(cluster: &Cluster, archive: &Archive, beginning: &Beginning, share: Share) -> Result<Manifest> {
     if let Some(manifest) = runtime::block_on(async { archive.open()?.manifest_if_whole().await })? {
+        ensure!(manifest.beginning == *beginning, SUPERSEDED);
         return Ok(manifest);
     }
     // A machine that has done its share goes on holding the snapshot, for one that has to be started again.
@@ -139,8 +176,8 @@ pub fn take(cluster: &Cluster, archive: &Archive, beginning: &Beginning, share: 
 
 async fn finish(store: &Store<'_>, beginning: &Beginning) -> Result<Manifest> {
     let ensure_current = async || match store.beginning().await? {
-        Some(current) if current == *beginning => Ok(()),
-        _ => bail!("another run has started this backup afresh"),
+        Some((current, _)) if current == *beginning => Ok(()),
+        _ => bail!(SUPERSEDED),
     };
     let mut has_waited = false;
     for bucket in 0..=u8::MAX {
@@ -152,7 +189,6 @@ async fn finish(store: &Store<'_>, beginning: &Beginning) -> Result<Manifest> {
             tokio::time::sleep(POLL_INTERVAL).await;
         }
     }
-    ensure_current().await?;
     store.put_manifest(beginning).await
 }
 

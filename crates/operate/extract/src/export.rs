@@ -63,7 +63,10 @@ pub fn export(
     let outcome = cluster.holding(plan.epoch, || {
         let progress = backup::progress("exporting", plan.jobs.len());
         let counts = cluster.for_each(archive, &progress, &plan.jobs, async |database, store, job| {
-            let read = || Schema::of(database_name, &plan.catalog_rows).expect("the plan has read it").into();
+            let read = || {
+                let schema = Schema::of(database_name, &plan.catalog_rows).expect("the plan has read it");
+                Schema { names_objects: true, ..schema }.into()
+            };
             let schema = SCHEMA.with(|schema| schema.get_or_init(read).clone());
             Ok((job.folder.clone(), write_files(database, store, plan.epoch, &schema, job).await?))
         })?;

@@ -17,7 +17,7 @@ use session::{Client, Completion, Engine, Formats, Host, OutputColumn, Session};
 use std::rc::Rc;
 use std::time::SystemTime;
 use tokio::sync::mpsc;
-use types::{Environment, Value, code, quote_identifier};
+use types::{Environment, NO_MODIFIER, Type, Value, code, quote_identifier};
 
 /// Pieces of `COPY` data that the reader may be ahead of the session. It waits while there are more.
 const PIECES_AHEAD: usize = 8;
@@ -63,7 +63,15 @@ pub fn restore_table(
 fn definition(schema: &Schema, table: &Table, name: &str) -> String {
     let type_name = |column: &Column| {
         let definer = column.ty.element_or_self().user_id().and_then(|oid| schema.catalog.get(oid));
-        let Some(Object::Type(found)) = definer else { return column.ty.format(column.modifier) };
+        let Some(Object::Type(found)) = definer else {
+            let name = column.ty.format(column.modifier);
+            // Without a length, the names of SQL's standard would mean a length of one.
+            return match column.ty.element_or_self() {
+                Type::BPCHAR if column.modifier == NO_MODIFIER => name.replace("character", "bpchar"),
+                Type::BIT if column.modifier == NO_MODIFIER => name.replace("bit", "\"bit\""),
+                _ => name,
+            };
+        };
         let names = [schema.catalog.schema_name(found.schema), &found.name].map(quote_identifier);
         names.join(".") + if column.ty.element().is_some() { "[]" } else { "" }
     };

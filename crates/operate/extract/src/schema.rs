@@ -2,14 +2,17 @@
 
 use anyhow::{Result, anyhow, bail};
 use backup::Rows;
-use catalog::{Catalog, Column, ColumnState, FIRST_DATABASE, Object, Table};
+use catalog::system::{SYSTEM_SCHEMAS, TABLES};
+use catalog::{Catalog, Column, ColumnState, FIRST_DATABASE, Object, Oid, Table};
 use parser::{Name, split_identifiers};
 use protocol::TableId;
 use std::rc::Rc;
-use types::{Enumeration, Environment, Type, Value};
+use types::{Enumeration, Environment, Type, Value, quote_identifier};
 
 pub struct Schema {
     pub catalog: Catalog,
+    /// A `regclass` and its kin are written as names, and not as the numbers that are stored.
+    pub names_objects: bool,
 }
 
 /// SQL's errors cannot leave their thread.
@@ -22,7 +25,8 @@ impl Schema {
     pub fn of(database: &str, rows: &Rows) -> Result<Schema> {
         let load =
             |database| executor::catalog_store::from_rows(rows.iter().cloned(), database).map_err(plain);
-        Ok(Schema { catalog: load(load(FIRST_DATABASE)?.database_oid(database).map_err(plain)?)? })
+        let catalog = load(load(FIRST_DATABASE)?.database_oid(database).map_err(plain)?)?;
+        Ok(Schema { catalog, names_objects: false })
     }
 
     /// `name` is as in SQL, and in `public` unless it names a schema.
@@ -33,6 +37,44 @@ impl Schema {
         match self.catalog.find(parsed, &["public".to_owned()]) {
             Some(Object::Table(table)) => Ok(table.clone()),
             _ => bail!("there is no table {name}"),
+        }
+    }
+
+    /// As a session with the usual search path writes a `regclass` or one of its kin.
+    fn name_of(&self, kind: Type, oid: Oid) -> Option<String> {
+        let catalog = &self.catalog;
+        let qualified = |schema: &str, name: &str| match schema {
+            "public" | "pg_catalog" => quote_identifier(name),
+            _ => format!("{}.{}", quote_identifier(schema), quote_identifier(name)),
+        };
+        let own = |schema: Oid, name: &str| qualified(catalog.schema_name(schema), name);
+        let object = |oid| catalog.get(oid).map(|object| own(object.identity().1, object.identity().2));
+        let type_name = |ty: Type| match ty.element_or_self().user_id() {
+            Some(definer) => Some(object(definer)? + if ty.element().is_some() { "[]" } else { "" }),
+            None => Some(ty.to_string()),
+        };
+        let system_schema = |oid| SYSTEM_SCHEMAS.iter().find(|it| it.0 == oid).map(|it| it.1);
+        match kind {
+            Type::REGCLASS => object(oid).or_else(|| {
+                let mut indexes =
+                    catalog.tables().flat_map(|table| table.indexes.iter().map(|it| (table.schema, it)));
+                let index =
+                    indexes.find(|it| it.1.oid == oid).map(|(schema, index)| own(schema, &index.name));
+                let system = TABLES.iter().find(|table| table.oid == oid);
+                index.or_else(|| qualified(system_schema(system?.schema())?, system?.name).into())
+            }),
+            Type::REGTYPE if catalog.domains(Some(oid)).next().is_some() => object(oid),
+            Type::REGTYPE => type_name(Type::from_oid(oid)?),
+            Type::REGNAMESPACE | Type::REGROLE => {
+                catalog.get(oid).map(|it| it.identity().2).or(system_schema(oid)).map(quote_identifier)
+            }
+            _ => {
+                let routine = catalog.routine(oid)?;
+                let inputs: Vec<_> =
+                    routine.inputs().map(|input| type_name(input.ty)).collect::<Option<_>>()?;
+                let name = own(routine.schema, &routine.name);
+                Some(if kind == Type::REGPROCEDURE { format!("{name}({})", inputs.join(",")) } else { name })
+            }
         }
     }
 }
@@ -65,6 +107,10 @@ impl Environment for Schema {
 
     fn random(&self) -> u64 {
         rand::random()
+    }
+
+    fn object_name(&self, kind: Type, oid: u32) -> Option<String> {
+        self.names_objects.then(|| self.name_of(kind, oid))?
     }
 
     fn enumeration(&self, ty: Type) -> Option<Rc<Enumeration>> {

@@ -122,10 +122,15 @@ impl Target {
     /// Runs a cluster in the directory for as long as `load` takes. `up` refuses the directory until that succeeds.
     fn load_new_cluster(self, counts: Counts, load: Load) -> Result<()> {
         let (directory, unfinished) = (self.directory.clone(), self.directory.unfinished_restore());
-        drop(directory.lock()?);
+        let lock = directory.lock()?;
         if !directory.has_cluster() {
+            // The mark is made only in an unused directory, so whatever is beside it is from an interrupted start.
+            if unfinished.exists() {
+                directory.remove_nodes()?;
+            }
             directory.ensure_unused()?;
         }
+        drop(lock);
         File::create(&unfinished)?.sync_all()?;
         // Other users of the machine can reach loopback too.
         let credentials = Some(Credentials::for_one_use(directory.restore_keys())?);

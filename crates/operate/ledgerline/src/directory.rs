@@ -230,14 +230,25 @@ impl Directory {
         self.root.join("topology").exists()
     }
 
+    /// Deletes the disks of all nodes. The directory must have no cluster.
+    pub fn remove_nodes(&self) -> Result<()> {
+        assert!(!self.has_cluster(), "{} holds a cluster", self.root.display());
+        for entry in fs::read_dir(&self.root)? {
+            let entry = entry?;
+            if is_data(&entry.file_name().to_string_lossy()) {
+                fs::remove_dir_all(entry.path())?;
+            }
+        }
+        Ok(())
+    }
+
     /// Refuses a directory with files that might be someone's data.
     pub fn ensure_unused(&self) -> Result<()> {
         ensure!(!self.has_cluster(), "{} already holds a cluster", self.root.display());
         for entry in fs::read_dir(&self.root)? {
             let name = entry?.file_name().to_string_lossy().into_owned();
-            let is_data = ["journal-", "sequencer-", "storage-"].iter().any(|role| name.starts_with(role));
             ensure!(
-                !is_data,
+                !is_data(&name),
                 "{} holds {name} but no topology; empty it to start afresh",
                 self.root.display()
             );
@@ -286,6 +297,10 @@ impl Directory {
         };
         write().with_context(|| format!("cannot write {}", path.display()))
     }
+}
+
+fn is_data(name: &str) -> bool {
+    ["journal-", "sequencer-", "storage-"].iter().any(|role| name.starts_with(role))
 }
 
 /// Whether `name` is one of the files, or a node's directory, at the head of this module.

@@ -42,6 +42,7 @@ pub fn parse_binary(ty: Type, mut bytes: &[u8], environment: &dyn Environment) -
         Type::INT2 => i16::from_be_bytes(take(input)?).into(),
         Type::INT4 => take_i32(input)?.into(),
         Type::INT8 | Type::XID8 => take_i64(input)?.into(),
+        Type::CHAR if *input == [0] => take::<1>(input).map(|_| "".into())?,
         Type::BOOL => (take(input)? != [0]).into(),
         Type::FLOAT4 => f64::from(f32::from_be_bytes(take(input)?)).into(),
         Type::FLOAT8 => f64::from_be_bytes(take(input)?).into(),
@@ -176,6 +177,7 @@ pub fn write_binary(value: &Value, ty: Type, environment: &dyn Environment, out:
                 })?;
             }
         }
+        Value::Text(letter) if ty == Type::CHAR && letter.is_empty() => out.push(0),
         Value::Text(bits) if matches!(ty, Type::BIT | Type::VARBIT) => crate::bits::write(bits, out),
         Value::Null | Value::Int(_) | Value::Text(_) | Value::Char(_) => {
             write_text(value, ty, environment, out)?

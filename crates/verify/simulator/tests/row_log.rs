@@ -1,11 +1,11 @@
-//! What a slot needs of the row log is repaired and moved like rows.
+//! What slots and backups need of the past outlasts moves and repairs.
 
 use bytes::Bytes;
 use protocol::row::{Cell, from_cells};
 use protocol::{Epoch, Join, Key, KeyRange, NodeId, Role, TableId, Topology};
 use simulator::{Cluster, Settings};
 use std::time::Duration;
-use transaction::{Database, Error, Isolation, LogQuery, Result, RowChange, Tables};
+use transaction::{Database, Error, Isolation, LogQuery, Reading, Result, RowChange, Tables};
 
 /// Pages end in the middle of epochs.
 fn small_pages(settings: &mut Settings) {
@@ -48,6 +48,18 @@ fn read(cluster: &mut Cluster, database: &Database, after: Epoch) -> Result<Vec<
     })
 }
 
+fn move_all_to(cluster: &mut Cluster, heirs: Vec<NodeId>) {
+    let edit = |topology: &mut Topology, edit: &dyn Fn(&mut protocol::RangeSpec)| {
+        let mut pieces = topology.ranges.pieces().to_vec();
+        pieces.iter_mut().filter(|(_, range)| range.replicas != heirs).for_each(|(_, range)| edit(range));
+        topology.ranges = pieces.try_into().unwrap();
+    };
+    let join = |node: &NodeId| Join { node: *node, replaces: None };
+    cluster.rearrange(|it| edit(it, &|range| range.joining = heirs.iter().map(join).collect()));
+    wait(cluster, 10);
+    cluster.rearrange(|it| edit(it, &|range| (range.replicas, range.joining) = (heirs.clone(), Vec::new())));
+}
+
 fn replace_all_disks(cluster: &mut Cluster) {
     cluster.topology().nodes_in(Role::Storage).for_each(|node| cluster.replace_disk(node));
 }
@@ -70,15 +82,7 @@ fn the_log_of_a_range_that_moves_is_merged_into_that_of_its_new_replicas() {
     let after = slot_behind(&mut cluster, &database, "s");
     let log = read(&mut cluster, &database, after).unwrap();
     let heirs = cluster.topology().ranges.pieces()[1].1.replicas.clone();
-    let edit = |topology: &mut Topology, edit: &dyn Fn(&mut protocol::RangeSpec)| {
-        let mut pieces = topology.ranges.pieces().to_vec();
-        pieces.iter_mut().filter(|(_, range)| range.replicas != heirs).for_each(|(_, range)| edit(range));
-        topology.ranges = pieces.try_into().unwrap();
-    };
-    let join = |node: &NodeId| Join { node: *node, replaces: None };
-    cluster.rearrange(|it| edit(it, &|range| range.joining = heirs.iter().map(join).collect()));
-    wait(&mut cluster, 10);
-    cluster.rearrange(|it| edit(it, &|range| (range.replicas, range.joining) = (heirs.clone(), Vec::new())));
+    move_all_to(&mut cluster, heirs);
     replace_all_disks(&mut cluster);
     assert!(read(&mut cluster, &database, after) == Ok(log));
 }
@@ -92,4 +96,22 @@ fn a_slot_that_is_lost_holds_up_no_repair_and_takes_no_other_slot_with_it() {
     replace_all_disks(&mut cluster);
     assert_eq!(read(&mut cluster, &database, old), Err(Error::HistoryLost));
     assert!(read(&mut cluster, &database, new) == Ok(log));
+}
+
+#[test]
+fn a_new_process_reads_a_snapshot_from_before_its_ranges_moved() {
+    let mut cluster = Cluster::start_wide(|_| ());
+    let (database, ranges) = (cluster.add_gateway(), cluster.topology().ranges.clone());
+    slot_behind(&mut cluster, &database, "s");
+    move_all_to(&mut cluster, ranges.pieces()[1].1.replicas.clone());
+    let snapshot = cluster.block_on(database.begin_errand().snapshot()).unwrap();
+    move_all_to(&mut cluster, ranges.pieces()[2].1.replicas.clone());
+    let newcomer = cluster.add_gateway();
+    let rows = cluster.block_on(async {
+        newcomer.sleep(Duration::from_millis(100)).await;
+        let transaction = newcomer.begin(Isolation::Snapshot);
+        transaction.import_snapshot(snapshot).await?;
+        transaction.get(&[Key::new(0, TableId::FIRST_FOR_USERS, &[0, 0])], Reading::Untracked).await
+    });
+    assert!(rows.unwrap()[0].is_some());
 }

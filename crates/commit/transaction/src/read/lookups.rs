@@ -10,7 +10,7 @@ use crate::stopwatch::Stopwatch;
 use crate::{Config, Error, Result};
 use flow::{Backoff, ReplicaSelector};
 use protocol::message::read::{Answer, Lookup, Read, ReadReply, Scan};
-use protocol::{Context, Epoch, HashMap, KeyRange, NodeId, RangeId, RangeSpec, Time, Topology, limits};
+use protocol::{Context, Epoch, HashMap, KeyRange, NodeId, RangeId, RangeSpec, Role, Time, Topology, limits};
 use rand::Rng;
 use smallvec::SmallVec;
 use std::collections::VecDeque;
@@ -203,8 +203,11 @@ impl Reads {
         let has_failed = |node: &NodeId| {
             read.asks.iter().any(|ask| ask.node == *node && (is_too_old(ask) || is_gone(node)))
         };
-        read.asks.iter().any(is_too_old)
-            && self.replicas_for(read, range_for(&read.lookup, topology), topology).iter().all(has_failed)
+        read.asks.iter().any(is_too_old) && {
+            let replicas = self.replicas_for(read, range_for(&read.lookup, topology), topology);
+            replicas.iter().all(has_failed)
+                && self.strangers_for(read, &replicas, topology, config, now).is_empty()
+        }
     }
 
     fn send(&mut self, id: u64, topology: &Topology, config: &Config, context: &mut Context) {
@@ -219,6 +222,8 @@ impl Reads {
         let range = range_for(&read.lookup, topology);
         let mut replicas = self.replicas_for(read, range, topology);
         let ask_of = |node: NodeId| read.asks.iter().find(|ask| ask.node == node);
+        let strangers = self.strangers_for(read, &replicas, topology, config, now);
+        replicas.extend(strangers);
         if replicas.iter().all(|&node| ask_of(node).is_some_and(|ask| ask.state == AskState::TooOld)) {
             return self.finish(id, Err(Error::SnapshotTooOld));
         }
@@ -280,6 +285,33 @@ impl Reads {
             replicas.extend(former.into_iter().flatten().copied().filter(is_other));
         }
         replicas
+    }
+
+    /// Whom else to ask once all `replicas` have declined, if the snapshot is of a topology that this node has not seen.
+    /// The range may have been on any storage node then. Each is asked until it has declined too, or been silent.
+    fn strangers_for(
+        &self,
+        read: &Pending,
+        replicas: &[NodeId],
+        topology: &Topology,
+        config: &Config,
+        now: Time,
+    ) -> Vec<NodeId> {
+        let ask_of = |node: &NodeId| read.asks.iter().find(|ask| ask.node == *node);
+        let has_declined = |node: &NodeId| ask_of(node).is_some_and(|ask| ask.state != AskState::Waiting);
+        if read.snapshot >= topology.since || !replicas.iter().all(has_declined) {
+            return Vec::new();
+        }
+        let later = self.topologies.partition_point(|known| known.since <= read.snapshot);
+        let version = |place: usize| self.topologies.get(place).map(|known| known.version);
+        if later.checked_sub(1).and_then(version).is_some_and(|it| Some(it + 1) == version(later)) {
+            return Vec::new();
+        }
+        let may_have = |node: &NodeId| {
+            ask_of(node)
+                .is_none_or(|ask| ask.state == AskState::Waiting && now - ask.sent < config.ask_again_after)
+        };
+        topology.nodes_in(Role::Storage).filter(|node| !replicas.contains(node) && may_have(node)).collect()
     }
 
     fn remember(&mut self, topology: &Arc<Topology>, holds: &Holds, config: &Config) {

@@ -150,6 +150,48 @@ fn a_time_leads_to_the_next_mark_unless_that_is_far_off_or_beyond_a_gap() {
 }
 
 #[test]
+fn a_stream_that_has_lost_its_end_is_restored_only_to_a_moment_that_is_named() {
+    let (directory, archive, plain) = archive_of(&BTreeMap::new());
+    let beginning = Beginning { slot: Some("s".into()), ..plain };
+    runtime::block_on(async { archive.open()?.put_manifest(&beginning).await }).unwrap();
+    assert_eq!(Snapshot::open(&archive, None).unwrap().epoch, Epoch(100));
+    append(&archive, &beginning, 100..200, vec![mark(200, 11.0)], Vec::new());
+    append(&archive, &beginning, 200..300, vec![mark(300, 12.0)], Vec::new());
+    let segment = |after| beginning.segment_name(Epoch(after));
+    for (lost, until) in [(segment(200), 200), (segment(100), 100), ("100.reach".into(), 100)] {
+        std::fs::remove_file(directory.path().join(&lost)).unwrap();
+        let error = Snapshot::open(&archive, None).err().unwrap().to_string();
+        assert!(
+            error.contains(&format!("{lost} is missing")) && error.ends_with(&format!("(e{until})")),
+            "{error}"
+        );
+        assert!(Snapshot::open(&archive, Some(Until::Epoch(Epoch(until)))).is_ok());
+    }
+}
+
+#[test]
+fn a_backup_is_either_finished_or_given_up_and_never_both() {
+    let (directory, archive, whole) = archive_of(&BTreeMap::new());
+    let at = |epoch| Beginning { snapshot: mark(epoch, 20.0), ..whole.clone() };
+    runtime::block_on(async {
+        let store = archive.open().unwrap();
+        assert!(store.put_beginning(&whole, None).await.unwrap());
+        assert!(!store.put_beginning(&at(200), None).await.unwrap());
+        assert!(!store.put_beginning(&at(200), Some(&whole)).await.unwrap());
+        assert_eq!(store.beginning().await.unwrap(), Some((whole.clone(), true)));
+
+        // The other order: it is given up when it has all its rows.
+        ["100.outcome", "manifest.json"]
+            .iter()
+            .for_each(|it| std::fs::remove_file(directory.path().join(it)).unwrap());
+        assert!(store.put_beginning(&at(200), Some(&whole)).await.unwrap());
+        assert!(!store.put_beginning(&at(300), Some(&whole)).await.unwrap());
+        assert!(store.put_manifest(&whole).await.is_err() && store.manifest().await.is_err());
+        assert_eq!(store.beginning().await.unwrap(), Some((at(200), false)));
+    });
+}
+
+#[test]
 fn any_damage_to_a_segment_is_found() {
     let (directory, archive, beginning) = archive_of(&BTreeMap::new());
     let change = (Epoch(101), Key::new(7, TABLES[0], b"a"), Some(Bytes::from("row")));

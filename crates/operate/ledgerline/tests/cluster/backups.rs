@@ -44,6 +44,24 @@ fn a_backup_from_mid_sale_restores_into_another_size_unless_it_is_damaged() {
     cluster.verify();
 }
 
+#[test]
+fn a_restore_that_was_killed_before_it_had_a_cluster_begins_again() {
+    let directory = tempdir().unwrap();
+    let (backup, restored) = (directory.path().join("backup"), directory.path().join("restored"));
+    Cluster::up(&directory.path().join("original"), SMALL)
+        .command("backup")
+        .arg("--to")
+        .arg(&backup)
+        .succeeds();
+    let mut restore = ledgerline("restore --journals 1 --subscribers 3");
+    restore.arg("--from").arg(&backup).arg("--dir").arg(&restored);
+    fs::create_dir_all(restored.join("journal-5")).unwrap();
+    fs::write(restored.join("journal-5/half"), "made").unwrap();
+    restore.fails_with("but no topology");
+    fs::write(restored.join("unfinished-restore"), "").unwrap();
+    restore.succeeds();
+}
+
 fn rows_folder(backup: &Path) -> PathBuf {
     let beginning: serde_json::Value =
         serde_json::from_slice(&fs::read(backup.join("beginning.json")).unwrap()).unwrap();
