@@ -61,6 +61,6 @@ with a fresh snapshot. That costs three more round trips, and only where the fir
 
 ## What is left
 
-A lock that goes with a rollback is given back after the client is answered, so for that moment `NOWAIT` may still be refused.
+This was not enough. Locks and hints have since been [told apart](../docs/isolation.md#the-rules-of-locks).
 
 A lock that is given back early, in the one round trip of a transfer, may stay at the new checker until its transaction ends.

@@ -5,7 +5,6 @@ By reading: `reshape_seats` (crates/operate/placement/src/groups.rs) redraws all
 crates/commit/checker/src/lock_transfer.rs, `expect_locks`, takes it for failed, and its heirs throw away the locks that it sends. The test in session/tests/locks.rs drains by hand.
 Fix: have the topology say that a change of seats was planned, and do not guess it.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: judges a time.
 from rig import *
 

@@ -7,7 +7,6 @@ locks/waiting.rs), and SKIP LOCKED has none. A worker that is woken for a job fi
 Fix: have the checker hold a `Pick` back until its stream has reached the claim's snapshot.
 Shows in about 1 of 100 to 1,000 tries.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long, depends on a race.
 from rig import *
 

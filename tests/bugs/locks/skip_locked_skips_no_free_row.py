@@ -5,7 +5,6 @@ the checker sees it in the stream and frees its locks. `lock_some` and `pick` (c
 Fix: skip a row only once its checker has reached the statement's snapshot, and release a rollback's locks before answering.
 It shows with no fault in up to one try of a hundred, and more often if a router is a few milliseconds late, which this arranges.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: depends on a race.
 from rig import *
 

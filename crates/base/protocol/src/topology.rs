@@ -26,6 +26,7 @@ pub struct Topology {
     pub since: Epoch,
     /// Changes whenever `checkers` does.
     pub generation: Generation,
+    pub succession: Succession,
     pub nodes: BTreeMap<NodeId, NodeSpec>,
     pub sequencer: Vec<NodeId>,
     pub journals: BTreeMap<JournalId, JournalSpec>,
@@ -85,6 +86,15 @@ pub struct CheckerSeat {
     pub incarnation: u64,
 }
 
+/// How the present generation of checkers came about.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Succession {
+    /// The generation before it.
+    pub from: Generation,
+    /// Those of its checkers that were well when it ended. Their keys have moved by plan, so they hand over their locks.
+    pub well: Vec<CheckerSeat>,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RangeSpec {
     pub id: RangeId,
@@ -135,6 +145,7 @@ impl Topology {
             version: 0,
             since: Epoch(0),
             generation: Generation(0),
+            succession: Succession::default(),
             nodes: BTreeMap::new(),
             sequencer: Vec::new(),
             journals: BTreeMap::new(),

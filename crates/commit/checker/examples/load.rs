@@ -173,7 +173,14 @@ impl World {
                 Step::Claim => {
                     let (mode, keys) = (ClaimMode::Exclusive, script.claims.clone());
                     let (claim, wait) = (
-                        Claim { transaction, snapshot, mode, keys, holds_contested_row: false },
+                        Claim {
+                            transaction,
+                            snapshot,
+                            mode,
+                            keys,
+                            holds_contested_row: false,
+                            passes_hints: false,
+                        },
                         Patience::UntilChanged,
                     );
                     ToChecker::Ask { id: number, question: Question::Claim { claim, wait, check: None } }
@@ -181,7 +188,7 @@ impl World {
                 Step::Check => ToChecker::Check(script.check(self.position.after(Duration::from_millis(80)))),
                 Step::Release => {
                     self.scripts.remove(&number);
-                    ToChecker::Release { transaction, keys: None }
+                    ToChecker::Release { transaction, keys: None, after: u64::MAX }
                 }
                 Step::Commit => {
                     self.committed.extend(self.scripts.remove(&number));
@@ -253,7 +260,7 @@ impl World {
         let has_turn = match reply {
             Reply::Changed(news) => {
                 script.snapshot = news.epoch;
-                news.has_turn
+                news.turn.is_some()
             }
             _ => true,
         };

@@ -1,18 +1,20 @@
 //! Fair queues for contested rows.
 //!
 //! A place has its turn when no conflicting place is ahead of it and no pending attempt could still
-//! change the row. Places are taken in the order of arrival, with one exception: see [`Queue::overtake`]. Nothing here bears on safety: any claim may be lost at any time.
+//! change the row. Places are taken in the order of arrival, with two exceptions: see [`Queue::overtake`] and
+//! [`Queue::put_hints_last`]. A place goes when its gateway gives it back, or else as [`tenure`] says.
+
+mod tenure;
 
 use crate::history::History;
-use crate::intents::Intent;
+use crate::intents::{Intent, Intents};
 use crate::keys::{Keys, Slot};
 use protocol::message::check::{
-    self, Access, Check, ClaimMode, FromChecker, LockQueue, News, Patience, Pick, Preview, Refusal, Reply,
+    self, Access, Check, ClaimMode, FromChecker, News, Patience, Pick, Preview, Refusal, Reply, Tenure,
     Waiter,
 };
-use protocol::{Context, Epoch, HashMap, HashSet, Key, KeyRange, Time, TransactionId, timing};
+use protocol::{Context, Epoch, HashMap, HashSet, Key, Time, TransactionId, limits, timing};
 use smallvec::SmallVec;
-use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::rc::Rc;
 use std::time::Duration;
@@ -35,13 +37,22 @@ const MOST_PREVIEWED: usize = 4;
 /// short step by itself, but a long one costs several round trips, for which the row would otherwise lie idle.
 const STALE_AFTER: Duration = timing::STALL;
 
+/// The most places that are given up in one turn. A transaction may have millions.
+const MOST_LEFT_AT_ONCE: usize = 4 * limits::KEYS_PER_TURN;
+
 type Slots = SmallVec<[Rc<Slot>; 2]>;
 
 pub struct Claims {
     lease: Duration,
-    /// Past this many claimants, newcomers are let through unqueued, to meet their rivals at commit.
+    /// Past this many claimants, newcomers are told to come back.
     capacity: usize,
     claimants: HashMap<TransactionId, Claimant>,
+    /// The tenure that a new claimant gets.
+    tenure: Tenure,
+    /// Claimants whose leases have run out, and whose places nobody has wanted yet.
+    silent: BTreeSet<TransactionId>,
+    /// Places that have been given back, and are still in their queues.
+    leaving: BTreeMap<TransactionId, Vec<Rc<Slot>>>,
     /// Queues in which someone's wait may be over.
     stirred: Vec<Rc<Slot>>,
     /// Checks whose claims have just had their turn, for the owner to take at once.
@@ -65,6 +76,7 @@ pub struct Claim {
     mode: ClaimMode,
     slots: Slots,
     holds_contested_row: bool,
+    passes_hints: bool,
     /// To be judged when the turn comes.
     pub check: Option<Box<Check>>,
     /// The epoch at which it began to wait, if it has had to.
@@ -75,7 +87,13 @@ pub struct Claim {
 
 #[derive(Default)]
 struct Claimant {
+    /// Oldest first.
     slots: Slots,
+    tenure: Tenure,
+    /// The other tenures through which a place has lasted.
+    earlier_tenures: BTreeMap<Key, Vec<Tenure>>,
+    /// The id of its newest claim.
+    last_question: u64,
     renewed: Time,
     /// Whom it waits for, here or at another checker.
     chain: Vec<TransactionId>,
@@ -88,13 +106,40 @@ struct Claimant {
 impl Queue {
     /// The first that `transaction` has to wait for, from its place or else from the back.
     fn blocker(&self, transaction: TransactionId, mode: ClaimMode) -> Option<TransactionId> {
-        let mine = |(other, held): &&(TransactionId, ClaimMode)| {
+        self.blockers(transaction, mode).next().map(|(other, _)| other)
+    }
+
+    fn blockers(
+        &self,
+        transaction: TransactionId,
+        mode: ClaimMode,
+    ) -> impl Iterator<Item = (TransactionId, ClaimMode)> {
+        let mine = move |(other, held): &(TransactionId, ClaimMode)| {
             *other == transaction && (*held == mode || *held == ClaimMode::Exclusive)
         };
-        let mut ahead = self.places.iter().take_while(|place| !mine(place));
-        ahead
-            .find(|(other, held)| *other != transaction && held.conflicts_with(mode))
-            .map(|(other, _)| *other)
+        let ahead = self.places.iter().copied().take_while(move |place| !mine(place));
+        ahead.filter(move |(other, held)| *other != transaction && held.conflicts_with(mode))
+    }
+
+    fn has(&self, transaction: TransactionId) -> bool {
+        self.places.iter().any(|(other, _)| *other == transaction)
+    }
+
+    /// Whether anybody here cannot have the row together with `transaction`.
+    fn has_rival_of(&self, transaction: TransactionId) -> bool {
+        let is_opposed = |own: ClaimMode| {
+            self.places.iter().any(|(other, mode)| *other != transaction && mode.conflicts_with(own))
+        };
+        self.places.iter().any(|(other, own)| *other == transaction && is_opposed(*own))
+    }
+
+    fn has_hints(&self) -> bool {
+        self.places.iter().any(|(_, mode)| *mode == ClaimMode::Hint)
+    }
+
+    /// Whoever had the row by a hint is not told. It asks again before it relies on the row, and then has to wait.
+    fn put_hints_last(&mut self) {
+        self.places.make_contiguous().sort_by_key(|(_, mode)| *mode == ClaimMode::Hint);
     }
 
     /// Whether nobody but `holder` is ahead of `transaction`, or would be if it joined now.
@@ -110,7 +155,9 @@ impl Queue {
         };
         // An upgrade waits only for those who share the row with it, or it would wait for itself.
         let held = self.places[place].1;
-        if held != mode && held != ClaimMode::Exclusive {
+        if held == ClaimMode::Hint {
+            self.places[place].1 = mode;
+        } else if held != mode && held != ClaimMode::Exclusive && mode != ClaimMode::Hint {
             let sharers = self.places.range(place..).take_while(|(_, other)| *other == held).count();
             self.places.insert(place + sharers, (transaction, ClaimMode::Exclusive));
         }
@@ -158,14 +205,15 @@ impl Queue {
 }
 
 impl Claim {
-    pub fn look_up(claim: check::Claim, keys: &mut Keys) -> Claim {
-        let check::Claim { transaction, snapshot, mode, holds_contested_row, .. } = claim;
+    pub fn look_up(claim: &check::Claim, keys: &mut Keys) -> Claim {
+        let check::Claim { transaction, snapshot, mode, holds_contested_row, passes_hints, .. } = *claim;
         Claim {
             transaction,
             snapshot,
             mode,
             slots: claim.keys.iter().map(|key| keys.slot(key)).collect(),
             holds_contested_row,
+            passes_hints,
             check: None,
             waits_from: None,
             previewer: None,
@@ -173,7 +221,13 @@ impl Claim {
     }
 
     fn blocker(&self, slot: &Slot) -> Option<TransactionId> {
-        slot.queue.borrow().blocker(self.transaction, self.mode)
+        let counts = |(_, mode): &(TransactionId, ClaimMode)| !self.passes_hints || *mode != ClaimMode::Hint;
+        slot.queue.borrow().blockers(self.transaction, self.mode).find(counts).map(|(other, _)| other)
+    }
+
+    /// Whether something stands in its way that a commit which the stream has yet to bring may have ended.
+    pub fn may_meet_stale_locks(&self, history: &History) -> bool {
+        history.position() < self.snapshot && self.slots.iter().any(|slot| self.must_wait_for(slot))
     }
 
     fn must_wait_for(&self, slot: &Slot) -> bool {
@@ -217,7 +271,8 @@ impl Claim {
         let is_near = queue.is_near_head(self.transaction);
         let would_end =
             (wait == Patience::UntilChanged && is_near) || queue.has_only(holder, self.transaction);
-        if would_end && self.mode == ClaimMode::Exclusive && self.slots.len() <= MOST_ROWS {
+        let is_alone = matches!(self.mode, ClaimMode::Exclusive | ClaimMode::Hint);
+        if would_end && is_alone && self.slots.len() <= MOST_ROWS {
             self.previewer = Some(holder);
             let keys = self.slots.iter().map(|slot| slot.key.clone()).collect();
             let waiter = Waiter { transaction: self.transaction, id, keys };
@@ -226,8 +281,14 @@ impl Claim {
     }
 
     /// `None` if there is nothing to tell it yet.
-    fn reply(&self, obstacle: Option<&Slot>, wait: Patience, history: &History) -> Option<Reply> {
-        let has_turn = obstacle.is_none();
+    fn reply(
+        &self,
+        obstacle: Option<&Slot>,
+        wait: Patience,
+        tenure: Tenure,
+        history: &History,
+    ) -> Option<Reply> {
+        let turn = obstacle.is_none().then_some(tenure);
         let wants_news = obstacle.is_none_or(|slot| match wait {
             Patience::UntilChanged => true,
             Patience::UntilNear => {
@@ -237,11 +298,11 @@ impl Claim {
             Patience::None | Patience::UntilTurn => false,
         });
         if !(wants_news && self.slots.iter().any(|slot| self.changed(slot))) {
-            return has_turn.then_some(Reply::Turn);
+            return turn.map(Reply::Turn);
         }
         let row = |slot: &Rc<Slot>| Some((slot.key.clone(), history.row_if_newer(slot, self.snapshot)?));
         let rows = self.slots.iter().take(MOST_ROWS).filter_map(row).collect();
-        Some(Reply::Changed(News { epoch: history.position(), has_turn, rows }))
+        Some(Reply::Changed(News { epoch: history.position(), turn, rows }))
     }
 }
 
@@ -254,11 +315,34 @@ impl Claimant {
                 queue.overtake();
             }
         }
+        drop(queue);
+        if claim.passes_hints && claim.blocker(slot).is_none() {
+            slot.queue.borrow_mut().put_hints_last();
+        }
     }
 
     /// Drops the claim that is held back if it is for any such key. Otherwise it would join that key's queue again.
     fn stop_waiting_for(&mut self, is_key: impl Fn(&Key) -> bool) -> Option<Box<(u64, Claim, Patience)>> {
         self.waiting.take_if(|waiting| waiting.1.slots.iter().any(|slot| is_key(&slot.key)))
+    }
+
+    /// Forgets its places at these keys, and returns their slots. As a rule they are its newest.
+    fn take_slots(&mut self, keys: Vec<Key>) -> Slots {
+        let mut keys = HashSet::from_iter(keys);
+        self.stop_waiting_for(|key| keys.contains(key));
+        let (mut taken, mut kept) = (Slots::new(), Slots::new());
+        while !keys.is_empty()
+            && let Some(slot) = self.slots.pop()
+        {
+            if keys.remove(&slot.key) {
+                self.earlier_tenures.remove(&slot.key);
+                taken.push(slot);
+            } else {
+                kept.push(slot);
+            }
+        }
+        self.slots.extend(kept.into_iter().rev());
+        taken
     }
 
     /// Joins each queue only on having its turn in the one before, as PostgreSQL locks rows. A place
@@ -273,12 +357,16 @@ impl Claimant {
 }
 
 impl Claims {
-    pub fn new(lease: Duration, capacity: usize) -> Claims {
-        let (claimants, stirred) = Default::default();
+    /// The first `tenure` must be drawn at random, so that no other checker has it or any that follows.
+    pub fn new(lease: Duration, capacity: usize, tenure: Tenure) -> Claims {
+        let (claimants, silent, leaving, stirred) = Default::default();
         Claims {
             lease,
             capacity,
             claimants,
+            tenure,
+            silent,
+            leaving,
             stirred,
             due_checks: Vec::new(),
             next_sweep: Time::ZERO,
@@ -294,11 +382,28 @@ impl Claims {
         self.claimants.len() < self.capacity || self.claimants.contains_key(&transaction)
     }
 
-    fn admit(&mut self, transaction: TransactionId, now: Time) -> Option<&mut Claimant> {
-        let claimant =
-            self.has_room_for(transaction).then(|| self.claimants.entry(transaction).or_default())?;
-        claimant.renewed = now;
-        Some(claimant)
+    /// Must come before a claim or a pick. False if that has to be asked again later.
+    pub fn make_way_for(&mut self, claim: &Claim) -> bool {
+        self.evict_silent_rivals(claim);
+        let is_in_the_way = |&leaver: &TransactionId| {
+            leaver == claim.transaction || claim.slots.iter().any(|slot| slot.queue.borrow().has(leaver))
+        };
+        self.has_room_for(claim.transaction) && !self.leaving.keys().any(is_in_the_way)
+    }
+
+    fn admit(&mut self, id: u64, transaction: TransactionId, now: Time) -> &mut Claimant {
+        self.silent.remove(&transaction);
+        let newcomer = || Claimant { tenure: self.tenure, ..Claimant::default() };
+        let claimant = self.claimants.entry(transaction).or_insert_with(newcomer);
+        (claimant.renewed, claimant.last_question) = (now, id.max(claimant.last_question));
+        claimant
+    }
+
+    /// A lock that waited behind a hint may have its turn once that has been passed.
+    fn stir_behind_hints(&mut self, claim: &Claim) {
+        for slot in claim.slots.iter().filter(|slot| claim.passes_hints && slot.queue.borrow().has_hints()) {
+            self.stir(slot);
+        }
     }
 
     pub fn claim(
@@ -310,19 +415,17 @@ impl Claims {
         context: &mut Context,
     ) {
         let transaction = claim.transaction;
-        let Some(claimant) = self.admit(transaction, context.now) else {
-            claim.put_off_check(Refusal::NotNow, context);
-            return context.send(transaction.gateway, FromChecker::Reply { id, reply: Reply::Turn });
-        };
+        let claimant = self.admit(id, transaction, context.now);
         claimant.waiting = None;
         // Whoever is in an heir's way has committed already, and the stream is about to say so.
         let is_early = claimant.is_heir && claim.snapshot > history.position();
-        let obstacle = claimant.advance(&claim).cloned();
+        let (obstacle, tenure) = (claimant.advance(&claim).cloned(), claimant.tenure);
+        self.stir_behind_hints(&claim);
         match &obstacle {
             Some(slot) => claim.put_off_check(Refusal::Claimed(slot.key.clone()), context),
             None => self.due_checks.extend(claim.take_check(history)),
         }
-        let reply = match (claim.reply(obstacle.as_deref(), wait, history), obstacle) {
+        let reply = match (claim.reply(obstacle.as_deref(), wait, tenure, history), obstacle) {
             (Some(reply), _) => reply,
             (None, Some(slot)) if wait == Patience::None && !is_early => {
                 Reply::Blocked { key: slot.key.clone(), chain: self.chain(&claim, &slot) }
@@ -362,7 +465,8 @@ impl Claims {
             claimant.is_heir = true;
         }
         if has_turn || *wait == Patience::UntilChanged {
-            context.send(waiter.gateway, FromChecker::Preview { id, has_turn, preview });
+            let turn = has_turn.then_some(claimant.tenure);
+            context.send(waiter.gateway, FromChecker::Preview { id, turn, preview });
         }
         claimant.waiting = Some(waiting);
     }
@@ -372,27 +476,23 @@ impl Claims {
         self.claimants.get(&transaction).is_some_and(|claimant| claimant.is_heir)
     }
 
-    pub fn pick(&mut self, claim: Claim, eligible: u32, mut want: u32, now: Time) -> Vec<Pick> {
+    pub fn pick(&mut self, id: u64, claim: Claim, eligible: u32, mut want: u32, now: Time) -> Reply {
         let pick = |(index, slot): (u32, &Rc<Slot>)| {
-            if claim.must_wait_for(slot) || claim.changed(slot) {
+            if claim.must_wait_for(slot) {
                 Pick::Busy
+            } else if claim.changed(slot) {
+                Pick::Changed
             } else if index < eligible && want > 0 {
                 want -= 1;
-                self.admit(claim.transaction, now).into_iter().for_each(|it| it.join(&claim, slot));
+                self.admit(id, claim.transaction, now).join(&claim, slot);
                 Pick::Taken
             } else {
                 Pick::Free
             }
         };
-        (0..).zip(&claim.slots).map(pick).collect()
-    }
-
-    /// Fails with one of `keys` whose queue the transaction is not in: its lease has lapsed, or it was granted
-    /// the lock by an earlier checker.
-    pub fn confirm(&self, transaction: TransactionId, keys: Vec<Key>) -> Result<(), Key> {
-        let slots = self.claimants.get(&transaction).into_iter().flat_map(|claimant| &claimant.slots);
-        let held: HashSet<&Key> = slots.map(|slot| &slot.key).collect();
-        keys.into_iter().find(|key| !held.contains(key)).map_or(Ok(()), Err)
+        let picks = (0..).zip(&claim.slots).map(pick).collect();
+        self.stir_behind_hints(&claim);
+        Reply::Picked(picks, self.vouch_for(claim.transaction, now))
     }
 
     fn chain(&self, claim: &Claim, slot: &Slot) -> Vec<TransactionId> {
@@ -407,9 +507,7 @@ impl Claims {
             let mode = if access.exclusive { ClaimMode::Exclusive } else { ClaimMode::Add };
             access.changes() && slot.queue.borrow().blocker(intent.transaction, mode).is_some()
         };
-        let (slot, _) = intent.footprint.keys.iter().find(blocked)?;
-        // One that could not join the queue must not be sent there, or it would go round for ever.
-        self.has_room_for(intent.transaction).then_some(&slot.key)
+        intent.footprint.keys.iter().find(blocked).map(|(slot, _)| &slot.key)
     }
 
     /// Notes that the key has changed, or that something no longer stands in its queue's way.
@@ -420,21 +518,39 @@ impl Claims {
         }
     }
 
+    /// Whether the transaction has claimed anything since its gateway had asked the question with this id.
+    pub fn has_claimed_after(&self, transaction: TransactionId, id: u64) -> bool {
+        self.claimants.get(&transaction).is_some_and(|claimant| claimant.last_question > id)
+    }
+
     pub fn release(&mut self, transaction: TransactionId, keys: Option<Vec<Key>>) {
-        let Entry::Occupied(mut claimant) = self.claimants.entry(transaction) else { return };
-        let mut released = std::mem::take(&mut claimant.get_mut().slots);
-        if let Some(mut keys) = keys {
-            keys.sort_unstable();
-            claimant.get_mut().stop_waiting_for(|key| keys.binary_search(key).is_ok());
-            let is_kept = |slot: &Rc<Slot>| keys.binary_search(&slot.key).is_err();
-            (claimant.get_mut().slots, released) = released.into_iter().partition(is_kept);
+        let Some(claimant) = self.claimants.get_mut(&transaction) else { return };
+        let released = match keys {
+            Some(keys) => claimant.take_slots(keys),
+            None => std::mem::take(&mut claimant.slots),
+        };
+        if claimant.slots.is_empty() {
+            self.claimants.remove(&transaction);
+            self.silent.remove(&transaction);
         }
-        if claimant.get().slots.is_empty() {
-            claimant.remove();
+        if released.len() > MOST_LEFT_AT_ONCE {
+            self.leaving.entry(transaction).or_default().extend(released);
+        } else {
+            released.iter().for_each(|slot| self.leave(transaction, slot));
         }
-        for slot in released {
-            slot.queue.borrow_mut().leave(transaction);
-            self.stir(&slot);
+    }
+
+    fn leave(&mut self, transaction: TransactionId, slot: &Rc<Slot>) {
+        slot.queue.borrow_mut().leave(transaction);
+        self.stir(slot);
+    }
+
+    fn go_on_leaving(&mut self) {
+        let Some((transaction, mut slots)) = self.leaving.pop_first() else { return };
+        let some = slots.split_off(slots.len().saturating_sub(MOST_LEFT_AT_ONCE));
+        some.iter().for_each(|slot| self.leave(transaction, slot));
+        if !slots.is_empty() {
+            self.leaving.insert(transaction, slots);
         }
     }
 
@@ -451,68 +567,33 @@ impl Claims {
         }
     }
 
-    /// Every queue that has anybody in it.
-    pub fn queues(&self) -> BTreeMap<Key, LockQueue> {
-        let mut queues = BTreeMap::new();
-        for slot in self.claimants.values().flat_map(|claimant| &claimant.slots) {
-            queues.entry(slot.key.clone()).or_insert_with(|| slot.queue.borrow().places.clone().into());
-        }
-        queues
-    }
-
-    /// Takes over the queues of keys that have had none here.
-    pub fn adopt(&mut self, queues: Vec<(Key, LockQueue)>, keys: &mut Keys, now: Time) {
-        for (key, queue) in queues {
-            let slot = keys.slot(&key);
-            for transaction in BTreeSet::from_iter(queue.iter().map(|place| place.0)) {
-                let claimant = self.claimants.entry(transaction).or_default();
-                claimant.renewed = now;
-                claimant.slots.push(slot.clone());
-            }
-            slot.queue.borrow_mut().places = queue.into();
-        }
-    }
-
-    /// Drops the claims on all other keys. Should those come back, another checker has had them meanwhile.
-    pub fn keep_only(&mut self, ranges: &[KeyRange], context: &mut Context) {
-        let is_gone = |key: &Key| !ranges.iter().any(|range| range.contains(key));
-        for (transaction, claimant) in &mut self.claimants {
-            if let Some(waiting) = claimant.stop_waiting_for(is_gone) {
-                context.send(transaction.gateway, FromChecker::Reply { id: waiting.0, reply: Reply::Moved });
-            }
-        }
-        let gone = |(transaction, claimant): (&TransactionId, &Claimant)| {
-            (*transaction, claimant.slots.iter().map(|slot| slot.key.clone()).filter(is_gone).collect())
-        };
-        let all: Vec<(_, Vec<Key>)> = self.claimants.iter().map(gone).collect();
-        for (transaction, keys) in all.into_iter().filter(|(_, keys)| !keys.is_empty()) {
-            self.release(transaction, Some(keys));
-        }
-    }
-
     pub fn renew(&mut self, leases: Vec<(TransactionId, Vec<TransactionId>)>, now: Time) {
         for (transaction, chain) in leases {
             if let Some(claimant) = self.claimants.get_mut(&transaction) {
                 (claimant.renewed, claimant.chain) = (now, chain);
+                self.silent.remove(&transaction);
             }
         }
     }
 
     /// Sends the replies that are due, and returns when to look for lapsed leases.
-    pub fn tick(&mut self, history: &History, context: &mut Context) -> Time {
+    pub fn tick(&mut self, history: &History, intents: &Intents, context: &mut Context) -> Time {
         let now = context.now;
         if now >= self.next_sweep {
             self.next_sweep = now + self.lease / 4;
-            let lapsed = self.claimants.iter().filter(|(_, claimant)| now - claimant.renewed >= self.lease);
-            let lapsed: Vec<TransactionId> = lapsed.map(|(transaction, _)| *transaction).collect();
-            lapsed.into_iter().for_each(|transaction| self.release(transaction, None));
+            self.sweep(intents, now);
         }
+        self.go_on_leaving();
         while let Some(slot) = self.stirred.pop() {
             slot.queue.borrow_mut().stirred = false;
             let waiters = self.concerned_by(&slot.queue.borrow());
             waiters.into_iter().for_each(|transaction| self.reconsider(transaction, history, context));
         }
-        if self.claimants.is_empty() { Time::NEVER } else { self.next_sweep }
+        match (self.leaving.is_empty(), self.claimants.is_empty()) {
+            (false, _) => now,
+            (true, false) => self.next_sweep,
+            (true, true) => Time::NEVER,
+        }
     }
 
     /// Those for whom there may be news: the first few, and all who wait for a change. To reconsider a waiter takes a
@@ -534,7 +615,7 @@ impl Claims {
         if obstacle.is_none() {
             self.due_checks.extend(claim.take_check(history));
         }
-        match claim.reply(obstacle.as_deref(), *wait, history) {
+        match claim.reply(obstacle.as_deref(), *wait, claimant.tenure, history) {
             Some(reply) => context.send(transaction.gateway, FromChecker::Reply { id: *id, reply }),
             None => {
                 obstacle.into_iter().for_each(|slot| claim.ask_for_preview(*id, &slot, *wait, context));

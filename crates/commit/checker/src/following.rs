@@ -33,10 +33,14 @@ impl Checker {
         );
         self.generation = topology.generation;
         let old = std::mem::replace(&mut self.seated_by, topology.clone());
+        if topology.generation != old.generation && topology.succession.from != old.generation {
+            // In a generation that we have missed, another checker may have granted our locks to others.
+            self.claims.keep_only(&[], context);
+        }
         if ranges == self.ranges {
             return;
         }
-        self.send_locks(&old, &topology, context);
+        self.send_locks(&topology, context);
         self.ranges = ranges;
         self.claims.keep_only(&self.ranges, context);
         self.expect_locks(&old, &topology, context);

@@ -23,10 +23,10 @@ use huge::Huge;
 use intents::{Intent, Intents};
 use keys::{Footprint, Keys};
 use lock_transfer::Incoming;
-use protocol::message::check::{Check, FromChecker, Grant, Question, Refusal, Reply, ToChecker};
+use protocol::message::check::{Check, FromChecker, Grant, Question, Refusal, Reply, Tenure, ToChecker};
 use protocol::{
     AttemptId, Changes, Context, Detours, Epoch, Fatal, Generation, Key, KeyRange, Message, Meter, Node,
-    NodeId, Report, Time, Topology, limits, timing,
+    NodeId, Report, Time, Topology, TransactionId, limits, timing,
 };
 use std::sync::Arc;
 use std::time::Duration;
@@ -48,7 +48,7 @@ pub struct Config {
     pub max_pending: usize,
     /// The sequencer is warned before an attempt that costs more than this many keys is judged.
     pub huge_keys: usize,
-    /// A claim that is not renewed lapses after this long.
+    /// A claim that has not been renewed for this long lapses as soon as somebody wants its key.
     pub lease: Duration,
 }
 
@@ -97,7 +97,9 @@ pub struct Checker {
     detours: Detours,
     /// Refreshes that are ahead of the stream, as many as `max_pending`.
     refreshes: Vec<(NodeId, u64, Footprint, Epoch)>,
-    /// Something has happened that may decide those two.
+    /// As many picks, which would call a key busy on the word of a stream that is behind them.
+    picks: Vec<(NodeId, u64, Question)>,
+    /// Something has happened that may decide those three.
     progressed: bool,
     /// The stream has moved, which may have made some intents void.
     streamed: bool,
@@ -125,13 +127,14 @@ impl Checker {
             next_tidying: Time::ZERO,
             history: History::starting_after(Epoch(0)),
             intents: Intents::default(),
-            claims: Claims::new(config.lease, config.max_pending),
+            claims: Claims::new(config.lease, config.max_pending, Tenure(incarnation)),
             undecided: Vec::new(),
             huge: Huge::default(),
             backlog: Backlog::default(),
             meter: Meter::default(),
             detours: Detours::default(),
             refreshes: Vec::new(),
+            picks: Vec::new(),
             progressed: false,
             streamed: false,
             grants: 0,
@@ -275,7 +278,8 @@ impl Checker {
     /// An attempt that waits holds its intents meanwhile, or a stream of newcomers could starve it.
     fn decide(&mut self, mut intent: Box<Intent>, context: &mut Context) {
         let Intent { attempt, revision, deadline, .. } = *intent;
-        let grant = Grant { snapshot: intent.footprint.snapshot, deadline };
+        let tenure = self.claims.vouch_for(intent.transaction, context.now);
+        let grant = Grant { snapshot: intent.footprint.snapshot, deadline, tenure };
         let result = match self.judge(&mut intent) {
             Ok(granted) => {
                 intent.granted = granted;
@@ -361,6 +365,67 @@ impl Checker {
         for (from, id, footprint, to) in std::mem::take(&mut self.refreshes) {
             self.refresh(from, id, footprint, to, context);
         }
+        for (from, id, question) in std::mem::take(&mut self.picks) {
+            self.answer(from, id, question, context);
+        }
+    }
+
+    fn answer(&mut self, from: NodeId, id: u64, question: Question, context: &mut Context) {
+        let reply = match question {
+            Question::Refresh { footprint, to } => {
+                let footprint = self.keys.look_up(footprint);
+                return self.refresh(from, id, footprint, to, context);
+            }
+            question if !question.locked_keys().iter().all(|key| self.serves(key)) => {
+                if let Question::Claim { check, .. } = question {
+                    turn_away(check, context);
+                }
+                Reply::Moved
+            }
+            Question::Claim { claim, wait, check } => {
+                self.meter(claim.keys.iter(), context);
+                let mut claim = Claim::look_up(&claim, &mut self.keys);
+                if self.claims.make_way_for(&claim) {
+                    claim.check = check;
+                    self.claims.claim(id, claim, wait, &self.history, context);
+                    return self.take_due_checks(context);
+                }
+                turn_away(check, context);
+                Reply::Moved
+            }
+            Question::Pick { ref claim, eligible, want } => {
+                let claim = Claim::look_up(claim, &mut self.keys);
+                match (self.claims.make_way_for(&claim), claim.may_meet_stale_locks(&self.history)) {
+                    (true, false) => self.claims.pick(id, claim, eligible, want, context.now),
+                    (true, true) if self.picks.len() < self.config.max_pending => {
+                        return self.picks.push((from, id, question));
+                    }
+                    _ => Reply::Moved,
+                }
+            }
+            Question::Holds { transaction, tenure, keys } => Reply::Held(self.claims.confirm(
+                transaction,
+                tenure,
+                keys.iter().map(|key| self.keys.slot(key)),
+            )),
+            Question::Ping => Reply::Pong { is_behind: self.backlog.is_standing(context) },
+        };
+        context.send(from, FromChecker::Reply { id, reply });
+    }
+
+    fn release(&mut self, transaction: TransactionId, keys: Option<Vec<Key>>) {
+        let is_own = |question: &Question| matches!(question, Question::Pick { claim, .. } if claim.transaction == transaction);
+        self.picks.retain(|(.., question)| keys.is_some() || !is_own(question));
+        self.claims.release(transaction, keys);
+    }
+}
+
+/// Refuses the check that came with a claim which has to be made again.
+fn turn_away(check: Option<Box<Check>>, context: &mut Context) {
+    if let Some(Check { attempt, revision, .. }) = check.as_deref() {
+        let (attempt, revision) = (*attempt, *revision);
+        context
+            .send(attempt.gateway, FromChecker::Checked { attempt, revision, result: Err(Refusal::NotNow) });
     }
 }
 
@@ -383,43 +448,16 @@ impl Node for Checker {
                 self.huge.abandon(attempt);
                 self.drop_intent(attempt);
             }
-            ToChecker::Ask { id, question: Question::Refresh { footprint, to } } => {
-                let footprint = self.keys.look_up(footprint);
-                self.refresh(from, id, footprint, to, context);
-            }
-            ToChecker::Ask { id, question } if !question.locked_keys().iter().all(|key| self.serves(key)) => {
-                if let Question::Claim { check: Some(check), .. } = question {
-                    let (attempt, revision) = (check.attempt, check.revision);
-                    let result = Err(Refusal::NotNow);
-                    context.send(attempt.gateway, FromChecker::Checked { attempt, revision, result });
-                }
-                context.send(from, FromChecker::Reply { id, reply: Reply::Moved });
-            }
-            ToChecker::Ask { id, question: Question::Claim { claim, wait, check } } => {
-                self.meter(claim.keys.iter(), context);
-                let mut claim = Claim::look_up(claim, &mut self.keys);
-                claim.check = check;
-                self.claims.claim(id, claim, wait, &self.history, context);
-                self.take_due_checks(context);
-            }
-            ToChecker::Ask { id, question: Question::Pick { claim, eligible, want } } => {
-                let picks =
-                    self.claims.pick(Claim::look_up(claim, &mut self.keys), eligible, want, context.now);
-                context.send(from, FromChecker::Reply { id, reply: Reply::Picked(picks) });
-            }
-            ToChecker::Ask { id, question: Question::Holds { transaction, keys } } => {
-                let reply = Reply::Held(self.claims.confirm(transaction, keys));
-                context.send(from, FromChecker::Reply { id, reply });
-            }
-            ToChecker::Ask { id, question: Question::Ping } => {
-                let reply = Reply::Pong { is_behind: self.backlog.is_standing(context) };
-                context.send(from, FromChecker::Reply { id, reply });
-            }
-            ToChecker::Release { transaction, keys } => self.claims.release(transaction, keys),
+            ToChecker::Ask { id, question } => self.answer(from, id, question, context),
+            // It may be about a place that the transaction has since taken anew.
+            ToChecker::Release { transaction, after, .. }
+            | ToChecker::Downgrade { transaction, after, .. }
+                if self.claims.has_claimed_after(transaction, after) => {}
+            ToChecker::Release { transaction, keys, .. } => self.release(transaction, keys),
             ToChecker::Preview { holder, waiter, id, preview } => {
                 self.claims.pass_on(holder, waiter, id, preview, context)
             }
-            ToChecker::Downgrade { transaction, keys } => self.claims.downgrade(transaction, keys),
+            ToChecker::Downgrade { transaction, keys, .. } => self.claims.downgrade(transaction, keys),
             ToChecker::Transfer(transfer) => self.receive_locks(from, transfer, context),
             ToChecker::Renew(leases) => self.claims.renew(leases, context.now),
         }
@@ -443,7 +481,7 @@ impl Node for Checker {
             self.progressed = false;
         }
         let next_huge = self.attend_to_huge(context);
-        let next_lapse = self.claims.tick(&self.history, context);
+        let next_lapse = self.claims.tick(&self.history, &self.intents, context);
         self.take_due_checks(context);
         self.detours.reroute(context);
         // A revision has dropped an intent, for which others may be waiting.

@@ -40,13 +40,12 @@ impl Checker {
         self.ranges.iter().any(|range| range.contains(key)) && !self.incoming.awaits(key)
     }
 
-    /// Tells each checker that gains some of our keys who is queued for them. `self.ranges` is still as in `old`.
-    pub(crate) fn send_locks(&self, old: &Topology, new: &Topology, context: &mut Context) {
+    /// Tells each checker that gains some of our keys who is queued for them. `self.ranges` is still as it was.
+    pub(crate) fn send_locks(&mut self, new: &Topology, context: &mut Context) {
         let pieces = self.ranges.iter().flat_map(|range| new.checkers.divide(range));
         let heirs = pieces.filter_map(|(_, seat)| seat.map(|seat| seat.node)).filter(|it| *it != context.me);
         let mut transfers: BTreeMap<NodeId, Vec<_>> = heirs.map(|heir| (heir, Vec::new())).collect();
-        // In a version that we have missed, a third checker may have granted these locks to others.
-        if new.version == old.version + 1 && !transfers.is_empty() {
+        if !transfers.is_empty() {
             for (key, queue) in self.claims.queues() {
                 if let Some(queues) = new.checkers.get(&key).1.and_then(|it| transfers.get_mut(&it.node)) {
                     queues.push((key, queue));
@@ -65,9 +64,7 @@ impl Checker {
         self.incoming.awaited.retain(|awaited| is_ours(&awaited.range));
         for (range, seat) in self.ranges.iter().flat_map(|range| old.checkers.divide(range)) {
             let is_planned = |seat: &CheckerSeat| {
-                let was_prepared = self.followed.iter().any(|followed| followed.covers(&range));
-                let is_leaving = new.nodes.get(&seat.node).is_some_and(|spec| spec.draining);
-                was_prepared || is_leaving || new.checkers.values().any(|kept| *kept == Some(*seat))
+                new.succession.from == old.generation && new.succession.well.contains(seat)
             };
             if let Some(seat) = seat.filter(|seat| seat.node != context.me && is_planned(seat)) {
                 let deadline = context.now + self.config.lease;
@@ -106,7 +103,7 @@ impl Checker {
 /// Tells the gateway of each transaction in `queues` that its locks are now at `to`.
 fn tell_gateways(queues: &[(Key, LockQueue)], to: NodeId, context: &mut Context) {
     let mut by_gateway = BTreeMap::<NodeId, BTreeSet<TransactionId>>::new();
-    for (transaction, _) in queues.iter().flat_map(|(_, queue)| queue) {
+    for (transaction, ..) in queues.iter().flat_map(|(_, queue)| queue) {
         by_gateway.entry(transaction.gateway).or_default().insert(*transaction);
     }
     for (gateway, transactions) in by_gateway {

@@ -9,6 +9,9 @@
 //! | `claim a@10 x` | `share` and `poll` are the shared and the impatient kinds |
 //! | `return a@10 x` | the claim of one that has seen a change already; with `hurry`, it holds a contested row |
 //! | `lock a@10 x` | a claim that carries a check of its row |
+//! | `hint a@10 x` | a claim that no client has asked for; `try` is one that will not wait, and `pick` is `SKIP LOCKED` |
+//! | `holds a@8 x` | asks whether it has held `x` since tenure 8, which is the first |
+//! | `overtaken a` | a release that was sent before the transaction's last claim |
 //! | `revise a@10 write:x` | a check of a higher revision than `check` has |
 //! | `check a@10 allow:c:-2:2` | room to take up to 2 from `c`, which must be at least 2 |
 //! | `preview b a x y` | `a` answers that its entry, which `b` waits for, replaces `x` and `y` |
@@ -301,6 +304,126 @@ fn a_silent_gateway_loses_its_claims() {
 }
 
 #[test]
+fn a_silent_gateway_keeps_the_locks_that_nobody_wants() {
+    check(
+        "
+        claim a@10 x            => a turn
+        wait 5000               =>
+        holds a@8 x             => a holds under 8
+        pick b@10 x             => b [Taken]
+        holds a@8 x             => a has lost
+    ",
+    );
+}
+
+#[test]
+fn to_take_a_lock_again_does_not_hide_that_it_was_lost() {
+    check(
+        "
+        share a@10 x            => a turn
+        wait 500                =>
+        claim b@10 x            => b turn
+        release b               =>
+        claim a@10 x            => a turn
+        holds a@8 x             => a has lost
+    ",
+    );
+}
+
+#[test]
+fn a_lock_lasts_for_as_long_as_its_transaction_may_commit() {
+    check(
+        "
+        share a@10 x            => a turn
+        check a@10 write:y      => a granted
+        claim b@10 x            =>
+        wait 300                =>
+        claim b@10 x            =>
+        wait 300                =>
+        poll b@10 x             => b blocked by a
+        cut 11 a                =>
+        poll b@10 x             => b turn
+    ",
+    );
+}
+
+#[test]
+fn a_release_that_comes_late_takes_no_later_lock() {
+    check(
+        "
+        claim a@10 x            => a turn
+        overtaken a             =>
+        poll b@10 x             => b blocked by a
+    ",
+    );
+}
+
+#[test]
+fn a_tenure_ends_when_a_key_goes_and_the_other_locks_last() {
+    check(
+        "
+        claim a@10 g x          => a turn
+        seat p                  =>
+        seat z                  =>
+        holds a@8 g             => a holds under 9
+        claim a@10 x            => a turn
+        holds a@8 x             => a has lost
+    ",
+    );
+}
+
+#[test]
+fn a_hint_holds_up_only_those_who_wait() {
+    check(
+        "
+        hint a@10 x             => a turn
+        hint b@10 x             =>
+        try c@10 x              => c turn
+        poll a@10 x             => a blocked by c
+        release c               =>
+        try d@10 x              => d blocked by a
+    ",
+    );
+}
+
+#[test]
+fn no_key_is_called_busy_by_a_checker_that_is_behind() {
+    check(
+        "
+        check a@10 write:x      => a granted
+        pick b@11 y             => b [Taken]
+        pick c@11 x y           =>
+        cut 11 a                => c [Taken, Busy]
+    ",
+    );
+}
+
+#[test]
+fn many_locks_are_given_back_over_several_turns() {
+    let keys = String::from_iter((0..20_000).map(|number| format!(" {number:05}")));
+    check(&format!(
+        "
+        claim a@10{keys}        => a turn
+        release a               =>
+        pick b@10 00000         => b Moved
+        wait 1                  =>
+        pick b@10 00000         => b [Taken]
+    "
+    ));
+}
+
+#[test]
+fn a_checker_that_is_full_grants_no_lock_unrecorded() {
+    World::new(Config { max_pending: 1, ..Config::default() }).tell(
+        "
+        claim a@10 x            => a turn
+        claim b@10 x            => b Moved
+        pick b@10 y             => b Moved
+    ",
+    );
+}
+
+#[test]
 fn forgotten_history_is_refused_not_guessed() {
     let mut world = World::new(Config { max_history: 1, traces: 2, ..Config::default() });
     world.tell(
@@ -530,6 +653,7 @@ impl World {
                 mode,
                 keys: words[2..].iter().map(|name| key(name)).collect(),
                 holds_contested_row: words[0] == "hurry",
+                passes_hints: words[0] == "try",
             };
             ToChecker::Ask { id: attempt.number, question: Question::Claim { claim, wait, check } }
         };
@@ -541,8 +665,22 @@ impl World {
                 claim(ClaimMode::Exclusive, Patience::UntilChanged, Some(Box::new(check)))
             }
             "share" => claim(ClaimMode::Share, Patience::UntilChanged, None),
-            "poll" => claim(ClaimMode::Exclusive, Patience::None, None),
-            "release" => ToChecker::Release { transaction, keys: None },
+            "poll" | "try" => claim(ClaimMode::Exclusive, Patience::None, None),
+            "hint" => claim(ClaimMode::Hint, Patience::UntilChanged, None),
+            "pick" => {
+                let ToChecker::Ask { id, question: Question::Claim { claim, .. } } =
+                    claim(ClaimMode::Exclusive, Patience::None, None)
+                else {
+                    unreachable!()
+                };
+                ToChecker::Ask { id, question: Question::Pick { claim, eligible: 9, want: 9 } }
+            }
+            "holds" => {
+                let (tenure, keys) = (Tenure(snapshot.0), vec![key(words[2])]);
+                ToChecker::Ask { id: attempt.number, question: Question::Holds { transaction, tenure, keys } }
+            }
+            "release" => ToChecker::Release { transaction, keys: None, after: attempt.number },
+            "overtaken" => ToChecker::Release { transaction, keys: None, after: 0 },
             "refresh" => {
                 let (to, footprint) = (Epoch(words[2].parse().unwrap()), footprint(snapshot, &words[3..]));
                 ToChecker::Ask { id: attempt.number, question: Question::Refresh { footprint, to } }
@@ -670,21 +808,26 @@ fn describe(message: FromChecker) -> String {
                 Err(Refusal::TooOld) => "too old".into(),
                 Err(Refusal::Late) => "late".into(),
                 Err(Refusal::NotNow) => "not now".into(),
+                Err(Refusal::OtherTenure) => unreachable!("only a gateway says so"),
             },
         ),
         FromChecker::Wanted { holder, waiter } => (holder.number, format!("wanted by {}", letter(waiter.id))),
         FromChecker::Transferred { transactions, .. } => (transactions[0].number, "is transferred".into()),
-        FromChecker::Preview { id, has_turn, .. } => {
-            (id, if has_turn { "is heir" } else { "previews" }.into())
+        FromChecker::Preview { id, turn, .. } => {
+            (id, if turn.is_some() { "is heir" } else { "previews" }.into())
         }
         FromChecker::Reply { id, reply } => (
             id,
             match reply {
-                Reply::Turn => "turn".into(),
+                Reply::Turn(_) => "turn".into(),
+                Reply::Picked(picks, _) => format!("{picks:?}"),
+                Reply::Held(held) => {
+                    held.map_or("has lost".into(), |tenure| format!("holds under {}", tenure.0))
+                }
                 Reply::Refreshed(result) => if result.is_ok() { "may move" } else { "may not move" }.into(),
-                Reply::Changed(News { epoch, has_turn, rows }) => {
+                Reply::Changed(News { epoch, turn, rows }) => {
                     let rows = rows.iter().map(|(key, _)| format!(" +{}", key.columns().escape_ascii()));
-                    let news = if has_turn { "turn" } else { "changed" };
+                    let news = if turn.is_some() { "turn" } else { "changed" };
                     format!("{news} at {}{}", epoch.0, String::from_iter(rows))
                 }
                 Reply::Blocked { chain, .. } => {

@@ -260,6 +260,7 @@ impl Leader {
         let schema_changed = if may_change_schema { epoch } else { last.schema_changed };
         let topology = self.next_topology.take().map(|mut next| {
             proposal::stamp(&mut next, current, epoch);
+            next.succession = self.seating.succession(current, &next, self.clock.now);
             positions.retain(|(journal, _)| next.journals.contains_key(journal));
             if next.shards != current.shards {
                 self.watermark.shards_changed();

@@ -7,7 +7,7 @@
 
 use crate::Config;
 use protocol::message::cut::Cut;
-use protocol::{CheckerSeat, Epoch, NodeId, RangeMap, Role, Time, Topology, timing};
+use protocol::{CheckerSeat, Epoch, NodeId, RangeMap, Role, Succession, Time, Topology, timing};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -156,6 +156,21 @@ impl Seating {
             }
         }
         (seats != topology.checkers).then_some(seats)
+    }
+
+    /// What `next` is to say of how its seats came about.
+    pub fn succession(&self, current: &Topology, next: &Topology, now: Time) -> Succession {
+        if next.generation == current.generation {
+            return current.succession.clone();
+        }
+        let is_well = |seat: &CheckerSeat| {
+            let checker = self.checkers.get(&seat.node).filter(|it| it.incarnation == seat.incarnation);
+            checker.is_some_and(|checker| now <= checker.healthy_until + checker.grace)
+        };
+        let mut well: Vec<_> = current.checkers.values().flatten().copied().filter(is_well).collect();
+        well.sort_by_key(|seat| seat.node);
+        well.dedup();
+        Succession { from: current.generation, well }
     }
 
     fn imbalance(

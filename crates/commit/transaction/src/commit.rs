@@ -16,8 +16,7 @@ pub(crate) mod outcome;
 use crate::commit::attempts::{Attempt, Fate};
 use crate::commit::machine::{Machine, Step, Validation};
 use crate::state::State;
-use crate::{Error, Expected, Isolation, Result, Transaction, Wait};
-use futures_util::future::try_join;
+use crate::{Error, Expected, Isolation, Result, Transaction};
 use protocol::message::check::{ClaimMode, Refusal};
 use protocol::{Epoch, Key, Node, NodeId, TableId};
 use std::hash::BuildHasher;
@@ -56,7 +55,7 @@ impl Transaction {
         self.record_outcome();
         self.account_for_intention_locks();
         if !self.state().changes_anything() {
-            if self.state().places.promised().next().is_some() {
+            if self.state().places.has_locks() {
                 Box::pin(self.confirm_locks_without_writes()).await?;
             }
             return Ok(None);
@@ -65,7 +64,7 @@ impl Transaction {
         if self.state().statements.has_moved_on() {
             // The check travels beside the confirmation.
             self.check_ahead(&Expected::default());
-            Box::pin(try_join(self.confirm_locks(), self.confirm_earlier_statements())).await?;
+            Box::pin(self.confirm_earlier_statements()).await?;
         }
         let config = self.database.config();
         let knows_all_reads = self.state().reads.is_complete();
@@ -84,6 +83,7 @@ impl Transaction {
                 Step::Attempt => {}
                 Step::Pause(duration) => self.database.sleep(duration).await,
                 Step::Rebase(key) => self.rebase_on(key).await?,
+                Step::ConfirmLocks => Box::pin(self.confirm_locks()).await?,
                 Step::Reread => {
                     if give_up.is_some_and(|time| self.database.now() >= time) {
                         return Err(machine.obstacle);
@@ -109,7 +109,7 @@ impl Transaction {
     async fn attempt_in_lane(&self, lane: Option<&Key>, machine: &Machine) -> Result<Fate> {
         if let Some(lane) = lane {
             // The commit is right without it, and will find out for itself if a checker is gone.
-            _ = self.claim(lane, ClaimMode::Exclusive, Wait::Forever).await;
+            _ = self.queue_for_key(lane, ClaimMode::Exclusive).await;
         }
         let fate = self.attempt(machine.validation.covers_reads(), machine.voids).await?;
         if let Fate::Refused(Refusal::Changed(key) | Refusal::Claimed(key) | Refusal::Pending(key)) = &fate {
@@ -151,13 +151,17 @@ impl Transaction {
             let id = state.early_attempt.take().unwrap_or_else(|| self.database.attempt_id());
             let mut footprints = state.footprints(&topology, validated, self.database.config());
             self.database.filtered_tables(|it| it.show_images(&state, &Expected::default(), &mut footprints));
+            let holdings = state.holdings(&topology);
             let changes = state.changes(
                 id,
                 &footprints,
+                &holdings,
                 self.database.receipt_key(),
                 self.database.config().row_piece_bytes,
                 self.database.now(),
             );
+            state.ask_lock_keepers(&holdings, &topology, &mut footprints);
+            state.places.set_committing(true);
             let asked: Vec<NodeId> = footprints.keys().copied().collect();
             let (transaction, generation) = (state.id, topology.generation);
             (
@@ -166,6 +170,7 @@ impl Transaction {
                     transaction,
                     generation,
                     footprints,
+                    tenures: holdings.iter().map(|it| (it.checker, it.tenure)).collect(),
                     changes,
                     voids,
                     trace: state.trace.clone(),
@@ -175,6 +180,7 @@ impl Transaction {
             )
         };
         let fate = fate.await;
+        self.state().places.set_committing(matches!(fate, Fate::Committed(_) | Fate::Unknown));
         if let Fate::Committed(_) = fate {
             // These see the commit in their streams, and free its claims unasked.
             self.database
@@ -185,7 +191,7 @@ impl Transaction {
 
     /// Moves the snapshot past the replacement of a row. A position in its queue keeps it from being replaced again.
     async fn rebase_on(&self, key: Key) -> Result<()> {
-        let changed = self.claim(&key, ClaimMode::Add, Wait::Forever).await?;
+        let changed = self.queue_for_key(&key, ClaimMode::Add).await?;
         let epoch = changed.ok_or(Error::Conflict(key.clone()))?.epoch;
         self.refresh(key, epoch).await
     }
@@ -200,8 +206,8 @@ impl Transaction {
             return Err(Error::Conflict(key));
         }
         // If the row changed, the next attempt finds out whether that matters.
-        if self.claim(&key, mode, Wait::Forever).await?.is_some_and(|news| news.has_turn) {
-            self.state().places.hold(&key, mode);
+        if let Some(tenure) = self.queue_for_key(&key, mode).await?.and_then(|news| news.turn) {
+            self.state().places.hold(&key, mode, tenure);
         }
         Ok(())
     }

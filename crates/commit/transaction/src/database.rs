@@ -481,8 +481,8 @@ impl Node for Database {
             Message::FromChecker(FromChecker::Wanted { holder, waiter }) => {
                 parts.checkers.note_waiter(from, holder, waiter)
             }
-            Message::FromChecker(FromChecker::Preview { id, has_turn, preview }) => {
-                parts.checkers.note_preview((from, id), *preview, has_turn)
+            Message::FromChecker(FromChecker::Preview { id, turn, preview }) => {
+                parts.checkers.note_preview((from, id), *preview, turn)
             }
             Message::FromChecker(FromChecker::Checked { attempt, revision, result }) => {
                 parts.attempts.checked(from, attempt, revision, result, context);

@@ -20,6 +20,7 @@ pub(crate) mod trail;
 
 use crate::admission::Class;
 use crate::admission::limiter::Permit;
+use crate::locks::Skipping;
 use crate::locks::intention::Intentions;
 use crate::locks::positions::Places;
 use crate::predict::Predictor;
@@ -70,7 +71,7 @@ pub enum Isolation {
 pub struct Savepoint {
     writes: usize,
     reads: usize,
-    locks: u32,
+    locks: u64,
     /// The epoch of the caller's catalog. `None` if the transaction had no snapshot yet.
     catalog_epoch: Option<Epoch>,
 }
@@ -122,6 +123,7 @@ pub(crate) struct State {
     pub trace: Trace,
     pub schema: SchemaUse,
     pub places: Places,
+    pub skipping: Skipping,
     pub staged: Staged,
     pub intentions: Intentions,
     pub public_id: Option<u64>,
@@ -178,6 +180,7 @@ impl State {
     pub fn undo_statement(&mut self) {
         self.reads.forget_since(self.statement_reads);
         self.writes.undo_to(self.statement_writes);
+        self.places.undo_statement();
         let (writes, reads) = (self.statement_writes, self.statement_reads);
         self.statements.undo_to(Savepoint { writes, reads, ..Savepoint::default() });
     }
@@ -307,9 +310,8 @@ impl Transaction {
         let mut state = self.state();
         (state.statement_reads, state.statement_writes) = (state.reads.mark(), state.writes.mark());
         state.short_read = Some(ShortRead::begin(self.database.now()));
-        state.places.begin_statement();
         state.statements.begin();
-        self.leave_unwanted_places(&mut state);
+        self.settle_places(&mut state);
     }
 
     /// Says that the statement reads in order to write, as an insert does to see that its key is free. Only a
@@ -355,7 +357,8 @@ impl Transaction {
         state.earlier_bytes = state.writes.bytes();
         state.row_sizes = RowSizes::default();
         state.end_query();
-        self.leave_unwanted_places(&mut state);
+        state.skipping = Skipping::Stale;
+        self.settle_places(&mut state);
     }
 
     /// Whether the transaction might go on after one of its writes has failed or has been undone.
@@ -410,14 +413,13 @@ impl Transaction {
         // An imported snapshot is older than the one that the transaction began with.
         let first_snapshot = state.snapshot.map(|snapshot| snapshot.min(state.id.began));
         state.schema.catalog_epoch = savepoint.catalog_epoch.max(first_snapshot);
-        self.undo_upgrades_since(&mut state, savepoint.locks);
+        let given_back = self.leave_places_since(&mut state, savepoint.locks);
         if state.isolation == Isolation::ReadCommitted {
             state.reads.forget_since(savepoint.reads);
             state.statements.undo_to(savepoint);
-            self.leave_places_since(&mut state, savepoint.locks);
         } else {
             state.statements.undo_to(Savepoint { reads: usize::MAX, ..savepoint });
-            self.leave_unwritten_places(&mut state, savepoint.locks);
+            state.reads.stop_requiring(savepoint.reads, |key| given_back.contains(key));
         }
     }
 

@@ -61,7 +61,11 @@ fn commit(wait: Duration, refuse: impl Fn(usize) -> Refusal) -> (Error, usize) {
                     let blocked = Reply::Blocked { key: key(0), chain: Vec::new() };
                     FromChecker::Reply {
                         id,
-                        reply: if context.now < turn_comes { blocked } else { Reply::Turn },
+                        reply: if context.now < turn_comes {
+                            blocked
+                        } else {
+                            Reply::Turn(Default::default())
+                        },
                     }
                     .into()
                 }

@@ -476,8 +476,8 @@ impl<'a> Editor<'a> {
                 self.require(Privileges::UPDATE, object.oid())?;
             }
             let wait = if lock.nowait { Wait::No } else { self.context.lock_wait() };
-            let keys = table_locks::lock(self.context, self.transaction, object.oid(), mode, wait).await?;
-            self.transaction.promise_locks(&keys);
+            table_locks::lock(self.context, self.transaction, object.oid(), mode, wait).await?;
+            self.transaction.note_lock_is_asked_for();
         }
         Ok("LOCK TABLE")
     }

@@ -10,7 +10,7 @@ use catalog::{FIRST_DATABASE, Oid, RETIRED};
 use futures_util::future::select;
 use protocol::row::{Cell, Columns};
 use protocol::{Key, TableId};
-use transaction::{LockMode, Reading};
+use transaction::Reading;
 
 use crate::catalog_store::scan_first_rows;
 use crate::failure::Outcome;
@@ -52,7 +52,7 @@ impl Services {
     /// Returns false if another engine is at it.
     async fn empty(&self, listing: Key, storage: TableId) -> Outcome<bool> {
         self.patiently(async |transaction| {
-            if transaction.lock_some(std::slice::from_ref(&listing), 1, LockMode::Write).await?.is_empty() {
+            if !transaction.hint_if_free(&listing).await? {
                 return Ok(false);
             }
             // If another engine has finished meanwhile, the oid may by now be that of a living table.

@@ -4,6 +4,9 @@
 //! them. No stored row depends on them, since commits are still checked against changes of schema. A query takes
 //! none, and so never waits.
 //!
+//! Invariant: whoever writes a row holds its table's lock for writers, be that a statement, a routine, a trigger or a
+//! cascade. Each takes it before it reads the table, and [`crate::execute::apply`] makes sure.
+//!
 //! PostgreSQL's modes are made of ordinary locks on three kinds of key, one for each group of users that a mode
 //! may keep out. The two busy kinds are striped, so that a table's writers do not all meet at one checker.
 
@@ -56,7 +59,7 @@ pub async fn lock_for_statement(
     Ok(transaction.lock(&keys, LockMode::SharedWrite, context.lock_wait()).await?)
 }
 
-/// The same for a write of `table` that has no plan.
+/// The same for any write of `table`.
 pub(crate) async fn lock_for_writing(
     context: &Context,
     transaction: &Transaction,
@@ -66,24 +69,23 @@ pub(crate) async fn lock_for_writing(
     Ok(transaction.lock(&keys, LockMode::SharedWrite, context.lock_wait()).await?)
 }
 
-/// Locks a table as `LOCK TABLE` does, and returns the keys that stand for the lock. The statement is run again at
-/// a snapshot that shows what earlier holders did.
+/// Locks a table as `LOCK TABLE` does. The statement is run again at a snapshot that shows what earlier holders did.
 pub(crate) async fn lock(
     context: &Context,
     transaction: &Transaction,
     table: Oid,
     mode: Mode,
     wait: Wait,
-) -> Outcome<Vec<Key>> {
+) -> Outcome<()> {
     // Nobody else can know of it. And a routine that creates it would, when run again, have another to lock.
     if context.state.borrow().staged.own_tables.contains(&table) {
-        return Ok(Vec::new());
+        return Ok(());
     }
     let one = |users| vec![key(table, users, own_stripe(context))];
     let all = |users| (0..STRIPES).map(|stripe| key(table, users, stripe)).collect::<Vec<_>>();
     let upkeep = || vec![key(table, Users::Maintainers, 0)];
     let (keys, how) = match mode {
-        Mode::NoLock | Mode::AccessShareLock => return Ok(Vec::new()),
+        Mode::NoLock | Mode::AccessShareLock => return Ok(()),
         Mode::RowShareLock => (one(Users::RowLockers), LockMode::Share),
         Mode::RowExclusiveLock => (one(Users::Writers), LockMode::Share),
         Mode::ShareUpdateExclusiveLock => (upkeep(), LockMode::Update),
@@ -98,5 +100,5 @@ pub(crate) async fn lock(
     if transaction.may_have_missed_sharers(&keys) {
         return Err(transaction.catch_up_with_sharers().await.into());
     }
-    Ok(keys)
+    Ok(())
 }

@@ -69,6 +69,8 @@ pub struct Session {
     is_in_script: bool,
     /// See [`Self::is_in_doubt`].
     is_in_doubt: bool,
+    /// Its transaction has given locks back since the client was last answered.
+    has_released_locks: bool,
     canceller: Canceller,
     /// Present once it has logged in.
     listing: Option<Listing>,
@@ -176,6 +178,7 @@ impl Session {
             portals,
             is_in_script: false,
             is_in_doubt: false,
+            has_released_locks: false,
             canceller,
             listing: None,
             listener: None,

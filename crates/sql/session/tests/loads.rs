@@ -178,19 +178,26 @@ fn a_load_outlives_the_checkers_and_unrelated_changes_of_schema() {
 }
 
 #[test]
-fn so_does_one_at_read_committed_unless_it_has_locked_its_table() {
+fn one_at_read_committed_outlives_them_only_if_they_keep_the_lock_on_its_table() {
     let few = "INSERT INTO t SELECT n, -n FROM generate_series(1, 10) n";
     let (after_truncate, under_lock) = (format!("TRUNCATE t; {LOAD}"), format!("LOCK t; {LOAD}"));
-    for (load, outcome) in
-        [(few, "COMMIT"), (LOAD, "COMMIT"), (&after_truncate, "COMMIT"), (&under_lock, "ERROR 40001")]
-    {
+    let loads = [few, LOAD, &after_truncate, &under_lock];
+    for (load, has_failed) in loads.into_iter().flat_map(|load| [(load, true), (load, false)]) {
         let (mut world, mut owner, other) = start();
         world.ask(&mut owner, "ALTER DATABASE ledgerline SET ledgerline.read_committed = 'postgresql'");
         let mut loader = world.connect();
         world.ask(&mut loader, &format!("BEGIN; {load}"));
         world.tidy(&[&loader, &other], 10);
-        world.cluster.restart(Role::Checker);
+        if has_failed {
+            world.cluster.restart(Role::Checker);
+        } else {
+            world.cluster.rearrange(|topology| {
+                let owners: Vec<_> = topology.checkers.values().flatten().map(|seat| seat.node).collect();
+                owners.into_iter().for_each(|owner| topology.drain(owner));
+            });
+        }
         world.tidy(&[&loader, &other], 3);
+        let outcome = if has_failed { "ERROR 40001" } else { "COMMIT" };
         assert_eq!(world.ask(&mut loader, "COMMIT"), outcome, "{load}");
     }
 }

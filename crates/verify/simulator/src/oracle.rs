@@ -9,10 +9,12 @@
 //! 3. A snapshot is no older than anything that a client has seen, and comes within two seconds.
 //! 4. Every batch of a stream, and every answer of a replica, is the truth.
 //! 5. What was reported aborted never commits, and nothing commits twice or in part.
+//! 6. Whoever commits has had its locks to itself ([`locks`]).
 
 mod checks;
 pub mod conduct;
 pub mod history;
+pub mod locks;
 mod order;
 
 use crate::trace::Trace;
@@ -35,6 +37,7 @@ use transaction::LogBatch;
 
 pub struct Oracle {
     pub history: History,
+    pub holders: locks::Holders,
     /// The newest epoch that a client has been given, as a snapshot or as its commit's.
     pub seen_by_clients: Epoch,
     /// Entries that were just acknowledged, and cuts that were just published, for whoever has the
@@ -59,6 +62,7 @@ impl Oracle {
     pub fn new(seed: Arc<Topology>, trace: Trace) -> Oracle {
         Oracle {
             history: History::default(),
+            holders: locks::Holders::default(),
             seen_by_clients: Epoch(0),
             to_find: Vec::new(),
             finished_copies: Vec::new(),

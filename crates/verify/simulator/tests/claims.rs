@@ -107,15 +107,15 @@ fn a_crowd_waits_in_its_gateway_for_a_checker_that_is_behind() {
 fn a_lost_claim_is_a_conflict_and_no_deadlock() {
     let mut cluster = Cluster::start();
     let (database, clock) = (cluster.add_gateway(), cluster.clock());
-    let [sleeper, rival] = [(); 2].map(|()| database.begin(Isolation::Snapshot));
+    let [sleeper, rival] = [&database, &cluster.add_gateway()].map(|it| it.begin(Isolation::Snapshot));
     cluster.block_on(write(&sleeper, 1)).unwrap();
-    // Its renewals are lost for longer than its lease.
+    // Its renewals are lost for longer than its lease, while the rival wants its row.
     let to = vec![database.topology().checkers.get(&key(1)).1.unwrap().node];
     let (from, until) = (vec![sleeper.id().gateway], clock.now() + Duration::from_secs(1));
     cluster.world.network.disturb(Disturbance { from, to, effect: Effect::Lose { percent: 100 }, until });
     cluster.block_on(async {
-        clock.sleep(Duration::from_secs(2)).await;
         write(&rival, 1).await.unwrap();
+        clock.sleep(Duration::from_secs(2)).await;
         write(&sleeper, 2).await.unwrap();
         let commit = async move { sleeper.commit().await };
         assert_eq!(join(commit, write(&rival, 2)).await, (Err(Error::Conflict(key(1))), Ok(())));

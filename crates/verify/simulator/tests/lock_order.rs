@@ -99,9 +99,7 @@ fn a_delta_and_then_a_lock_is_a_conflict_and_no_deadlock() {
 }
 
 async fn lock_as_asked(transaction: &Transaction, account: u8, mode: LockMode) -> Result<()> {
-    transaction.lock(&[key(account)], mode, Wait::Forever).await?;
-    transaction.promise_locks(&[key(account)]);
-    Ok(())
+    transaction.lock(&[key(account)], mode, Wait::Forever).await
 }
 
 #[test]

@@ -31,13 +31,16 @@ fn a_rerun_statement_does_not_make_a_transaction_forget_its_id() {
         id
     });
 
-    // Its renewals are lost and its claims lapse, so whoever asks may declare it aborted.
+    let asker = cluster.add_gateway();
+    cluster.block_on(clock.sleep(Duration::from_secs(6)));
+    // Its renewals are lost and its claims lapse, so whoever asks meanwhile may declare it aborted.
     let (from, to) = (vec![transaction.id().gateway], database.topology().nodes_in(Role::Checker).collect());
     let (effect, until) = (Effect::Lose { percent: 100 }, clock.now() + Duration::from_secs(1));
     cluster.world.network.disturb(Disturbance { from, to, effect, until });
     cluster.block_on(async {
-        clock.sleep(Duration::from_secs(7)).await;
-        assert_eq!(database.outcome(id).await.unwrap(), Some(Outcome::Aborted));
+        clock.sleep(Duration::from_millis(700)).await;
+        assert_eq!(asker.outcome(id).await.unwrap(), Some(Outcome::Aborted));
+        clock.sleep(Duration::from_millis(300)).await;
 
         transaction.begin_statement();
         let refreshed = lock_a_changed_row(&database, &transaction, b"b").await;

@@ -20,6 +20,8 @@ pub enum ToChecker {
     Release {
         transaction: TransactionId,
         keys: Option<Vec<Key>>,
+        /// The id of the gateway's last question. A release that a later claim has overtaken is ignored.
+        after: u64,
     },
     /// Renews claims. Each transaction comes with the chain of those that it waits for.
     Renew(Vec<(TransactionId, Vec<TransactionId>)>),
@@ -34,13 +36,20 @@ pub enum ToChecker {
     Downgrade {
         transaction: TransactionId,
         keys: Vec<(Key, ClaimMode)>,
+        /// As for a release.
+        after: u64,
     },
     /// From the checker that had some of the receiver's keys until now.
     Transfer(LockTransfer),
 }
 
-/// Those who hold one key's lock or wait for it, in order.
-pub type LockQueue = Vec<(TransactionId, ClaimMode)>;
+/// A stretch of time in which one checker takes none of a transaction's places away. Every turn and every grant names
+/// it, so a gateway that hears the same at both knows that the lock has been held throughout.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tenure(pub u64);
+
+/// Those who hold one key's lock or wait for it, in order. Each has had its place without a break under these tenures.
+pub type LockQueue = Vec<(TransactionId, ClaimMode, Vec<Tenure>)>;
 
 /// The locks on keys that have moved to another checker.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -69,7 +78,7 @@ pub enum FromChecker {
     /// What the reply to a claim will be, if the previewed entry commits.
     Preview {
         id: u64,
-        has_turn: bool,
+        turn: Option<Tenure>,
         preview: Box<Preview>,
     },
     /// Locks of these transactions have been [transferred](LockTransfer), and are to be renewed or released at
@@ -114,6 +123,8 @@ pub struct Check {
 pub struct Grant {
     pub snapshot: Epoch,
     pub deadline: Epoch,
+    /// That of the transaction's locks at this checker, which lasts for as long as the grant does.
+    pub tenure: Tenure,
 }
 
 /// What a transaction has done to one checker's keys since its snapshot.
@@ -305,6 +316,9 @@ pub enum Refusal {
     NotNow,
     /// The deadline has passed. Try again with more time.
     Late,
+    /// The gateway's own objection to a grant: some lock was granted under another tenure. Ask whether it still
+    /// [holds](Question::Holds), then try again.
+    OtherTenure,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -316,12 +330,13 @@ pub enum Question {
     /// A `check` is judged as soon as the turn comes: from the epoch of the news if there is any, and with its
     /// deadline put off for as long as it waited. It is refused for the time being if it has to wait.
     Claim { claim: Claim, wait: Patience, check: Option<Box<Check>> },
-    /// Claims up to `want` of the first `eligible` keys that are free and unchanged.
+    /// Claims up to `want` of the first `eligible` keys that are free and unchanged. No key is called busy until the
+    /// checker has seen every commit up to the claim's snapshot.
     Pick { claim: Claim, eligible: u32, want: u32 },
     /// Its reply shows that every earlier question has been read.
     Ping,
-    /// Does the transaction still hold the locks that it was granted on these keys?
-    Holds { transaction: TransactionId, keys: Vec<Key> },
+    /// Has the transaction held these locks without a break since it was granted them, under `tenure`?
+    Holds { transaction: TransactionId, tenure: Tenure, keys: Vec<Key> },
 }
 
 impl Question {
@@ -343,6 +358,8 @@ pub struct Claim {
     pub keys: Vec<Key>,
     /// The transaction holds a row that it had to queue for, so others are likely to be waiting for it.
     pub holds_contested_row: bool,
+    /// It will not wait, so it goes ahead of every [hint](ClaimMode::Hint).
+    pub passes_hints: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -350,11 +367,13 @@ pub enum ClaimMode {
     Share,
     Add,
     Exclusive,
+    /// As `Exclusive` for those who wait, but no client has asked for it, so nobody is refused for its sake.
+    Hint,
 }
 
 impl ClaimMode {
     pub fn conflicts_with(self, other: ClaimMode) -> bool {
-        self != other || self == ClaimMode::Exclusive
+        self != other || matches!(self, ClaimMode::Exclusive | ClaimMode::Hint)
     }
 }
 
@@ -374,7 +393,7 @@ pub enum Patience {
 pub enum Reply {
     Refreshed(Result<(), Refusal>),
     /// The keys are the transaction's, and unchanged since its snapshot.
-    Turn,
+    Turn(Tenure),
     /// A key has changed. The transaction keeps its places.
     Changed(News),
     /// It is still waiting for `key`: for the first of `chain`, which waits for the second, and so on.
@@ -383,13 +402,13 @@ pub enum Reply {
         chain: Vec<TransactionId>,
     },
     /// What became of each key.
-    Picked(Vec<Pick>),
+    Picked(Vec<Pick>, Tenure),
     Pong {
         is_behind: bool,
     },
-    /// The error is a key whose lock has been lost.
-    Held(Result<(), Key>),
-    /// A key's locks are another checker's, or are on their way. Ask its checker again soon.
+    /// The present tenure, or a key whose lock has been lost.
+    Held(Result<Tenure, Key>),
+    /// A key's locks are another checker's or on their way, or there is no room for them. Ask its checker again soon.
     Moved,
 }
 
@@ -398,8 +417,8 @@ pub enum Reply {
 pub struct News {
     /// The snapshot to move to. It is no earlier than the change.
     pub epoch: Epoch,
-    /// The keys are the transaction's once it has moved there.
-    pub has_turn: bool,
+    /// Present if the keys are the transaction's once it has moved there.
+    pub turn: Option<Tenure>,
     /// Some of the rows, as they are at `epoch`.
     pub rows: Vec<(Key, Option<Bytes>)>,
 }
@@ -409,4 +428,6 @@ pub enum Pick {
     Taken,
     Free,
     Busy,
+    /// It is free, but not what it was at the snapshot.
+    Changed,
 }

@@ -109,6 +109,7 @@ impl World {
             draining: false,
         };
         let seed = Arc::new(Topology {
+            succession: Default::default(),
             lineage: Default::default(),
             cluster: 1,
             version: 0,

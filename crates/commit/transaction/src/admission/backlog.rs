@@ -19,6 +19,8 @@ pub struct Backlog {
     pub limiter: Limiter,
     asked: u64,
     read: u64,
+    /// How many questions had been asked when locks were last given back.
+    released_after: Option<u64>,
     /// The permits of the unread first claims, by rising number.
     permits: VecDeque<(u64, Permit)>,
     /// The number of the latest ping, and when it was sent.
@@ -34,6 +36,7 @@ impl Backlog {
             limiter,
             asked: 0,
             read: 0,
+            released_after: None,
             permits: VecDeque::new(),
             ping: (0, Time::ZERO),
             missed_pings: 0,
@@ -52,6 +55,16 @@ impl Backlog {
     pub fn next_question(&mut self) -> u64 {
         self.asked += 1;
         self.asked
+    }
+
+    /// Returns the number of the last question.
+    pub fn note_release(&mut self) -> u64 {
+        *self.released_after.insert(self.asked)
+    }
+
+    /// Whether it may still have a transaction down for a lock that has been given back.
+    pub fn has_unread_release(&self) -> bool {
+        self.released_after.is_some_and(|question| !self.has_read(question + 1))
     }
 
     pub fn note_reply(&mut self, question: u64, reply: &Reply) {

@@ -4,7 +4,7 @@
 //! deadline or its generation without its receipt. Its intents are given back early only if it was
 //! never sent, or is void.
 
-use crate::commit::grants::{Grants, Progress};
+use crate::commit::grants::{Grants, Progress, Tenures};
 use crate::commit::journals::Journals;
 use crate::oneshot::Sender;
 use crate::stopwatch::Stopwatch;
@@ -32,6 +32,7 @@ pub struct Attempt {
     pub transaction: TransactionId,
     pub generation: Generation,
     pub footprints: BTreeMap<NodeId, Footprint>,
+    pub tenures: Tenures,
     pub changes: Changes,
     /// How many of the transaction's attempts have gone void. Each doubles the time allowed.
     pub voids: u32,
@@ -333,7 +334,7 @@ impl Attempts {
         config: &Config,
         context: &mut Context,
     ) {
-        let Attempt { id, transaction, generation, footprints, changes, voids, trace } = attempt;
+        let Attempt { id, transaction, generation, footprints, tenures, changes, voids, trace } = attempt;
         let keys_checked: usize = footprints.values().map(Footprint::size).sum();
         let size = changes.as_bytes().len() + 16 * keys_checked;
         let for_size = Duration::from_millis((size / BYTES_PER_MILLISECOND) as u64);
@@ -344,6 +345,7 @@ impl Attempts {
         let allowed = (usual + 4 * for_size).min(LONGEST_DEADLINE) + for_size * (1 + voids);
         let (due, deadline) = (present.after(for_size), present.after(allowed));
         let mut grants = self.close_early(id).unwrap_or_else(|| Grants::new(id, transaction));
+        grants.require_tenures(tenures);
         for checker in grants.drop_others(|checker| footprints.contains_key(&checker)) {
             context.send(checker, ToChecker::Abandon(id));
         }
@@ -453,6 +455,7 @@ mod tests {
             transaction: TransactionId::default(),
             generation: Generation(1),
             footprints: BTreeMap::new(),
+            tenures: Tenures::new(),
             changes: Changes::default(),
             voids: 0,
             trace: Trace::default(),

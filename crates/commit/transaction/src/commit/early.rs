@@ -24,7 +24,10 @@ impl Transaction {
     pub fn check_ahead(&self, expected: &Expected) {
         let (topology, state) = (self.database.topology(), &mut *self.state());
         let size = state.writes.iter().len() + state.reads.mark() + expected.keys.len();
-        if size > MOST_KEYS || state.tentative.is_some() || !state.can_be_checked(&topology) {
+        if size.max(state.places.held()) > MOST_KEYS
+            || state.tentative.is_some()
+            || !state.can_be_checked(&topology)
+        {
             return;
         }
         let adds = expected.keys.iter().any(|(_, access)| access.changes() && !access.exclusive);
@@ -32,6 +35,7 @@ impl Transaction {
         let mut footprints =
             state.footprints_with(expected, &topology, validation.covers_reads(), self.database.config());
         self.database.filtered_tables(|it| it.show_images(state, expected, &mut footprints));
+        state.ask_lock_keepers(&state.holdings(&topology), &topology, &mut footprints);
         for (checker, footprint) in footprints {
             let ask = |grants: &mut Grants| {
                 (!grants.expects(checker, &footprint)).then(|| grants.ask_early(checker, footprint))

@@ -1,5 +1,6 @@
 //! What a transaction appends to a journal.
 
+use crate::locks::lost::Holding;
 use crate::state::State;
 use crate::state::buffer::Write;
 use protocol::message::check::Footprint;
@@ -13,6 +14,7 @@ impl State {
         &self,
         attempt: AttemptId,
         footprints: &BTreeMap<NodeId, Footprint>,
+        holdings: &[Holding],
         receipt: Key,
         row_piece_bytes: usize,
         now: Time,
@@ -23,6 +25,7 @@ impl State {
             .filter_map(|part| {
                 part.keys.first().map(|(key, _)| key).or(part.ranges.first().map(|read| &read.range.start))
             })
+            .chain(holdings.iter().filter(|it| !footprints.contains_key(&it.checker)).map(|it| &it.keys))
             .chain([&receipt])
             .map(|key| Change { key, attempt, operation: Operation::Mark })
             .collect();

@@ -2,6 +2,7 @@
 
 use crate::Config;
 use crate::commit::outcome;
+use crate::locks::lost::Holding;
 use crate::state::State;
 use crate::state::buffer::{Read, Target, Write};
 use crate::state::schema::guard_key;
@@ -138,6 +139,19 @@ impl State {
         let reads = self.summarised_reads(if validated { config.most_exact_reads } else { usize::MAX });
         reads.iter().filter(|read| validated || read.required).for_each(|read| divider.read(read));
         divider.finish()
+    }
+
+    /// Adds an empty footprint for each checker that has only locks to answer for.
+    pub(super) fn ask_lock_keepers(
+        &self,
+        holdings: &[Holding],
+        topology: &Topology,
+        footprints: &mut BTreeMap<NodeId, Footprint>,
+    ) {
+        let mut divider =
+            Divider { footprints: std::mem::take(footprints), ..Divider::new(self, topology, Vec::new()) };
+        holdings.iter().for_each(|holding| _ = divider.of_key(&holding.keys));
+        *footprints = divider.footprints;
     }
 
     /// That of a transaction which uses these keys and the tables that this one has, and nothing else.

@@ -5,15 +5,20 @@
 //!
 //! Invariant: only the latest revision that was sent to a checker is relied on, since it replaces the others.
 
-use protocol::message::check::{Check, Footprint, Grant, Refusal};
+use protocol::message::check::{Check, Footprint, Grant, Refusal, Tenure};
 use protocol::{AttemptId, Epoch, Generation, Key, NodeId, TransactionId};
 use smallvec::SmallVec;
+
+/// Those under which a transaction holds its locks, each with the checker that has the keys now.
+pub type Tenures = SmallVec<[(NodeId, Tenure); 2]>;
 
 pub struct Grants {
     attempt: AttemptId,
     transaction: TransactionId,
     last_revision: u32,
     parts: SmallVec<[Part; 4]>,
+    /// Known from COMMIT on.
+    tenures: Tenures,
 }
 
 /// One checker's part of the attempt.
@@ -54,7 +59,7 @@ pub enum Evidence {
 
 impl Grants {
     pub fn new(attempt: AttemptId, transaction: TransactionId) -> Grants {
-        Grants { attempt, transaction, last_revision: 0, parts: SmallVec::new() }
+        Grants { attempt, transaction, last_revision: 0, parts: SmallVec::new(), tenures: Tenures::new() }
     }
 
     pub fn checkers(&self) -> impl Iterator<Item = NodeId> {
@@ -80,13 +85,27 @@ impl Grants {
         self.revise(checker, Some(footprint.clone()), footprint, Epoch::default())
     }
 
+    /// At COMMIT: no grant will do that names another tenure.
+    pub fn require_tenures(&mut self, tenures: Tenures) {
+        self.tenures = tenures;
+    }
+
+    /// Whether a grant of `checker` shows that none of the transaction's locks there has been lost.
+    fn keeps_locks(&self, checker: NodeId, grant: Grant) -> bool {
+        self.tenures.iter().all(|&(other, tenure)| other != checker || tenure == grant.tenure)
+    }
+
     /// At COMMIT: the check to send for `needed`, unless an early one serves, or yet may.
     pub fn require(&mut self, checker: NodeId, needed: Footprint, deadline: Epoch) -> Option<Check> {
-        let early = self.parts.iter_mut().find(|part| part.checker == checker && part.may_serve(&needed));
-        match early.map(|part| (part.answer, part)) {
-            Some((Answer::Granted(grant), _)) if serves(grant, &needed, deadline) => None,
-            Some((Answer::Awaited, part)) => {
-                part.needed = Some(needed);
+        let early = self.parts.iter().position(|part| part.checker == checker && part.may_serve(&needed));
+        match early.map(|place| (self.parts[place].answer, place)) {
+            Some((Answer::Granted(grant), _))
+                if serves(grant, &needed, deadline) && self.keeps_locks(checker, grant) =>
+            {
+                None
+            }
+            Some((Answer::Awaited, place)) => {
+                self.parts[place].needed = Some(needed);
                 None
             }
             _ => Some(self.revise(checker, None, needed, deadline)),
@@ -119,6 +138,8 @@ impl Grants {
         result: Result<Grant, Refusal>,
         deadline: Epoch,
     ) -> Progress {
+        let keeps_locks = result.as_ref().is_ok_and(|grant| self.keeps_locks(checker, *grant));
+        let result = result.and_then(|grant| keeps_locks.then_some(grant).ok_or(Refusal::OtherTenure));
         let Some(part) = self.open_part(checker, revision) else { return Progress::Nothing };
         match (result, part.needed.take()) {
             (Ok(grant), None) => part.answer = Answer::Granted(grant),
@@ -191,7 +212,7 @@ mod tests {
 
     const CHECKER: NodeId = NodeId(1);
     const GENERATION: Generation = Generation(5);
-    const GRANT: Grant = Grant { snapshot: Epoch(10), deadline: Epoch(20) };
+    const GRANT: Grant = Grant { snapshot: Epoch(10), deadline: Epoch(20), tenure: Tenure(1) };
 
     fn row() -> Key {
         Key::from(&b"row"[..])
@@ -216,6 +237,15 @@ mod tests {
         assert!(!serves(writing(9, GENERATION), 20));
         assert!(!serves(writing(10, GENERATION), 21));
         assert!(!serves(writing(10, Generation(6)), 20));
+    }
+
+    #[test]
+    fn no_grant_serves_under_another_tenure_than_that_of_the_locks() {
+        let mut grants = granted_early();
+        grants.require_tenures([(CHECKER, Tenure(0))].into_iter().collect());
+        let check = grants.require(CHECKER, writing(10, GENERATION), Epoch(20)).expect("it is asked again");
+        let progress = grants.hear(CHECKER, check.revision, Ok(GRANT), Epoch(20));
+        assert!(matches!(progress, Progress::Refused(Refusal::OtherTenure)));
     }
 
     #[test]

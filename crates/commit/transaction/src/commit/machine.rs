@@ -7,6 +7,7 @@
 //!                  ├───── a rival is pending, or no room ─▶ Pause ──┤
 //!                  ├───── others queue for a row ─────────▶ Queue ──┤
 //!                  ├───── a counter's row was replaced ───▶ Rebase ─┤
+//!                  ├───── a lock has moved or is lost ───▶ Confirm ─┤
 //!                  ├───── the checkers have forgotten ────▶ Reread ─┘
 //!                  └───── committed, unknown, or lost ────▶ Finish
 //! ```
@@ -58,6 +59,8 @@ pub enum Step {
     Rebase(Key),
     /// Have storage confirm what the checkers no longer can.
     Reread,
+    /// Ask the checkers whether each lock has been held all along.
+    ConfirmLocks,
     Finish(Result<Epoch>),
 }
 
@@ -110,6 +113,10 @@ impl Machine {
             Fate::Refused(Refusal::Claimed(key)) => {
                 self.obstacle = Error::Conflict(key.clone());
                 Step::Queue(key)
+            }
+            Fate::Refused(Refusal::OtherTenure) => {
+                self.obstacle = Error::Unavailable("a checker");
+                Step::ConfirmLocks
             }
             Fate::Refused(Refusal::Pending(key)) => self.pause(Error::changed(key)),
             Fate::Refused(Refusal::NotNow) => self.pause(Error::Overloaded),

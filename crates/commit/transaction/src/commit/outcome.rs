@@ -50,9 +50,7 @@ impl Transaction {
             let id = self.database.next_public_id(self.snapshot().await?).await?;
             let key = [key_of(id)];
             // While the lock lasts, whoever asks hears "in progress" and leaves this transaction be.
-            if !self.lock_some(&key, 1, LockMode::Write).await?.is_empty()
-                && self.get(&key, Reading::Untracked).await?[0].is_none()
-            {
+            if self.hint_if_free(&key[0]).await? && self.get(&key, Reading::Untracked).await?[0].is_none() {
                 self.state().public_id = Some(id);
                 return Ok(id);
             }
@@ -97,7 +95,7 @@ impl Database {
             if let Some(found) = &transaction.get(&key, Columns::ALL).await?[0] {
                 return Ok(Some(if *found == record(true) { Outcome::Committed } else { Outcome::Aborted }));
             }
-            match transaction.lock(&key, LockMode::Write, Wait::No).await {
+            match transaction.hint(&key, LockMode::Write, Wait::No).await {
                 Err(Error::LockNotAvailable(_)) => return Ok(Some(Outcome::InProgress)),
                 locked => locked?,
             }
@@ -126,7 +124,7 @@ impl Database {
                 if self.public_ids(|block| usable(&mut block.clone())).is_some() {
                     return Ok(());
                 }
-                transaction.lock(&reservation, LockMode::Write, Wait::Forever).await?;
+                transaction.hint(&reservation, LockMode::Write, Wait::Forever).await?;
                 transaction.put(reservation[0].clone(), Bytes::new())?;
                 let epoch = transaction.commit().await?.expect("the transaction writes");
                 self.public_ids(|block| *block = epoch.0 << COUNTER_BITS..(epoch.0 + 1) << COUNTER_BITS);

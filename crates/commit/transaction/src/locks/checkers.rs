@@ -7,7 +7,7 @@ use crate::locks::hand_over::{self, Asked, Previews};
 use crate::oneshot::Sender;
 use crate::stopwatch::Stopwatch;
 use protocol::message::append::Appended;
-use protocol::message::check::{ClaimMode, Preview, Question, Reply, ToChecker, Waiter};
+use protocol::message::check::{ClaimMode, Preview, Question, Reply, Tenure, ToChecker, Waiter};
 use protocol::message::cut::Cut;
 use protocol::{Changes, Context, Epoch, Generation, HashMap, Key, NodeId, Time, Topology, TransactionId};
 use smallvec::SmallVec;
@@ -133,9 +133,9 @@ impl Checkers {
     }
 
     /// A checker passes on the preview from a transaction that one of ours waits for.
-    pub fn note_preview(&mut self, question: Asked, preview: Preview, has_turn: bool) {
+    pub fn note_preview(&mut self, question: Asked, preview: Preview, turn: Option<Tenure>) {
         if self.asked.contains_key(&question) {
-            self.previews.watch(question, preview, has_turn);
+            self.previews.watch(question, preview, turn);
         }
     }
 
@@ -160,20 +160,44 @@ impl Checkers {
     }
 
     pub fn release(&mut self, transaction: TransactionId, checker: NodeId, keys: Vec<Key>) {
-        self.tell_of_locks(transaction, checker, ToChecker::Release { transaction, keys: Some(keys) });
+        self.tell_of_locks(transaction, checker, |after| ToChecker::Release {
+            transaction,
+            keys: Some(keys.clone()),
+            after,
+        });
     }
 
     pub fn downgrade(&mut self, transaction: TransactionId, checker: NodeId, keys: Vec<(Key, ClaimMode)>) {
-        self.tell_of_locks(transaction, checker, ToChecker::Downgrade { transaction, keys });
+        self.tell_of_locks(transaction, checker, |after| ToChecker::Downgrade {
+            transaction,
+            keys: keys.clone(),
+            after,
+        });
     }
 
     /// Sends `message` to the checker that granted some locks, and to any that may have them now.
-    fn tell_of_locks(&mut self, transaction: TransactionId, granter: NodeId, message: ToChecker) {
-        if let Some(lease) = self.leases.get(&transaction).filter(|lease| lease.has_moved) {
-            let others = lease.checkers.iter().filter(|&&checker| checker != granter);
-            self.outbox.extend(others.map(|&checker| (checker, message.clone())));
+    fn tell_of_locks(
+        &mut self,
+        transaction: TransactionId,
+        granter: NodeId,
+        message: impl Fn(u64) -> ToChecker,
+    ) {
+        let lease = self.leases.get(&transaction).filter(|lease| lease.has_moved);
+        let others = lease.iter().flat_map(|lease| &lease.checkers).copied().filter(|&it| it != granter);
+        for checker in SmallVec::<[NodeId; 4]>::from_iter(others.chain([granter])) {
+            let after = self.backlog(checker).note_release();
+            self.send(checker, message(after));
         }
-        self.outbox.push((granter, message));
+    }
+
+    fn release_all(&mut self, transaction: TransactionId, checker: NodeId) {
+        let after = self.backlog(checker).note_release();
+        self.send(checker, ToChecker::Release { transaction, keys: None, after });
+    }
+
+    /// Those that may not have read yet that some locks were given back.
+    pub fn with_unread_releases(&self) -> Vec<NodeId> {
+        self.backlogs.iter().filter(|(_, backlog)| backlog.has_unread_release()).map(|it| *it.0).collect()
     }
 
     /// `checker` has taken over locks of these transactions, some of which may have ended meanwhile.
@@ -184,7 +208,7 @@ impl Checkers {
                     lease.has_moved = true;
                     self.lease(transaction, checker);
                 }
-                None => self.send(checker, ToChecker::Release { transaction, keys: None }),
+                None => self.release_all(transaction, checker),
             }
         }
     }
@@ -216,7 +240,7 @@ impl Checkers {
     pub fn end_lease(&mut self, transaction: TransactionId, know: impl Fn(NodeId) -> bool) {
         let checkers = self.leases.remove(&transaction).into_iter().flat_map(|lease| lease.checkers);
         for checker in checkers.filter(|&checker| !know(checker)) {
-            self.outbox.push((checker, ToChecker::Release { transaction, keys: None }));
+            self.release_all(transaction, checker);
         }
     }
 

@@ -12,7 +12,7 @@
 //! or late, the waiter hears from the checker as it otherwise would.
 
 use protocol::message::append::{Appended, Verdict};
-use protocol::message::check::{LONGEST_IMAGE, News, Preview, Waiter};
+use protocol::message::check::{LONGEST_IMAGE, News, Preview, Tenure, Waiter};
 use protocol::message::cut::Cut;
 use protocol::{Changes, NodeId, Operation};
 
@@ -37,12 +37,12 @@ pub fn preview(waiter: &Waiter, entry: Appended, changes: &Changes) -> Option<Pr
 
 /// The previews whose entries no cut has covered yet. There is one at most for each open question.
 #[derive(Default)]
-pub struct Previews(Vec<(Asked, Preview, bool)>);
+pub struct Previews(Vec<(Asked, Preview, Option<Tenure>)>);
 
 impl Previews {
-    pub fn watch(&mut self, question: Asked, preview: Preview, has_turn: bool) {
+    pub fn watch(&mut self, question: Asked, preview: Preview, turn: Option<Tenure>) {
         self.keep_only(|other| *other != question);
-        self.0.push((question, preview, has_turn));
+        self.0.push((question, preview, turn));
     }
 
     pub fn keep_only(&mut self, is_open: impl Fn(&Asked) -> bool) {
@@ -55,9 +55,7 @@ impl Previews {
         self.0
             .extract_if(.., |(_, preview, _)| verdict(preview) != Verdict::NotYet)
             .filter(|(_, preview, _)| verdict(preview) == Verdict::Committed)
-            .map(|(question, Preview { rows, .. }, has_turn)| {
-                (question, News { epoch: cut.epoch, has_turn, rows })
-            })
+            .map(|(question, Preview { rows, .. }, turn)| (question, News { epoch: cut.epoch, turn, rows }))
             .collect()
     }
 }

@@ -4,15 +4,17 @@
 //! one do their work in vain and get 40001, and the more clients there are, the more is wasted. A gateway thread
 //! notices which queries lead to such losses. For as long as they would, it runs them as if they said `FOR UPDATE`.
 //!
-//! Invariant: the client did not ask for this lock, so it never causes an error. The query waits only briefly, and
-//! then reads at the snapshot that it has. The lock lapses soon unless the client asks for it, so an idle reader
+//! Invariant: the client did not ask for this lock, so it is only a hint, and never causes an error. The query waits only
+//! briefly, and then reads at the snapshot that it has. Whoever will not wait passes it. It lapses soon unless the client asks for it, so an idle reader
 //! holds nobody up, and a cycle of waits that runs through one ends before it can be taken for a deadlock.
 
 use super::checkers::Lapse;
+use super::positions::Standing;
 use crate::state::State;
 use crate::state::buffer::{Target, Write};
-use crate::{Error, LockMode, Result, Transaction, Wait};
+use crate::{Error, Result, Transaction, Wait};
 use futures_util::future::{Either, select};
+use protocol::message::check::ClaimMode;
 use protocol::row::Columns;
 use protocol::{HashMap, Key, TableId, Time, TransactionId, limits, timing};
 use smallvec::SmallVec;
@@ -178,8 +180,9 @@ impl Transaction {
             && state.can_refresh()
             && !state.is_read_only()
             && state.writes.get(key).is_none()
-            // A shared lock would be upgraded, and would then lapse.
-            && !state.places.holds(key, LockMode::Share.claim_mode())
+            // A lock would lapse with the hint.
+            && !state.places.has_claimed(key)
+            && !state.places.holds(key, ClaimMode::Hint)
     }
 
     /// Fails only with [`Error::Rerun`].
@@ -189,7 +192,8 @@ impl Transaction {
         let limit = (wish.give_up.max(began) - began).min(self.count_wait(Duration::ZERO) / 2);
         self.read_ahead(key.clone());
         self.state().intentions.is_queueing = true;
-        let locking = Box::pin(self.lock(std::slice::from_ref(key), LockMode::Write, Wait::Forever));
+        let locking =
+            Box::pin(self.await_keys(std::slice::from_ref(key), ClaimMode::Hint, true, Wait::Forever));
         let locked = match select(locking, pin!(self.database.sleep(limit))).await {
             Either::Left((locked, _)) => locked,
             Either::Right(_) => Err(Error::LockNotAvailable(key.clone())),
@@ -219,6 +223,7 @@ impl Transaction {
     fn hold_for_a_while(&self, key: &Key, wish: Wish) {
         let (state, has_lapsed) = (&mut *self.state(), Rc::default());
         let Some(checker) = state.places.checker_of(key) else { return };
+        state.places.raise(key, Standing::Hint);
         let lapse = Lapse {
             time: self.database.now() + LIFETIME,
             transaction: state.id,
@@ -231,7 +236,7 @@ impl Transaction {
         state.intentions.locks.push(IntentionLock { key: key.clone(), wish, has_lapsed: Some(has_lapsed) });
     }
 
-    /// Turns the intention locks that are `wanted` into ordinary ones, and forgets those that have lapsed.
+    /// Keeps the intention locks that are `wanted` from lapsing, and forgets those that have.
     pub(crate) fn settle_intention_locks(&self, wanted: impl Fn(&Key) -> bool) {
         let mut lapsed = Vec::new();
         for IntentionLock { key, has_lapsed, .. } in &mut self.state().intentions.locks {
@@ -240,6 +245,14 @@ impl Transaction {
             }
         }
         lapsed.iter().for_each(|key| self.leave_place(key));
+    }
+
+    pub(super) fn give_up_intention_locks(&self, is_unwanted: impl Fn(&Key) -> bool) {
+        let mut unwanted = Vec::new();
+        for IntentionLock { key, has_lapsed, .. } in &mut self.state().intentions.locks {
+            unwanted.extend(has_lapsed.take_if(|_| is_unwanted(key)).map(|_| key.clone()));
+        }
+        unwanted.iter().for_each(|key| self.leave_place(key));
     }
 
     /// To be called at COMMIT, which shows whether each lock was of use.

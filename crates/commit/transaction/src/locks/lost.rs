@@ -1,35 +1,54 @@
 //! Telling a client that a fault has taken its lock away.
 //!
-//! Invariant: a transaction that has only locked rows commits only if it still holds them, and nobody changed
-//! them or their tables meanwhile. Its client may have acted outside the database in the belief that it was alone.
+//! Invariant: a transaction commits only if it has held each of its locks ever since that was granted. Its client may
+//! have acted, inside the database or outside, in the belief that it was alone.
 //!
-//! A lock that merely goes with a write needs no such care, since the write is checked at commit. If no rival
-//! wrote the key, it does not matter that one could have.
+//! Each turn names a [`Tenure`]. An attempt needs a grant from the checker of each lock, and the grant names one too. As
+//! a rule they are the same, and that is proof enough. Otherwise keys have moved or a lock is lost, and the checkers
+//! are asked which. They are always asked if there is nothing to write.
 
+use crate::locks::positions::MOST_KEYS_AT_ONCE;
+use crate::state::State;
 use crate::{Error, Result, Transaction};
 use futures_util::future::{try_join, try_join_all};
-use protocol::message::check::{Question, Reply};
-use protocol::{Key, Node, NodeId, TableId};
-use std::collections::BTreeMap;
+use protocol::message::check::{Question, Reply, Tenure};
+use protocol::{Key, Node, NodeId, Topology};
+use smallvec::SmallVec;
 use std::time::Duration;
 
+/// A transaction's locks at one checker, under one tenure.
+pub(crate) struct Holding<Keys = Key> {
+    pub checker: NodeId,
+    pub tenure: Tenure,
+    /// One of them, unless all are needed.
+    pub keys: Keys,
+}
+
+impl State {
+    pub(crate) fn holdings(&self, topology: &Topology) -> SmallVec<[Holding; 2]> {
+        self.gather_holdings(topology, Key::clone, |_, _| {})
+    }
+
+    fn gather_holdings<Keys>(
+        &self,
+        topology: &Topology,
+        first: impl Fn(&Key) -> Keys,
+        add: impl Fn(&mut Keys, &Key),
+    ) -> SmallVec<[Holding<Keys>; 2]> {
+        let mut holdings = SmallVec::<[Holding<Keys>; 2]>::new();
+        for (key, tenure) in self.places.locks() {
+            // Whoever has the key now counts, since a checker that has been replaced may not know it yet.
+            let checker = topology.checkers.get(key).1.expect("every partition has a checker").node;
+            match holdings.iter_mut().rfind(|it| it.checker == checker && it.tenure == tenure) {
+                Some(holding) => add(&mut holding.keys, key),
+                None => holdings.push(Holding { checker, tenure, keys: first(key) }),
+            }
+        }
+        holdings
+    }
+}
+
 impl Transaction {
-    /// Says that the client has asked for these locks for their own sake, and has been granted them.
-    pub fn promise_locks(&self, keys: &[Key]) {
-        let places = &mut self.state().places;
-        keys.iter().for_each(|key| places.promise(key));
-    }
-
-    /// Whether the client has asked for any lock for its own sake.
-    pub fn has_promised_locks(&self) -> bool {
-        self.state().places.promised().next().is_some()
-    }
-
-    /// Whether the client has asked for any lock on a key of `table`.
-    pub fn has_promised_locks_in(&self, table: TableId) -> bool {
-        self.state().places.promised().any(|key| key.table() == Some(table))
-    }
-
     /// Stands in for the check at commit, when there is nothing to write.
     pub(crate) async fn confirm_locks_without_writes(&self) -> Result<()> {
         // The stream then tells of any checker that has been replaced.
@@ -41,26 +60,28 @@ impl Transaction {
         try_join(self.confirm_locks(), self.confirm_earlier_statements()).await.map(drop)
     }
 
-    /// Fails unless the checkers still have the transaction down for all its promised locks.
+    /// Fails unless the checkers have had the transaction down for each of its locks all along.
     pub(crate) async fn confirm_locks(&self) -> Result<()> {
-        let confirm = async |(checker, keys): (NodeId, Vec<Key>)| match self
-            .database
-            .inquire(checker, Question::Holds { transaction: self.id(), keys })
-            .await
-        {
-            Some(Reply::Held(held)) => held.map(|()| true).map_err(Error::LockLost),
-            Some(Reply::Moved) => Ok(false),
-            _ => Err(Error::Unavailable("a checker")),
+        let confirm = async |Holding { checker, tenure, keys }: Holding<Vec<Key>>| {
+            for keys in keys.chunks(MOST_KEYS_AT_ONCE) {
+                let question = Question::Holds { transaction: self.id(), tenure, keys: keys.to_vec() };
+                let present = match self.database.inquire(checker, question).await {
+                    Some(Reply::Held(held)) => held.map_err(Error::LockLost)?,
+                    Some(Reply::Moved) => return Ok(false),
+                    _ => return Err(Error::Unavailable("a checker")),
+                };
+                keys.iter().for_each(|key| self.state().places.note_tenure(key, present));
+            }
+            Ok(true)
         };
         let mut paused = Duration::ZERO;
         loop {
-            // Whoever has the keys now is asked, since a checker that has been replaced may not know it yet.
             let topology = self.database.seated_topology().await?;
-            let mut locks = BTreeMap::<NodeId, Vec<Key>>::new();
-            for key in self.state().places.promised() {
-                let checker = topology.checkers.get(key).1.expect("every partition has a checker");
-                locks.entry(checker.node).or_default().push(key.clone());
-            }
+            let locks = self.state().gather_holdings(
+                &topology,
+                |key| vec![key.clone()],
+                |keys, key| keys.push(key.clone()),
+            );
             match try_join_all(locks.into_iter().map(confirm)).await {
                 Ok(answered) if !answered.contains(&false) => return Ok(()),
                 Err(error) if self.database.topology().generation == topology.generation => {

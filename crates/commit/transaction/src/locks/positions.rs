@@ -1,32 +1,55 @@
 //! The queues in which a transaction stands, and leaving them.
+//!
+//! Invariant: a [lock](Standing::Lock) is given back only at the transaction's end, or by a rollback to a savepoint
+//! from before it was granted.
 
 use crate::Transaction;
 use crate::locks::request::Inquiry;
 use crate::state::State;
 use crate::state::buffer::Write;
-use protocol::message::check::{Claim, ClaimMode};
+use protocol::message::check::{Claim, ClaimMode, Tenure};
 use protocol::{Key, NodeId, TableId};
 use smallvec::SmallVec;
 use std::collections::{BTreeMap, BTreeSet};
 
-/// A transaction claims no more of its users' rows than this. It meets its rivals for the rest at commit.
-const MAX_PLACES: usize = 16_384;
+/// The most keys in one message about locks, so that no checker is kept from its other work for long.
+pub(super) const MOST_KEYS_AT_ONCE: usize = 16_384;
 
+/// What a key is held as.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Standing {
+    /// The running statement has not come to rely on it yet, or has been undone since. It goes when that ends.
+    Provisional,
+    /// The gateway's own idea, to spare somebody a failure. It may go at any time, and nobody is told.
+    Hint,
+    /// A client may rely on it, so the commit fails unless it has been held without a break.
+    Lock,
+}
+
+/// Nothing that a statement does here takes longer for the places that earlier ones have taken.
 #[derive(Default)]
 pub struct Places {
     places: BTreeMap<Key, Place>,
     /// How many places are not held.
     queued: usize,
-    /// An upgrade has been asked for since [`Transaction::leave_unwanted_places`] last looked.
-    may_await_upgrade: bool,
+    /// How many are locks, and how many are held on keys that are no user's rows.
+    locks: usize,
+    held_of_system: usize,
+    /// The keys that have been asked for since [`Transaction::leave_unwanted_places`] last looked.
+    asked: SmallVec<[Key; 2]>,
+    /// Each grant's number and key, oldest first. The place may have been left since.
+    granted: SmallVec<[(u64, Key); 2]>,
     has_lease: bool,
+    is_committing: bool,
     /// It has been granted a row that changed while it waited.
     holds_contested_row: bool,
     /// How many locks have been granted so far, upgrades included.
-    grants: u32,
-    grants_before_statement: u32,
+    grants: u64,
+    grants_before_statement: u64,
     pub ahead: Option<Ahead>,
-    /// How often locks have been given back to break a cycle of our own making.
+    /// See [`Transaction::note_lock_is_asked_for`].
+    pub is_any_asked_for: bool,
+    /// How often places have been given back to break a cycle of our own making.
     pub times_given_way: u32,
 }
 
@@ -37,20 +60,26 @@ pub struct Ahead {
     keys: SmallVec<[Key; 2]>,
     mode: ClaimMode,
     pub inquiry: Inquiry,
+    /// The statement has got as far as reading these rows.
+    pub is_reached: bool,
 }
 
 impl Ahead {
-    pub fn new(keys: &[&Key], mode: ClaimMode, inquiry: Inquiry) -> Ahead {
-        Ahead { keys: keys.iter().copied().cloned().collect(), mode, inquiry }
+    pub fn new(keys: &[&Key], mode: ClaimMode, inquiry: Inquiry, is_reached: bool) -> Ahead {
+        Ahead { keys: keys.iter().copied().cloned().collect(), mode, inquiry, is_reached }
     }
 
     pub fn covers(&self, keys: &[&Key], mode: ClaimMode) -> bool {
-        self.mode == mode && keys.iter().all(|key| self.keys.binary_search(key).is_ok())
+        self.mode == mode && keys.iter().all(|key| self.has(key))
     }
 
     /// Given that it covers them.
     pub fn is_only_for(&self, keys: &[&Key]) -> bool {
         self.keys.len() == keys.len()
+    }
+
+    fn has(&self, key: &Key) -> bool {
+        self.keys.binary_search(key).is_ok()
     }
 }
 
@@ -65,53 +94,105 @@ pub struct RowLock {
 struct Place {
     checker: NodeId,
     /// `None` until its turn has come with the row unchanged.
-    held: Option<ClaimMode>,
-    /// The mode in which it was first held.
-    first_held: Option<ClaimMode>,
+    hold: Option<Hold>,
     /// The mode that was last asked for.
     wanted: ClaimMode,
     changes_seen: u8,
-    is_promised: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Hold {
+    standing: Standing,
+    mode: ClaimMode,
+    first_mode: ClaimMode,
+    /// The last under which it is known to have been held ever since it was granted.
+    tenure: Tenure,
     /// The numbers of the grants by which it was first held, and by which it got its present mode.
-    first_grant: u32,
-    last_grant: u32,
+    first_grant: u64,
+    last_grant: u64,
 }
 
 impl Place {
+    fn is(&self, standing: Standing) -> bool {
+        self.hold.is_some_and(|hold| hold.standing == standing)
+    }
+
     fn awaits_upgrade(&self) -> bool {
-        self.held.is_some_and(|held| held != self.wanted && held != ClaimMode::Exclusive)
+        self.hold.is_some_and(|hold| hold.mode != self.wanted && hold.mode != ClaimMode::Exclusive)
+    }
+
+    fn is_first_granted_after(&self, mark: u64) -> bool {
+        self.hold.is_some_and(|hold| hold.first_grant > mark)
     }
 }
 
 impl Places {
     /// Stands for the locks that have been granted so far.
-    pub fn mark(&self) -> u32 {
+    pub fn mark(&self) -> u64 {
         self.grants
     }
 
-    pub fn begin_statement(&mut self) {
-        self.grants_before_statement = self.grants;
+    fn hold_of(&self, key: &Key) -> Option<Hold> {
+        self.places.get(key)?.hold
+    }
+
+    fn granted_since(&self, mark: u64) -> impl Iterator<Item = Key> {
+        let first = self.granted.partition_point(|(number, _)| *number <= mark);
+        self.granted[first..].iter().map(|(_, key)| key.clone())
+    }
+
+    /// Nobody has been told of the locks that the statement has taken. If it wants them again, it finds them held.
+    pub fn undo_statement(&mut self) {
+        let mark = self.grants_before_statement;
+        for key in Vec::from_iter(self.granted_since(mark)) {
+            let hold = self.places.get_mut(&key).and_then(|place| place.hold.as_mut());
+            if let Some(hold) = hold.filter(|hold| hold.first_grant > mark && hold.standing == Standing::Lock)
+            {
+                hold.standing = Standing::Provisional;
+                self.locks -= 1;
+            }
+        }
     }
 
     /// Whether the running statement is the first to hold the key, or to queue for it.
     pub fn is_of_statement(&self, key: &Key) -> bool {
-        self.places
-            .get(key)
-            .is_some_and(|place| place.held.is_none() || place.first_grant > self.grants_before_statement)
+        self.places.get(key).is_some_and(|place| {
+            place.hold.is_none() || place.is_first_granted_after(self.grants_before_statement)
+        })
     }
 
     /// Whether the lock on `key` was granted, or upgraded, after `mark`.
-    pub fn is_granted_since(&self, key: &Key, mark: u32) -> bool {
-        self.places.get(key).is_some_and(|place| place.last_grant > mark)
+    pub fn is_granted_since(&self, key: &Key, mark: u64) -> bool {
+        self.hold_of(key).is_some_and(|hold| hold.last_grant > mark)
     }
 
-    pub fn promise(&mut self, key: &Key) {
-        self.places.get_mut(key).into_iter().for_each(|place| place.is_promised = true);
+    /// Has the key count as `standing` at least, if it is held.
+    pub fn raise(&mut self, key: &Key, standing: Standing) {
+        if let Some(hold) = self.places.get_mut(key).and_then(|place| place.hold.as_mut()) {
+            assert!(standing != Standing::Lock || hold.mode != ClaimMode::Hint, "{key:?} may be another's");
+            self.locks += usize::from(standing == Standing::Lock && hold.standing != Standing::Lock);
+            hold.standing = hold.standing.max(standing);
+        }
     }
 
-    /// The locks that the client has asked for.
-    pub fn promised(&self) -> impl Iterator<Item = &Key> {
-        self.places.iter().filter(|(_, place)| place.is_promised).map(|(key, _)| key)
+    pub fn is_lock(&self, key: &Key) -> bool {
+        self.places.get(key).is_some_and(|place| place.is(Standing::Lock))
+    }
+
+    pub fn has_locks(&self) -> bool {
+        self.locks > 0
+    }
+
+    pub fn locks(&self) -> impl Iterator<Item = (&Key, Tenure)> {
+        let holds = self.places.iter().filter_map(|(key, place)| Some((key, place.hold?)));
+        holds.filter(|(_, hold)| hold.standing == Standing::Lock).map(|(key, hold)| (key, hold.tenure))
+    }
+
+    /// The key's checker has said that it has been held from its grant into `tenure`.
+    pub fn note_tenure(&mut self, key: &Key, tenure: Tenure) {
+        if let Some(hold) = self.places.get_mut(key).and_then(|place| place.hold.as_mut()) {
+            hold.tenure = tenure;
+        }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -122,8 +203,18 @@ impl Places {
         self.places.get(key).map(|place| place.checker)
     }
 
+    /// Whether it holds the key, or queues for it, as more than a [`ClaimMode::Hint`].
+    pub fn has_claimed(&self, key: &Key) -> bool {
+        self.places.get(key).is_some_and(|place| place.wanted != ClaimMode::Hint)
+    }
+
     pub fn held(&self) -> usize {
         self.places.len() - self.queued
+    }
+
+    /// How many of the keys that it holds are no user's rows.
+    pub fn held_of_system(&self) -> usize {
+        self.held_of_system
     }
 
     /// How often it has been told that the row changed while it waited.
@@ -139,72 +230,83 @@ impl Places {
     }
 
     pub fn holds(&self, key: &Key, mode: ClaimMode) -> bool {
-        let held = self.places.get(key).and_then(|place| place.held);
-        held == Some(mode) || held == Some(ClaimMode::Exclusive)
+        self.hold_of(key).is_some_and(|hold| hold.mode == mode || hold.mode == ClaimMode::Exclusive)
     }
 
     pub fn queue(&mut self, key: &Key, checker: NodeId, wanted: ClaimMode) {
+        let mut is_new = false;
         let place = self.places.entry(key.clone()).or_insert_with(|| {
+            (self.queued, is_new) = (self.queued + 1, true);
+            Place { checker, hold: None, wanted, changes_seen: 0 }
+        });
+        // Somebody may have passed the hint, so all that is left of it is the place in the queue.
+        if place.hold.take_if(|hold| hold.mode == ClaimMode::Hint && wanted != ClaimMode::Hint).is_some() {
             self.queued += 1;
-            Place {
-                checker,
-                held: None,
-                first_held: None,
-                wanted,
-                changes_seen: 0,
-                is_promised: false,
-                first_grant: 0,
-                last_grant: 0,
+        }
+        if is_new || place.wanted != wanted {
+            self.asked.push(key.clone());
+        }
+        (place.checker, place.wanted) = (checker, wanted);
+    }
+
+    /// The key's turn has come. It is held [provisionally](Standing::Provisional), unless it was held before.
+    pub fn hold(&mut self, key: &Key, mode: ClaimMode, tenure: Tenure) {
+        if self.holds(key, mode) {
+            return;
+        }
+        let place =
+            self.places.get_mut(key).unwrap_or_else(|| panic!("a turn at {key:?} has outlived its place"));
+        self.grants += 1;
+        self.granted.push((self.grants, key.clone()));
+        self.holds_contested_row |= place.changes_seen > 0;
+        place.hold = Some(match place.hold {
+            // The checker makes an exclusive lock of two modes together. The first tenure stays, or a loss would be hidden.
+            Some(hold) => Hold { mode: ClaimMode::Exclusive, last_grant: self.grants, ..hold },
+            None => {
+                self.queued -= 1;
+                self.held_of_system += usize::from(is_of_system(key));
+                let (standing, first_grant) = (Standing::Provisional, self.grants);
+                Hold { standing, mode, first_mode: mode, tenure, first_grant, last_grant: first_grant }
             }
         });
-        place.checker = checker;
-        place.wanted = wanted;
-        self.may_await_upgrade |= place.held.is_some();
     }
 
-    pub fn hold(&mut self, key: &Key, mode: ClaimMode) {
-        if !self.holds(key, mode)
-            && let Some(place) = self.places.get_mut(key)
-        {
-            self.grants = self.grants.saturating_add(1);
-            place.last_grant = self.grants;
-            self.holds_contested_row |= place.changes_seen > 0;
-            // The checker makes an exclusive lock of two modes together.
-            let mode = if place.held.is_some_and(|held| held != mode) { ClaimMode::Exclusive } else { mode };
-            if place.held.replace(mode).is_none() {
-                place.first_held = Some(mode);
-                place.first_grant = self.grants;
-                self.queued -= 1;
-            }
-        }
+    /// For as long as an attempt may commit, or once one has, the transaction's end gives nothing back. Its checkers
+    /// free its places when they see the commit, or when the attempt is void and its lease has run out.
+    pub fn set_committing(&mut self, is_committing: bool) {
+        self.is_committing = is_committing;
     }
 
-    fn remove_if(&mut self, unwanted: impl Fn(&Key, &Place) -> bool) -> BTreeMap<NodeId, Vec<Key>> {
-        let mut left = BTreeMap::<_, Vec<_>>::new();
-        for (key, place) in self.places.extract_if(.., |key, place| unwanted(key, place)) {
-            self.queued -= usize::from(place.held.is_none());
-            left.entry(place.checker).or_default().push(key);
-        }
-        left
+    fn remove(&mut self, key: &Key) -> Option<NodeId> {
+        let place = self.places.remove(key)?;
+        self.queued -= usize::from(place.hold.is_none());
+        self.locks -= usize::from(place.is(Standing::Lock));
+        self.held_of_system -= usize::from(place.hold.is_some() && is_of_system(key));
+        // Its reply would be taken for a turn that is no longer ours.
+        self.ahead.take_if(|ahead| ahead.has(key));
+        Some(place.checker)
     }
 }
 
 impl State {
     /// In order, so that two statements cannot deadlock by claiming the same rows. A row that the transaction has
-    /// itself inserted or staged needs no lock, since nobody else can see it.
-    pub(super) fn still_to_claim<'a>(&self, keys: &'a [Key], mode: ClaimMode) -> SmallVec<[&'a Key; 4]> {
-        let is_own =
-            |key| self.places.holds(key, mode) || matches!(self.writes.get(key), Some(Write::Put(_)));
-        let mut keys: SmallVec<[&Key; 4]> =
-            keys.iter().filter(|key| !is_own(key) && !self.staged.contains(key)).collect();
+    /// staged needs no lock, since nobody else can see it. Nor does it need one to write a row that it has put.
+    pub(super) fn still_to_claim<'a>(
+        &self,
+        keys: &'a [Key],
+        mode: ClaimMode,
+        is_write: bool,
+    ) -> SmallVec<[&'a Key; 4]> {
+        let is_own = |key| {
+            self.places.holds(key, mode)
+                || self.staged.contains(key)
+                || is_write
+                    && matches!(self.writes.get(key), Some(Write::Put(_)))
+                    && !self.places.places.contains_key(key)
+        };
+        let mut keys: SmallVec<[&Key; 4]> = keys.iter().filter(|key| !is_own(key)).collect();
         keys.sort_unstable();
         keys.dedup();
-        // A lock on a name, on a table or on nothing at all is taken for its own sake, so it is never left out.
-        let mut room = MAX_PLACES.saturating_sub(self.places.held());
-        keys.retain(|key| {
-            key.table() < Some(TableId::FIRST_FOR_USERS)
-                || room.checked_sub(1).map(|left| room = left).is_some()
-        });
         keys
     }
 }
@@ -214,12 +316,22 @@ impl Transaction {
     pub fn row_locks(&self) -> Vec<RowLock> {
         let (places, mut locks) = (&self.state().places, Vec::new());
         for (key, place) in &places.places {
-            locks.extend(place.held.map(|mode| RowLock { key: key.clone(), mode, is_granted: true }));
+            locks.extend(place.hold.map(|hold| RowLock {
+                key: key.clone(),
+                mode: hold.mode,
+                is_granted: true,
+            }));
             if !places.holds(key, place.wanted) {
                 locks.push(RowLock { key: key.clone(), mode: place.wanted, is_granted: false });
             }
         }
         locks
+    }
+
+    /// Whether its end has to give back any lock.
+    pub fn has_locks_to_release(&self) -> bool {
+        let places = &self.state().places;
+        places.has_locks() && !places.is_committing
     }
 
     pub(crate) fn enter_queues(&self, checker: NodeId, keys: &[&Key], mode: ClaimMode) -> Claim {
@@ -230,33 +342,87 @@ impl Transaction {
         let snapshot = state.snapshot.expect("rows are read before they are claimed");
         let (keys, holds_contested_row) =
             (keys.iter().copied().cloned().collect(), state.places.holds_contested_row);
-        Claim { transaction: state.id, snapshot, mode, keys, holds_contested_row }
+        Claim { transaction: state.id, snapshot, mode, keys, holds_contested_row, passes_hints: false }
     }
 
+    /// Leaves the queues in which it waits, and takes back the upgrades that it waits for.
     pub(crate) fn leave_unwanted_places(&self, state: &mut State) {
         state.places.ahead = None;
+        let asked = std::mem::take(&mut state.places.asked);
+        self.downgrade_if(state, asked.iter().cloned(), Place::awaits_upgrade);
         if state.places.queued > 0 {
-            let left = state.places.remove_if(|_, place| place.held.is_none());
-            self.leave(state, left);
-        }
-        if std::mem::take(&mut state.places.may_await_upgrade) {
-            self.downgrade_if(state, Place::awaits_upgrade);
+            self.leave_if(state, asked, |_, place| place.hold.is_none());
         }
     }
 
-    /// After a rollback to the savepoint at `mark`: a lock that was shared then is shared again.
-    pub(crate) fn undo_upgrades_since(&self, state: &mut State, mark: u32) {
-        self.downgrade_if(state, |place| place.first_grant <= mark && place.last_grant > mark);
+    /// Before a wait for `awaited`: leaves the queues of the rows that were claimed ahead and have not been wanted.
+    pub(super) fn leave_other_queues(&self, state: &mut State, awaited: &[&Key]) {
+        if state.places.queued > 0 {
+            let asked = state.places.asked.clone();
+            self.leave_if(state, asked, |key, place| {
+                place.hold.is_none() && awaited.binary_search(&key).is_err()
+            });
+        }
+    }
+
+    /// Says that a routine's statement has ended, and so does not want the rows that it has read and not locked.
+    pub fn end_inner_statement(&self) {
+        let state = &mut *self.state();
+        if let Some(Ahead { keys, .. }) = state.places.ahead.take_if(|ahead| ahead.is_reached) {
+            self.downgrade_if(state, keys.iter().cloned(), Place::awaits_upgrade);
+            self.leave_if(state, keys, |_, place| place.hold.is_none());
+        }
+        let Places { places, asked, .. } = &mut state.places;
+        asked.retain(|key| {
+            places.get(key).is_some_and(|place| place.hold.is_none() || place.awaits_upgrade())
+        });
+    }
+
+    /// Between two statements: leaves all that the first has not come to rely on.
+    pub(crate) fn settle_places(&self, state: &mut State) {
+        self.leave_unwanted_places(state);
+        let mark = std::mem::replace(&mut state.places.grants_before_statement, state.places.grants);
+        self.leave_provisional_places(state, mark);
+    }
+
+    /// Leaves the keys that have been granted since `mark`, and are neither locks nor hints.
+    pub(super) fn leave_provisional_places(&self, state: &mut State, mark: u64) {
+        if state.places.held() > state.places.locks {
+            let granted: SmallVec<[Key; 4]> = state.places.granted_since(mark).collect();
+            self.leave_if(state, granted, |_, place| {
+                place.is(Standing::Provisional) && place.is_first_granted_after(mark)
+            });
+        }
+    }
+
+    /// After a rollback to the savepoint at `mark`: gives back what was first granted since, and a lock that was shared
+    /// then is shared again. The claim that tells others "in progress" stays. Returns the keys that have gone.
+    pub(crate) fn leave_places_since(&self, state: &mut State, mark: u64) -> BTreeSet<Key> {
+        let mut granted: BTreeSet<Key> = state.places.granted_since(mark).collect();
+        let is_upgraded = |hold: Hold| hold.first_grant <= mark && hold.last_grant > mark;
+        self.downgrade_if(state, granted.iter().cloned(), |place| place.hold.is_some_and(is_upgraded));
+        let first = state.places.granted.partition_point(|(number, _)| *number <= mark);
+        let newer: Vec<Key> = state.places.granted.drain(first..).map(|(_, key)| key).collect();
+        self.leave_if(state, newer, |key, place| is_row(key) && place.is_first_granted_after(mark));
+        granted.retain(|key| !state.places.places.contains_key(key));
+        granted
     }
 
     /// Puts some locks back in the mode in which they were first held.
-    fn downgrade_if(&self, state: &mut State, is_unwanted: impl Fn(&Place) -> bool) {
+    fn downgrade_if(
+        &self,
+        state: &mut State,
+        keys: impl IntoIterator<Item = Key>,
+        is_unwanted: impl Fn(&Place) -> bool,
+    ) {
         let mut downgraded = BTreeMap::<NodeId, Vec<_>>::new();
-        for (key, place) in state.places.places.iter_mut().filter(|(_, place)| is_unwanted(place)) {
-            let mode = place.first_held.expect("only a lock that is held is upgraded");
-            (place.held, place.wanted) = (Some(mode), mode);
-            place.last_grant = place.first_grant;
-            downgraded.entry(place.checker).or_default().push((key.clone(), mode));
+        for key in keys {
+            let Some(place) = state.places.places.get_mut(&key).filter(|place| is_unwanted(place)) else {
+                continue;
+            };
+            let hold = place.hold.as_mut().expect("only a lock that is held is upgraded");
+            (hold.mode, place.wanted, hold.last_grant) = (hold.first_mode, hold.first_mode, hold.first_grant);
+            downgraded.entry(place.checker).or_default().push((key, hold.mode));
         }
         for (checker, keys) in downgraded {
             self.abandon_early_checks(state);
@@ -264,65 +430,68 @@ impl Transaction {
         }
     }
 
-    /// After a rollback to the savepoint at `mark`. The claim that tells others "in progress" stays, and so does a
-    /// lock that the client had asked for before then.
-    pub(crate) fn leave_unwritten_places(&self, state: &mut State, mark: u32) {
-        let State { places, writes, .. } = state;
-        let left = places.remove_if(|key, place| {
-            let is_earlier = place.is_promised && place.first_grant <= mark;
-            is_row(key) && !is_earlier && place.held != Some(ClaimMode::Share) && writes.get(key).is_none()
-        });
-        self.leave(state, left);
+    /// Whether `key` is one that the statement has taken on its way to others, and could give back unnoticed.
+    pub(super) fn is_taken_early(state: &State, key: &Key) -> bool {
+        state.places.is_of_statement(key) && !state.places.is_lock(key) && state.writes.get(key).is_none()
     }
 
-    /// Gives back the rows that were first locked after `mark`.
-    pub(crate) fn leave_places_since(&self, state: &mut State, mark: u32) {
-        let left = state.places.remove_if(|key, place| is_row(key) && place.first_grant > mark);
-        self.leave(state, left);
-    }
-
-    /// Leaves those of `keys` that the statement has locked and not written, and every queue in which it is still waiting.
+    /// Leaves those of `keys` that have been [taken early](Self::is_taken_early), and every queue in which it is still waiting.
     pub(super) fn leave_unwritten_among(&self, state: &mut State, keys: &[Key]) {
-        let State { places, writes, .. } = state;
-        let keys: BTreeSet<&Key> =
-            keys.iter().filter(|key| places.is_of_statement(key) && writes.get(key).is_none()).collect();
-        let left = places.remove_if(|key, place| place.held.is_none() || keys.contains(key));
-        self.leave(state, left);
+        let early: Vec<Key> = keys.iter().filter(|key| Self::is_taken_early(state, key)).cloned().collect();
+        self.leave_if(state, early, |_, _| true);
+        self.leave_unwanted_places(state);
     }
 
-    /// Keeps the locks that the client has asked for, and its position in the queue of `awaited`, unless it holds that
-    /// row in a weaker mode. Returns whether there was anything else.
-    pub(super) fn leave_unpromised_rows_but_keep_waiting(&self, state: &mut State, awaited: &Key) -> bool {
-        let left = state.places.remove_if(|key, place| {
-            is_row(key) && !place.is_promised && (key != awaited || place.held.is_some())
-        });
-        let has_left_any = !left.is_empty();
-        self.leave(state, left);
-        has_left_any
+    /// Keeps its locks, and its position in the queue of `awaited`, unless it holds that row in a weaker mode.
+    /// Returns whether there was anything else.
+    pub(super) fn leave_all_but_locks_and_keep_waiting(&self, state: &mut State, awaited: &Key) -> bool {
+        let is_unwanted = |(key, place): &(&Key, &Place)| {
+            is_row(key) && !place.is(Standing::Lock) && (*key != awaited || place.hold.is_some())
+        };
+        let keys: Vec<Key> = state.places.places.iter().filter(is_unwanted).map(|it| it.0.clone()).collect();
+        let has_any = !keys.is_empty();
+        self.leave_if(state, keys, |_, _| true);
+        has_any
     }
 
+    /// Unless it is a lock.
     pub(crate) fn leave_place(&self, key: &Key) {
-        let state = &mut *self.state();
-        let left = state.places.remove_if(|other, _| other == key);
-        self.leave(state, left);
+        self.leave_if(&mut self.state(), [key.clone()], |_, place| !place.is(Standing::Lock));
     }
 
-    fn leave(&self, state: &mut State, places: BTreeMap<NodeId, Vec<Key>>) {
-        if !places.is_empty() {
-            self.abandon_early_checks(state);
+    fn leave_if(
+        &self,
+        state: &mut State,
+        keys: impl IntoIterator<Item = Key>,
+        is_unwanted: impl Fn(&Key, &Place) -> bool,
+    ) {
+        let mut left = BTreeMap::<NodeId, Vec<Key>>::new();
+        for key in keys {
+            if state.places.places.get(&key).is_some_and(|place| is_unwanted(&key, place))
+                && let Some(checker) = state.places.remove(&key)
+            {
+                left.entry(checker).or_default().push(key);
+            }
         }
+        if left.is_empty() {
+            return;
+        }
+        self.abandon_early_checks(state);
         // The lease goes with the last place, so that the transaction's end needs no second message.
-        if !places.is_empty() && state.places.is_empty() {
+        if state.places.is_empty() {
             return self.leave_all_places(state);
         }
-        for (checker, keys) in places {
-            self.database.checkers(|checkers| checkers.release(state.id, checker, keys));
+        for (checker, keys) in left {
+            // A checker looks for them from the newest back.
+            for keys in keys.rchunks(MOST_KEYS_AT_ONCE) {
+                self.database.checkers(|checkers| checkers.release(state.id, checker, keys.to_vec()));
+            }
         }
     }
 
     pub(crate) fn leave_all_places(&self, state: &mut State) {
         if std::mem::take(&mut state.places.has_lease) {
-            self.database.checkers(|checkers| checkers.end_lease(state.id, |_| false));
+            self.database.checkers(|checkers| checkers.end_lease(state.id, |_| state.places.is_committing));
         }
     }
 }
@@ -330,4 +499,8 @@ impl Transaction {
 /// False for the key whose lock tells others that the transaction is in progress.
 fn is_row(key: &Key) -> bool {
     key.table() != Some(TableId::OUTCOMES)
+}
+
+fn is_of_system(key: &Key) -> bool {
+    key.table() < Some(TableId::FIRST_FOR_USERS)
 }

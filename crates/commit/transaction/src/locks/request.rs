@@ -8,9 +8,9 @@ use crate::oneshot::{self, Receiver};
 use crate::{Config, Database, Error, Result};
 use flow::Backoff;
 use futures_util::FutureExt;
-use futures_util::future::{Either, select};
+use futures_util::future::{Either, join_all, select};
 use protocol::message::check::{Footprint, Question, Reply};
-use protocol::{Generation, Key, Node, NodeId};
+use protocol::{Generation, Key, Node, NodeId, timing};
 use smallvec::{SmallVec, smallvec};
 use std::future::poll_fn;
 use std::pin::pin;
@@ -88,6 +88,20 @@ impl Database {
             Footprint { generation: self.topology().generation, snapshot: to, ..Footprint::default() };
         self.inquire(checker, Question::Refresh { footprint, to }).await;
         Ok(())
+    }
+
+    /// Returns once the locks that this thread has given back are free for everybody, or their checker seems to have failed.
+    pub async fn await_releases(&self) {
+        let topology = self.topology();
+        let is_seated =
+            |checker: &NodeId| topology.checkers.values().flatten().any(|seat| seat.node == *checker);
+        let ping = async |checker| {
+            let mut inquiry = Inquiry::default();
+            inquiry.ask(self, checker, Question::Ping);
+            inquiry.reply_within(self, timing::FAILURE_TIMEOUT).await
+        };
+        let checkers = self.checkers(|checkers| checkers.with_unread_releases());
+        join_all(checkers.into_iter().filter(is_seated).map(ping)).await;
     }
 
     /// Waits before a question that met [`Reply::Moved`] is asked again, and adds that to the time `paused` so far.

@@ -9,11 +9,12 @@
 
 use crate::admission::backlog::Backlog;
 use crate::admission::limiter::Permit;
+use crate::locks::positions::Standing;
 use crate::locks::request::{self, Inquiry};
 use crate::state::buffer::Write;
 use crate::{Config, Database, Error, Result, Transaction, Wait};
 use futures_util::future::select;
-use protocol::message::check::{ClaimMode, News, Patience, Question, Reply};
+use protocol::message::check::{Claim, ClaimMode, News, Patience, Question, Reply, Tenure};
 use protocol::{Key, Node, TransactionId, limits};
 use std::future::pending;
 use std::pin::pin;
@@ -34,7 +35,7 @@ enum Disorder {
 /// How a wait ended.
 pub(super) enum Waited {
     /// The keys are held, and unchanged since the snapshot.
-    Granted,
+    Granted(Tenure),
     Changed(News),
     /// The statement has left all of its rows, since it may have been in a cycle while it waited for this one.
     GaveWay(Key),
@@ -102,10 +103,16 @@ impl Vigil<'_> {
 }
 
 impl Transaction {
-    /// Queues for one key. Returns the news if the row changed meanwhile.
-    pub(crate) async fn claim(&self, key: &Key, mode: ClaimMode, wait: Wait) -> Result<Option<News>> {
+    /// Queues for one key, as a hint. Returns the news if the row changed meanwhile.
+    pub(crate) async fn queue_for_key(&self, key: &Key, mode: ClaimMode) -> Result<Option<News>> {
+        let news = self.claim(key, mode, Wait::Forever).await?;
+        self.state().places.raise(key, Standing::Hint);
+        Ok(news)
+    }
+
+    pub(super) async fn claim(&self, key: &Key, mode: ClaimMode, wait: Wait) -> Result<Option<News>> {
         match self.claim_among(&[key], &[], mode, wait).await? {
-            Waited::Granted => Ok(None),
+            Waited::Granted(_) => Ok(None),
             Waited::Changed(news) => Ok(Some(news)),
             Waited::GaveWay(_) | Waited::Divided => {
                 unreachable!("a single key has no order, and one checker")
@@ -125,9 +132,9 @@ impl Transaction {
         self.database.set_chain(self.id(), Vec::new());
         let state = &mut *self.state();
         match &result {
-            Ok(Waited::Granted) => {
+            Ok(Waited::Granted(tenure)) => {
                 state.trace.note(format_args!("{} row locks are granted", keys.len()));
-                keys.iter().for_each(|key| state.places.hold(key, mode));
+                keys.iter().for_each(|key| state.places.hold(key, mode, *tenure));
             }
             Ok(Waited::GaveWay(_) | Waited::Divided) => {}
             Ok(Waited::Changed(_)) => {
@@ -163,8 +170,15 @@ impl Transaction {
             }
         };
         // Its reply may be held back, and trouble with a row that is not wanted is none of our business.
-        let turn =
-            async { if ahead.reply().await == Reply::Turn { Ok(Waited::Granted) } else { pending().await } };
+        let times_given_way = self.state().places.times_given_way;
+        let turn = async {
+            match ahead.reply().await {
+                Reply::Turn(tenure) if self.state().places.times_given_way == times_given_way => {
+                    Ok(Waited::Granted(tenure))
+                }
+                _ => pending().await,
+            }
+        };
         let afresh = Box::pin(self.keep_vigil(keys, statement, mode, wait, Inquiry::default()));
         select(pin!(turn), afresh).await.factor_first().0
     }
@@ -209,7 +223,7 @@ impl Transaction {
         }
         loop {
             patience = match self.listen(patience, &mut vigil).await? {
-                Some(Reply::Turn) => return Ok(Waited::Granted),
+                Some(Reply::Turn(tenure)) => return Ok(Waited::Granted(tenure)),
                 // The claim was sent from a tentative snapshot, which has since moved past this change.
                 Some(Reply::Changed(news)) if Some(news.epoch) <= self.state().snapshot => Patience::None,
                 Some(Reply::Changed(news)) => return Ok(Waited::Changed(news)),
@@ -225,6 +239,7 @@ impl Transaction {
                     vigil.paused = Duration::ZERO;
                     // Whoever is ahead may be waiting for our intents, which no wait-for path would show.
                     self.abandon_early_checks(&mut self.state());
+                    self.leave_other_queues(&mut self.state(), keys);
                     let is_in_cycle = chain.contains(&self.id());
                     match is_in_cycle.then(|| self.disorder(&key, statement)).flatten() {
                         None => self.wait_behind(key, chain, &mut vigil)?,
@@ -283,6 +298,7 @@ impl Transaction {
         let checker = self.database.checker_of(keys[0]).await?;
         let (claim, check) =
             (self.enter_queues(checker, keys, mode), self.check_with_claim(checker, keys, mode));
+        let claim = Claim { passes_hints: vigil.wait == Wait::No, ..claim };
         let question = Question::Claim { claim, wait, check };
         vigil.inquiry.ask(&self.database, checker, question);
         Ok(())
@@ -315,10 +331,7 @@ impl Transaction {
     /// `None` if the client itself has asked to wait for `key` while holding all that is held.
     fn disorder(&self, key: &Key, statement: &[Key]) -> Option<Disorder> {
         let state = self.state();
-        let is_taken_early = |other: &Key| {
-            other != key && state.places.is_of_statement(other) && state.writes.get(other).is_none()
-        };
-        if statement.iter().any(is_taken_early) {
+        if statement.iter().any(|other| other != key && Self::is_taken_early(&state, other)) {
             Some(Disorder::KeyOrder)
         } else {
             // To wait for a key that it shares is an upgrade, which the client has asked for.
@@ -329,20 +342,19 @@ impl Transaction {
 
     /// Breaks a cycle that runs through a [late lock](Disorder::LateLock) on `key`, at the least cost.
     ///
-    /// First go the locks that merely go with writes. That is always safe, so hearsay is reason enough: if a rival
-    /// then changes one of the rows, the commit fails. If the cycle outlasts that, it runs through a lock that the
-    /// client has asked for, which is never taken from a living transaction. Or else it runs through our position in
-    /// the queue, behind which waits somebody who could share the row with its holder.
+    /// First go its hints. That is always safe, so hearsay is reason enough. If the cycle outlasts that, it runs through
+    /// a lock, which is never taken from a living transaction. Or else it runs through our position in the queue,
+    /// behind which waits somebody who could share the row with its holder.
     fn give_way_late(&self, key: &Key, chain: &[TransactionId], vigil: &mut Vigil) -> Result<()> {
         self.database.set_chain(self.id(), Vec::new());
         vigil.suspicious_from = Some(vigil.waited);
         let since = *vigil.gave_way_at.get_or_insert(vigil.waited);
-        if !self.leave_unpromised_rows_but_keep_waiting(&mut self.state(), key) {
+        if !self.leave_all_but_locks_and_keep_waiting(&mut self.state(), key) {
             let steps = chain.iter().take_while(|&&other| other != self.id()).count() + 1;
             if !vigil.has_outlasted_hearsay(since, steps) {
                 return Ok(());
             }
-            if self.state().places.promised().next().is_some() {
+            if self.state().places.has_locks() {
                 return Err(Error::Conflict(key.clone()));
             }
             self.leave_place(key);

@@ -394,6 +394,13 @@ impl ReadSet {
         self.reads.truncate(mark);
     }
 
+    /// The shared locks that were taken on some keys since `mark` have been given back, so the keys may change.
+    pub fn stop_requiring(&mut self, mark: usize, is_given_back: impl Fn(&Key) -> bool) {
+        for read in self.reads.iter_mut().skip(mark).filter(|read| !read.is_existence) {
+            read.required &= !matches!(&read.target, Target::Key(key) if is_given_back(key));
+        }
+    }
+
     /// Drops the reads that begin at some keys, and keeps each parent of a foreign key only once. It voids all marks.
     pub fn forget(&mut self, is_forgotten: impl Fn(&Key) -> bool) {
         let mut parents = HashSet::default();

@@ -39,7 +39,7 @@ impl Database {
             let mut state = transaction.state.try_borrow_mut().ok()?;
             let has_bases = match state.isolation {
                 Isolation::ReadCommitted => !state.places.is_empty(),
-                _ => !state.changes_anything() && state.places.promised().next().is_some(),
+                _ => !state.changes_anything() && state.places.has_locks(),
             };
             // A larger one would keep the thread from all its sessions for too long.
             let is_small = state.writes.mark().max(state.reads.mark()) <= self.config().most_exact_reads;

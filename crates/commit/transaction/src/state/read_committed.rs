@@ -34,7 +34,7 @@ pub(crate) struct Statements {
     /// Since when nobody must have recorded an outcome under the transaction's public id.
     outcome_base: Option<Epoch>,
     /// The mark of the locks that were held before the present snapshot was asked for.
-    locks_before_snapshot: u32,
+    locks_before_snapshot: u64,
     has_moved_on: bool,
     /// How often the running statement has been started again by [`Transaction::catch_up_with_sharers_of_rows`].
     catch_ups: u32,
@@ -162,19 +162,20 @@ impl State {
     }
 
     /// For `SKIP LOCKED` in a statement that has been started again to [catch up](Transaction::catch_up_with_sharers_of_rows):
-    /// the indexes of `want` candidates that it holds already, or none. To prefer rows that have come free since would
+    /// the indexes of `want` rows that it holds already, or none. To prefer rows that have come free since would
     /// mean catching up again, and in a busy queue without end.
     pub(crate) fn taken_in_earlier_run(
         &self,
-        candidates: &[Key],
+        rows: &[impl AsRef<[Key]>],
         want: usize,
         mode: ClaimMode,
     ) -> Vec<usize> {
-        let is_held = |key| {
-            self.statements.catch_ups > 0 && self.places.holds(key, mode) && self.places.is_of_statement(key)
-        };
+        if self.statements.catch_ups == 0 {
+            return Vec::new();
+        }
+        let is_held = |key| self.places.holds(key, mode) && self.places.is_of_statement(key);
         let held: Vec<usize> =
-            (0..candidates.len()).filter(|&index| is_held(&candidates[index])).take(want).collect();
+            (0..rows.len()).filter(|&index| rows[index].as_ref().iter().all(is_held)).take(want).collect();
         if held.len() == want { held } else { Vec::new() }
     }
 
@@ -259,7 +260,7 @@ impl Transaction {
         Ok(())
     }
 
-    async fn take_fresh_snapshot(&self) -> Result<()> {
+    pub(crate) async fn take_fresh_snapshot(&self) -> Result<()> {
         let locks = self.state().places.mark();
         let (fresh, waited) = self.database.fresh_epoch(Duration::ZERO).await?;
         self.state().statements.locks_before_snapshot = locks;

@@ -227,8 +227,8 @@ impl Difference {
             self.altered.iter().chain(&self.contested_rows).chain(role_rows).cloned().collect();
         let shared: Vec<_> = self.relied_on.difference(&self.altered).cloned().collect();
         let held = transaction.locks_held();
-        transaction.lock(&exclusive, LockMode::Write, wait).await?;
-        transaction.lock(&shared, LockMode::Share, wait).await?;
+        transaction.hint(&exclusive, LockMode::Write, wait).await?;
+        transaction.hint(&shared, LockMode::Share, wait).await?;
         // A change that only relied on one of our names has left its key alone, so the lock did not tell of it.
         // The next run asks for the same locks, none being named after a new oid, and so gets past here.
         if transaction.locks_held() > held {

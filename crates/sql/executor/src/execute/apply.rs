@@ -19,6 +19,7 @@ use crate::context::Context;
 use crate::failure::{Outcome, show};
 use crate::replication::trail;
 use crate::report::with_values;
+use crate::table_locks;
 
 /// A statement with more unique keys than this is a bulk load, and meets its rivals at commit.
 const MOST_QUEUED_FOR: usize = 64;
@@ -140,6 +141,9 @@ pub async fn write(
     wait: Option<Wait>,
 ) -> Outcome<()> {
     let layout = &*changes.layout;
+    if wait.is_some() && context.locks_keys() {
+        Box::pin(table_locks::lock_for_writing(context, transaction, layout.table.oid)).await?;
+    }
     transaction.guard_schema(TableId(layout.table.oid));
     trail::note_changes(context, transaction, changes)?;
     let mut scratch = context.services.scratch.take();
@@ -215,7 +219,7 @@ pub async fn write(
         }
     }
     if let Some(wait) = wait {
-        Box::pin(transaction.lock(&chosen, LockMode::Write, wait)).await?;
+        Box::pin(transaction.hint(&chosen, LockMode::Write, wait)).await?;
     }
     for (key, stored) in puts {
         pace(1);

@@ -24,6 +24,7 @@ use super::Execution;
 use super::apply::{Change, Changes, MOST_PREFETCHED, complete_row, write};
 use crate::context::{Context, Obligation, Side};
 use crate::failure::{Failure, Outcome, show};
+use crate::table_locks;
 
 /// A validation that finds more parents than this requires that their table is not written at all.
 const MOST_REQUIRED_PARENTS: usize = 1 << 20;
@@ -383,6 +384,9 @@ async fn act(
     if moved.is_empty() {
         return Ok(None);
     }
+    if wait.is_some() {
+        table_locks::lock_for_writing(context, transaction, child.oid).await?;
+    }
     let catalog = context.catalog();
     let (layout, found) =
         children(context, transaction, child, key, &moved.keys().cloned().collect()).await?;
@@ -444,7 +448,7 @@ async fn act(
         write(context, transaction, &changes, wait).await?;
         statement.caller.inspect(|caller| caller.execution.note_written(&changes.layout));
     } else {
-        Box::pin(statement.cascade_through_triggers(&mut changes, &key.columns)).await?;
+        Box::pin(statement.cascade_through_triggers(&mut changes, &key.columns, wait)).await?;
     }
     Ok(Some(changes).filter(|changes| !changes.rows.is_empty()))
 }

@@ -3,7 +3,7 @@
 use planner::plan::{Lock, LockScope, LockWait, Plan};
 use protocol::{Key, TableId};
 use transaction::{Isolation, LockMode, Wait, existence_key};
-use types::Error;
+use types::{Error, code};
 
 use super::Execution;
 use super::apply::{Change, Changes};
@@ -11,6 +11,10 @@ use crate::failure::Outcome;
 
 /// A lock on a further new row is taken for one on an old row, which costs a run of the statement.
 const MOST_INSERTED_KEYS: usize = 1 << 14;
+
+/// `FOR UPDATE` and `FOR SHARE` fail where a transaction would hold more keys than this. The locks that go with writes are
+/// bounded by the size of those.
+const MOST_LOCKS: usize = 1 << 21;
 
 impl Execution<'_> {
     pub(super) async fn lock(&self, lock: &Lock, input: &Plan) -> Outcome<()> {
@@ -35,12 +39,13 @@ impl Execution<'_> {
             let mut keys = Vec::new();
             while rows.len() < batch && cursor.next().await? {
                 rows.push()?;
-                keys.push(self.locked_keys(lock));
+                keys.push(self.in_scope(self.locked_keys(lock), lock.scope));
             }
             let Some(last) = rows.len().checked_sub(1) else { break };
+            self.check_room_for_locks(&keys[..keys.len().min(wanted)])?;
             let taken = match lock.wait {
                 LockWait::Skip => {
-                    let taken = self.lock_available(&keys, wanted, mode).await?;
+                    let taken = self.transaction.lock_free_rows(&keys, wanted, mode).await?;
                     let reached = taken.last().filter(|_| taken.len() == wanted).unwrap_or(&last);
                     skipped += reached + 1 - taken.len();
                     queues.note_skipped(table, skipped);
@@ -48,7 +53,7 @@ impl Execution<'_> {
                 }
                 wait => {
                     let wait = if wait == LockWait::Fail { Wait::No } else { self.context.lock_wait() };
-                    self.transaction.lock(&self.in_scope(keys.concat(), lock.scope), mode, wait).await?;
+                    self.transaction.lock(&keys.concat(), mode, wait).await?;
                     (0..=last).collect()
                 }
             };
@@ -58,9 +63,8 @@ impl Execution<'_> {
                 self.transaction.guard_schema(TableId(layout.table.oid));
             }
             for place in taken {
-                let locked = self.in_scope(keys[place].clone(), lock.scope);
-                self.transaction.promise_locks(&locked);
-                if must_see_sharers && self.may_have_missed_sharers(&locked) {
+                self.transaction.note_lock_is_asked_for();
+                if must_see_sharers && self.may_have_missed_sharers(&keys[place]) {
                     self.outermost().has_missed_sharers.set(true);
                 }
                 // A row that is never fetched would be kept from the rivals that it is meant for.
@@ -73,7 +77,19 @@ impl Execution<'_> {
             rows.clear();
             batch = batch.saturating_mul(4);
         }
+        if wanted > 0 && lock.wait == LockWait::Skip {
+            self.transaction.check_none_is_missed()?;
+        }
         Ok(())
+    }
+
+    fn check_room_for_locks(&self, rows: &[Vec<Key>]) -> types::Result<()> {
+        let room = MOST_LOCKS.saturating_sub(self.transaction.locks_held());
+        if rows.iter().flatten().filter(|key| !self.transaction.has_locked(key)).nth(room).is_none() {
+            return Ok(());
+        }
+        let message = format!("a transaction cannot hold more than {MOST_LOCKS} row locks");
+        Err(Error::new(code::PROGRAM_LIMIT_EXCEEDED, message))
     }
 
     /// Remembers the unique keys of the new rows that a routine may go on to lock.
@@ -111,7 +127,7 @@ impl Execution<'_> {
         match scope {
             LockScope::Key if self.context.locks_keys() => rows.iter().map(existence_key).collect(),
             LockScope::Both if self.context.locks_keys() => {
-                rows.into_iter().flat_map(|row| [existence_key(&row), row]).collect()
+                rows.into_iter().flat_map(|row| [row.clone(), existence_key(&row)]).collect()
             }
             _ => rows,
         }
@@ -122,21 +138,5 @@ impl Execution<'_> {
         let (frame, mut scratch) = (self.frame.borrow(), Vec::new());
         let matched = lock.tables.iter().filter(|(layout, first)| !frame[first + layout.key[0]].is_null());
         matched.map(|(layout, first)| layout.row_key(&frame[*first..], &mut scratch)).collect()
-    }
-
-    /// The places of the first `wanted` rows whose keys could all be locked.
-    async fn lock_available(&self, rows: &[Vec<Key>], wanted: usize, mode: LockMode) -> Outcome<Vec<usize>> {
-        if rows.iter().all(|keys| keys.len() == 1) {
-            return Ok(self.transaction.lock_some(&rows.concat(), wanted, mode).await?);
-        }
-        let mut taken = Vec::new();
-        for (place, keys) in rows.iter().enumerate() {
-            if taken.len() < wanted
-                && self.transaction.lock_some(keys, keys.len(), mode).await?.len() == keys.len()
-            {
-                taken.push(place);
-            }
-        }
-        Ok(taken)
     }
 }

@@ -127,6 +127,7 @@ impl Execution<'_> {
         &self,
         changes: &mut Changes,
         columns: &[usize],
+        wait: Option<transaction::Wait>,
     ) -> Outcome<()> {
         let layout = changes.layout.clone();
         for change in std::mem::take(&mut changes.rows) {
@@ -137,7 +138,7 @@ impl Execution<'_> {
             self.after_row(&operation, &change);
             // One at a time, since the trigger for the next row may look at this one.
             let one = Changes { layout: layout.clone(), rows: vec![change] };
-            apply::write(self.context, self.transaction, &one, None).await?;
+            apply::write(self.context, self.transaction, &one, wait).await?;
             self.note_written(&layout);
             changes.rows.extend(one.rows);
         }

@@ -382,7 +382,13 @@ impl Execution<'_> {
             found[place] = Some((key, stored.ok_or_else(|| corrupt("an index entry leads to no row"))?));
         }
         if !to_lock.is_empty() {
-            self.transaction.lock(&to_lock, LockMode::Write, self.context.lock_wait()).await?;
+            let wait = self.context.lock_wait();
+            self.transaction.hint(&to_lock, LockMode::Write, wait).await?;
+            // Unless keys are locked, the turn at one that is absent only spares a rival its failure.
+            if !self.context.locks_keys() {
+                to_lock = found.iter().flatten().filter(|_| locks_rows).map(|row| row.0.clone()).collect();
+            }
+            self.transaction.lock(&to_lock, LockMode::Write, wait).await?;
         }
         Ok(found)
     }

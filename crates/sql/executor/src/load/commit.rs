@@ -66,10 +66,9 @@ async fn try_commit(context: &Context, transaction: &Transaction, before: &Catal
     // Nobody else writes the transaction's own storage. Nor can anybody retire the same storage without changing
     // the same table, or end a lease that has just been found in place.
     let own_storage = staged.own_storage.iter().map(|&storage| TableId(storage));
-    // Unless the client has asked for one, a table's lock only spares others a failure.
-    let table_locks = Some(TABLE_LOCKS).filter(|&locks| !transaction.has_promised_locks_in(locks));
+    // The commit finds out whether a table's lock has been held all along.
     let mut known = KnownChanges {
-        tables: own_storage.chain([CATALOG, NAMES, RETIRED, LEASES, SEQUENCES]).chain(table_locks).collect(),
+        tables: own_storage.chain([CATALOG, NAMES, RETIRED, LEASES, SEQUENCES, TABLE_LOCKS]).collect(),
         keys: ddl::keys_changed_between(before, &latest),
     };
     known.keys.extend(overruled_sequences(transaction, &present).await?);

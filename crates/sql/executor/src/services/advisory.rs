@@ -30,7 +30,7 @@ const PULSE_EVERY: Duration = Duration::from_secs(3);
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 /// One more is an error.
 const MOST_LOCKS: usize = 1024;
-/// A transaction that holds this many locks of all kinds gets an error for another advisory one.
+/// A transaction that holds this many locks on names, tables and numbers gets an error for another advisory one.
 const MOST_LOCKS_OF_A_TRANSACTION: usize = 32_768;
 
 /// What a statement will do to its session's counts if it succeeds. It may be run more than once.
@@ -114,7 +114,13 @@ fn remove(transaction: &Transaction, key: &Key) -> Outcome<()> {
 
 /// False if another transaction has the key and `wait` has run out.
 async fn claim(transaction: &Transaction, key: &Key, mode: LockMode, wait: Wait) -> Outcome<bool> {
-    match transaction.lock(std::slice::from_ref(key), mode, wait).await {
+    let keys = std::slice::from_ref(key);
+    // A session's lock is its row, and the turn at its key only orders those who take it.
+    let claimed = match mode {
+        LockMode::Write | LockMode::Share => transaction.hint(keys, mode, wait).await,
+        _ => transaction.lock(keys, mode, wait).await,
+    };
+    match claimed {
         Err(transaction::Error::LockNotAvailable(_)) => Ok(false),
         locked => Ok(locked.map(|()| true)?),
     }
@@ -137,6 +143,7 @@ pub async fn call(
 ) -> Outcome<Value> {
     let (locks, key) = (caller.locks, lock_key(caller.database, arguments));
     locks.in_use.set(true);
+    transaction.note_lock_is_asked_for();
     let count = |key: &Key| {
         let changes: i64 =
             tally.borrow().iter().filter(|change| change.0 == *key).map(|change| change.1).sum();
@@ -169,7 +176,7 @@ async fn acquire(
     kind: Kind,
     waits: bool,
 ) -> Outcome<bool> {
-    if transaction.locks_held() >= MOST_LOCKS_OF_A_TRANSACTION {
+    if transaction.system_locks_held() >= MOST_LOCKS_OF_A_TRANSACTION {
         return Err(Error::new(code::PROGRAM_LIMIT_EXCEEDED, "too many advisory locks").into());
     }
     let (services, locks) = (caller.services, caller.locks);

@@ -63,7 +63,7 @@ impl Services {
                 return Ok(None);
             }
             let stored = transaction.get(&key, Columns::ALL).await?.remove(0);
-            transaction.lock(&key, LockMode::Write, Wait::Forever).await?;
+            transaction.hint(&key, LockMode::Write, Wait::Forever).await?;
             // After a long wait the commit would fail as too old, and the next try would queue at the back.
             transaction.advance_schema();
             transaction.catch_up_with_schema().await?;

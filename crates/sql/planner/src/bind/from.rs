@@ -62,7 +62,7 @@ impl<'a> Binder<'a> {
             }
         }
         if relation.table.is_none() && !relation.is_constant {
-            relation.lockable = Some(Lockable::of(&plan, self.uses[earlier_uses..].to_vec()));
+            relation.lockable = Some(Lockable::of(&[&plan], self.uses[earlier_uses..].to_vec()));
         }
         self.add_relation(aliased(relation, alias)?)?;
         Ok(plan)
@@ -401,7 +401,7 @@ impl<'a> Binder<'a> {
     }
 
     fn join(&mut self, join: &ast::JoinExpr) -> Result<Plan> {
-        let start = self.level().relations.len();
+        let (start, earlier_uses) = (self.level().relations.len(), self.uses.len());
         let kind = join.jointype();
         let is_outer = |kept| kind == kept || kind == ast::JoinType::JoinFull;
         let side = |binder: &mut Self, item: &Option<Box<ast::Node>>, is_outer: bool| {
@@ -411,6 +411,9 @@ impl<'a> Binder<'a> {
         let mut left = side(self, &join.larg, is_outer(ast::JoinType::JoinRight))?;
         let middle = self.level().relations.len();
         let mut right = side(self, &join.rarg, is_outer(ast::JoinType::JoinLeft))?;
+        // An alias hides the tables within the join, but not from FOR UPDATE.
+        let lockable =
+            join.alias.as_ref().map(|_| Lockable::of(&[&left, &right], self.uses[earlier_uses..].to_vec()));
         let mut condition = self.hiding(start, |binder| binder.condition("JOIN/ON", &join.quals))?;
         if is_outer(ast::JoinType::JoinRight) {
             left = self.mark_presence(left, start..middle);
@@ -439,7 +442,10 @@ impl<'a> Binder<'a> {
             let common = Relation { columns, is_join: true, qualified_only: true, ..Relation::default() };
             self.add_relation(aliased(common, &join.join_using_alias)?)?;
         }
-        self.add_relation(aliased(Relation { columns, is_join: true, ..Relation::default() }, &join.alias)?)?;
+        self.add_relation(aliased(
+            Relation { columns, is_join: true, lockable, ..Relation::default() },
+            &join.alias,
+        )?)?;
         let is_inner_or_left = matches!(join.jointype(), ast::JoinType::JoinInner | ast::JoinType::JoinLeft);
         if !is_inner_or_left && !right.free(&[]).is_disjoint(&left.written()) {
             let message = "the combining JOIN type must be INNER or LEFT for a LATERAL reference";

@@ -14,7 +14,7 @@ use super::Binder;
 use crate::plan::expression::Slot;
 use crate::plan::{Layout, Limit, Lock, LockScope, LockWait, Node, Plan, RowUse};
 
-/// What a locking clause would lock of a view or a subquery.
+/// What a locking clause would lock of a view, a subquery or a join with an alias.
 #[derive(Clone, Default)]
 pub struct Lockable {
     /// Each with the slot of its first column.
@@ -34,8 +34,8 @@ pub struct Use {
 }
 
 impl Lockable {
-    pub(super) fn of(plan: &Plan, uses: Vec<Use>) -> Rc<Lockable> {
-        let (mut lockable, mut plans) = (Lockable { uses, ..Lockable::default() }, vec![plan]);
+    pub(super) fn of(plans: &[&Plan], uses: Vec<Use>) -> Rc<Lockable> {
+        let (mut lockable, mut plans) = (Lockable { uses, ..Lockable::default() }, plans.to_vec());
         while let Some(plan) = plans.pop() {
             match &plan.node {
                 Node::Scan(scan) => lockable.tables.push((scan.layout.clone(), scan.first)),
@@ -75,14 +75,16 @@ impl Binder<'_> {
         };
         let (mut tables, mut uses, role) = (Vec::new(), Vec::new(), self.role);
         for relation in &self.level().relations {
-            let is_meant = named.is_empty() && !relation.is_join && !relation.is_constant;
+            let is_meant = named.is_empty()
+                && !relation.is_constant
+                && (!relation.is_join || relation.lockable.is_some());
             match (&relation.table, &relation.lockable) {
                 _ if !is_meant && !named.contains(&relation.name) => {}
                 (Some(table), _) => {
                     uses.push(Use { object: table.0.table.oid, role });
                     tables.push(table.clone());
                 }
-                (None, Some(inner)) => {
+                (None, Some(inner)) if is_meant || !relation.is_join => {
                     refuse([
                         (inner.is_derived, "FOR UPDATE with grouping, DISTINCT, windows or a set operation"),
                         (inner.has_limit && wait == LockWait::Skip, "SKIP LOCKED outside a subquery's LIMIT"),
@@ -90,7 +92,7 @@ impl Binder<'_> {
                     uses.extend(&inner.uses);
                     tables.extend_from_slice(&inner.tables);
                 }
-                (None, None) => return Err(Error::unsupported("locking anything but tables")),
+                (None, _) => return Err(Error::unsupported("locking anything but tables")),
             }
         }
         if tables.is_empty() {

@@ -196,6 +196,7 @@ impl Session {
     }
 
     pub(super) fn rollback(&mut self) {
+        self.note_release();
         if let Some(open) = self.open.take() {
             *self.context.state.borrow_mut() = open.before;
             self.context.isolation.set(open.first_isolation);
@@ -204,7 +205,13 @@ impl Session {
         self.end();
     }
 
+    /// To be called before locks are given back, so that the client is answered only once they are free.
+    fn note_release(&mut self) {
+        self.has_released_locks |= self.open.as_ref().is_some_and(|it| it.transaction.has_locks_to_release());
+    }
+
     fn end(&mut self) {
+        self.note_release();
         (self.open, self.status) = (None, Status::Idle);
         self.portals.retain(|portal| portal.held);
         self.portals.iter_mut().for_each(|portal| portal.committed = true);
@@ -347,6 +354,9 @@ impl Session {
 
     fn savepoint(&mut self, kind: ast::TransactionStmtKind, name: &str) -> Result<&'static str> {
         self.require_block("SAVEPOINT")?;
+        if kind == ast::TransactionStmtKind::TransStmtRollbackTo {
+            self.note_release();
+        }
         let state = self.context.state.borrow().clone();
         let Open { transaction, savepoints, lost_savepoints, .. } = self.begin();
         if kind == ast::TransactionStmtKind::TransStmtSavepoint {

@@ -51,6 +51,9 @@ impl Session {
     pub(super) async fn conclude_at_pace(&mut self, done: Outcome<()>) -> Result<()> {
         let has_lost = done.as_ref().is_err_and(Failure::is_conflict);
         let done = self.conclude(done);
+        if std::mem::take(&mut self.has_released_locks) {
+            Box::pin(self.context.services.database.await_releases()).await;
+        }
         if has_lost {
             Box::pin(self.pace_loser()).await;
         }

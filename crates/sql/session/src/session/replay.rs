@@ -78,7 +78,7 @@ impl Session {
         match (&mut self.history, &self.open) {
             (Some(history), Some(open)) if !open.has_started_portals => {
                 if history.first_lock.is_none()
-                    && (open.transaction.has_promised_locks() || self.context.locks.in_use.get())
+                    && (open.transaction.has_asked_for_locks() || self.context.locks.in_use.get())
                 {
                     history.first_lock = Some(start);
                 }

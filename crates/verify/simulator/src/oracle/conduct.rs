@@ -4,6 +4,7 @@
 //! nothing to what the gateway tells the checkers.
 
 use super::history::{History, NOW, Version};
+use super::locks::Told;
 use bytes::Bytes;
 use protocol::row::{self, Cell, Columns, Filter, Test};
 use protocol::{Changes, Epoch, Key, KeyRange, Operation, TableId};
@@ -20,8 +21,7 @@ pub struct Conduct {
     pub writes: BTreeMap<Key, Write>,
     /// The rows that it has locked `FOR SHARE`, each with the snapshot under which it did.
     pub shared_rows: Vec<(Key, Epoch)>,
-    /// The locks that it has asked for, as opposed to those that go with its writes.
-    pub explicit_locks: Vec<Key>,
+    pub locks: Vec<Told>,
 }
 
 #[derive(Clone, Debug)]

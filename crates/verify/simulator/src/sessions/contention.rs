@@ -462,7 +462,7 @@ impl Tally {
                 let kind = match message {
                     FromChecker::Checked { result: Ok(_), .. } => "grants",
                     FromChecker::Checked { .. } => "refusals",
-                    FromChecker::Reply { reply: Reply::Turn, .. } => "turns",
+                    FromChecker::Reply { reply: Reply::Turn(_), .. } => "turns",
                     FromChecker::Reply { reply: Reply::Changed(_), .. } => "news",
                     FromChecker::Reply { .. } | FromChecker::Transferred { .. } => "other replies",
                     FromChecker::Wanted { .. } => "requests for previews",

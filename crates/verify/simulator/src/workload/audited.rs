@@ -3,6 +3,7 @@
 use super::{CATALOG, Client, key};
 use crate::oracle::conduct::{Conduct, Read, Step, Write, number};
 use crate::oracle::history::{check_page, covered};
+use crate::oracle::locks::{Commit, Told};
 use bytes::Bytes;
 use protocol::message::read::{Page, Scan};
 use protocol::row::{Columns, Filter};
@@ -26,7 +27,7 @@ pub struct Savepoint {
     writes: BTreeMap<Key, Write>,
     reads: usize,
     shared_rows: usize,
-    explicit_locks: usize,
+    locks: usize,
 }
 
 fn blank_conduct(isolation: Isolation, snapshot: Epoch) -> Conduct {
@@ -230,20 +231,19 @@ impl<'a> Audited<'a> {
     pub async fn lock(&self, keys: &[Key], mode: LockMode, wait: Wait) -> Result<()> {
         self.client.note(format_args!("locks {keys:?}, {mode:?}, {wait:?}"));
         self.inner.lock(keys, mode, wait).await?;
-        self.check_still_held(&self.conduct.borrow().explicit_locks);
-        if mode != LockMode::Write {
-            self.promise_locks(keys);
-        }
+        self.check_still_held(&self.conduct.borrow().locks);
+        self.note_told(keys, mode);
         keys.iter().for_each(|key| self.note_locked(key, mode));
         Ok(())
     }
 
     pub async fn lock_some(&self, candidates: &[Key], want: usize, mode: LockMode) -> Result<Vec<Key>> {
-        let taken = self.inner.lock_some(candidates, want, mode).await?;
+        let rows: Vec<_> = candidates.chunks(1).collect();
+        let taken = self.inner.lock_free_rows(&rows, want, mode).await?;
         assert!(taken.len() <= want, "{want} rows were wanted and {taken:?} locked");
         let taken: Vec<Key> = taken.into_iter().map(|index| candidates[index].clone()).collect();
         self.client.note(format_args!("picks {taken:?}"));
-        self.promise_locks(&taken);
+        self.note_told(&taken, mode);
         for key in &taken {
             self.note_read(KeyRange::only(key.clone()), Columns::ALL.into());
             self.note_locked(key, mode);
@@ -251,20 +251,22 @@ impl<'a> Audited<'a> {
         Ok(taken)
     }
 
-    fn promise_locks(&self, keys: &[Key]) {
-        self.inner.promise_locks(keys);
-        // A row that the transaction has inserted needs no lock.
-        let held = self.held_locks().filter(|key| keys.contains(key));
-        self.conduct.borrow_mut().explicit_locks.extend(held);
+    fn note_told(&self, keys: &[Key], mode: LockMode) {
+        let (time, epoch) = (self.client.now(), self.client.oracle().newest_epoch());
+        let mut conduct = self.conduct.borrow_mut();
+        for key in keys {
+            // To write a row that the transaction has put needs no further lock.
+            let is_own =
+                mode == LockMode::Write && conduct.writes.get(key).is_some_and(|it| it.replacement.is_some());
+            if !is_own || self.inner.has_locked(key) {
+                conduct.locks.push(Told { key: key.clone(), mode: mode.claim_mode(), time, epoch });
+            }
+        }
     }
 
-    fn held_locks(&self) -> impl Iterator<Item = Key> {
-        self.inner.row_locks().into_iter().filter(|lock| lock.is_granted).map(|lock| lock.key)
-    }
-
-    /// A fault may take away a lock that the client has asked for, but the gateway itself must not.
-    fn check_still_held(&self, explicit_locks: &[Key]) {
-        let given_away = explicit_locks.iter().find(|key| !self.held_locks().any(|held| held == **key));
+    /// A fault may take a lock away, but the gateway itself must not.
+    fn check_still_held(&self, locks: &[Told]) {
+        let given_away = locks.iter().find(|told| !self.inner.has_locked(&told.key));
         assert!(given_away.is_none(), "lost lock: {:?} has given away {given_away:?}", self.inner.id());
     }
 
@@ -307,7 +309,7 @@ impl<'a> Audited<'a> {
             writes: conduct.writes.clone(),
             reads: conduct.reads.len(),
             shared_rows: conduct.shared_rows.len(),
-            explicit_locks: conduct.explicit_locks.len(),
+            locks: conduct.locks.len(),
         }
     }
 
@@ -317,7 +319,7 @@ impl<'a> Audited<'a> {
         let mut conduct = self.conduct.borrow_mut();
         conduct.writes = savepoint.writes;
         conduct.shared_rows.truncate(savepoint.shared_rows);
-        conduct.explicit_locks.truncate(savepoint.explicit_locks);
+        conduct.locks.truncate(savepoint.locks);
         if conduct.read_committed {
             conduct.reads.truncate(savepoint.reads);
         }
@@ -366,11 +368,14 @@ impl<'a> Audited<'a> {
         let must_write =
             conduct.writes.values().any(|write| write.replacement.is_some() || !write.steps.is_empty());
         let locks = (!must_write).then(|| (conduct.clone(), self.client.oracle().seen_by_clients));
-        let explicit_locks = conduct.explicit_locks.clone();
+        let (told, asked_at) = (conduct.locks.clone(), self.client.now());
         self.client.oracle().expect(id, conduct);
         self.client.note(format_args!("commits"));
         let result = self.inner.commit().await;
-        self.check_still_held(&explicit_locks);
+        self.check_still_held(&told);
+        if let Ok(epoch) = result {
+            self.client.oracle().holders.note_commit(Commit { transaction: id, asked_at, epoch }, told);
+        }
         match result {
             Ok(Some(epoch)) => {
                 self.client.oracle().acknowledged(id, Some(epoch));

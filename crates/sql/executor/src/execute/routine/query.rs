@@ -14,6 +14,7 @@ use super::code::{Planned, check_final_columns, is_planned};
 use crate::execute::Execution;
 use crate::execute::nesting::Caller;
 use crate::failure::{Failure, Outcome};
+use crate::table_locks;
 
 /// What a statement gave.
 #[derive(Default)]
@@ -196,7 +197,11 @@ impl Activation<'_> {
     }
 
     async fn execute(&self, program: &Program, parameters: &[Value], wanted: Wanted) -> Outcome<Answer> {
-        let mut execution = Execution::new(self.caller.context, self.caller.transaction, program, parameters);
+        let Execution { context, transaction, .. } = *self.caller;
+        if !program.row_uses.is_empty() && context.locks_keys() {
+            Box::pin(table_locks::lock_for_statement(context, transaction, program)).await?;
+        }
+        let mut execution = Execution::new(context, transaction, program, parameters);
         execution.caller =
             Some(Caller { execution: self.caller, is_volatile: self.code.routine.is_volatile() });
         let (mut cursor, mut memory) = (execution.start(), execution.reservation());
@@ -212,6 +217,7 @@ impl Activation<'_> {
         }
         drop(cursor);
         execution.finish().await?;
+        transaction.end_inner_statement();
         let count = program.counts_rows().then_some(count as u64);
         Ok(Answer { columns: program.columns.clone(), rows, count })
     }

@@ -63,7 +63,7 @@ impl Position {
         transaction.begin_tentatively().await?;
         transaction.claim_ahead(&key, LockMode::Write);
         let position = Position::read(transaction, sequence).await?;
-        transaction.lock(&key, LockMode::Write, Wait::Forever).await?;
+        transaction.hint(&key, LockMode::Write, Wait::Forever).await?;
         transaction.confirm_snapshot().await?;
         Ok(position)
     }

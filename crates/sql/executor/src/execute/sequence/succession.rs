@@ -48,7 +48,7 @@ pub async fn hand_over(
 ) -> Outcome<()> {
     let (services, gate) = (&context.services, [gate_key(new.incarnation)]);
     transaction.lock(&gate, LockMode::Write, context.lock_wait()).await?;
-    transaction.promise_locks(&gate);
+    transaction.note_lock_is_asked_for();
     transaction.delete(verdict_key(new.incarnation))?;
     let close = services.aside(async |errand| {
         let position = Position::read_for_update(errand, old).await?;
@@ -90,7 +90,7 @@ pub async fn await_successor(
     successor: u64,
 ) -> Outcome<Rc<Sequence>> {
     // In the client's own transaction, so that a deadlock is found.
-    transaction.lock(&[gate_key(successor)], LockMode::SharedWrite, context.lock_wait()).await?;
+    transaction.hint(&[gate_key(successor)], LockMode::SharedWrite, context.lock_wait()).await?;
     let settle = context.services.aside(async |errand| {
         let position = Position::read_for_update(errand, sequence).await?;
         let present = present(context, errand, sequence).await?;

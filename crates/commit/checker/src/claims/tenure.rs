@@ -1,0 +1,155 @@
+//! Taking places away, in such a way that their transactions are sure to find out.
+//!
+//! Invariant: a claimant's [`Tenure`] ends whenever it loses a place that it has not given back, and is never used
+//! again. Within a generation it does not end while the claimant has an intent.
+//!
+//! A gateway that has stopped renewing may only be busy. So its places go only once somebody else wants them.
+
+use super::{Claim, Claimant, Claims};
+use crate::intents::Intents;
+use crate::keys::{Keys, Slot};
+use protocol::message::check::{FromChecker, LockQueue, Reply, Tenure};
+use protocol::{Context, HashSet, Key, KeyRange, Time, TransactionId, timing};
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+/// After this long, a silent claimant's places go even though nobody wants them.
+const LONGEST_SILENCE: Duration = timing::IDLE_TIMEOUT;
+
+impl Claimant {
+    /// Those through which its place at `key` has lasted.
+    fn tenures_at(&self, key: &Key) -> impl Iterator<Item = Tenure> {
+        self.earlier_tenures.get(key).into_iter().flatten().copied().chain([self.tenure])
+    }
+}
+
+impl Claims {
+    /// The tenure of the places that the transaction has here, or is about to take. It counts as a renewal.
+    pub fn vouch_for(&mut self, transaction: TransactionId, now: Time) -> Tenure {
+        let Some(claimant) = self.claimants.get_mut(&transaction) else { return self.tenure };
+        self.silent.remove(&transaction);
+        claimant.renewed = now;
+        claimant.tenure
+    }
+
+    /// Returns the present tenure, or one of `keys` whose lock has not been the transaction's ever since `tenure`.
+    pub fn confirm(
+        &self,
+        transaction: TransactionId,
+        tenure: Tenure,
+        slots: impl IntoIterator<Item = Rc<Slot>>,
+    ) -> Result<Tenure, Key> {
+        let claimant = self.claimants.get(&transaction);
+        let is_held = |slot: &Rc<Slot>| {
+            slot.queue.borrow().has(transaction)
+                && claimant.is_some_and(|claimant| claimant.tenures_at(&slot.key).any(|it| it == tenure))
+        };
+        match slots.into_iter().find(|slot| !is_held(slot)) {
+            Some(lost) => Err(lost.key.clone()),
+            None => Ok(claimant.map_or(self.tenure, |claimant| claimant.tenure)),
+        }
+    }
+
+    fn begin_tenure(&mut self) {
+        self.tenure = Tenure(self.tenure.0.wrapping_add(1));
+    }
+
+    fn evict(&mut self, transaction: TransactionId) {
+        self.begin_tenure();
+        self.release(transaction, None);
+    }
+
+    /// Finds the leases that have run out.
+    pub(super) fn sweep(&mut self, intents: &Intents, now: Time) {
+        let overdue = self.claimants.iter().filter(|(_, claimant)| now - claimant.renewed >= self.lease);
+        self.silent = overdue.map(|(transaction, _)| *transaction).collect();
+        if self.silent.is_empty() {
+            return;
+        }
+        // Whoever got such a lock next would not see the commit that may yet be made under it.
+        let committing: HashSet<TransactionId> = intents.iter().map(|intent| intent.transaction).collect();
+        self.silent.retain(|transaction| !committing.contains(transaction));
+        let is_crowded = 2 * self.claimants.len() > self.capacity;
+        for transaction in self.silent.clone() {
+            let claimant = &self.claimants[&transaction];
+            let is_wanted = |slot: &Rc<Slot>| slot.queue.borrow().has_rival_of(transaction);
+            if is_crowded || now - claimant.renewed >= LONGEST_SILENCE || claimant.slots.iter().any(is_wanted)
+            {
+                self.evict(transaction);
+            }
+        }
+    }
+
+    pub(super) fn evict_silent_rivals(&mut self, claim: &Claim) {
+        for slot in &claim.slots {
+            if self.silent.is_empty() {
+                return;
+            }
+            let rivals = Vec::from_iter(slot.queue.borrow().blockers(claim.transaction, claim.mode));
+            for (rival, _) in rivals {
+                if self.silent.contains(&rival) {
+                    self.evict(rival);
+                }
+            }
+        }
+    }
+
+    /// Every queue that has anybody in it.
+    pub fn queues(&mut self) -> BTreeMap<Key, LockQueue> {
+        self.finish_leaving();
+        let mut queues = BTreeMap::new();
+        for slot in self.claimants.values().flat_map(|claimant| &claimant.slots) {
+            let with_tenures = |&(transaction, mode): &(TransactionId, _)| {
+                (transaction, mode, self.claimants[&transaction].tenures_at(&slot.key).collect())
+            };
+            let queue = || slot.queue.borrow().places.iter().map(with_tenures).collect();
+            queues.entry(slot.key.clone()).or_insert_with(queue);
+        }
+        queues
+    }
+
+    /// Takes over the queues of keys that have had none here.
+    pub fn adopt(&mut self, queues: Vec<(Key, LockQueue)>, keys: &mut Keys, now: Time) {
+        for (key, queue) in queues {
+            let slot = keys.slot(&key);
+            if !slot.queue.borrow().places.is_empty() {
+                continue;
+            }
+            for (transaction, mode, tenures) in queue {
+                let claimant = self.admit(0, transaction, now);
+                if claimant.earlier_tenures.insert(key.clone(), tenures).is_none() {
+                    claimant.slots.push(slot.clone());
+                }
+                slot.queue.borrow_mut().places.push_back((transaction, mode));
+            }
+        }
+    }
+
+    /// Drops the claims on all other keys. Should those come back, another checker has had them meanwhile.
+    pub fn keep_only(&mut self, ranges: &[KeyRange], context: &mut Context) {
+        self.begin_tenure();
+        let is_gone = |key: &Key| !ranges.iter().any(|range| range.contains(key));
+        let mut losses = Vec::new();
+        for (transaction, claimant) in &mut self.claimants {
+            if let Some(waiting) = claimant.stop_waiting_for(is_gone) {
+                context.send(transaction.gateway, FromChecker::Reply { id: waiting.0, reply: Reply::Moved });
+            }
+            let (gone, kept): (Vec<Key>, _) =
+                claimant.slots.iter().map(|it| it.key.clone()).partition(is_gone);
+            if !gone.is_empty() {
+                let ended = std::mem::replace(&mut claimant.tenure, self.tenure);
+                kept.into_iter().for_each(|key| claimant.earlier_tenures.entry(key).or_default().push(ended));
+                losses.push((*transaction, gone));
+            }
+        }
+        losses.into_iter().for_each(|(transaction, keys)| self.release(transaction, Some(keys)));
+        self.finish_leaving();
+    }
+
+    fn finish_leaving(&mut self) {
+        while !self.leaving.is_empty() {
+            self.go_on_leaving();
+        }
+    }
+}

@@ -1,0 +1,335 @@
+//! A lock has one holder, and a free one is granted.
+
+mod support;
+
+use protocol::{CheckerSeat, RangeMap, Role};
+use simulator::{Disturbance, Effect};
+use std::time::Duration;
+use support::story::{tell, tell_at};
+use support::{Connection, World};
+use transaction::Isolation;
+
+const SETUP: &str = "
+    CREATE TABLE jobs (id int PRIMARY KEY, n int, note text);
+    CREATE TABLE done (job int);
+    INSERT INTO jobs VALUES (1, 0, ''), (2, 0, '')";
+
+const READ_COMMITTED: &str = "ALTER DATABASE ledgerline SET ledgerline.read_committed = 'postgresql'";
+const TRY: &str = "SELECT id FROM jobs WHERE id = 1 FOR UPDATE NOWAIT";
+const FREE: &str = "SELECT id FROM jobs ORDER BY id FOR UPDATE SKIP LOCKED";
+
+fn disturb(world: &mut World, from: Vec<protocol::NodeId>, effect: Effect, millis: u64) {
+    let to = world.cluster.topology().nodes_in(Role::Checker).collect();
+    let until = world.cluster.clock().now() + Duration::from_millis(millis);
+    world.cluster.world.network.disturb(Disturbance { from, to, effect, until });
+}
+
+/// What the gateway of `connection` says to checkers meets with `effect` for a while.
+fn disturb_gateway(world: &mut World, connection: &Connection, effect: Effect, millis: u64) {
+    let probe = connection.database.begin(Isolation::Snapshot);
+    world.cluster.block_on(probe.snapshot()).unwrap();
+    disturb(world, vec![probe.id().gateway], effect, millis);
+}
+
+/// Has the holder's gateway fall silent for a second, runs `rival` meanwhile, and returns the answer to `after`.
+fn after_silence(setting: &str, before: &str, rival: &str, after: &str) -> String {
+    let mut world = World::new();
+    world.set_up(&format!("{SETUP}; {setting}"));
+    let (mut holder, mut other) = (world.connect(), world.connect());
+    assert!(!world.ask(&mut holder, &format!("BEGIN; {before}")).starts_with("ERROR"));
+    disturb_gateway(&mut world, &holder, Effect::Lose { percent: 100 }, 1000);
+    world.cluster.block_on(other.wait(700));
+    assert!(!world.ask(&mut other, rival).starts_with("ERROR"), "{rival}, after {before}");
+    world.cluster.block_on(other.wait(500));
+    world.ask(&mut holder, after)
+}
+
+#[test]
+fn whoever_has_lost_a_lock_to_a_rival_does_not_commit() {
+    let locks = [
+        "SELECT FROM jobs WHERE id = 1 FOR UPDATE",
+        "SELECT FROM jobs WHERE id = 1 FOR SHARE",
+        "SELECT FROM jobs ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED",
+        "UPDATE jobs SET note = 'mine' WHERE id = 1",
+        "DELETE FROM jobs WHERE id = 1",
+        "INSERT INTO jobs VALUES (1, 0, '') ON CONFLICT (id) DO UPDATE SET note = 'mine'",
+    ];
+    for (setting, lock) in
+        ["SELECT 1", READ_COMMITTED].into_iter().flat_map(|it| locks.map(|lock| (it, lock)))
+    {
+        for after in ["", "INSERT INTO done VALUES (1);", "SELECT FROM jobs WHERE id = 1 FOR UPDATE;"] {
+            let answer = after_silence(setting, lock, TRY, &format!("{after} COMMIT"));
+            assert_eq!(answer, "ERROR 40001", "{setting}; {lock}; {after}");
+        }
+    }
+    let lock_table = "BEGIN; LOCK TABLE done NOWAIT; ROLLBACK";
+    assert_eq!(
+        after_silence(READ_COMMITTED, "INSERT INTO done VALUES (1)", lock_table, "COMMIT"),
+        "ERROR 40001"
+    );
+}
+
+#[test]
+fn silence_costs_no_lock_that_nobody_wants() {
+    let rival = "UPDATE jobs SET note = 'other' WHERE id = 2";
+    for lock in [TRY, "UPDATE jobs SET note = 'mine' WHERE id = 1"] {
+        assert_eq!(after_silence("SELECT 1", lock, rival, "COMMIT"), "COMMIT", "{lock}");
+    }
+}
+
+#[test]
+fn an_insert_does_not_commit_under_a_shared_lock_that_has_died_with_its_checker() {
+    let mut world = World::new();
+    let mut worker = world.set_up(SETUP);
+    world.ask(&mut worker, "BEGIN; SELECT * FROM jobs FOR SHARE; INSERT INTO done VALUES (1)");
+    world.cluster.block_on(worker.wait(2000));
+    world.cluster.restart(Role::Checker);
+    world.cluster.block_on(worker.wait(1000));
+    assert_eq!(world.ask(&mut worker, "COMMIT"), "ERROR 40001");
+}
+
+#[test]
+fn locks_outlast_a_redrawing_of_the_seats_that_leaves_a_checker_without_any() {
+    let mut world = World::new();
+    world.set_up(&format!("{SETUP}; INSERT INTO jobs SELECT generate_series(3, 50), 0, ''"));
+    let (mut holder, mut rival) = (world.connect(), world.connect());
+    world.ask(&mut holder, "BEGIN; SELECT FROM jobs FOR UPDATE; INSERT INTO done VALUES (1)");
+    world.cluster.rearrange(|topology| topology.checkers = RangeMap::<Option<CheckerSeat>>::even(vec![None]));
+    assert_eq!(world.ask(&mut rival, &format!("SELECT count(*) FROM ({FREE}) free")), "0");
+    assert_eq!(world.ask(&mut holder, "COMMIT"), "COMMIT");
+}
+
+#[test]
+fn a_caught_exception_gives_back_only_the_locks_of_its_block() {
+    let routines = "
+        CREATE FUNCTION careful(n int) RETURNS int LANGUAGE plpgsql IMMUTABLE AS $$
+        BEGIN RETURN 1 / n; EXCEPTION WHEN division_by_zero THEN RETURN 7; END $$;
+        CREATE FUNCTION second_try() RETURNS int LANGUAGE plpgsql AS $$ DECLARE job int; BEGIN
+            PERFORM FROM jobs WHERE id = 2 FOR SHARE;
+            SELECT id INTO STRICT job FROM jobs WHERE id = 1 AND n = 9 FOR UPDATE;
+        EXCEPTION WHEN no_data_found THEN
+            SELECT id INTO job FROM jobs WHERE id = 1 FOR UPDATE; RETURN job;
+        END $$";
+    tell(
+        &format!("{SETUP}; {routines}"),
+        &format!(
+            "
+            a BEGIN; UPDATE jobs SET n = careful(n) WHERE id = 1
+            b {FREE}                    => 2
+            a ROLLBACK; BEGIN; SELECT second_try()
+            b {FREE}                    => 2
+            a ROLLBACK; BEGIN; INSERT INTO jobs VALUES (1) ON CONFLICT (id) DO UPDATE SET n = 1 WHERE false
+            a SAVEPOINT later; ROLLBACK TO later
+            b {FREE}                    => 2
+            a COMMIT                    => COMMIT"
+        ),
+    );
+}
+
+#[test]
+fn a_shared_lock_goes_with_its_savepoint_and_leaves_the_row_free_to_change() {
+    tell_at(
+        "REPEATABLE READ",
+        SETUP,
+        "
+        a BEGIN; SAVEPOINT s; SELECT FROM jobs FOR SHARE; ROLLBACK TO s
+        b UPDATE jobs SET note = 'b'    => UPDATE 2
+        a INSERT INTO done VALUES (1)
+        a COMMIT                        => COMMIT",
+    );
+}
+
+#[test]
+fn no_lock_is_given_away_to_break_a_cycle() {
+    for lock in ["SELECT 1 FROM pg_advisory_xact_lock(7)", "UPDATE jobs SET note = 'x' WHERE id = 2"] {
+        tell_at(
+            "REPEATABLE READ",
+            SETUP,
+            &format!(
+                "
+                a BEGIN; UPDATE jobs SET n = n + 1 WHERE id = 1; {lock}
+                b BEGIN; UPDATE jobs SET note = 'b' WHERE id = 1
+                b {lock}                                    => …
+                a UPDATE jobs SET note = 'a' WHERE id = 1   => ERROR 40001
+                b …"
+            ),
+        );
+    }
+}
+
+#[test]
+fn every_row_is_locked_however_many_there_are() {
+    for lock in ["SELECT count(*) FROM (SELECT FROM jobs FOR UPDATE) s", "UPDATE jobs SET note = 'x'"] {
+        for setting in ["SELECT 1", READ_COMMITTED] {
+            tell_at(
+                "READ COMMITTED",
+                &format!("{SETUP}; INSERT INTO jobs SELECT generate_series(3, 40000), 0, ''; {setting}"),
+                &format!(
+                    "
+                    a BEGIN; {lock}
+                    b SELECT count(*) FROM ({FREE}) free    => 0
+                    a ROLLBACK
+                    b SELECT count(*) FROM ({FREE}) free    => 40000"
+                ),
+            );
+        }
+    }
+}
+
+#[test]
+fn for_update_reaches_the_tables_of_a_join_with_an_alias() {
+    tell(
+        &format!("{SETUP}; INSERT INTO done VALUES (1)"),
+        &format!(
+            "
+            a BEGIN; SELECT id FROM (jobs JOIN done ON job = id) AS pair FOR UPDATE
+            b {FREE}                                                                    => 2
+            b SELECT count(*) FROM (TABLE done FOR UPDATE SKIP LOCKED) free             => 0
+            b SELECT id FROM (jobs JOIN done ON job = id) AS pair FOR UPDATE OF pair    => ERROR 0A000"
+        ),
+    );
+}
+
+#[test]
+fn for_update_locks_a_row_that_a_cascade_has_written() {
+    tell(
+        &format!(
+            "{SETUP}; CREATE TABLE steps (id int PRIMARY KEY, job int REFERENCES jobs ON DELETE SET NULL); INSERT INTO steps VALUES (1, 1)"
+        ),
+        "
+        a BEGIN; DELETE FROM jobs WHERE id = 1; SELECT FROM steps FOR UPDATE
+        b SELECT FROM steps FOR UPDATE NOWAIT   => ERROR 55P03",
+    );
+}
+
+#[test]
+fn a_locked_table_is_written_by_no_routine_trigger_or_cascade() {
+    let setup = format!(
+        "{SETUP}; {READ_COMMITTED};
+        CREATE TABLE log (job int REFERENCES jobs ON DELETE CASCADE); INSERT INTO log VALUES (1);
+        CREATE TABLE archive (job int);
+        CREATE FUNCTION post() RETURNS void LANGUAGE sql AS 'INSERT INTO log VALUES (2)';
+        CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM post(); RETURN NULL; END';
+        CREATE TRIGGER note AFTER INSERT ON done FOR EACH ROW EXECUTE FUNCTION note()"
+    );
+    let writers = [
+        ("SELECT post()", 1),
+        ("DO 'begin EXECUTE ''INSERT INTO log VALUES (2)''; END'", 1),
+        ("INSERT INTO done VALUES (1)", 1),
+        ("DELETE FROM jobs WHERE id = 1", 0),
+    ];
+    for (writer, rows) in writers {
+        tell_at(
+            "READ COMMITTED",
+            &setup,
+            &format!(
+                "
+                a BEGIN; LOCK TABLE log; INSERT INTO archive TABLE log
+                b {writer}                      => …
+                a TRUNCATE log; COMMIT
+                b …
+                a SELECT count(*) FROM log      => {rows}
+                b INSERT INTO jobs VALUES (1) ON CONFLICT DO NOTHING; BEGIN; {writer}
+                a BEGIN; LOCK TABLE log NOWAIT  => ERROR 55P03"
+            ),
+        );
+    }
+}
+
+#[test]
+fn a_row_is_not_skipped_for_a_lock_that_has_ended() {
+    let update = "UPDATE jobs SET note = 'x' WHERE id = 1";
+    for (work, end) in [(update, "COMMIT"), (update, "ROLLBACK"), (TRY, "COMMIT"), (update, "ROLLBACK TO s")]
+    {
+        let mut world = World::new();
+        let (mut holder, mut next) = (world.set_up(SETUP), world.connect());
+        world.ask(&mut next, "TABLE jobs");
+        world.ask(&mut holder, &format!("BEGIN; SAVEPOINT s; {work}"));
+        world.cluster.block_on(holder.wait(20));
+        let routers = world.cluster.topology().nodes_in(Role::Router).collect();
+        if end == "COMMIT" && work == update {
+            disturb(&mut world, routers, Effect::Hold, 60);
+        } else {
+            disturb_gateway(&mut world, &holder, Effect::Slow { by: Duration::from_millis(40) }, 1000);
+        }
+        assert!(!world.ask(&mut holder, end).starts_with("ERROR"));
+        assert_eq!(world.ask(&mut next, FREE), "1; 2", "after {work}; {end}");
+    }
+}
+
+#[test]
+fn a_free_row_is_not_skipped_because_it_has_changed() {
+    tell(
+        SETUP,
+        "
+        a BEGIN; SELECT 1
+        b UPDATE jobs SET note = 'new' WHERE id = 1
+        a SELECT id, note FROM jobs ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED  => 1 | new
+        b SELECT id FROM jobs FOR UPDATE SKIP LOCKED                            => 2
+        a ROLLBACK; BEGIN; TABLE jobs
+        b UPDATE jobs SET note = 'newer' WHERE id = 1
+        a SELECT id FROM jobs ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED        => 2
+        a SELECT id FROM jobs WHERE id = 1 FOR UPDATE SKIP LOCKED               => ERROR 40001",
+    );
+}
+
+#[test]
+fn skip_locked_takes_what_for_update_takes() {
+    tell_at(
+        "READ COMMITTED",
+        &format!("{SETUP}; CREATE TABLE steps (job int REFERENCES jobs); {READ_COMMITTED}"),
+        &format!(
+            "
+            a BEGIN; INSERT INTO steps VALUES (1)
+            b BEGIN; SELECT 1
+            b {FREE}                                                    => 2
+            a UPDATE jobs SET note = 'a' WHERE id = 1                   => UPDATE 1
+            c SELECT id FROM jobs FOR KEY SHARE SKIP LOCKED             => 1
+            c INSERT INTO steps VALUES (2)                              => …
+            b COMMIT
+            c …                                                         => INSERT 0 1"
+        ),
+    );
+}
+
+#[test]
+fn a_plain_query_makes_nobody_skip_its_row() {
+    let mut world = World::new();
+    let (mut reader, mut rival) = (world.set_up(SETUP), world.connect());
+    for round in 0..8 {
+        world.ask(&mut reader, "BEGIN");
+        world.ask(&mut reader, "SELECT note FROM jobs WHERE id = 1");
+        world.ask(&mut rival, &format!("UPDATE jobs SET note = '{round}' WHERE id = 1"));
+        world.ask(&mut reader, "UPDATE jobs SET note = '' WHERE id = 1");
+        world.ask(&mut reader, "ROLLBACK");
+        world.ask(&mut reader, "BEGIN");
+        world.ask(&mut reader, "SELECT note FROM jobs WHERE id = 2");
+        assert_eq!(world.ask(&mut rival, FREE), "1; 2");
+        assert_eq!(
+            world.ask(&mut rival, "BEGIN; SELECT id FROM jobs WHERE id = 2 FOR UPDATE NOWAIT"),
+            "BEGIN; id:int4; 2"
+        );
+        assert_eq!(
+            world.ask(&mut reader, "SELECT id FROM jobs WHERE id = 2 FOR UPDATE NOWAIT"),
+            "ERROR 55P03"
+        );
+        world.ask(&mut reader, "ROLLBACK");
+        world.ask(&mut rival, "ROLLBACK");
+    }
+}
+
+#[test]
+fn a_routine_does_not_keep_a_row_that_it_has_not_matched() {
+    let routine = "CREATE FUNCTION f() RETURNS int LANGUAGE plpgsql AS $$ BEGIN
+        UPDATE jobs SET note = 'b' WHERE id = 2 AND n = 9; UPDATE jobs SET note = 'b' WHERE id = 1; RETURN 1; END $$";
+    tell_at(
+        "READ COMMITTED",
+        &format!("{SETUP}; {routine}; {READ_COMMITTED}"),
+        "
+        a BEGIN; UPDATE jobs SET note = 'a' WHERE id = 1
+        b SELECT f()                                            => …
+        a SELECT id FROM jobs WHERE id = 2 FOR UPDATE NOWAIT    => 2
+        a COMMIT
+        b …                                                     => 1",
+    );
+}

@@ -1,0 +1,26 @@
+# Rows beyond the first 16,384 were not locked
+
+## How it showed
+
+`FOR UPDATE` returned them, `SKIP LOCKED` gave them to a second worker, and both committed.
+
+## Cause
+
+The limit dated from when a lock was a hint, and dropped the rest without a word.
+
+## Fix
+
+Every row is locked, 16,384 to a message. The locks of writes are bounded by the write set, and `FOR UPDATE` fails with 54000 beyond two million. A checker gives many locks
+back over several turns. To escalate to the table was the other choice, and would have had `SKIP LOCKED` pass over free rows.
+
+## Tests
+
+`every_row_is_locked_however_many_there_are` in `crates/sql/session/tests/lock_holders.rs`, `many_locks_are_given_back_over_several_turns` among the stories of the checker, and two reproductions in `tests/bugs/locks`.
+
+## Attempts to break it
+
+None yet.
+
+## Cost
+
+A large `UPDATE` or `DELETE` takes a round trip for each 16,384 rows, and memory for each lock at its gateway and its checker.
