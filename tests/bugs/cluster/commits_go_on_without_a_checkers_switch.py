@@ -10,7 +10,6 @@ switch does not answer, or let gateways dial it directly when it is silent. The 
 
 Run alone, since it judges a time.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long, judges a time.
 from rig import *
 from _machines import *

@@ -10,7 +10,6 @@ tails take a detour.
 
 Run alone, since it judges a time.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: judges a time.
 from rig import *
 from _machines import *

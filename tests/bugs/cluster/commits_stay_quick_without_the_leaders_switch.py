@@ -9,7 +9,6 @@ back on a direct link or a detour.
 
 Run alone, since it judges a time.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long, judges a time.
 import statistics
 

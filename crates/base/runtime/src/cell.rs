@@ -22,6 +22,10 @@ pub enum Cell<'a> {
     /// The reader has made room for one more instalment.
     Credit(u64),
     Close(u64),
+    /// To a node: the circuit has ended because a switch on its way is gone or silent, and its peer may be well.
+    Break(u64),
+    /// From a switch that has been sent something, and has nothing else to say.
+    Alive,
 }
 
 impl<'a> Cell<'a> {
@@ -33,6 +37,8 @@ impl<'a> Cell<'a> {
             Cell::Data(circuit, bytes) => (3, circuit, bytes),
             Cell::Credit(circuit) => (4, circuit, &[]),
             Cell::Close(circuit) => (5, circuit, &[]),
+            Cell::Break(circuit) => (6, circuit, &[]),
+            Cell::Alive => (7, 0, &[]),
         };
         out.push(kind);
         out.extend_from_slice(&number.to_le_bytes());
@@ -55,6 +61,8 @@ impl<'a> Cell<'a> {
             3 => Cell::Data(number, body),
             4 => Cell::Credit(number),
             5 => Cell::Close(number),
+            6 => Cell::Break(number),
+            7 => Cell::Alive,
             _ => return Err(invalid(format!("there is no cell of kind {kind}"))),
         }))
     }

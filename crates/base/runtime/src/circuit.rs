@@ -6,6 +6,7 @@
 use crate::cell::{Cell, MAX_DATA_BYTES};
 use crate::connection::{Connection, KEPT_BUFFER_BYTES};
 use crate::frame::invalid;
+use crate::silence::{ROUND, Silence};
 use crate::transport::Transport;
 use protocol::{HashMap, limits};
 use std::cell::RefCell;
@@ -15,6 +16,9 @@ use std::pin::Pin;
 use std::rc::Rc;
 use std::task::{Context, Poll, Waker, ready};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+
+/// How a circuit fails when a switch is to blame.
+pub const BROKEN: io::ErrorKind = io::ErrorKind::NetworkDown;
 
 const WINDOW_BYTES: usize = 4 * limits::FULL_BUFFER_BYTES;
 
@@ -29,6 +33,7 @@ struct Shared {
     task: Option<Waker>,
     ends: HashMap<u64, End>,
     last_number: u64,
+    silence: Silence,
 }
 
 #[derive(Default)]
@@ -39,12 +44,15 @@ struct End {
     /// Written, and not yet given back as credit.
     spent_bytes: usize,
     is_closed: bool,
+    /// It was not the peer that closed it.
+    is_broken: bool,
     task: Option<Waker>,
 }
 
 impl Shared {
     fn send(&mut self, cell: Cell) {
         cell.put(&mut self.queue);
+        self.silence.expect_answer();
         self.task.take().into_iter().for_each(Waker::wake);
     }
 
@@ -55,17 +63,28 @@ impl Shared {
             end.task.take().into_iter().for_each(Waker::wake);
         }
     }
+
+    fn break_off(&mut self, number: u64) {
+        self.update(number, |end| (end.is_closed, end.is_broken) = (true, true));
+    }
+
+    fn break_all(&mut self) {
+        self.ends.keys().copied().collect::<Vec<_>>().into_iter().for_each(|number| self.break_off(number));
+    }
 }
 
 impl Line {
     /// Whether anyone is at `address` shows only when the circuit is read.
-    pub fn open(&self, address: &str) -> Circuit {
+    pub fn open(&self, address: &str) -> io::Result<Circuit> {
         let mut shared = self.0.borrow_mut();
+        if shared.silence.is_too_long() {
+            return Err(BROKEN.into());
+        }
         shared.last_number += 2;
         let number = shared.last_number;
         shared.send(Cell::Open(number, address));
         drop(shared);
-        self.attach(number)
+        Ok(self.attach(number))
     }
 
     fn attach(&self, number: u64) -> Circuit {
@@ -94,7 +113,20 @@ impl Line {
         }
     }
 
+    /// Breaks every circuit whenever the switch has been silent for too long.
+    pub async fn watch(&self) -> std::convert::Infallible {
+        loop {
+            tokio::time::sleep(ROUND).await;
+            let mut shared = self.0.borrow_mut();
+            if shared.silence.count_round() {
+                tracing::warn!("this machine's switch is silent, so other machines are dialled directly");
+                shared.break_all();
+            }
+        }
+    }
+
     fn receive(&self, cell: Cell, accept: impl FnOnce(Circuit)) -> io::Result<()> {
+        self.0.borrow_mut().silence.end();
         let update = |number, change: &dyn Fn(&mut End)| self.0.borrow_mut().update(number, change);
         match cell {
             Cell::Open(number, _) if number % 2 == 0 || self.0.borrow().ends.contains_key(&number) => {
@@ -113,6 +145,8 @@ impl Line {
                 });
             }
             Cell::Close(number) => update(number, &|end| end.is_closed = true),
+            Cell::Break(number) => self.0.borrow_mut().break_off(number),
+            Cell::Alive => {}
             Cell::Name(_) | Cell::Pace(_) => return Err(invalid("the switch takes us for another switch")),
         }
         Ok(())
@@ -120,10 +154,7 @@ impl Line {
 
     /// The connection has failed, and every circuit with it.
     pub fn close(self) {
-        let mut shared = self.0.borrow_mut();
-        for number in shared.ends.keys().copied().collect::<Vec<_>>() {
-            shared.update(number, |end| end.is_closed = true);
-        }
+        self.0.borrow_mut().break_all();
     }
 }
 
@@ -139,6 +170,9 @@ impl AsyncRead for Circuit {
         if end.unread.is_empty() && !end.is_closed {
             end.task = Some(context.waker().clone());
             return Poll::Pending;
+        }
+        if end.unread.is_empty() && end.is_broken {
+            return Poll::Ready(Err(BROKEN.into()));
         }
         let (unread, _) = end.unread.as_slices();
         let length = unread.len().min(room.remaining());
@@ -159,7 +193,7 @@ impl AsyncWrite for Circuit {
         let mut shared = self.line.0.borrow_mut();
         let end = shared.ends.get_mut(&self.number).expect("it is there until it is dropped");
         if end.is_closed {
-            return Poll::Ready(Err(io::ErrorKind::BrokenPipe.into()));
+            return Poll::Ready(Err(if end.is_broken { BROKEN } else { io::ErrorKind::BrokenPipe }.into()));
         }
         if end.spent_bytes == WINDOW_BYTES {
             end.task = Some(context.waker().clone());

@@ -271,7 +271,11 @@ async fn tend_line(switch: SwitchAddress, network: Rc<Network>) {
         let line = network.line.borrow().clone();
         topology.nodes.get(&me).inspect(|spec| line.listen_at(&spec.address));
         let Err(error) = match switch.dial() {
-            Ok(mut connection) => poll_fn(|task| line.poll_exchange(task, &mut connection, accept)).await,
+            Ok(mut connection) => tokio::select! {
+                biased;
+                failed = poll_fn(|task| line.poll_exchange(task, &mut connection, accept)) => failed,
+                never = line.watch() => match never {},
+            },
             Err(error) => Err(error),
         };
         crate::complain(&error, format_args!("lost the line to the switch"));

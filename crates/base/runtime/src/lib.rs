@@ -22,6 +22,7 @@ mod mailbox;
 mod metrics;
 mod pace;
 mod security;
+mod silence;
 mod switch;
 mod tasks;
 mod transport;

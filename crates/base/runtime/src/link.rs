@@ -2,8 +2,10 @@
 //!
 //! Invariant: messages to a peer arrive once and in order, or else the node is told
 //! [`Event::Disconnected`] before anything crosses the next connection.
+//!
+//! A link whose way through the switches is broken takes a *bypass*, a connection of its own, until that way is whole again.
 
-use crate::circuit::Line;
+use crate::circuit::{BROKEN, Line};
 use crate::connection::{Connection, Hello, Offer};
 use crate::tasks::Tasks;
 use crate::{Access, Route, frame, machine};
@@ -144,6 +146,12 @@ impl Network {
     }
 }
 
+/// How a connection was made. Only the end that dialled knows of a bypass.
+enum Way {
+    Usual,
+    Bypass,
+}
+
 /// Tends one link, for as long as either end has a use for it.
 struct Tender {
     network: Rc<Network>,
@@ -156,9 +164,17 @@ impl Tender {
         let mut back_off = timing::ROUND_TRIP;
         while self.is_wanted() {
             let error = match self.connect().await {
-                Ok(mut connection) => {
+                Ok((mut connection, way)) => {
                     back_off = timing::ROUND_TRIP;
-                    poll_fn(|context| self.poll_exchange(context, &mut connection)).await
+                    let exchange = poll_fn(|context| self.poll_exchange(context, &mut connection));
+                    match way {
+                        Way::Usual => exchange.await,
+                        Way::Bypass => tokio::select! {
+                            biased;
+                            error = exchange => error,
+                            () = Box::pin(self.await_switches()) => io::Error::other("the switches carry again"),
+                        },
+                    }
                 }
                 Err(error) => error,
             };
@@ -192,7 +208,7 @@ impl Tender {
     }
 
     /// When two nodes dial each other at once, the smaller id's connection is the one kept.
-    async fn connect(&self) -> io::Result<Connection> {
+    async fn connect(&self) -> io::Result<(Connection, Way)> {
         if self.link.borrow().offer.is_none() {
             tokio::select! {
                 biased;
@@ -207,23 +223,45 @@ impl Tender {
             }
         }
         let offer = self.link.borrow_mut().offer.take().expect("only this task takes an offer");
-        offer.accept().await
+        Ok((offer.accept().await?, Way::Usual))
     }
 
-    async fn dial(&self) -> io::Result<Connection> {
+    async fn dial(&self) -> io::Result<(Connection, Way)> {
         let topology = self.network.topology.borrow().clone();
         let spec = topology.nodes.get(&self.peer).ok_or_else(|| io::Error::other("not in the topology"))?;
         let hello = Hello::new(topology.cluster, self.network.me, self.peer);
-        let Network { access, direct_roles, line, .. } = &*self.network;
+        let (Network { access, direct_roles, .. }, mut way) = (&*self.network, Way::Usual);
         if access.has_unix_socket(&spec.address) {
             if let Ok(stream) = machine::dial(&access.route.locate(&spec.address)) {
-                return Connection::greet(stream, hello).await;
+                return Ok((Connection::greet(stream, hello).await?, way));
             }
         } else if matches!(access.route, Route::Switch(_)) && !direct_roles.contains(&spec.role) {
-            let circuit = line.borrow().open(&spec.address);
-            return Connection::greet(Box::new(circuit), hello).await;
+            match self.dial_by_switches(&spec.address, hello).await {
+                Err(error) if error.kind() == BROKEN => way = Way::Bypass,
+                dialled => return Ok((dialled?, way)),
+            }
         }
-        Connection::dial(&spec.address, access, hello).await
+        Ok((Connection::dial(&spec.address, access, hello).await?, way))
+    }
+
+    async fn dial_by_switches(&self, address: &str, hello: Hello) -> io::Result<Connection> {
+        let circuit = self.network.line.borrow().open(address)?;
+        Connection::greet(Box::new(circuit), hello).await
+    }
+
+    /// Returns once the peer has answered through the switches. It is called in a stranger's name, which leaves the
+    /// link alone. Going back loses what is on its way, so it is tried seldom, and not by all links at once.
+    async fn await_switches(&self) {
+        loop {
+            tokio::time::sleep(timing::IDLE_TIMEOUT.mul_f64(rand::random_range(0.5..1.5))).await;
+            let topology = self.network.topology.borrow().clone();
+            let hello = Hello::new(topology.cluster, NodeId::visitor(rand::random()), self.peer);
+            if let Some(spec) = topology.nodes.get(&self.peer)
+                && self.dial_by_switches(&spec.address, hello).await.is_ok()
+            {
+                return;
+            }
+        }
     }
 
     /// Moves bytes both ways until the connection is of no more use.

@@ -6,6 +6,9 @@
 //!
 //! Invariant: a circuit's bytes arrive once and in order, or else both its ends are told that it has
 //! closed. To a node it is just a connection, and the switch never looks inside.
+//!
+//! Nothing depends on a switch. Once one is gone or [silent](crate::silence), the circuits through it are broken and
+//! new ones are refused, and their nodes dial each other directly.
 
 use crate::alarm::Alarm;
 use crate::cell::Cell;
@@ -13,6 +16,7 @@ use crate::connection::{Caller, Connection, Hello, Offer};
 use crate::frame::invalid;
 use crate::listener::listen;
 use crate::pace::{Pace, WIDEST_GAP};
+use crate::silence::{ROUND, Silence};
 use crate::{Access, machine, register};
 use protocol::{HashMap, NodeId, Report, Time, limits};
 use std::cell::RefCell;
@@ -118,6 +122,13 @@ impl Switch {
         spawn_local(self.for_nodes.serve(move |stream| {
             adopter.adopt(Line { last_number: 1, ..Line::default() }, async { Ok(Connection::new(stream)) })
         }));
+        let watcher = board.clone();
+        spawn_local(async move {
+            loop {
+                tokio::time::sleep(ROUND).await;
+                watcher.state.borrow_mut().end_round();
+            }
+        });
         let mut alarm = Alarm::new()?;
         poll_fn(|context| {
             board.keep_time(&mut alarm, context)?;
@@ -166,6 +177,10 @@ struct Line {
     has_credit: bool,
     /// What the other switch has asked of us.
     their_gap: Duration,
+    /// Something has come since we last sent anything.
+    is_owed_answer: bool,
+    /// Only a trunk's counts. A node may be frozen for as long as it likes.
+    silence: Silence,
     task: Option<Waker>,
 }
 
@@ -180,6 +195,10 @@ impl Line {
 
     fn send(&mut self, cell: Cell) {
         cell.put(&mut self.queue);
+        self.is_owed_answer = false;
+        if self.is_trunk() && !matches!(cell, Cell::Alive) {
+            self.silence.expect_answer();
+        }
         self.has_credit |= matches!(cell, Cell::Credit(_));
         if !self.is_resting || self.is_urgent() {
             self.task.take().into_iter().for_each(Waker::wake);
@@ -213,7 +232,30 @@ impl State {
         line.send(Cell::Close(number));
     }
 
+    /// Ends the circuits of a trunk, at both of their ends.
+    fn break_circuits(&mut self, trunk: LineId) {
+        for (number, (node, onward)) in std::mem::take(&mut self.line(trunk).circuits) {
+            self.line(trunk).send(Cell::Close(number));
+            self.line(node).circuits.remove(&onward);
+            self.line(node).send(Cell::Break(onward));
+        }
+    }
+
+    fn end_round(&mut self) {
+        let mut silent = Vec::new();
+        for (&id, line) in &mut self.lines {
+            if line.is_owed_answer {
+                line.send(Cell::Alive);
+            }
+            silent.extend(line.silence.count_round().then_some(id));
+        }
+        silent.into_iter().for_each(|trunk| self.break_circuits(trunk));
+    }
+
     fn remove(&mut self, id: LineId) {
+        if self.line(id).is_trunk() {
+            self.break_circuits(id);
+        }
         let circuits = std::mem::take(&mut self.line(id).circuits);
         circuits.into_values().for_each(|onward| self.close(onward));
         self.trunks_lost += u64::from(self.lines.remove(&id).is_some_and(|line| line.is_trunk()));
@@ -382,7 +424,11 @@ impl Board {
 
     fn forward(self: &Rc<Self>, cell: Cell, from: LineId, state: &mut State) -> io::Result<()> {
         let line = state.line(from);
+        line.silence.end();
+        line.is_owed_answer |= !matches!(cell, Cell::Alive | Cell::Pace(_));
         match cell {
+            Cell::Alive => {}
+            Cell::Break(_) => return Err(invalid("the peer takes us for a node")),
             Cell::Name(name) => line.name = name.to_owned(),
             Cell::Pace(micros) => {
                 line.their_gap = Duration::from_micros(micros).min(WIDEST_GAP);
@@ -421,6 +467,9 @@ impl Board {
             state.newest(|line| line.peer == Some(peer)).unwrap_or_else(|| self.dial(host, state))
         };
         let line = state.line(to);
+        if line.silence.is_too_long() {
+            return state.line(from).send(Cell::Break(number));
+        }
         line.last_number += 2;
         let onward = line.last_number;
         line.circuits.insert(onward, (from, number));

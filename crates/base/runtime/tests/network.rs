@@ -113,6 +113,7 @@ fn two_nodes() -> (Arc<Topology>, [TcpListener; 2]) {
 struct Machine {
     address: SwitchAddress,
     switch: Option<(oneshot::Sender<()>, std::thread::JoinHandle<()>)>,
+    is_frozen: Arc<AtomicBool>,
 }
 
 impl Machine {
@@ -120,7 +121,11 @@ impl Machine {
     fn pair() -> (Arc<Topology>, [Machine; 2]) {
         let machines = [(); 2].map(|()| {
             let host = Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), 1).to_string();
-            let mut machine = Machine { address: SwitchAddress { host, port: 9399 }, switch: None };
+            let mut machine = Machine {
+                address: SwitchAddress { host, port: 9399 },
+                switch: None,
+                is_frozen: Arc::default(),
+            };
             machine.switch_on();
             machine
         });
@@ -133,7 +138,21 @@ impl Machine {
         let listener = TcpListener::bind((&self.address.host[..], self.address.port)).unwrap();
         let switch = Switch::new(7, self.address.clone(), listener, Access::default(), 10).unwrap();
         let (power, cut) = oneshot::channel();
-        let run = move || runtime::block_on(async { drop(select(pin!(switch.run()), cut).await) });
+        let is_frozen = self.is_frozen.clone();
+        let freeze = async move {
+            loop {
+                tokio::time::sleep(Duration::from_millis(1)).await;
+                while is_frozen.load(Relaxed) {
+                    std::thread::sleep(Duration::from_millis(1));
+                }
+            }
+        };
+        let run = move || {
+            runtime::block_on(async {
+                spawn_local(freeze);
+                drop(select(pin!(switch.run()), cut).await);
+            })
+        };
         self.switch = Some((power, std::thread::spawn(run)));
     }
 
@@ -246,6 +265,43 @@ fn the_death_of_a_node_or_a_switch_is_hinted_at_and_mends() {
     });
 }
 
+/// The caller cannot be dialled directly, as a gateway's thread cannot. So it must notice for itself.
+#[test]
+fn a_link_goes_around_either_switch_while_it_is_frozen_or_dead_and_then_comes_back() {
+    let story = async |victim: usize, is_killed: bool| {
+        let (_, mut machines) = Machine::pair();
+        let listener = TcpListener::bind((&machines[1].address.host[..], 0)).unwrap();
+        let topology = topology_of([
+            format!("{}:1", machines[0].address.host),
+            listener.local_addr().unwrap().to_string(),
+        ]);
+        let far = Access { route: Route::Switch(machines[1].address.clone()), ..Access::default() };
+        let (a, _) = Puppet::start_at(&topology, machines[0].endpoint(A));
+        let (b, _) = Puppet::start_at(&topology, Endpoint::member(B, listener, far));
+        for _ in 0..2 {
+            // Longer than any link stays on its bypass.
+            let began = std::time::Instant::now();
+            while began.elapsed() < 2 * timing::IDLE_TIMEOUT && a.1.borrow().disconnections > 0 {
+                reach(&a, &b, B).await;
+            }
+            reach(&a, &b, B).await;
+            tokio::time::sleep(Duration::from_millis(100)).await;
+            a.1.borrow_mut().disconnections = 0;
+            let machine = &mut machines[victim];
+            if is_killed {
+                machine.switch_off()
+            } else {
+                machine.is_frozen.store(true, Relaxed)
+            }
+            tokio::time::sleep(Duration::from_millis(100)).await;
+            reach(&a, &b, B).await;
+            assert!(a.1.borrow().disconnections > 0, "the link did not lead through switch {victim}");
+            if is_killed { machine.switch_on() } else { machine.is_frozen.store(false, Relaxed) }
+        }
+    };
+    runtime::block_on(join_all([story(0, false), story(1, false), story(0, true), story(1, true)]));
+}
+
 #[test]
 fn a_frozen_node_holds_up_none_of_its_neighbours() {
     runtime::block_on(async {
@@ -255,7 +311,10 @@ fn a_frozen_node_holds_up_none_of_its_neighbours() {
         let (seed, address) = (topology.clone(), far.address.clone());
         std::thread::spawn(move || {
             runtime::block_on(async {
-                let (b, _) = Puppet::start_at(&seed, Machine { address, switch: None }.endpoint(B));
+                let (b, _) = Puppet::start_at(
+                    &seed,
+                    Machine { address, switch: None, is_frozen: Arc::default() }.endpoint(B),
+                );
                 while b.1.borrow().heard == 0 {
                     b.send(A, 0, 0);
                     tokio::time::sleep(Duration::from_millis(5)).await;
