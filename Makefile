@@ -1,6 +1,6 @@
 # Everything uses the release profile, so that RocksDB is compiled only once.
 
-.PHONY: build dist demo test test-slow-bugs lint audit simulate mutants
+.PHONY: build dist demo test test-slow-bugs check-promises lint audit simulate mutants
 
 build:
 	@scripts/install-packages build
@@ -21,6 +21,13 @@ test: lint
 # The reproductions that take long, judge a time, take gigabytes or depend on a race. Give them an idle machine.
 test-slow-bugs: build
 	tests/bugs/run --slow
+
+PROMISES = --seconds 700
+
+# A recorder that shares no code with the database, and a verdict for each promise. Give it eight idle cores.
+check-promises: build
+	@scripts/install-packages bugs
+	tests/clients/python tests/promises/check $(PROMISES)
 
 lint:
 	@scripts/install-packages test
