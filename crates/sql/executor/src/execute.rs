@@ -245,7 +245,9 @@ impl<'a> Execution<'a> {
             Node::Scan(scan) => Box::pin(self.scan(scan, None)),
             Node::System { table, first } => Box::pin(self.system(table, *first)),
             Node::Functions { calls, ordinality } => Box::pin(self.functions(calls, *ordinality)),
-            Node::With { cte, generation, .. } => Box::pin(self.with(*cte, *generation, input())),
+            Node::With { cte, generation, reads, .. } => {
+                Box::pin(self.with(*cte, *generation, reads, input()))
+            }
             Node::CteScan { cte, slots, .. } => Box::pin(self.cte_scan(*cte, slots)),
             Node::Recursive { work, generation, distinct, union } => {
                 Box::pin(self.recursive(*work, *generation, *distinct, union, &plan.inputs))

@@ -314,6 +314,8 @@ pub fn split_identifiers(text: &str, separator: char) -> Vec<String> {
         previous = letter;
     }
     parts.push(part);
+    // As the lexer does with a name that is written out.
+    parts.iter_mut().for_each(|part| part.truncate(part.floor_char_boundary(63)));
     parts
 }
 

@@ -30,6 +30,7 @@ mod typing;
 mod variable;
 mod vector;
 mod view;
+mod volatile;
 mod window;
 mod write;
 

@@ -147,12 +147,14 @@ pub enum Node {
         calls: Vec<SetCall>,
         ordinality: Option<Slot>,
     },
-    /// Forgets a CTE's rows, because the outer values that it `reads` may have changed. Whoever
+    /// Forgets a CTE's rows if it `reads` outer values, since those may have changed. Whoever
     /// reads the CTE reads `generation`, which tells remembered subqueries the same.
     With {
         cte: usize,
         generation: Slot,
         reads: Vec<Slot>,
+        /// The CTE is volatile, and is computed again each time.
+        volatile: bool,
     },
     CteScan {
         cte: usize,
@@ -604,7 +606,8 @@ impl Plan {
     pub fn is_volatile(&mut self) -> bool {
         let mut volatile = false;
         self.walk(&mut |plan| {
-            volatile |= matches!(plan.node, Node::Lock(_) | Node::Write(_));
+            volatile |=
+                matches!(plan.node, Node::Lock(_) | Node::Write(_) | Node::With { volatile: true, .. });
             volatile |= plan.node.parts().expressions.iter().any(|expr| expr.is_volatile());
         });
         volatile

@@ -188,6 +188,7 @@ pub mod code {
     pub const INVALID_NAME: &str = "42602";
     pub const DUPLICATE_COLUMN: &str = "42701";
     pub const AMBIGUOUS_COLUMN: &str = "42702";
+    pub const AMBIGUOUS_PARAMETER: &str = "42P08";
     pub const AMBIGUOUS_ALIAS: &str = "42P09";
     pub const UNDEFINED_COLUMN: &str = "42703";
     pub const UNDEFINED_OBJECT: &str = "42704";

@@ -1,5 +1,7 @@
 //! COPY's three formats: text, CSV and binary.
 
+use std::cell::Cell;
+
 use std::collections::BTreeSet;
 
 use catalog::Column;
@@ -187,7 +189,12 @@ impl Format {
 
     /// Takes a field of text or CSV, with what ends it, off `input`, and leaves its contents in
     /// `field`. Returns whether it is NULL and whether it ends its line, or `None` if it is cut short.
-    fn take_field(&self, input: &mut &[u8], field: &mut Vec<u8>) -> Option<(bool, bool)> {
+    fn take_field(
+        &self,
+        input: &mut &[u8],
+        field: &mut Vec<u8>,
+        ends_in_return: &Cell<Option<bool>>,
+    ) -> Option<Result<(bool, bool)>> {
         let (start, mut quoted) = (*input, false);
         field.clear();
         loop {
@@ -202,12 +209,19 @@ impl Format {
                 }
                 _ if self.style == Style::Csv && byte == self.quote => quoted = !quoted,
                 _ if quoted => field.push(byte),
-                b'\r' if *input.first()? == b'\n' => {
-                    return input.split_off_first().map(|_| (raw == self.null, true));
+                b'\r' | b'\n' => {
+                    let known = ends_in_return.get();
+                    let is_return = byte == b'\r' && (known == Some(true) || *input.first()? != b'\n');
+                    // The newline at the very end may be our own.
+                    if known.is_some_and(|known| known != is_return) && !(byte == b'\n' && input.is_empty()) {
+                        let what = if is_return { "carriage return" } else { "newline" };
+                        return Some(Err(bad_data(format!("literal {what} found in data"))));
+                    }
+                    ends_in_return.set(known.or(Some(is_return)));
+                    *input = &input[usize::from(byte == b'\r' && !is_return)..];
+                    return Some(Ok((raw == self.null, true)));
                 }
-                _ if byte == b'\n' || byte == self.delimiter => {
-                    return Some((raw == self.null, byte == b'\n'));
-                }
+                _ if byte == self.delimiter => return Some(Ok((raw == self.null, false))),
                 _ => field.push(byte),
             }
         }
@@ -238,6 +252,8 @@ pub struct Decoder<'a> {
     expects_header: bool,
     is_complete: bool,
     saw_end: bool,
+    /// Whether lines end in a bare carriage return. The first line decides for all.
+    ends_in_return: Cell<Option<bool>>,
 }
 
 fn bad_data(message: impl Into<String>) -> Error {
@@ -256,6 +272,7 @@ impl<'a> Decoder<'a> {
             expects_header,
             is_complete: false,
             saw_end: false,
+            ends_in_return: Cell::new(None),
         }
     }
 
@@ -285,8 +302,10 @@ impl<'a> Decoder<'a> {
         {
             let mut input = &self.buffer[self.used..];
             let endings: &[&[u8]] =
-                if self.format.is_binary() { &[b"\xff\xff"] } else { &[b"\\.\n", b"\\.\r\n"] };
-            self.saw_end = endings.iter().any(|ending| input.starts_with(ending));
+                if self.format.is_binary() { &[b"\xff\xff"] } else { &[b"\\.\n", b"\\.\r"] };
+            let is_own_newline =
+                self.is_complete && self.ends_in_return.get() == Some(true) && input == b"\n";
+            self.saw_end = is_own_newline || endings.iter().any(|ending| input.starts_with(ending));
             row.clear();
             let is_whole = match self.format.style {
                 _ if self.saw_end => return Ok(false),
@@ -313,7 +332,9 @@ impl<'a> Decoder<'a> {
     fn line(&self, input: &mut &[u8], row: &mut Vec<Value>, environment: &dyn Environment) -> Result<bool> {
         let mut field = Vec::with_capacity(USUAL_FIELD_BYTES);
         loop {
-            let Some((is_null, ends_line)) = self.format.take_field(input, &mut field) else {
+            let Some((is_null, ends_line)) =
+                self.format.take_field(input, &mut field, &self.ends_in_return).transpose()?
+            else {
                 return Ok(false);
             };
             match self.columns.get(row.len()) {

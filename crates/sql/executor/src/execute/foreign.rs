@@ -89,6 +89,7 @@ pub(super) async fn enforce(
     let catalog = context.catalog();
     let (mut done, wait) = (0, wait.filter(|_| context.locks_keys()));
     while done < changes.len() {
+        statement.fire_early_triggers().await?;
         for (child, key) in catalog.references_to(changes[done].layout.table.oid) {
             if let Some(wait) = wait {
                 keep_out_children(statement, key, &changes[done], wait).await?;

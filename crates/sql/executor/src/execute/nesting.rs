@@ -84,6 +84,11 @@ impl<'a> Execution<'a> {
         }
     }
 
+    /// Whether any of its routines has written a row.
+    pub(super) fn has_been_written_under(&self) -> bool {
+        !self.interference.written.borrow().is_empty()
+    }
+
     /// Whether a table differs from what this statement is meant to see.
     fn is_disturbed(&self, layout: &Layout) -> bool {
         self.interference.written.borrow().contains(&layout.table.oid)

@@ -87,8 +87,14 @@ impl Execution<'_> {
         self.set(slot, self.generations.replace(self.generations.get() + 1).into());
     }
 
-    pub(super) async fn with(&self, cte: usize, generation: Slot, input: &Plan) -> Outcome<()> {
-        if !self.program.ctes[cte].writes {
+    pub(super) async fn with(
+        &self,
+        cte: usize,
+        generation: Slot,
+        reads: &[Slot],
+        input: &Plan,
+    ) -> Outcome<()> {
+        if !reads.is_empty() {
             self.ctes.borrow_mut().remove(&cte);
         }
         self.new_generation(generation);

@@ -112,7 +112,7 @@ impl Execution<'_> {
         let is_exact = |value: &Value| {
             matches!(value, Value::Null | Value::Bool(_) | Value::Int(_) | Value::Text(_) | Value::Bytes(_))
         };
-        if outer.is_empty() || !subquery.volatile && outer.iter().all(is_exact) {
+        if outer.is_empty() || subquery.keeps_answer || !subquery.volatile && outer.iter().all(is_exact) {
             self.answers.borrow_mut().insert(subquery.id, (outer, answer.clone()));
         }
         Ok(answer)

@@ -1,7 +1,8 @@
 //! Fires triggers. Those of one kind fire in the order of their names, in which a table keeps them.
 //!
 //! BEFORE triggers run as the statement goes. AFTER triggers run at its end, once its rows have been written and
-//! its foreign keys enforced: first those for each row, then those for the statement.
+//! its foreign keys enforced: first those for each row, then those for the statement. In PostgreSQL a foreign key is
+//! itself a trigger, so those whose names sort before that one's run before the keys are enforced.
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -13,6 +14,9 @@ use types::{Result, Value};
 use super::Execution;
 use super::apply::{self, Change, Changes, complete_row};
 use crate::failure::Outcome;
+
+/// How the names of PostgreSQL's triggers for foreign keys begin.
+const FOREIGN_KEY_TRIGGER: &str = "RI_ConstraintTrigger_";
 
 /// What a statement does to a table, which decides the triggers that fire.
 pub struct Operation {
@@ -36,12 +40,16 @@ pub(super) struct Firing<'a> {
 pub(super) struct Agenda {
     operations: RefCell<Vec<Rc<Operation>>>,
     rows: RefCell<Vec<ChangedRow>>,
+    /// For the triggers that come before foreign keys.
+    early_rows: RefCell<Vec<ChangedRow>>,
 }
 
 struct ChangedRow {
     operation: Rc<Operation>,
     old: Option<Vec<Value>>,
     new: Option<Vec<Value>>,
+    /// The places of the triggers whose conditions it met when it was changed.
+    triggers: Result<Vec<usize>>,
 }
 
 impl Agenda {
@@ -79,7 +87,7 @@ impl Execution<'_> {
             |known: &Rc<Operation>| (known.layout.table.oid, known.event) == (layout.table.oid, event);
         if !self.agenda.operations.borrow().iter().any(is_same) {
             self.agenda.operations.borrow_mut().push(operation.clone());
-            Box::pin(self.notify(&operation, Timing::Before, None, None)).await?;
+            Box::pin(self.notify(&operation, Timing::Before)).await?;
         }
         Ok(Some(operation))
     }
@@ -115,11 +123,42 @@ impl Execution<'_> {
 
     /// Keeps a change that is going to be made, if an AFTER trigger wants it.
     pub(super) fn after_row(&self, operation: &Rc<Operation>, change: &Change) {
-        if operation.triggers(Timing::After, true).next().is_some() {
+        let layout = &operation.layout;
+        let is_early = |place: usize| {
+            layout.is_in_foreign_key() && layout.table.triggers[place].name.as_str() < FOREIGN_KEY_TRIGGER
+        };
+        for (early, queue) in [(true, &self.agenda.early_rows), (false, &self.agenda.rows)] {
+            let mut places =
+                operation.triggers(Timing::After, true).filter(|&it| is_early(it) == early).peekable();
+            if places.peek().is_none() {
+                continue;
+            }
             let Change::Row { old, new } = change else { unreachable!("a watched update makes no deltas") };
-            let row = ChangedRow { operation: operation.clone(), old: old.clone(), new: new.clone() };
-            self.agenda.rows.borrow_mut().push(row);
+            let if_met = |place| {
+                let firing = operation.firing(place, old.as_deref(), new.as_deref());
+                self.meets_condition(place, firing).map(|met| met.then_some(place)).transpose()
+            };
+            let triggers: Result<Vec<_>> = places.filter_map(if_met).collect();
+            if !triggers.as_ref().is_ok_and(Vec::is_empty) {
+                let (operation, old, new) = (operation.clone(), old.clone(), new.clone());
+                queue.borrow_mut().push(ChangedRow { operation, old, new, triggers });
+            }
         }
+    }
+
+    /// Due before foreign keys are enforced for the rows that have been written so far.
+    pub(super) async fn fire_early_triggers(&self) -> Outcome<()> {
+        let rows = self.agenda.early_rows.take();
+        if rows.is_empty() { Ok(()) } else { Box::pin(self.fire_for(rows)).await }
+    }
+
+    async fn fire_for(&self, rows: Vec<ChangedRow>) -> Outcome<()> {
+        for ChangedRow { operation, old, new, triggers } in rows {
+            for place in triggers? {
+                self.call_trigger(operation.firing(place, old.as_deref(), new.as_deref())).await?;
+            }
+        }
+        Ok(())
     }
 
     /// Writes what a foreign key's action does to a table that has triggers, and leaves in `changes` what was written.
@@ -152,29 +191,22 @@ impl Execution<'_> {
     }
 
     pub(super) async fn fire_after_triggers(&self) -> Outcome<()> {
-        for ChangedRow { operation, old, new } in self.agenda.rows.take() {
-            self.notify(&operation, Timing::After, old.as_deref(), new.as_deref()).await?;
-        }
+        self.fire_early_triggers().await?;
+        self.fire_for(self.agenda.rows.take()).await?;
         // An upsert begins with its insert, and ends with it too. A MERGE likewise ends in reverse.
         let mut operations = self.agenda.operations.take();
         let is_merge = self.program.tag == "MERGE";
         operations.sort_by_key(|it| (it.event == Event::Insert, is_merge && it.event == Event::Update));
         for operation in operations {
-            self.notify(&operation, Timing::After, None, None).await?;
+            self.notify(&operation, Timing::After).await?;
         }
         Ok(())
     }
 
-    /// Fires triggers whose results count for nothing.
-    async fn notify(
-        &self,
-        operation: &Operation,
-        timing: Timing,
-        old: Option<&[Value]>,
-        new: Option<&[Value]>,
-    ) -> Outcome<()> {
-        for place in operation.triggers(timing, old.or(new).is_some()) {
-            let firing = operation.firing(place, old, new);
+    /// Fires the triggers for the whole statement.
+    async fn notify(&self, operation: &Operation, timing: Timing) -> Outcome<()> {
+        for place in operation.triggers(timing, false) {
+            let firing = operation.firing(place, None, None);
             if self.meets_condition(place, firing)? {
                 self.call_trigger(firing).await?;
             }

@@ -289,7 +289,7 @@ impl Execution<'_> {
         // A routine must see each row's outcome before the next row is made. Otherwise all are looked up at once.
         let batch = if self.program.nesting.is_interleaved { 1 } else { usize::MAX };
         // The unique keys that this statement has written.
-        let mut taken = HashSet::default();
+        let (mut taken, mut known_changes) = (HashSet::default(), 0);
         loop {
             let mut proposals = Vec::new();
             while proposals.len() < batch && cursor.next().await? {
@@ -300,6 +300,18 @@ impl Execution<'_> {
                 proposals.push((arbiter_keys(&row)?, row));
             }
             let is_last = proposals.len() < batch;
+            // The statement's other parts may have written the table too.
+            let is_same_table = |changes: &&Changes| changes.layout.table.oid == layout.table.oid;
+            if let Some(Changes { rows, .. }) =
+                self.changes.borrow().iter().find(is_same_table).filter(|_| !self.program.ctes.is_empty())
+            {
+                for change in rows.get(known_changes..).unwrap_or(rows) {
+                    let Change::Row { new: Some(row), .. } = change else { continue };
+                    pace(1);
+                    taken.extend(arbiter_keys(row)?.into_iter().map(|(_, key)| key));
+                }
+                known_changes = rows.len();
+            }
             let probes: Vec<_> = proposals.iter().flat_map(|(keys, _)| keys).collect();
             let mut found = self.find_conflicts(clause, &probes).await?.into_iter();
             for (keys, row) in proposals {

@@ -161,7 +161,8 @@ impl Binder<'_> {
         if level.allows < Allows::Everything {
             return Err(Error::unsupported(format_args!("a set-returning function in {}", level.clause)));
         }
-        if let Some(same) = level.sets.iter().find(|set| set.call == expr) {
+        let may_share = level.has_outputs || !expr.is_volatile();
+        if let Some(same) = level.sets.iter().find(|set| may_share && set.call == expr) {
             return Ok(Expr::slot(same.slots[0], expr.ty));
         }
         let (slot, ty) = (self.new_slot(name), expr.ty);
@@ -303,7 +304,9 @@ impl Binder<'_> {
         let ty = aggregate.function.result;
         for known in &self.level().aggregates {
             aggregate.slot = known.slot;
-            if *known == aggregate && !aggregate.arguments.iter().any(Expr::is_volatile) {
+            if *known == aggregate
+                && !aggregate.arguments.iter().chain(&aggregate.filter).any(Expr::is_volatile)
+            {
                 return Ok(Expr::slot(known.slot, ty));
             }
         }

@@ -11,7 +11,9 @@ use crate::plan::{Cte, Node, Plan};
 pub struct CteName {
     name: Text,
     cte: usize,
-    generation: Slot,
+    pub generation: Slot,
+    /// It uses no outer column, and so is computed once for the statement.
+    pub is_fixed: bool,
     /// `None` for a write without RETURNING.
     columns: Option<Vec<Output>>,
 }
@@ -27,7 +29,7 @@ impl Binder<'_> {
         // Under RECURSIVE, a name means its query even before that is defined.
         for definition in clause.ctes.iter().filter(|_| clause.recursive) {
             let name = unpack!(definition, CommonTableExpr)?.ctename.as_str().into();
-            self.cte_names.push(CteName { name, cte: 0, generation: 0, columns: None });
+            self.cte_names.push(CteName { name, cte: 0, generation: 0, is_fixed: false, columns: None });
         }
         let (own, mut scopes) = (self.cte_names.len(), Vec::new());
         for definition in &clause.ctes {
@@ -68,7 +70,7 @@ impl Binder<'_> {
         self.settle_outputs(&mut query)?;
         rename_columns(&mut query.outputs, &definition.ctename, &definition.aliascolnames)?;
         let outputs = query.values();
-        let reads = query.plan.free(&outputs).into_iter().collect();
+        let reads = self.varying_slots(&mut query.plan, &outputs);
         let volatile = query.plan.is_volatile() || outputs.iter().any(Expr::is_volatile);
         let may_inline = !volatile && definition.ctematerialized() != ast::CteMaterialize::Always;
         let columns = Some(query.outputs).filter(|columns| !writes || !columns.is_empty());
@@ -77,7 +79,8 @@ impl Binder<'_> {
             Cte { plan: query.plan, outputs, references: 0, writes, may_inline },
             columns,
         );
-        Ok(Node::With { cte, generation, reads })
+        self.cte_names.last_mut().expect("it has just been named").is_fixed = reads.is_empty();
+        Ok(Node::With { cte, generation, volatile: volatile && !reads.is_empty(), reads })
     }
 
     fn name_cte(
@@ -90,7 +93,7 @@ impl Binder<'_> {
         self.note_anywhere(catalog::Meaning::WithQuery(definition.ctename.clone()));
         let (cte, generation) = (self.ctes.len(), self.new_slot(name.clone()));
         self.ctes.push(body);
-        self.cte_names.push(CteName { name, cte, generation, columns });
+        self.cte_names.push(CteName { name, cte, generation, is_fixed: false, columns });
         (cte, generation)
     }
 

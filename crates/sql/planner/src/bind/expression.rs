@@ -409,17 +409,15 @@ impl Binder<'_> {
 
     pub(super) fn subquery(&mut self, kind: SubqueryKind, query: Query, output: Expr, ty: Type) -> Expr {
         let mut plan = query.plan;
-        let outer =
-            plan.free(std::slice::from_ref(&output)).into_iter().map(|slot| Expr::slot(slot, Type::UNKNOWN));
-        let outer: Vec<_> = outer.collect();
+        let outer = self.varying_slots(&mut plan, std::slice::from_ref(&output));
+        let outer: Vec<_> = outer.into_iter().map(|slot| Expr::slot(slot, Type::UNKNOWN)).collect();
         // One that is not correlated runs once, whatever is in it.
         let volatile = !outer.is_empty() && (plan.is_volatile() || output.is_volatile());
         self.subqueries += 1;
-        Expr::new(
-            Op::Subquery(Box::new(Subquery { id: self.subqueries, kind, plan, output, volatile })),
-            outer,
-            ty,
-        )
+        let subquery = Subquery { id: self.subqueries, kind, plan, output, volatile, keeps_answer: false };
+        let mut subquery = Expr::new(Op::Subquery(Box::new(subquery)), outer, ty);
+        self.once_for_each_run(&mut subquery);
+        subquery
     }
 }
 

@@ -47,6 +47,7 @@ impl<'a> Binder<'a> {
                 let hidden = if subselect.lateral { 0 } else { self.level().relations.len() };
                 let query = self.hiding(hidden, |binder| binder.select(select))?;
                 let Query { plan, outputs: columns } = self.materialize_outputs(query)?;
+                let plan = if subselect.lateral { self.keep_lateral(plan) } else { plan };
                 let is_constant = !select.values_lists.is_empty();
                 ((plan, Relation { columns, is_constant, ..Relation::default() }), &subselect.alias)
             }

@@ -75,10 +75,15 @@ impl Binder<'_> {
         let (is_present, mut projected) = (self.new_slot("present"), Vec::new());
         let slots =
             keys.iter_mut().map(|key| self.key_slot(key, &mut projected)).collect::<Result<Vec<_>>>()?;
+        // An output must be seen to equal its key, literals and all.
+        self.needs_literals = true;
+        let calls = &self.level().aggregates;
+        let has_volatile_input =
+            calls.iter().flat_map(|it| it.arguments.iter().chain(&it.filter)).any(Expr::is_volatile);
         refuse([
             // The rows are made again for each set.
             (
-                rows.is_volatile() || keys.iter().any(Expr::is_volatile),
+                has_volatile_input || rows.is_volatile() || keys.iter().any(Expr::is_volatile),
                 "grouping sets over a volatile function",
             ),
             (keys.iter().any(|key| key.as_constant().is_some()), "a constant in grouping sets"),

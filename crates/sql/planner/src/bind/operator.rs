@@ -73,8 +73,15 @@ impl Binder<'_> {
             (Syntax::RowExpr(left), Syntax::SubLink(link))
                 if link.sub_link_type() == ast::SubLinkType::ExprSublink =>
             {
-                let (left, right) = (self.row(&left.args)?, self.row_subquery(link)?);
-                self.compare_rows(name, left, right)
+                let (left, mut right) = (self.row(&left.args)?, self.row_subquery(link)?);
+                let Some(row) = right.first().filter(|it| it.is_volatile()).map(|it| it.arguments[0].clone())
+                else {
+                    return self.compare_rows(name, left, right);
+                };
+                right
+                    .iter_mut()
+                    .for_each(|it| it.arguments[0] = Expr::new(Op::Operand, Vec::new(), Type::RECORD));
+                Ok(Expr::test(Op::Let, vec![row, self.compare_rows(name, left, right)?]))
             }
             _ => {
                 let operands = vec![self.expression(left)?, self.expression(right)?];
@@ -119,6 +126,11 @@ impl Binder<'_> {
             Comparison::Greater | Comparison::GreaterOrEqual => (">", ">="),
         };
         let (last, leading) = pairs.split_last().ok_or_else(malformed)?;
+        if leading.iter().flatten().any(Expr::is_volatile) {
+            return Err(Error::unsupported(
+                "ordering rows by a volatile function in any column but the last",
+            ));
+        }
         let mut test = self.operator(name, last.clone())?;
         for pair in leading.iter().rev() {
             let decided = Expr::test(Op::Or, vec![self.operator(strict, pair.clone())?, test]);

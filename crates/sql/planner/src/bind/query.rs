@@ -11,7 +11,7 @@ use super::scope::{Allows, Level, only_match, unqualified};
 use super::typing::check_comparable;
 use super::{Binder, Output, Query};
 use crate::plan::expression::{Expr, Op, Slot};
-use crate::plan::{JoinKind, Limit, Node, Plan, Slots, SortKey, Union};
+use crate::plan::{Limit, Node, Plan, Slots, SortKey, Union};
 
 /// What a SELECT computes after grouping.
 pub(super) struct Selection {
@@ -29,7 +29,7 @@ impl Binder<'_> {
             (select.limit_option() == ast::LimitOption::WithTies, "FETCH WITH TIES"),
         ])?;
         self.with(&select.with_clause, |binder| {
-            binder.within_level(|binder| match (&select.larg, &select.rarg) {
+            binder.within_query(|binder| match (&select.larg, &select.rarg) {
                 (Some(left), Some(right)) => {
                     let counts = select.all && select.op() != ast::SetOperation::SetopUnion;
                     let subtracts = select.op() == ast::SetOperation::SetopExcept;
@@ -49,23 +49,38 @@ impl Binder<'_> {
         })
     }
 
+    fn within_query(&mut self, bind: impl FnOnce(&mut Self) -> Result<Query>) -> Result<Query> {
+        self.within_level(|binder| {
+            let Query { mut plan, outputs } = bind(binder)?;
+            if let Some(run) = binder.level().run {
+                plan = binder.sealed(plan, Vec::new(), Some(run));
+            }
+            Ok(Query { plan, outputs })
+        })
+    }
+
+    /// The clauses are bound in PostgreSQL's order, since a parameter takes its type from its first use.
     fn simple_select(&mut self, select: &ast::SelectStmt) -> Result<Query> {
         let mut from = self.from(&select.from_clause)?;
         let inputs = from.written();
-        let mut plan = from.filter(self.condition("WHERE", &select.where_clause)?);
         for definition in &select.window_clause {
             self.define_window(unpack!(definition, WindowDef)?)?;
         }
-        let mut selection = self.within_clause("SELECT", Allows::Everything, |binder| {
-            let outputs = binder.targets(&select.target_list)?;
-            binder.selection(select, outputs)
-        })?;
+        let mut outputs =
+            self.within_clause("SELECT", Allows::Everything, |it| it.targets(&select.target_list))?;
+        self.level().has_outputs = true;
+        if !select.distinct_clause.is_empty() || !select.group_clause.is_empty() {
+            super::volatile::tell_apart(&mut outputs);
+        }
+        let mut plan = from.filter(self.condition("WHERE", &select.where_clause)?);
         let having = select.having_clause.as_ref().map(|having| {
             let having =
                 self.within_clause("HAVING", Allows::Aggregates, |binder| binder.expression(having))?;
             self.coerce_argument(having, Type::BOOL, "HAVING")
         });
         let having = having.transpose()?;
+        let mut selection =
+            self.within_clause("SELECT", Allows::Everything, |it| it.selection(select, outputs))?;
         let grouped =
             having.is_some() || !select.group_clause.is_empty() || !self.level().aggregates.is_empty();
         let has_sets = select.group_clause.iter().any(|item| unpack!(item, GroupingSet).is_ok());
@@ -85,11 +100,7 @@ impl Binder<'_> {
         refuse([(is_distinct_on && !sets.is_empty(), "DISTINCT ON with a set-returning function")])?;
         plan = self.plan_windows(plan, windows)?;
         if !sets.is_empty() {
-            plan = plan.join(
-                JoinKind::Inner,
-                Plan::leaf(Node::Functions { calls: sets, ordinality: None }),
-                Vec::new(),
-            );
+            plan = self.expand_rows(plan, Plan::leaf(Node::Functions { calls: sets, ordinality: None }));
         }
         self.finish_select(select, plan, selection)
     }
@@ -254,7 +265,8 @@ impl Binder<'_> {
         if key.reads(|slot| level.aggregates.iter().any(|call| call.slot == slot)) {
             return Err(Error::new(code::GROUPING_ERROR, "aggregate functions are not allowed in GROUP BY"));
         }
-        let is_late = key.reads(|slot| slot >= level.first_slot && !inputs.contains(&slot));
+        let is_late =
+            key.reads(|slot| slot >= level.first_slot && !inputs.contains(&slot) && Some(slot) != level.run);
         refuse([(is_late, "grouping by a window or set-returning function")]).map(|()| key)
     }
 
@@ -367,7 +379,8 @@ impl Binder<'_> {
         let mut bind = |clause, node: &Option<Box<ast::Node>>| {
             let Some(node) = node else { return Ok(Expr::null(Type::INT8)) };
             let (value, first_slot) = (self.scalar(clause, node)?, self.level().first_slot);
-            if value.reads(|slot| slot >= first_slot) {
+            let run = self.level().run;
+            if value.reads(|slot| slot >= first_slot && Some(slot) != run) {
                 let message = format!("argument of {clause} must not contain variables");
                 return Err(Error::new(code::INVALID_COLUMN_REFERENCE, message));
             }

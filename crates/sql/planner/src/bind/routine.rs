@@ -38,7 +38,12 @@ impl Binder<'_> {
             && !self.is_resolved()
             && self.may_be_built_in(name)
             && names.iter().all(Option::is_none);
-        let chosen = Function::choose(name.name, with_builtins, &signatures, &types_of(&arguments))?;
+        let ahead =
+            &self.search_path[..self.search_path.iter().position(|it| it == "pg_catalog").unwrap_or(0)];
+        let is_ahead =
+            |it: &&Candidate| ahead.iter().any(|name| name == self.catalog.schema_name(it.routine.schema));
+        let ahead = candidates.iter().take_while(is_ahead).count();
+        let chosen = Function::choose(name.name, with_builtins, &signatures, ahead, &types_of(&arguments))?;
         let Some(Candidate { routine, places }) = chosen.map(|place| &candidates[place]) else {
             let missing =
                 Error::new(code::UNDEFINED_FUNCTION, format!("function {name} has no such parameters"));
@@ -82,7 +87,7 @@ impl Binder<'_> {
             Name { schema: Some(self.catalog.schema_name(routine.schema)), ..Name::bare(&routine.name) };
         let rivals = self.catalog.overloads(name, &[]).into_iter().filter_map(|it| Candidate::of(it, names));
         let (oids, signatures): (Vec<_>, Vec<_>) = rivals.map(|it| (it.routine.oid, it.types())).collect();
-        let chosen = Function::choose(name.name, false, &signatures, arguments).ok().flatten();
+        let chosen = Function::choose(name.name, false, &signatures, 0, arguments).ok().flatten();
         let is_rivalled = oids.len() > 1 && chosen.is_none_or(|place| oids[place] != routine.oid);
         refuse([(is_rivalled, "an overload that fits a stored call as well as the function that it means")])
     }

@@ -31,6 +31,10 @@ pub struct Level {
     pub is_recursive: bool,
     /// Slots from this one on belong to this level or to those within it.
     pub first_slot: Slot,
+    /// Changes each time that the query runs, if a subquery needs to know.
+    pub run: Option<Slot>,
+    /// Its select list has been bound, so a call that is written again means the one there.
+    pub has_outputs: bool,
 }
 
 /// Which special calls a clause may have. Each allows those before it.

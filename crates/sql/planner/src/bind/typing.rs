@@ -73,6 +73,13 @@ impl Binder<'_> {
                 self.inferred.insert(*place);
             }
             expr.ty = self.parameters[*place];
+            // Another use has decided since this one was bound. Between kinds of string nothing is lost.
+            let is_string = |ty: Type| ty.category() == Category::String;
+            if expr.ty != to && !is_string(to) && !is_string(expr.ty) {
+                let message = format!("inconsistent types deduced for parameter ${}", place + 1);
+                return Err(Error::new(code::AMBIGUOUS_PARAMETER, message)
+                    .with_detail(format!("{} versus {to}", expr.ty)));
+            }
         }
         // A literal would be read afresh as each type that it is used as.
         self.needs_literals |= matches!(expr.op, Op::Parameter(place) if self.parameters[place] != to && self.inferred.contains(&place));

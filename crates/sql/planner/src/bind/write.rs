@@ -154,6 +154,7 @@ impl Binder<'_> {
                 }
                 _ => self.select(select)?,
             };
+            let query = self.compute_volatile_outputs(query);
             for (place, output) in places_for(query.outputs.len())?.into_iter().zip(query.outputs) {
                 check_assignable(&table.columns[place], overrides)?;
                 values[place] = self.assign(output.value, &table.columns[place])?;
@@ -167,11 +168,17 @@ impl Binder<'_> {
             if items.len() != places.len() {
                 return Err(syntax_error("VALUES lists must all be the same length"));
             }
-            let value = |(item, &place): (&ast::Node, &usize)| match item.node {
-                Some(Syntax::SetToDefault(_)) => Ok(values[place].clone()),
-                _ => self.assigned_value("VALUES", item, &table.columns[place], overrides),
+            // As in PostgreSQL, a column gives a parameter its type only once all of the row has been bound.
+            let given = |(item, &place): (&ast::Node, &usize)| match item.node {
+                Some(Syntax::SetToDefault(_)) => Ok(None),
+                _ => self.given_value("VALUES", item, &table.columns[place], overrides).map(Some),
             };
-            rows.push(items.iter().zip(&places).map(value).collect::<Result<Vec<_>>>()?);
+            let given = items.iter().zip(&places).map(given).collect::<Result<Vec<_>>>()?;
+            let value = |(given, &place): (Option<Expr>, &usize)| match given {
+                Some(given) => self.assign(given, &table.columns[place]),
+                None => Ok(values[place].clone()),
+            };
+            rows.push(given.into_iter().zip(&places).map(value).collect::<Result<Vec<_>>>()?);
         }
         if rows.len() == 1 {
             places.iter().zip(rows.remove(0)).for_each(|(&place, value)| values[place] = value);
@@ -186,7 +193,7 @@ impl Binder<'_> {
         Ok((Plan::leaf(Node::Values { rows, slots }), values))
     }
 
-    fn assigned_value(
+    fn given_value(
         &mut self,
         clause: &'static str,
         node: &ast::Node,
@@ -194,8 +201,7 @@ impl Binder<'_> {
         overrides: bool,
     ) -> Result<Expr> {
         check_assignable(column, overrides)?;
-        let value = self.scalar(clause, node)?;
-        self.assign(value, column)
+        self.scalar(clause, node)
     }
 
     fn on_conflict(
@@ -285,7 +291,7 @@ impl Binder<'_> {
         table: &Table,
         first: Slot,
     ) -> Result<Vec<(usize, Expr)>> {
-        let mut partly_assigned = Vec::new();
+        let (mut partly_assigned, mut uncoerced) = (Vec::new(), Vec::new());
         let (mut assignments, mut subquery_row) = (Vec::<(usize, Expr)>::new(), Vec::new());
         for target in targets {
             let target = unpack!(target, ResTarget)?;
@@ -319,6 +325,10 @@ impl Binder<'_> {
                     Some(Syntax::SubLink(link)) => {
                         if field == 0 {
                             subquery_row = self.row_subquery(link)?;
+                            let key =
+                                table.indexes[0].columns().into_iter().flatten().map(|place| first + place);
+                            let key: Vec<_> = key.collect();
+                            subquery_row.iter_mut().for_each(|it| super::volatile::once_for_each(it, &key));
                         }
                         let value = subquery_row
                             .get(field)
@@ -333,9 +343,20 @@ impl Binder<'_> {
             }
             let value = match node.node {
                 Some(Syntax::SetToDefault(_)) => self.default_value(table, column)?,
-                _ => self.assigned_value("UPDATE", node, column, false)?,
+                _ => {
+                    uncoerced.push(place);
+                    self.given_value("UPDATE", node, column, false)?
+                }
             };
             assignments.push((place, value));
+        }
+        for (place, value) in assignments.iter_mut().filter(|it| uncoerced.contains(&it.0)) {
+            *value =
+                self.assign(std::mem::replace(value, Expr::null(Type::UNKNOWN)), &table.columns[*place])?;
+        }
+        // PostgreSQL computes them in the order of the table's columns.
+        if assignments.iter().any(|(_, value)| value.is_volatile()) {
+            assignments.sort_by_key(|(place, _)| *place);
         }
         Ok(assignments)
     }

@@ -192,6 +192,8 @@ pub struct Subquery {
     pub plan: Plan,
     pub output: Expr,
     pub volatile: bool,
+    /// Although it is volatile, its answer holds until one of its arguments changes.
+    pub keeps_answer: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -394,21 +394,42 @@ impl Session {
         Ok(Completion { tag: if fetch.ismove { "MOVE" } else { "FETCH" }, rows: Some(count) })
     }
 
+    /// The schema that is named, or else the first of the search path, if it has a constraint of this name.
+    fn schema_of_constraint(
+        &self,
+        catalog: &catalog::Catalog,
+        written: &ast::RangeVar,
+    ) -> Result<Option<catalog::Oid>> {
+        let has_it = |schema: &catalog::Oid| {
+            let mut tables = governor::paced(catalog.tables()).filter(|table| table.schema == *schema);
+            tables.any(|table| table.constraint_names().any(|known| *known == written.relname))
+        };
+        if !written.schemaname.is_empty() {
+            return Ok(Some(catalog.schema_oid(&written.schemaname)?).filter(has_it));
+        }
+        let path = self.context.search_path();
+        let temporary =
+            catalog.temporary_schema.filter(|_| path.iter().all(|it| it != catalog::TEMPORARY_SCHEMA));
+        Ok(temporary.into_iter().chain(path.iter().filter_map(|it| catalog.schema_oid(it).ok())).find(has_it))
+    }
+
     async fn set_constraints(&mut self, set: &ast::ConstraintsSetStmt) -> Outcome<&'static str> {
         self.warn_outside_block("SET CONSTRAINTS");
         let transaction = self.preview_catalog().await?;
         let (catalog, mut modes) = (self.context.catalog(), Vec::new());
         for name in &set.constraints {
-            let name = &unpack!(name, RangeVar)?.relname;
-            if !catalog.tables().any(|table| table.constraint_names().any(|known| known == name)) {
+            let written = unpack!(name, RangeVar)?;
+            let name = &written.relname;
+            let Some(schema) = self.schema_of_constraint(&catalog, written)? else {
                 return Err(Error::new(
                     code::UNDEFINED_OBJECT,
                     format!("constraint \"{name}\" does not exist"),
                 )
                 .into());
-            }
+            };
             let keys = catalog
                 .tables()
+                .filter(|table| table.schema == schema)
                 .flat_map(|table| &table.foreign_keys)
                 .filter(|key| key.name == *name && key.deferrable);
             let known = modes.len();

@@ -62,3 +62,161 @@ DO $$ BEGIN UPDATE fans SET admitted = true WHERE has_room(); END $$;
 SELECT count(*) FROM fans WHERE admitted;
 --> count:int8
 --> 3
+
+-- A counting function in every position. Each query is followed by how often it has called it.
+CREATE SEQUENCE counter;
+--> CREATE SEQUENCE
+CREATE TABLE tally (n int);
+--> CREATE TABLE
+INSERT INTO tally VALUES (0);
+--> INSERT 0 1
+CREATE FUNCTION tick() RETURNS int LANGUAGE sql AS 'UPDATE tally SET n = n + 1 RETURNING n';
+--> CREATE FUNCTION
+CREATE FUNCTION ticks() RETURNS SETOF int LANGUAGE plpgsql AS $$ BEGIN RETURN NEXT tick(); RETURN NEXT 0; END $$;
+--> CREATE FUNCTION
+CREATE FUNCTION calls(query text) RETURNS int LANGUAGE plpgsql AS $$ BEGIN UPDATE tally SET n = 0; EXECUTE query; RETURN (SELECT n FROM tally); END $$;
+--> CREATE FUNCTION
+CREATE TABLE t (id int PRIMARY KEY, kind int, a int, b int);
+--> CREATE TABLE
+INSERT INTO t SELECT n, n / 3 FROM generate_series(1, 6) n;
+--> INSERT 0 6
+SELECT calls('SELECT tick(), tick() FROM t');
+--> calls:int4
+--> 12
+SELECT calls('SELECT DISTINCT tick(), tick() FROM t');
+--> calls:int4
+--> 12
+SELECT calls('SELECT tick(), tick() FROM t GROUP BY 1, 2');
+--> calls:int4
+--> 12
+SELECT calls('SELECT tick() FROM t ORDER BY tick()');
+--> calls:int4
+--> 6
+SELECT calls('SELECT tick() FROM t ORDER BY id LIMIT 2 OFFSET 1');
+--> calls:int4
+--> 3
+SELECT calls('SELECT id FROM (SELECT id, tick() FROM t) s');
+--> calls:int4
+--> 6
+SELECT calls('SELECT id, ticks() FROM t');
+--> calls:int4
+--> 6
+SELECT calls('SELECT ticks(), ticks()');
+--> calls:int4
+--> 2
+SELECT calls('SELECT ticks() ORDER BY ticks()');
+--> calls:int4
+--> 1
+SELECT calls('SELECT kind, ticks() FROM t GROUP BY kind');
+--> calls:int4
+--> 3
+SELECT calls('SELECT * FROM (SELECT id, ticks() FROM t) s JOIN t u ON u.kind = s.id');
+--> calls:int4
+--> 6
+SELECT calls('SELECT id, generate_series(0, 0 * tick()) FROM t');
+--> calls:int4
+--> 6
+SELECT calls('SELECT * FROM t, ticks()');
+--> calls:int4
+--> 1
+SELECT calls('SELECT n FROM t, LATERAL (SELECT tick() AS n, t.id) s');
+--> calls:int4
+--> 6
+SELECT calls('SELECT n FROM t LEFT JOIN LATERAL (SELECT tick() AS n, t.kind) s ON true');
+--> calls:int4
+--> 6
+SELECT calls('SELECT (SELECT tick()) FROM t');
+--> calls:int4
+--> 1
+SELECT calls('SELECT (SELECT tick() + kind) FROM t');
+--> calls:int4
+--> 6
+SELECT calls('SELECT (SELECT sum(u.id + (SELECT tick() + t.kind)) FROM t u) FROM t');
+--> calls:int4
+--> 6
+SELECT calls('SELECT (SELECT count(*) FROM t u WHERE u.id > (SELECT 0 * tick() * t.kind)) FROM t');
+--> calls:int4
+--> 6
+SELECT calls('SELECT s.* FROM t, LATERAL (SELECT (SELECT tick() + t.kind) FROM t u) s');
+--> calls:int4
+--> 6
+SELECT calls('WITH base AS MATERIALIZED (SELECT 1 AS n) SELECT (SELECT n + tick() FROM base) FROM t');
+--> calls:int4
+--> 1
+SELECT calls('WITH one AS (SELECT 1 AS n), two AS (SELECT n FROM one) SELECT id FROM t WHERE id + 0 IN (SELECT n + 0 * tick() FROM two)');
+--> calls:int4
+--> 1
+SELECT calls('SELECT (WITH once AS (SELECT tick() AS n) SELECT n + id FROM once) FROM t');
+--> calls:int4
+--> 1
+SELECT calls('SELECT (WITH each AS (SELECT tick() + kind AS n) SELECT n FROM each) FROM t');
+--> calls:int4
+--> 6
+SELECT calls('SELECT * FROM t, LATERAL (WITH once AS (SELECT tick() AS n) SELECT n + id FROM once) s');
+--> calls:int4
+--> 1
+SELECT calls('WITH once AS (SELECT tick()) SELECT * FROM once, once again, t');
+--> calls:int4
+--> 1
+SELECT calls('WITH unread AS (SELECT tick()) SELECT 1');
+--> calls:int4
+--> 0
+SELECT calls('WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 + (SELECT 0 * tick()) FROM r WHERE n < 4) TABLE r');
+--> calls:int4
+--> 1
+SELECT calls('SELECT sum(tick()), sum(tick()) FROM t');
+--> calls:int4
+--> 12
+SELECT calls('SELECT count(*) FILTER (WHERE tick() > 0), count(*) FILTER (WHERE tick() > 0) FROM t');
+--> calls:int4
+--> 12
+SELECT calls('SELECT kind FROM t GROUP BY kind HAVING tick() > 0');
+--> calls:int4
+--> 3
+SELECT calls('SELECT sum(tick()) OVER (ORDER BY id) FROM t');
+--> calls:int4
+--> 6
+SELECT calls('SELECT id FROM t WHERE tick() > 0 AND id < 3');
+--> calls:int4
+--> 2
+SELECT calls('SELECT tick() BETWEEN 0 AND 99, nullif(tick(), 0), coalesce(tick(), tick()), CASE tick() WHEN 0 THEN 1 WHEN -1 THEN 2 END');
+--> calls:int4
+--> 5
+SELECT calls('SELECT (id, id) = (SELECT id, id + 0 * tick()) FROM t');
+--> calls:int4
+--> 6
+SELECT calls('SELECT (id, id) < (SELECT id, id + 0 * tick()) FROM t');
+--> calls:int4
+--> 6
+SELECT calls('UPDATE t SET (a, b) = (SELECT tick(), kind)');
+--> calls:int4
+--> 6
+SELECT calls('UPDATE t SET (a, b) = (SELECT tick(), 1)');
+--> calls:int4
+--> 1
+SELECT calls('UPDATE t SET a = tick() RETURNING tick()');
+--> calls:int4
+--> 12
+SELECT calls('INSERT INTO t SELECT id FROM t ON CONFLICT (id) DO UPDATE SET (a, b) = (SELECT tick(), t.kind)');
+--> calls:int4
+--> 6
+SELECT calls('MERGE INTO t USING t u ON t.id = u.id WHEN MATCHED THEN UPDATE SET (a, b) = (SELECT tick(), u.kind)');
+--> calls:int4
+--> 6
+
+-- And in PostgreSQL's order.
+INSERT INTO t (b, a, id) SELECT nextval('counter'), currval('counter'), 7 RETURNING a, b;
+--> a:int4 | b:int4
+--> 1 | 1
+UPDATE t SET b = currval('counter'), a = nextval('counter') WHERE id = 7 RETURNING a, b;
+--> a:int4 | b:int4
+--> 2 | 2
+CREATE FUNCTION first_of_all() RETURNS int LANGUAGE plpgsql AS $$ DECLARE n int; BEGIN EXECUTE 'SELECT tick() FROM t' INTO n; GET DIAGNOSTICS n = ROW_COUNT; RETURN n; END $$;
+--> CREATE FUNCTION
+SELECT first_of_all();
+--> first_of_all:int4
+--> 7
+DO $$ DECLARE n int; BEGIN FOR n IN SELECT 1 / (g - 500) FROM generate_series(1, 1000) g LOOP EXIT; END LOOP; END $$;
+--> DO
+DO $$ DECLARE n int; BEGIN FOR n IN SELECT 1 / (g - 500) FROM generate_series(1, 1000) g LOOP END LOOP; END $$;
+--> ERROR 22012

@@ -84,17 +84,22 @@ impl Function {
 
     /// Which of a user's functions a call means, given the types that each would take its arguments as.
     /// `None` if it means a built-in function, or nothing at all.
+    /// The first few `signatures` may be `ahead_of_builtins` in the search path, and then hide their likes.
     pub fn choose(
         name: &str,
         with_builtins: bool,
         signatures: &[Vec<Type>],
+        ahead_of_builtins: usize,
         arguments: &[Type],
     ) -> Result<Option<usize>> {
         let stand_in = Body::Scalar(|_, _| unreachable!("a user's function has its body elsewhere"));
         let own: Vec<_> =
             signatures.iter().map(|it| Overload::new(it.clone(), Type::VOID, stand_in)).collect();
         let builtins = TABLE.0.get(name).filter(|_| with_builtins).into_iter().flatten();
-        let mut candidates: Vec<_> = builtins.filter(|overload| overload.takes(arguments.len())).collect();
+        let is_replaced =
+            |it: &Overload| signatures[..ahead_of_builtins].iter().any(|own| it.matches_exactly(own));
+        let mut candidates: Vec<_> =
+            builtins.filter(|it| it.takes(arguments.len()) && !is_replaced(it)).collect();
         let is_hidden =
             |own: &Overload| candidates.iter().any(|builtin| builtin.matches_exactly(&own.parameters));
         let visible: Vec<_> = governor::paced(&own).filter(|own| !is_hidden(own)).collect();

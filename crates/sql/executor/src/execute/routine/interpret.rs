@@ -25,6 +25,9 @@ pub enum Flow<'a> {
     Return,
 }
 
+/// PostgreSQL too may make so many of a loop's rows before its first round.
+const ROWS_AHEAD_OF_A_LOOP: usize = 10;
+
 /// What a loop has yet to go through.
 enum Rounds<'a> {
     While(Option<&'a Sql>),
@@ -38,6 +41,10 @@ enum Rounds<'a> {
         targets: &'a [Target],
         columns: std::rc::Rc<[OutputColumn]>,
         rows: std::vec::IntoIter<Vec<Value>>,
+        /// Comes in place of a further row.
+        error: Option<Error>,
+        /// Making the rows has had effects that PostgreSQL would put off until the loop came to them.
+        must_be_used: bool,
     },
 }
 
@@ -197,6 +204,8 @@ impl<'a> Activation<'a> {
                 flow => break flow,
             }
         };
+        let has_overrun = matches!(&rounds, Rounds::Rows { rows, must_be_used: true, .. } if rows.len() > 0);
+        refuse([(has_overrun, "leaving a loop early whose query calls a function that writes")])?;
         self.forget_beyond(outer);
         if !matches!(kind, Loop::While(_)) {
             self.set_found(has_run);
@@ -223,12 +232,14 @@ impl<'a> Activation<'a> {
                 Rounds::Count { next, last, step: if *reverse { -step } else { step } }
             }
             Loop::Rows { targets, query } => {
-                let Answer { columns, rows, .. } = self.run_query(query, Wanted::All).await?;
+                let Answer { columns, rows, error, has_side_effects, .. } =
+                    self.run_query(query, Wanted::AsFetched).await?;
                 let columns = columns.ok_or_else(returns_no_rows)?;
                 if rows.is_empty() {
                     self.assign_row(targets, &columns, Vec::new())?;
                 }
-                Rounds::Rows { targets, columns, rows: rows.into_iter() }
+                let must_be_used = has_side_effects && rows.len() > ROWS_AHEAD_OF_A_LOOP;
+                Rounds::Rows { targets, columns, rows: rows.into_iter(), error, must_be_used }
             }
             Loop::Elements { targets, array } => {
                 let Typed { value, ty } = self.evaluate(array).await?;
@@ -243,7 +254,7 @@ impl<'a> Activation<'a> {
                 refuse([(targets.len() > 1, "FOREACH with several variables")])?;
                 let rows: Vec<_> = array.elements().into_iter().map(|value| vec![value]).collect();
                 let columns = [OutputColumn::new("", element, NO_MODIFIER)].into();
-                Rounds::Rows { targets, columns, rows: rows.into_iter() }
+                Rounds::Rows { targets, columns, rows: rows.into_iter(), error: None, must_be_used: false }
             }
         })
     }
@@ -258,9 +269,10 @@ impl<'a> Activation<'a> {
                 *self.values.last_mut().expect("the loop has a counter") = number.into();
                 (*last - number) * step.signum() >= 0
             }
-            Rounds::Rows { targets, columns, rows } => {
-                rows.next().map(|row| self.assign_row(targets, columns, row)).transpose()?.is_some()
-            }
+            Rounds::Rows { targets, columns, rows, error, .. } => match rows.next() {
+                Some(row) => self.assign_row(targets, columns, row).map(|()| true)?,
+                None => error.take().map_or(Ok(false), Err)?,
+            },
         })
     }
 
@@ -270,8 +282,9 @@ impl<'a> Activation<'a> {
         let is_write =
             matches!(query, Query::Static(sql) if !matches!(sql.syntax, parser::Syntax::SelectStmt(_)));
         let takes_one = into.is_some_and(|into| into.strict || is_write);
-        let wanted = into.map_or(Wanted::None, |_| Wanted::First(1 + usize::from(takes_one)));
-        let Answer { columns, mut rows, count } = self.run_query(query, wanted).await?;
+        let so_many = if is_static { Wanted::First } else { Wanted::Kept };
+        let wanted = into.map_or(Wanted::None, |_| so_many(1 + usize::from(takes_one)));
+        let Answer { columns, mut rows, count, .. } = self.run_query(query, wanted).await?;
         self.note_count(count, is_static);
         match (into, columns) {
             (None, Some(_)) if is_static => {
@@ -298,7 +311,7 @@ impl<'a> Activation<'a> {
     }
 
     async fn return_query(&mut self, query: &Query) -> Outcome<()> {
-        let Answer { columns, rows, count } = self.run_query(query, Wanted::All).await?;
+        let Answer { columns, rows, count, .. } = self.run_query(query, Wanted::All).await?;
         let columns =
             columns.ok_or_else(|| syntax_error("the query of RETURN QUERY does not return tuples"))?;
         let mut given = columns.iter().map(|column| column.ty);

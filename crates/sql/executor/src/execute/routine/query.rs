@@ -24,6 +24,10 @@ pub struct Answer {
     pub rows: Vec<Vec<Value>>,
     /// How many rows it found or changed. `None` for a statement that is not about rows.
     pub count: Option<u64>,
+    /// For [`Wanted::AsFetched`]: what has gone wrong in making the next row.
+    pub error: Option<Error>,
+    /// It is a query, and its routines have written.
+    pub has_side_effects: bool,
 }
 
 /// How many of a statement's rows are of use.
@@ -32,6 +36,10 @@ pub enum Wanted {
     All,
     /// A query stops after so many. A write goes on to its end.
     First(usize),
+    /// It runs to its end, and so many are kept.
+    Kept(usize),
+    /// Those up to any that has a bad value, which matters only if the loop gets that far.
+    AsFetched,
     /// It runs to its end all the same.
     None,
 }
@@ -206,20 +214,39 @@ impl Activation<'_> {
             Some(Caller { execution: self.caller, is_volatile: self.code.routine.is_volatile() });
         let (mut cursor, mut memory) = (execution.start(), execution.reservation());
         let (mut rows, mut count) = (Vec::new(), 0);
-        while !(program.tag == "SELECT" && wanted == Wanted::First(count)) && cursor.next().await? {
-            let mut row = Vec::new();
-            execution.output(&mut row).await?;
-            count += 1;
-            if wanted == Wanted::All || matches!(wanted, Wanted::First(most) if count <= most) {
-                memory.add_row(&row)?;
-                rows.push(row);
+        let fetched: Outcome<()> = async {
+            while !(program.tag == "SELECT" && wanted == Wanted::First(count)) && cursor.next().await? {
+                let mut row = Vec::new();
+                execution.output(&mut row).await?;
+                count += 1;
+                let is_kept = match wanted {
+                    Wanted::All | Wanted::AsFetched => true,
+                    Wanted::First(most) | Wanted::Kept(most) => count <= most,
+                    Wanted::None => false,
+                };
+                if is_kept {
+                    memory.add_row(&row)?;
+                    rows.push(row);
+                }
             }
+            Ok(())
         }
+        .await;
+        let may_wait = |error: &Error| !program.writes && error.code.starts_with("22");
+        let error = match fetched {
+            Err(Failure::Sql(error))
+                if wanted == Wanted::AsFetched && !rows.is_empty() && may_wait(&error) =>
+            {
+                Some(error)
+            }
+            fetched => fetched.map(|()| None)?,
+        };
         drop(cursor);
         execution.finish().await?;
         transaction.end_inner_statement();
         let count = program.counts_rows().then_some(count as u64);
-        Ok(Answer { columns: program.columns.clone(), rows, count })
+        let has_side_effects = !program.changes_rows && execution.has_been_written_under();
+        Ok(Answer { columns: program.columns.clone(), rows, count, error, has_side_effects })
     }
 
     /// A change of schema or of a setting, which is the session's to make.

@@ -1,0 +1,87 @@
+//! How often a volatile expression runs.
+//!
+//! Invariant: it runs as often as in PostgreSQL, and in the same order. So no step may merge, copy, hoist or prune an
+//! expression that [is volatile](Expr::is_volatile), and each asks. Apart from that, the optimizer and the executor go by
+//! slots: what reads none that changes may be run once. This module turns "again for each row" into such a reading.
+
+use types::Type;
+
+use super::{Binder, Output, Query};
+use crate::plan::expression::{Expr, Op, Slot};
+use crate::plan::{Cte, Node, Plan};
+
+impl Binder<'_> {
+    /// `plan` as one piece, which joins do not take apart. It counts as reading the slots `reads`, and gives the slot
+    /// `run` a new value each time that it starts.
+    pub(super) fn sealed(&mut self, plan: Plan, reads: Vec<Slot>, run: Option<Slot>) -> Plan {
+        let generation = run.unwrap_or_else(|| self.new_slot("run"));
+        self.ctes.push(Cte::default());
+        plan.then(Node::With { cte: self.ctes.len() - 1, generation, reads, volatile: false })
+    }
+
+    /// Makes a volatile LATERAL subquery run for each outer row that it names, even in a column that nobody reads.
+    pub(super) fn keep_lateral(&mut self, mut plan: Plan) -> Plan {
+        let outer = if plan.is_volatile() { self.varying_slots(&mut plan, &[]) } else { Vec::new() };
+        if outer.is_empty() { plan } else { self.sealed(plan, outer, None) }
+    }
+
+    /// Joins the set-returning `calls` of a select list to its `rows`. Volatile ones are made again for each.
+    pub(super) fn expand_rows(&mut self, rows: Plan, mut calls: Plan) -> Plan {
+        let join = |rows: Plan, calls| rows.join(crate::plan::JoinKind::Inner, calls, Vec::new());
+        if !calls.is_volatile() {
+            return join(rows, calls);
+        }
+        let run = self.new_slot("run");
+        let (rows, calls) = (self.sealed(rows, Vec::new(), Some(run)), self.sealed(calls, vec![run], None));
+        self.sealed(join(rows, calls), Vec::new(), None)
+    }
+
+    /// The slots from outside that `plan` and `outputs` read, and whose values can change within a statement.
+    pub(super) fn varying_slots(&self, plan: &mut Plan, outputs: &[Expr]) -> Vec<Slot> {
+        let is_fixed = |slot: &Slot| self.cte_names.iter().any(|it| it.is_fixed && it.generation == *slot);
+        governor::paced(plan.free(outputs)).filter(|slot| !is_fixed(slot)).collect()
+    }
+
+    /// Makes a volatile subquery that uses no column of this level run once each time that the level's query does.
+    pub(super) fn once_for_each_run(&mut self, subquery: &mut Expr) {
+        let first_slot = self.level().first_slot;
+        if subquery.is_volatile() && !subquery.reads(|slot| slot >= first_slot) {
+            let run = self.level().run.unwrap_or_else(|| self.new_slot("run"));
+            self.level().run = Some(run);
+            once_for_each(subquery, &[run]);
+        }
+    }
+
+    /// Computes the volatile outputs from left to right, before whatever uses them.
+    pub(super) fn compute_volatile_outputs(&mut self, Query { plan, mut outputs }: Query) -> Query {
+        let mut projected = Vec::new();
+        for output in outputs.iter_mut().filter(|output| output.value.is_volatile()) {
+            let (slot, ty) = (self.slot_like(output), output.value.ty);
+            projected.push((slot, std::mem::replace(&mut output.value, Expr::slot(slot, ty))));
+        }
+        Query { plan: plan.project(projected), outputs }
+    }
+}
+
+/// Makes the volatile subqueries in `expr`, and their copies, share one answer for as long as `slots` keep their values.
+pub fn once_for_each(expr: &mut Expr, slots: &[Slot]) {
+    expr.rewrite(&mut |part| {
+        if let Op::Subquery(subquery) = &mut part.op
+            && subquery.volatile
+        {
+            subquery.keeps_answer = true;
+            part.arguments.extend(slots.iter().map(|&slot| Expr::slot(slot, Type::UNKNOWN)));
+        }
+    });
+}
+
+/// Keys that are equal are computed once, so this makes each volatile output unlike those before it.
+pub fn tell_apart(outputs: &mut [Output]) {
+    for place in 1..outputs.len() {
+        let (earlier, [Output { value, .. }, ..]) = outputs.split_at_mut(place) else { continue };
+        if value.is_volatile() && governor::paced(earlier.iter()).any(|it| it.value == *value) {
+            *value =
+                Expr::new(Op::Let, vec![Expr::constant(place as i64, Type::INT8), value.clone()], value.ty);
+        }
+    }
+}

@@ -1,0 +1,26 @@
+# A parameter that was used twice got a narrower type
+
+## How it showed
+
+`$1::timestamptz` lost its time, because `day = $1` in WHERE had made it a date.
+
+## Cause
+
+WHERE was bound before the select list, and each written value was coerced before the next was bound.
+
+## Fix
+
+Clauses are bound in PostgreSQL's order, and a row's values are coerced once all are bound. Two uses that deduce different types fail with
+42P08, unless one is a string.
+
+## Tests
+
+`a_parameter_gets_the_type_that_postgresql_gives_it.py` in `tests/bugs/queries`.
+
+## Attempts to break it
+
+None yet.
+
+## Cost
+
+None.

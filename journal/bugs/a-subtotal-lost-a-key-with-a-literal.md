@@ -1,0 +1,25 @@
+# A subtotal lost a key that had a literal
+
+## How it showed
+
+`to_char(day, 'YYYY-MM')` was NULL in its own subtotals.
+
+## Cause
+
+The select list's literal became a parameter and that of GROUP BY did not, so the two no longer matched.
+
+## Fix
+
+A statement with grouping sets keeps its literals.
+
+## Tests
+
+`subtotals_keep_a_key_that_has_a_literal.py` in `tests/bugs/queries`.
+
+## Attempts to break it
+
+None yet.
+
+## Cost
+
+Such a statement is planned for each of its texts.

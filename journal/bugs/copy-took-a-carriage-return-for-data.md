@@ -1,0 +1,26 @@
+# COPY took a carriage return for data
+
+## How it showed
+
+A file whose lines ended in one was loaded as no row, or as one.
+
+## Cause
+
+Only a newline ended a line.
+
+## Fix
+
+As in PostgreSQL, the first line decides whether lines end in a bare carriage return, and an unquoted ending of the other kind fails with
+22P04.
+
+## Tests
+
+`copy_reads_lines_that_end_in_a_carriage_return.py` in `tests/bugs/queries`.
+
+## Attempts to break it
+
+None yet.
+
+## Cost
+
+None.

@@ -1,0 +1,35 @@
+# Volatile expressions ran too often, too seldom or out of order
+
+## How it showed
+
+- `SET (a, b) = (SELECT * FROM charge(id))` charged twice, and so did `sum(charge(id))` under `ROLLUP`.
+- `IN (SELECT … FROM a_with_query ORDER BY random() LIMIT 3)` drew again for each row, and a WITH query within a subquery was computed again
+  for each.
+- A LATERAL subquery and a set-returning call gave all rows the same random values, and two calls under DISTINCT gave one value.
+- `currval` ran before the `nextval` that PostgreSQL runs first.
+
+## Cause
+
+The optimizer and the executor decide what to run again by the slots that it reads. For a volatile expression that is not the rule.
+
+## Fix
+
+`bind/volatile.rs` states the rule, and turns it into slots. A lateral subquery keeps its reading of the outer row. A select list's sets
+read a slot that changes with each row. A subquery keeps its answer for the row that it sets, or for the run of the query whose columns it
+does not use. A WITH query that uses no outer column counts as fixed. Equal volatile outputs are told apart, and written values are computed
+in PostgreSQL's order.
+
+Two cases are refused: a volatile argument of an aggregate with grouping sets, and ordering rows by a volatile column other than the last.
+
+## Tests
+
+`crates/sql/session/tests/scripts/volatile.sql` counts the calls of a function in 41 positions, against PostgreSQL's counts. Eight
+reproductions in `tests/bugs/queries`, such as `a_subquery_that_sets_several_columns_runs_once_for_a_row.py`.
+
+## Attempts to break it
+
+None yet.
+
+## Cost
+
+None.
