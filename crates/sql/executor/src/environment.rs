@@ -43,9 +43,17 @@ impl Environment for Context {
     }
 
     fn attributes(&self, ty: Type) -> Option<Vec<Attribute>> {
-        let attribute =
-            |it: &Column| Attribute { name: it.name.as_str().into(), ty: it.ty, modifier: it.modifier };
+        let attribute = |it: &Column| Attribute {
+            name: it.name.as_str().into(),
+            ty: it.ty,
+            modifier: it.modifier,
+            domain: it.domain,
+        };
         Some(self.catalog().get(ty.composite_id()?)?.fields()?.map(attribute).collect())
+    }
+
+    fn check_domain(&self, domain: Oid, value: &Value) -> Result<()> {
+        planner::bind::Binder::new(self, &self.catalog()).unrestricted().check_domain(domain, value)
     }
 
     fn object_name(&self, ty: Type, oid: u32) -> Option<String> {

@@ -13,6 +13,7 @@ impl Attribute {
     pub(crate) fn holding(&self, value: Value, environment: &dyn Environment) -> Result<Field> {
         let fit = Cast::find(self.ty, self.ty, Coercion::Assignment).expect("a type converts to itself");
         let value = fit.with_modifier(self.modifier).apply(value, environment)?;
+        self.domain.map_or(Ok(()), |domain| environment.check_domain(domain, &value))?;
         Ok(Field { name: self.name.clone(), ty: self.ty, value })
     }
 }
@@ -82,6 +83,7 @@ pub(crate) fn from_record(record: Value, cast: &Cast, environment: &dyn Environm
         let cast =
             Cast::find(given.ty, wanted.ty, cast.coercion.max(Coercion::Assignment)).ok_or_else(unfit)?;
         let value = cast.with_modifier(wanted.modifier).apply(given.value.clone(), environment)?;
+        wanted.domain.map_or(Ok(()), |domain| environment.check_domain(domain, &value))?;
         Ok(Field { name: wanted.name, ty: wanted.ty, value })
     };
     Value::new_record(record.record().iter().zip(attributes).map(field).collect::<Result<_>>()?)

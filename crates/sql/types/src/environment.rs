@@ -39,6 +39,12 @@ pub trait Environment {
     fn attributes(&self, _type: Type) -> Option<Vec<Attribute>> {
         None
     }
+
+    /// Fails unless `value` belongs to the domain with this oid.
+    fn check_domain(&self, _domain: u32, _value: &crate::Value) -> crate::Result<()> {
+        Ok(())
+    }
+
     /// The name that a `regclass`, `regtype` or the like prints as.
     fn object_name(&self, _type: Type, _oid: u32) -> Option<String> {
         None
@@ -88,6 +94,8 @@ pub struct Attribute {
     pub name: crate::Text,
     pub ty: Type,
     pub modifier: i32,
+    /// The oid of its domain, whose base type `ty` then is.
+    pub domain: Option<u32>,
 }
 /// An environment without a catalog, in UTC, where time stands still and randomness repeats.
 #[derive(Default)]

@@ -144,6 +144,11 @@ impl Environment for Detached {
     fn attributes(&self, _: Type) -> Option<Vec<crate::Attribute>> {
         self.guess(None)
     }
+
+    fn check_domain(&self, _: u32, _: &crate::Value) -> crate::Result<()> {
+        self.guess(Ok(()))
+    }
+
     fn object_name(&self, _: Type, _: u32) -> Option<String> {
         self.guess(None)
     }

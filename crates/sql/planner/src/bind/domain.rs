@@ -38,6 +38,17 @@ impl Binder<'_> {
         Ok(self.catalog.domains(found.map(Object::oid)).next())
     }
 
+    /// Tests a value that has entered `domain` where no plan could see it: in a variable, or in a row that has been read.
+    pub fn check_domain(&self, domain: Oid, value: &types::Value) -> Result<()> {
+        let Some(ty) = self.catalog.user_type(domain) else { return Ok(()) };
+        let test = match self.catalog.derived::<Expr>(domain) {
+            Some(test) => test,
+            None => Rc::new(self.enter_domain(Expr::slot(0, ty.ty()), Some(domain))?),
+        };
+        self.catalog.keep_derived(domain, test.clone());
+        test.compute(std::slice::from_ref(value), self.context).map(drop)
+    }
+
     /// `value`, which has the base type, as a value of `domain`.
     pub(super) fn enter_domain(&self, value: Expr, domain: Option<Oid>) -> Result<Expr> {
         let Some((outermost, _)) = self.catalog.domains(domain).next() else { return Ok(value) };

@@ -498,11 +498,16 @@ impl<'a> Binder<'a> {
             self.note_use(&pair);
             condition.push(self.operator("=", pair.clone())?);
             let ty = self.unify("JOIN/USING", pair.iter_mut().collect())?;
-            let value = match join.jointype() {
+            let has_one_domain = self.domain_of(&pair[0]) == self.domain_of(&pair[1]);
+            let mut value = match join.jointype() {
                 ast::JoinType::JoinFull => Expr::new(Op::Coalesce, pair, ty),
                 ast::JoinType::JoinRight => pair.remove(1),
                 _ => pair.remove(0),
             };
+            if !has_one_domain && self.domain_of(&value).is_some() {
+                let plain = self.try_coerce(value, ty, types::NO_MODIFIER, types::Coercion::Explicit)?;
+                value = plain.expect("a type converts to itself");
+            }
             columns.push(Output { name: name.clone(), value });
         }
         columns.extend(sides.into_iter().flatten().filter(|column| !using.contains(&column.name)));

@@ -75,6 +75,11 @@ impl Binder<'_> {
             let frame = binder.frame(&definition, &order, &keys)?;
             let slot = binder.new_slot(name);
             binder.derive_slot(slot, &arguments)?;
+            if let ("first_value" | "last_value" | "nth_value", _) | ("lag" | "lead", 1 | 2) =
+                (name, call.args.len())
+            {
+                binder.slots[slot].domain = binder.domain_of(&arguments[0]);
+            }
             let window = Window { partition, order, frame, function, arguments, filter, slot };
             binder.level().windows.push(PendingWindow { window, keys });
             Ok(Expr::slot(slot, ty))

@@ -54,10 +54,18 @@ impl<E: Environment + ?Sized> Environment for Pinned<'_, E> {
         Some(Rc::new(Enumeration { name: found.name.clone(), labels: found.labels().to_vec() }))
     }
 
+    fn check_domain(&self, domain: u32, value: &types::Value) -> types::Result<()> {
+        self.session.check_domain(domain, value)
+    }
+
     fn attributes(&self, ty: Type) -> Option<Vec<Attribute>> {
         let Some(catalog) = self.catalog else { return self.session.attributes(ty) };
-        let attribute =
-            |it: &Column| Attribute { name: it.name.as_str().into(), ty: it.ty, modifier: it.modifier };
+        let attribute = |it: &Column| Attribute {
+            name: it.name.as_str().into(),
+            ty: it.ty,
+            modifier: it.modifier,
+            domain: it.domain,
+        };
         Some(catalog.get(ty.composite_id()?)?.fields()?.map(attribute).collect())
     }
 }

@@ -167,8 +167,12 @@ fn shape(base: &Value, call: &Call) -> Result<Vec<Attribute>> {
     match (call.argument(0), base) {
         (ty, _) if ty.composite_id().is_some() => composite::attributes(ty, call.environment),
         (Type::RECORD, Value::Record(fields)) => {
-            let attribute =
-                |it: &Field| Attribute { name: it.name.clone(), ty: it.ty, modifier: crate::NO_MODIFIER };
+            let attribute = |it: &Field| Attribute {
+                name: it.name.clone(),
+                ty: it.ty,
+                modifier: crate::NO_MODIFIER,
+                domain: None,
+            };
             Ok(fields.iter().map(attribute).collect())
         }
         (Type::RECORD, _) => Err(Error::unsupported("populating a NULL of the type record")),

@@ -155,9 +155,10 @@ impl<'a> Activation<'a> {
 
     pub fn assign(&mut self, reference: Reference, given: Typed) -> Result<()> {
         let ((ty, modifier), context) = (self.scope().type_of(reference), self.caller.context);
+        let domain = self.scope().declaration(reference).domain;
         let (variable, old) = (&mut self.variables[reference.variable], &self.values[reference.variable]);
         let composite = given.ty.composite_id();
-        let value = convert(given, ty, modifier, context)?;
+        let value = in_domain(convert(given, ty, modifier, context)?, domain, context)?;
         let value = match (reference.field, &variable.fields, value) {
             (Some(place), Some(fields), value) => {
                 let mut row = if old.is_null() { vec![Value::Null; fields.len()] } else { values_of(old) };
@@ -287,11 +288,17 @@ fn values_of(record: &Value) -> Vec<Value> {
     record.record().iter().map(|field| field.value.clone()).collect()
 }
 
+fn in_domain(value: Value, domain: Option<catalog::Oid>, environment: &dyn Environment) -> Result<Value> {
+    domain.map_or(Ok(()), |domain| environment.check_domain(domain, &value)).map(|()| value)
+}
+
 /// Converts a record's fields, by position, to those that are `wanted`. Those left over become NULL.
 fn reshape(given: &[Field], wanted: &[OutputColumn], environment: &dyn Environment) -> Result<Value> {
     let value = |(place, field): (usize, &OutputColumn)| match given.get(place) {
         Some(Field { value, ty, .. }) => {
-            convert(Typed { value: value.clone(), ty: *ty }, field.ty, field.modifier, environment)
+            let value =
+                convert(Typed { value: value.clone(), ty: *ty }, field.ty, field.modifier, environment)?;
+            in_domain(value, field.domain, environment)
         }
         None => Ok(Value::Null),
     };
