@@ -19,7 +19,7 @@ only after the *indexed values*. A row whose primary key went from ahead of the 
 | **A writer checks a moved row while a build is under way** | One more state of a foreign key, and `VALIDATE CONSTRAINT` commits before it scans |
 
 These were weighed by argument: only the last was built. Its price is that the mover of a flawed row gets the error too, as it does
-during PostgreSQL's `CREATE INDEX CONCURRENTLY`. If a gateway dies while validating, that lasts until the next `VALIDATE CONSTRAINT` ends.
+during PostgreSQL's `CREATE INDEX CONCURRENTLY`. If a gateway dies while validating, that lasts until the validation's lease is reclaimed.
 A `CHECK` needed nothing, since every update tests the whole row, and nor did a plain index, whose entries hold the primary key.
 
 Asking what else may happen between two batches gave the rest.

@@ -33,7 +33,7 @@ end most long loads with "snapshot too old", after all the work. So the transact
 | The catalog's rows and names | The difference between the catalog then and now, by the rules of [independent changes](independent-changes-of-schema.md) |
 | That the table which it replaces is empty | It looks again |
 | Its lease | It looks again |
-| Parents of foreign keys, the source of a rewrite, any other writes | The checkers, as before |
+| Parents of foreign keys, the source of a rewrite, any other writes | The checkers, as before, or [storage](bugs/long-work-failed-without-a-rival.md) if they have forgotten |
 
 A plain load has nothing in the last line, and survives the loss of every checker.
 

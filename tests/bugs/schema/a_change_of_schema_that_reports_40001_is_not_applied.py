@@ -6,7 +6,6 @@ has committed, and takes that for a rival's doing. If the outage outlasts all tr
 where a client that retries as it is told would apply its USING twice.
 Fix: remember that a try's outcome was unknown, and then report success if the change is there, and 40003 if that cannot be found out.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long, depends on a race.
 from rig import *
 from _doubt import *

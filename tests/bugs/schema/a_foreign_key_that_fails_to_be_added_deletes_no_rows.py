@@ -5,7 +5,6 @@ A lone statement commits its foreign key as `Validity::Validating`, scans, and r
 that is reported as failed is half applied, and the rows do not come back. After a gateway's death that window lasts a minute. While a
 new key is being validated, a writer that would set off its action should wait, or be refused.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: depends on a race.
 from rig import *
 

@@ -7,7 +7,6 @@ its seat, and placement moves seats too. The new holder knows one second of the 
 table is enough, and so is one ordinary write of another table. So the longer a transaction is, the surer it is to fail, although
 docs/sql.md promises any size. Storage could vouch instead, from its change log or by comparing the two snapshots.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes gigabytes, depends on a race.
 from rig import *
 

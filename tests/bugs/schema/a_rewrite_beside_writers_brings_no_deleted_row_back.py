@@ -10,7 +10,6 @@ let it fail and be made again, or have it require the rows that it has read.
 Here the gateway is paused for two seconds, while rows are deleted and the checkers are restarted. About half of such pauses
 show it, so up to eight are made.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long, depends on a race.
 from rig import *
 

@@ -5,7 +5,6 @@ A batch of the copy loses to any write of a row that it copies, and is then made
 8,192 in all, so a hundred updates a second among those beat it 64 times running, and the rewrite is given up. Make the first batch
 small too. It shows in nearly every run.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: depends on a race.
 from rig import *
 

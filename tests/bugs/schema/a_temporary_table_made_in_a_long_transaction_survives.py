@@ -4,7 +4,6 @@ Every later statement gets 55000. `lease_part` (crates/sql/executor/src/services
 snapshot, and `renew` cannot see it until the commit. So it is born expired, and `reclaim_abandoned` takes it, without asking who holds
 it, unless the next renewal comes first. Date the lease at the commit. A lease lasts 300 s, so this takes nearly six minutes.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 from rig import *
 

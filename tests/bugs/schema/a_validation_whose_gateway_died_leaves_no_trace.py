@@ -3,7 +3,6 @@
 journal/builds-and-restores.md admits it. The key stays marked as being validated, and unlike a new constraint that mark has no lease (crates/sql/executor/src/ddl/task.rs, abandoned.rs).
 Fix: give a validation a lease too, and clear the mark when that is reclaimed, which is about a minute after the gateway is back.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 from rig import *
 from _scenes import until

@@ -4,7 +4,6 @@ The error's own hint says so too. `change_rows` (crates/sql/executor/src/execute
 outgrow `changed_bytes` in memory. New values and index entries do not count, so a backfill goes the ordinary way and fails. It should
 also give `Failure::TooManyRows` when the new rows or the write set outgrow the limit.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes gigabytes.
 from rig import *
 

@@ -6,7 +6,6 @@ drops them all and moves `start` up. Every older snapshot is then refused for an
 make new storage, so this comes round again and again. It fails the large transactions, rewrites and index builds that require their
 table, which docs/sql.md says fail only if that table is written. Drop the oldest floors, or those of emptied storage, and not all.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 from rig import *
 

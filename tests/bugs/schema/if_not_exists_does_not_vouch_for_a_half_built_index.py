@@ -6,7 +6,6 @@ on. In PostgreSQL the first statement would have rolled back, and the second wou
 (crates/sql/executor/src/ddl/constraint.rs) skips on the name alone. For an index that is not ready it should wait for the build,
 finish it, or fail.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 from rig import *
 

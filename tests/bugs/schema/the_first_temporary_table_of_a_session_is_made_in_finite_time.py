@@ -6,7 +6,6 @@ the table's name has the oid of the new temporary schema, which is another at ea
 
 Fix: name those locks without the new oid (or take none within a schema that is itself new), and bound the number of runs.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 from rig import *
 

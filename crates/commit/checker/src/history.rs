@@ -19,7 +19,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
 use std::rc::Rc;
 
-/// Past this many floors, all are merged into one.
+/// Past this many floors, those of each table are merged into one. Past this many of those, the older half go.
 const MAX_FLOORS: usize = limits::LONG_QUEUE;
 /// A turn forgets this many more changes than it recorded, at most. A bulk load's all grow old in
 /// the same epoch, and forgetting them at once would take long enough to lose the seat.
@@ -36,6 +36,9 @@ pub struct History {
     /// The newest change forgotten, by bucket and table. A busy table thus shortens the life of no
     /// transaction but those that use it.
     floors: BTreeMap<Prefix, Epoch>,
+    /// The same for all buckets of a table, once floors have been merged. Storage that is retired leaves its floors
+    /// behind, and must not make the snapshots of other tables too old.
+    table_floors: BTreeMap<u32, Epoch>,
     pub recent: Recent,
     highest_floor: Epoch,
     traces: Traces,
@@ -126,6 +129,7 @@ impl History {
             changes: VecDeque::new(),
             kept: 0,
             floors: BTreeMap::new(),
+            table_floors: BTreeMap::new(),
             recent: Recent::default(),
             highest_floor: start,
             traces: Traces::starting_after(start),
@@ -219,8 +223,7 @@ impl History {
         self.highest_floor = epoch;
         self.traces.leave(slot.hash, epoch, config.traces);
         if self.floors.len() > MAX_FLOORS {
-            self.floors.clear();
-            self.start = epoch;
+            self.merge_floors();
         }
         let mut record = slot.record.borrow_mut();
         assert!(epoch <= record.changed, "{:?} has lost its change at {epoch}", slot.key);
@@ -228,6 +231,18 @@ impl History {
             *record = Record::default();
         } else {
             record.tallies.iter_mut().for_each(|tally| tally.forget_through(epoch));
+        }
+    }
+
+    fn merge_floors(&mut self) {
+        for (prefix, floor) in std::mem::take(&mut self.floors) {
+            let merged = self.table_floors.entry(prefix.table()).or_default();
+            *merged = floor.max(*merged);
+        }
+        if self.table_floors.len() > MAX_FLOORS {
+            let mut floors: Vec<Epoch> = self.table_floors.values().copied().collect();
+            self.start = self.start.max(*floors.select_nth_unstable(MAX_FLOORS / 2).1);
+            self.table_floors.retain(|_, floor| *floor > self.start);
         }
     }
 
@@ -319,7 +334,33 @@ impl History {
     /// Whether every change after `snapshot` is remembered, for these tables.
     fn remembers(&self, tables: RangeInclusive<Prefix>, snapshot: Epoch) -> Result<(), Refusal> {
         let above = |(_, floor): (&Prefix, &Epoch)| *floor > snapshot;
-        let forgotten = snapshot < self.highest_floor && self.floors.range(tables).any(above);
+        let is_merged_above =
+            || self.table_floors.range(Prefix::tables_in(&tables)).any(|it| *it.1 > snapshot);
+        let forgotten = snapshot < self.highest_floor
+            && (self.floors.range(tables.clone()).any(above) || is_merged_above());
         if forgotten || snapshot < self.start { Err(Refusal::TooOld) } else { Ok(()) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use protocol::TableId;
+
+    #[test]
+    fn the_floors_of_many_tables_leave_an_idle_one_its_past() {
+        let (mut history, mut keys) = (History::starting_after(Epoch(1)), Keys::default());
+        let config = Config { max_history: 0, ..Config::default() };
+        let key = |bucket, table| Key::new(bucket, TableId(table), &[]);
+        for table in 100..400 {
+            let epoch = Epoch(table.into());
+            (0..=u8::MAX)
+                .for_each(|it| history.record(epoch, &keys.slot(&key(it, table)), Operation::Delete, 0));
+            history.advance(epoch);
+            history.forget_some(&config);
+        }
+        let remembers =
+            |table| history.remembers(Prefix::all_in(&KeyRange::with_prefix(key(7, table))), Epoch(2));
+        assert_eq!([99, 100, 399].map(|table| remembers(table).is_ok()), [true, false, false]);
     }
 }

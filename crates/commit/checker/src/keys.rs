@@ -56,6 +56,16 @@ impl Prefix {
         let stops_short = first < end && range.end.len() <= Key::PREFIX_LENGTH;
         first..=Prefix(end.0 - u64::from(stops_short))
     }
+
+    pub fn table(self) -> u32 {
+        self.0 as u32
+    }
+
+    /// The tables that some of these prefixes may be of.
+    pub fn tables_in(prefixes: &RangeInclusive<Prefix>) -> RangeInclusive<u32> {
+        let (first, last) = (prefixes.start(), prefixes.end());
+        if first.0 >> u32::BITS == last.0 >> u32::BITS { first.table()..=last.table() } else { 0..=u32::MAX }
+    }
 }
 
 /// A [`check::Footprint`] whose keys have been looked up.

@@ -8,6 +8,7 @@ pub(crate) mod buffer;
 mod long_holders;
 pub(crate) mod precision;
 mod read_committed;
+mod redefined;
 mod refresh;
 mod reread;
 mod row_sizes;
@@ -17,6 +18,7 @@ pub(crate) mod staged;
 mod summary;
 mod tentative;
 pub(crate) mod trail;
+mod vouching;
 
 use crate::admission::Class;
 use crate::admission::limiter::Permit;
@@ -30,6 +32,7 @@ use crate::read::prefetch::{self, Nearby};
 use crate::state::buffer::{Addition, Read, ReadSet, Target, Write, Writes};
 use crate::state::precision::Selection;
 use crate::state::read_committed::Statements;
+use crate::state::redefined::Redefined;
 use crate::state::row_sizes::RowSizes;
 use crate::state::schema::SchemaUse;
 use crate::state::short_read::ShortRead;
@@ -122,6 +125,7 @@ pub(crate) struct State {
     pub predictor: Predictor,
     pub trace: Trace,
     pub schema: SchemaUse,
+    redefined: Redefined,
     pub places: Places,
     pub skipping: Skipping,
     pub staged: Staged,
@@ -137,6 +141,14 @@ pub(crate) struct State {
 
 impl State {
     pub fn note(&mut self, reading: Reading, target: impl FnOnce() -> Target) {
+        if self.redefined.is_empty() {
+            self.note_as_asked(reading, target);
+        } else if let Some(target) = self.note_if_redefined(reading, target()) {
+            self.note_as_asked(reading, || target);
+        }
+    }
+
+    fn note_as_asked(&mut self, reading: Reading, target: impl FnOnce() -> Target) {
         let (columns, required) = match reading {
             Reading::Required(columns) => (columns, true),
             Reading::Schema => return,
@@ -311,6 +323,7 @@ impl Transaction {
         (state.statement_reads, state.statement_writes) = (state.reads.mark(), state.writes.mark());
         state.short_read = Some(ShortRead::begin(self.database.now()));
         state.statements.begin();
+        state.schema.idle_catch_ups = 0;
         self.settle_places(&mut state);
     }
 

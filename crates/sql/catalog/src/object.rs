@@ -472,6 +472,13 @@ impl Column {
     }
 }
 
+impl ForeignKey {
+    /// Whether the statement that adds it is still checking the old rows, and may yet fail and take it away.
+    pub fn is_tentative(&self) -> bool {
+        self.validity == Validity::Validating(self.oid)
+    }
+}
+
 impl Index {
     pub fn is_unique(&self) -> bool {
         self.kind != IndexKind::Plain

@@ -58,7 +58,9 @@ impl Services {
         let (now, leases) = listed.await?;
         for (key, terms) in leases.iter().filter_map(|(key, row)| Some((key, Terms::decode(row)?))) {
             let has_missed_renewal = terms.expires < now.after(self.bulk.lease - self.renewal_interval());
-            if is_over(&terms, now) {
+            if terms.expires == leases::UNDATED && !self.is_held_by_nobody(key).await {
+                _ = self.aside(async |transaction| self.renew(transaction, key).await).await;
+            } else if is_over(&terms, now) {
                 _ = self.reclaim(key, is_over).await;
             } else if has_missed_renewal && self.is_held_by_nobody(key).await {
                 _ = self.reclaim(key, |_, _| true).await;

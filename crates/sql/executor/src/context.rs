@@ -111,8 +111,8 @@ pub struct Revocable {
 pub struct Staged {
     /// The storage that it has brought into the catalog, and which no other transaction can know of.
     pub(crate) own_storage: Vec<Oid>,
-    /// The tables that it has created.
-    pub(crate) own_tables: Vec<Oid>,
+    /// The objects that it has created.
+    pub(crate) own_objects: BTreeSet<Oid>,
     /// On the part of its own storage whose rows have been committed ahead of the transaction.
     pub(crate) leases: Vec<Rc<Lease>>,
     /// The storage that its loads have replaced because it was empty.

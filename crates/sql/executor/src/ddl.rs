@@ -7,6 +7,7 @@
 
 mod access;
 mod alter;
+mod conclusion;
 mod constraint;
 mod database;
 mod defaults;
@@ -28,17 +29,19 @@ mod temporary;
 mod text;
 mod trigger;
 mod user_type;
+mod widening;
 
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
-use catalog::{Catalog, Object, Oid, Privileges, TEMPORARY_SCHEMA, Table, undefined_relation};
+use catalog::{Catalog, Object, Oid, Privileges, TEMPORARY_SCHEMA, Table, Validity, undefined_relation};
 use parser::{Name, Syntax, ast, refuse, required, unpack, unsupported};
 use planner::bind::Binder;
-use protocol::{HashSet, Key};
+use protocol::{HashSet, Key, TableId};
 use transaction::{Transaction, Wait};
 use types::{Error, Result, code};
 
+pub use self::constraint::await_namesake;
 pub use self::table::create_table_as;
 pub use self::task::Task;
 pub(crate) use self::task::check_loaded_rows;
@@ -128,6 +131,9 @@ pub async fn run(
         Syntax::CreateStmt(create) => editor.create_table(create)?,
         Syntax::IndexStmt(index) => {
             require_alone(is_alone || !index.concurrent, "CREATE INDEX CONCURRENTLY")?;
+            if index.if_not_exists {
+                editor.require_namesake_finished(index)?;
+            }
             editor.online = is_alone;
             editor.create_index(index)?
         }
@@ -171,10 +177,11 @@ pub async fn run(
     };
     context.check_writable(tag)?;
     let unfinished = if editor.online { editor.tasks.pop() } else { None };
+    let before = context.catalog();
     editor.publish().await?;
     editor.check_new_body()?;
     let Some(task) = unfinished else { return Ok((tag, None)) };
-    let lease = match task.lease_purpose(context.database) {
+    let lease = match task.lease_purpose(&before, &editor.catalog) {
         Some(purpose) => Some(context.services.lease_part(transaction, purpose).await?),
         None => None,
     };
@@ -197,7 +204,7 @@ pub(crate) fn adopt_new_storage(
 }
 
 /// Removes an index, a constraint or a successor from the `catalog` of the transaction's snapshot, if its build did not finish.
-/// A temporary schema is never finished.
+/// A temporary schema is never finished. The part may also be a spell of validation, which is then ended.
 pub(crate) fn remove_if_unfinished(transaction: &Transaction, catalog: &Catalog, part: Part) -> Outcome<()> {
     if catalog.is_temporary(part.oid) {
         return temporary::remove_schema(transaction, catalog, part.oid);
@@ -205,6 +212,7 @@ pub(crate) fn remove_if_unfinished(transaction: &Transaction, catalog: &Catalog,
     let Some(Object::Table(table)) = catalog.get(part.table) else { return Ok(()) };
     let mut table = Table::clone(table);
     task::mark_done(&mut table, part.oid);
+    task::stop_validating(&mut table, |key| key.validity == Validity::Validating(part.oid));
     table.successor.take_if(|successor| successor.oid == part.oid);
     if table == **catalog.table(part.table) {
         return Ok(());
@@ -229,8 +237,8 @@ fn make_current(context: &Context, mut catalog: Catalog) {
     let state = &mut *context.state.borrow_mut();
     let known: HashSet<Oid> = state.catalog.storages().collect();
     state.staged.own_storage.extend(catalog.storages().filter(|storage| !known.contains(storage)));
-    let tables = catalog.tables().map(|table| table.oid);
-    state.staged.own_tables.extend(tables.filter(|&table| state.catalog.get(table).is_none()));
+    let objects = catalog.objects().map(Object::oid);
+    state.staged.own_objects.extend(objects.filter(|&oid| state.catalog.get(oid).is_none()));
     catalog.is_private = true;
     state.catalog = Rc::new(catalog);
 }
@@ -309,8 +317,27 @@ impl<'a> Editor<'a> {
         for &table in difference.redefined.iter().filter(is_table).filter(|_| self.context.locks_keys()) {
             table_locks::lock(self.context, self.transaction, table, Mode::AccessExclusiveLock, wait).await?;
         }
-        difference.lock(self.transaction, is_superuser, wait).await?;
+        let is_own = |oid: Oid| {
+            self.catalog.exists(oid) && !before.exists(oid)
+                || self.context.state.borrow().staged.own_objects.contains(&oid)
+        };
+        difference.lock(self.transaction, is_superuser, is_own, wait).await?;
+        difference
+            .redefined
+            .iter()
+            .filter(is_table)
+            .for_each(|&oid| self.require_reads_of(before.table(oid)));
         difference.write(self.transaction)
+    }
+
+    /// Keeps a write of `table` from falling between what the transaction reads there and its change of the table.
+    fn require_reads_of(&self, table: &Table) {
+        let own_storage = &self.context.state.borrow().staged.own_storage;
+        let storages = table.indexes.iter().map(|index| index.storage);
+        let shared: Vec<_> = storages.filter(|it| !own_storage.contains(it)).map(TableId).collect();
+        if !shared.is_empty() && !self.catalog.is_temporary(table.schema) {
+            self.transaction.require_reads_of(TableId(table.oid), &shared);
+        }
     }
 
     fn find(&self, name: Name) -> Option<&Object> {

@@ -49,7 +49,8 @@ use transaction::Transaction;
 use types::Value;
 
 pub use apply::{
-    Change, Changes, apply, complete_row, duplicate_in_new_index, duplicate_key, unique_violation,
+    Change, Changes, apply, complete_copy, complete_row, complete_update, duplicate_in_new_index,
+    duplicate_key, unique_violation,
 };
 pub use foreign::{Validation, check_deferred, verify};
 pub use memory::Reservation;

@@ -18,8 +18,10 @@ pub enum Failure {
     CounterMatters,
     /// A routine's change of schema has had to wait for oids. Undo that change alone, and make it again.
     OidsReserved,
-    /// An UPDATE or a DELETE would not fit in one commit, and has changed nothing yet. Run it as a rewrite of its table.
+    /// An UPDATE or a DELETE would not fit in one commit. Undo it, and run it as a rewrite of its table.
     TooManyRows,
+    /// A statement has been planned again before doing anything, and its literals now have other types. Read them afresh.
+    LiteralsOutdated,
 }
 
 impl From<Error> for Failure {
@@ -53,6 +55,14 @@ impl Failure {
     /// Whether the transaction may have committed.
     pub fn is_in_doubt(&self) -> bool {
         matches!(self, Failure::Transaction(error) if **error == transaction::Error::OutcomeUnknown)
+    }
+
+    /// Whether a statement has more rows, or more index entries for them, than one commit holds.
+    pub fn is_too_many_rows(&self) -> bool {
+        match self {
+            Failure::Transaction(error) => **error == transaction::Error::TOO_MANY_WRITES,
+            other => matches!(other, Failure::TooManyRows),
+        }
     }
 
     pub fn is_lock_not_available(&self) -> bool {

@@ -20,8 +20,8 @@ use protocol::{Key, KeyRange, TableId};
 use transaction::{Reading, Transaction, Wait};
 use types::Value;
 
-pub use self::commit::commit;
 pub(crate) use self::commit::explain_loss;
+pub use self::commit::{commit, may_catch_up};
 pub use self::rewrite::rewrite_table;
 pub use self::spill::Spill;
 use crate::context::Context;

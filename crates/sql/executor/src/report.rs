@@ -16,6 +16,7 @@ impl Failure {
             Failure::Sql(error) => return error,
             Failure::Transaction(cause) => *cause,
             Failure::OidsReserved => unreachable!("whoever runs a routine's change of schema runs it again"),
+            Failure::LiteralsOutdated => Cause::SchemaChanged,
             Failure::TooManyRows => Cause::TOO_MANY_WRITES,
             Failure::CounterMatters => unreachable!("a plan without deltas has no counters"),
         };

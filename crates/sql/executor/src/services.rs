@@ -182,7 +182,15 @@ impl Services {
     }
 
     /// Runs `work` in a transaction of its own, as often as it takes to get past its rivals.
-    pub async fn aside<T>(&self, mut work: impl AsyncFnMut(&Transaction) -> Outcome<T>) -> Outcome<T> {
+    pub async fn aside<T>(&self, work: impl AsyncFnMut(&Transaction) -> Outcome<T>) -> Outcome<T> {
+        self.aside_noting_doubt(work, &mut false).await
+    }
+
+    async fn aside_noting_doubt<T>(
+        &self,
+        mut work: impl AsyncFnMut(&Transaction) -> Outcome<T>,
+        is_in_doubt: &mut bool,
+    ) -> Outcome<T> {
         let mut attempt = 0;
         loop {
             let transaction = self.database.begin_errand();
@@ -193,6 +201,7 @@ impl Services {
                     Ok(result) => match transaction.commit().await {
                         // 40003 would say that the client's own transaction may have committed.
                         Err(transaction::Error::OutcomeUnknown) => {
+                            *is_in_doubt = true;
                             break Err(transaction::Error::Unavailable("a commit").into());
                         }
                         committed => break committed.map(|_| result).map_err(Into::into),
@@ -208,17 +217,23 @@ impl Services {
     }
 
     /// As [`Self::aside`], for long work that a slow moment should not throw away.
-    pub(crate) async fn patiently<T>(
+    pub(crate) async fn patiently<T>(&self, work: impl AsyncFnMut(&Transaction) -> Outcome<T>) -> Outcome<T> {
+        self.patiently_noting_doubt(work, &mut false).await
+    }
+
+    /// The same, and it sets `is_in_doubt` if a try that has failed may have committed all the same.
+    pub(crate) async fn patiently_noting_doubt<T>(
         &self,
         mut work: impl AsyncFnMut(&Transaction) -> Outcome<T>,
+        is_in_doubt: &mut bool,
     ) -> Outcome<T> {
         for _ in 0..TIMEOUTS {
-            match self.aside(&mut work).await {
+            match self.aside_noting_doubt(&mut work, is_in_doubt).await {
                 Err(failure) if failure.is_timeout() => self.database.sleep(Duration::from_millis(100)).await,
                 done => return done,
             }
         }
-        self.aside(work).await
+        self.aside_noting_doubt(work, is_in_doubt).await
     }
 
     /// Waits before another attempt, unless there have been enough.

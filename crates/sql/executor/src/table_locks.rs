@@ -78,7 +78,7 @@ pub(crate) async fn lock(
     wait: Wait,
 ) -> Outcome<()> {
     // Nobody else can know of it. And a routine that creates it would, when run again, have another to lock.
-    if context.state.borrow().staged.own_tables.contains(&table) {
+    if context.state.borrow().staged.own_objects.contains(&table) {
         return Ok(());
     }
     let one = |users| vec![key(table, users, own_stripe(context))];

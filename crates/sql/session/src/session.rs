@@ -98,6 +98,8 @@ pub(crate) struct Prepared {
     settings: Rc<Settings>,
     /// It has yet to be planned at a snapshot, and `parameters` are only those that the client declared.
     is_deferred: bool,
+    /// For a template: the types that its literals have been read as. A plan that wants others cannot use the values.
+    literal_types: Vec<Type>,
 }
 
 impl Prepared {
@@ -321,6 +323,9 @@ impl Session {
                         self.begin_limits();
                     }
                 }
+                (Err(Failure::LiteralsOutdated), _) => {
+                    (statements, prepared, parameters) = Box::pin(self.read_script(text)).await?;
+                }
                 (Err(failure), &Some((first, position, ref beginning)))
                     if (failure.is_conflict()
                         || failure.is_timeout() && statement.can_wait() && attempt < TIMEOUTS)
@@ -379,7 +384,14 @@ impl Session {
         statement.iter().try_for_each(|statement| self.check_not_failed(statement))?;
         check_room(self.prepared.len(), "prepared statements")?;
         let settings = self.context.settings().clone();
-        let mut prepared = Prepared { statement, parameters, columns: None, settings, is_deferred: false };
+        let mut prepared = Prepared {
+            statement,
+            parameters,
+            columns: None,
+            settings,
+            is_deferred: false,
+            literal_types: Vec::new(),
+        };
         // A statement that others on this thread have just planned is known to be sound. It then needs no
         // snapshot until it is used, which saves the round trip to get one.
         prepared.is_deferred = may_defer
@@ -414,7 +426,15 @@ impl Session {
             columns = self.result_columns(statement, columns);
         }
         let (statement, settings) = (prepared.statement.clone(), prepared.settings.clone());
-        Ok(Prepared { statement, parameters, columns, settings, is_deferred: false }.shared())
+        Ok(Prepared {
+            statement,
+            parameters,
+            columns,
+            settings,
+            is_deferred: false,
+            literal_types: Vec::new(),
+        }
+        .shared())
     }
 
     async fn planned(&mut self, name: &str) -> Outcome<Rc<Prepared>> {

@@ -84,7 +84,7 @@ fn a_copy_of_a_template_has_its_rows_and_rules_and_then_goes_its_own_way() {
     assert_eq!(world.ask(&mut stranger, "CREATE DATABASE stolen TEMPLATE model"), "ERROR 42501");
     assert_eq!(world.ask(&mut founder, "CREATE DATABASE copy TEMPLATE model"), "CREATE DATABASE");
     world.ask(&mut model, "DELETE FROM seats");
-    assert_eq!(world.ask(&mut founder, "DROP DATABASE model"), "DROP DATABASE");
+    assert_eq!(world.ask(&mut founder, "DROP DATABASE model WITH (FORCE)"), "DROP DATABASE");
 
     let mut copy = world.connect_to("copy", "ledgerline").unwrap();
     for (statement, answer) in [

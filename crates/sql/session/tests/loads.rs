@@ -736,3 +736,66 @@ fn a_rewrite_beside_a_writer_that_meets_a_bad_row_leaves_the_table_as_it_was() {
         check(&mut world, &mut writer, &[(DIFFERENCES, "0")]);
     }
 }
+
+#[test]
+fn a_copied_table_outlasts_the_checkers_unless_it_is_written() {
+    for (deed, outcome) in
+        [("SELECT 1", "COMMIT"), ("UPDATE t SET sold = 1", "ERROR 40001"), ("DELETE FROM t", "ERROR 40001")]
+    {
+        let (mut world, mut loader, mut other) = start();
+        run(&mut world, &mut other, "INSERT INTO t VALUES (0); CREATE TABLE totals AS SELECT 0 AS n");
+        run(
+            &mut world,
+            &mut loader,
+            &format!("BEGIN; UPDATE totals SET n = n + 1; {}", in_pieces(INSERT_PIECE)),
+        );
+        run(&mut world, &mut other, deed);
+        world.cluster.block_on(other.wait(1_200));
+        world.cluster.restart(Role::Checker);
+        world.cluster.block_on(other.wait(1_200));
+        let total = if outcome == "COMMIT" { "1" } else { "0" };
+        check(&mut world, &mut loader, &[("COMMIT", outcome), ("TABLE totals", total)]);
+    }
+}
+
+#[test]
+fn the_delta_of_a_load_passes_those_of_others() {
+    let (mut world, mut loader, mut other) = start();
+    let count = "UPDATE totals SET n = n + 1 WHERE id = 1";
+    run(
+        &mut world,
+        &mut other,
+        "CREATE TABLE totals (id int PRIMARY KEY, n int); INSERT INTO totals VALUES (1, 0)",
+    );
+    run(&mut world, &mut loader, &format!("BEGIN; {LOAD}; {count}"));
+    run(&mut world, &mut other, count);
+    check(&mut world, &mut loader, &[("COMMIT", "COMMIT"), ("SELECT n FROM totals", "2")]);
+}
+
+#[test]
+fn an_update_whose_new_rows_are_too_large_rewrites_its_table() {
+    let (mut world, mut loader, _) = start();
+    run(&mut world, &mut loader, "CREATE TABLE w AS SELECT n, '' AS body FROM generate_series(1, 20) n");
+    let before = count_keys(&mut world);
+    check(&mut world, &mut loader, &[("BEGIN; UPDATE w SET body = repeat('x', 2000)", "BEGIN; UPDATE 20")]);
+    assert!(count_keys(&mut world) >= before + 20, "the rows are staged");
+    check(&mut world, &mut loader, &[("COMMIT", "COMMIT"), ("SELECT sum(length(body)) FROM w", "40000")]);
+}
+
+#[test]
+fn a_rewrite_gets_past_a_writer_of_its_first_rows() {
+    let (mut world, mut alterer, mut writer) = start_with_twins("PRIMARY KEY");
+    let has_ended = std::cell::Cell::new(false);
+    let altering = async {
+        let answer = alterer.ask("ALTER TABLE w ALTER n TYPE text").await;
+        has_ended.set(true);
+        answer
+    };
+    let writing = async {
+        for id in (1..=1000).take_while(|_| !has_ended.get()) {
+            writer.ask(&format!("UPDATE w SET n = n WHERE id = {id}")).await;
+        }
+        has_ended.get()
+    };
+    assert_eq!(world.cluster.block_on(join(altering, writing)), ("ALTER TABLE".into(), true));
+}

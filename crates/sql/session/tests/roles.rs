@@ -187,7 +187,7 @@ fn databases_share_nothing_but_roles() {
         clerk: DROP DATABASE shop                                       => denied
         manager@shop: DROP DATABASE shop                                => ERROR 55006
         manager@shop: BEGIN; INSERT INTO wallets VALUES (8)             => BEGIN; INSERT 0 1
-        manager: DROP DATABASE shop                                     => DROP DATABASE
+        manager: DROP DATABASE shop WITH (FORCE)                        => DROP DATABASE
         manager@shop: COMMIT                                            => ERROR 40001
         manager: CREATE DATABASE shop                                   => CREATE DATABASE
         manager@shop: SELECT 1                                          => ERROR 3D000
@@ -306,7 +306,7 @@ fn the_founder_owns_only_what_it_has_made_or_been_given() {
         root:    CREATE DATABASE copy TEMPLATE shop                     => CREATE DATABASE
         root@copy: SELECT DISTINCT relowner FROM pg_class UNION SELECT nspowner FROM pg_namespace UNION SELECT datdba FROM pg_database UNION SELECT typowner FROM pg_type => 10
         clerk:   BEGIN; SELECT count(*) FROM wallets                    => BEGIN; count:int8; 1
-        root:    DROP DATABASE copy                                     => DROP DATABASE
+        root:    DROP DATABASE copy WITH (FORCE)                        => DROP DATABASE
         root:    DROP VIEW total                                        => DROP VIEW
         clerk:   CREATE TABLE notes ()                                  => CREATE TABLE
         root:    ALTER TABLE wallets OWNER TO manager                   => ALTER TABLE

@@ -315,7 +315,7 @@ fn nothing_is_created_in_a_database_that_is_dropped() {
         let mut admin = world.set_up("CREATE DATABASE doomed");
         let mut inside = world.connect_to("doomed", "ledgerline").unwrap();
         world.ask(&mut inside, "BEGIN; SELECT 1");
-        assert_eq!(world.ask(&mut admin, "DROP DATABASE doomed"), "DROP DATABASE");
+        assert_eq!(world.ask(&mut admin, "DROP DATABASE doomed WITH (FORCE)"), "DROP DATABASE");
         assert_eq!(world.ask(&mut inside, &format!("{create}; COMMIT")), "ERROR 3D000");
     }
 }

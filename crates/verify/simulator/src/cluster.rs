@@ -100,6 +100,11 @@ impl Cluster {
         self.plan.topology.nodes_in(role).for_each(|node| self.world.pause(node, true));
     }
 
+    /// Lets the nodes in `role` go on after a [pause](Self::pause).
+    pub fn resume(&mut self, role: Role) {
+        self.plan.topology.nodes_in(role).for_each(|node| self.world.pause(node, false));
+    }
+
     /// Kills every node in `role`, and starts it again.
     pub fn restart(&mut self, role: Role) {
         for node in self.topology().nodes_in(role) {

@@ -365,6 +365,13 @@ impl ReadSet {
         }
     }
 
+    /// Has some reads that were made validated at every isolation level.
+    pub fn require(&mut self, is_meant: impl Fn(&Read) -> bool) {
+        for read in self.reads.iter_mut().filter(|read| is_meant(read)) {
+            (read.required, read.selection) = (true, None);
+        }
+    }
+
     pub fn give_up(&mut self) {
         self.incomplete = true;
     }

@@ -19,7 +19,7 @@ use protocol::{Epoch, Key, KeyRange, limits};
 use std::time::Duration;
 
 /// Bounds the rows that are in memory at once.
-const COMPARED_AT_ONCE: usize = limits::KEYS_PER_TURN;
+pub(super) const COMPARED_AT_ONCE: usize = limits::KEYS_PER_TURN;
 
 /// How the transaction depends on one key.
 #[derive(Clone, Copy)]
@@ -63,7 +63,10 @@ impl Transaction {
         let is_of_range = |read: &&Read| matches!(read.target, Target::Range(_));
         let ranges: Vec<Read> = self.state().reads.iter().filter(is_of_range).cloned().collect();
         for reads in ranges.chunks(COMPARED_AT_ONCE.isqrt()) {
-            try_join_all(reads.iter().map(|read| compare_range(read, &before, &after))).await?;
+            try_join_all(
+                reads.iter().map(|read| compare_range(read, &before, &after, |_| Error::SnapshotTooOld)),
+            )
+            .await?;
         }
         self.state().move_snapshot(new_snapshot);
         self.database.count(|counters| counters.rereads += 1);
@@ -72,7 +75,13 @@ impl Transaction {
 }
 
 /// Fails unless the `read` of a range, such as the source of an `INSERT … SELECT`, goes the same in both transactions.
-async fn compare_range(read: &Read, before: &Transaction, after: &Transaction) -> Result<()> {
+/// `difference` makes the error, of a key where it does not.
+pub(super) async fn compare_range(
+    read: &Read,
+    before: &Transaction,
+    after: &Transaction,
+    difference: fn(Key) -> Error,
+) -> Result<()> {
     // A filter may have looked at any column.
     let columns = if read.selection.is_some() { Columns::ALL } else { read.columns };
     let first_page = async |reader: &Transaction, range: KeyRange| {
@@ -90,12 +99,12 @@ async fn compare_range(read: &Read, before: &Transaction, after: &Transaction) -
                 let same = old_rows
                     .next()
                     .filter(|old| old.0 == *key && seen(&old.1, columns).eq(seen(row, columns)));
-                same.ok_or(Error::SnapshotTooOld)?;
+                same.ok_or_else(|| difference(key.clone()))?;
             }
             unseen = new.rest;
         }
-        if old_rows.next().is_some() {
-            return Err(Error::SnapshotTooOld);
+        if let Some((key, _)) = old_rows.next() {
+            return Err(difference(key.clone()));
         }
         rest = old.rest;
     }

@@ -16,6 +16,9 @@ use protocol::{Epoch, Key, TableId};
 use smallvec::SmallVec;
 use std::time::Duration;
 
+/// A routine that makes up a new name each time would otherwise be run again without end.
+const MOST_IDLE_CATCH_UPS: u32 = 3;
+
 /// What a transaction assumes about the schema.
 #[derive(Default)]
 pub(crate) struct SchemaUse {
@@ -26,6 +29,8 @@ pub(crate) struct SchemaUse {
     is_outdated: bool,
     /// The transaction has written to the catalog.
     pub has_own_changes: bool,
+    /// How often the statement has been run again by [`Transaction::catch_up_with_schema`] without getting a newer schema.
+    pub idle_catch_ups: u32,
 }
 
 /// A table whose definition the transaction has used.
@@ -92,6 +97,11 @@ impl Transaction {
         (0..=u8::MAX).for_each(|bucket| state.writes.touch(&guard_key(bucket, table)));
     }
 
+    /// Whether it has written to the catalog, even if that has been undone.
+    pub fn has_changed_schema(&self) -> bool {
+        self.state().schema.has_own_changes
+    }
+
     /// Gives every gateway a new schema version, and conflicts with nobody, since the keys that it touches
     /// are named after this transaction. Must go with any other write to the catalog, after the snapshot.
     pub fn announce_schema(&self) {
@@ -111,14 +121,19 @@ impl Transaction {
         let (latest, _) = self.database.fresh_epoch(Duration::ZERO).await?;
         let age = latest.since(self.snapshot().await?);
         let has_aged = self.state().is_first_statement() && age > self.database.config().ask_again_after;
-        if !has_aged && self.schema_version().await? == self.database.schema_log(|log| log.version(latest)) {
+        let is_current = self.schema_version().await? == self.database.schema_log(|log| log.version(latest));
+        // The commit finds out if the change is outdated.
+        if is_current && !has_aged || self.state().schema.idle_catch_ups >= MOST_IDLE_CATCH_UPS {
             return Ok(());
         }
         let rerun = self.restart_statement();
-        match self.move_for_rerun(Key::default(), latest).await {
-            Ok(()) | Err(Error::Conflict(_) | Error::SchemaChanged | Error::SnapshotTooOld) => Err(rerun),
-            Err(error) => Err(error),
-        }
+        let is_idle = match self.move_for_rerun(Key::default(), latest).await {
+            Ok(()) => is_current,
+            Err(Error::Conflict(_) | Error::SchemaChanged | Error::SnapshotTooOld) => true,
+            Err(error) => return Err(error),
+        };
+        self.state().schema.idle_catch_ups += u32::from(is_idle);
+        Err(rerun)
     }
 
     /// Fails if a table that the transaction has used changed between `from` and `to`.

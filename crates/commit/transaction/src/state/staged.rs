@@ -6,9 +6,10 @@
 //! Invariant: if the transaction can still commit, a staged table has not changed since the epoch at which it was last
 //! adopted. So it is read at that epoch, whatever the snapshot, and needs neither locks nor a checker's word.
 
-use super::Target;
 use super::buffer::{Read, Write};
-use crate::{Error, Isolation, Result, Transaction};
+use super::{Savepoint, Target};
+use crate::commit::machine::Validation;
+use crate::{Error, Result, Transaction};
 use protocol::message::check::{Counter, Footprint, RangeRead, Refusal};
 use protocol::message::read::Lookup;
 use protocol::row::Columns;
@@ -18,7 +19,11 @@ use std::time::Duration;
 
 /// The staged tables of one transaction.
 #[derive(Default)]
-pub(crate) struct Staged(BTreeMap<TableId, Adoption>);
+pub(crate) struct Staged {
+    adopted: BTreeMap<TableId, Adoption>,
+    /// For each table that is being copied, the epoch up to which [`Transaction::check_table`] has looked.
+    watched: BTreeMap<TableId, Epoch>,
+}
 
 struct Adoption {
     /// All of the table's rows were there at this epoch.
@@ -30,7 +35,11 @@ struct Adoption {
 impl Staged {
     #[inline]
     fn epoch_of(&self, key: &Key) -> Option<Epoch> {
-        if self.0.is_empty() { None } else { self.0.get(&key.table()?).map(|adoption| adoption.epoch) }
+        if self.adopted.is_empty() {
+            None
+        } else {
+            self.adopted.get(&key.table()?).map(|adoption| adoption.epoch)
+        }
     }
 
     #[inline]
@@ -108,7 +117,7 @@ impl Transaction {
     /// From now on, reads of `table` find what was committed to it by `epoch`. Nobody else may know its id.
     pub fn adopt(&self, table: TableId, epoch: Epoch) {
         let adoption = Adoption { epoch, _reader: self.database.begin_reading_at(epoch) };
-        self.state().staged.0.insert(table, adoption);
+        self.state().staged.adopted.insert(table, adoption);
     }
 
     /// The commit fails, at any isolation level, if any key of `table` is written first.
@@ -116,16 +125,17 @@ impl Transaction {
         buckets_of(table).for_each(|range| self.require_range(range));
     }
 
-    /// Fails now if a commit that [requires](Self::require_table) `table` is sure to, which spares the rest of a long copy.
+    /// Fails if `table` has been written since the last call, which spares the rest of a long copy. A commit that
+    /// [requires](Self::require_table) it would fail too. What the checkers do not know of is left for that to find.
     pub async fn check_table(&self, table: TableId) -> Result<()> {
-        let (from, topology) = (self.snapshot().await?, self.database.seated_topology().await?);
+        let (snapshot, topology) = (self.snapshot().await?, self.database.seated_topology().await?);
         let (to, _) = self.database.fresh_epoch(Duration::ZERO).await?;
+        let from = self.state().staged.watched.insert(table, to).map_or(snapshot, |last| last.max(snapshot));
         let reads: Vec<_> =
             buckets_of(table).map(|it| Read::new(Target::Range(it), Columns::ALL, true)).collect();
         let footprints = self.state().footprints_since(from, Vec::new(), &reads, &topology);
         match self.database.confirm_footprints(footprints, to).await {
             Err(Refusal::Changed(key)) => Err(Error::Conflict(key)),
-            Err(Refusal::TooOld) => Err(Error::SnapshotTooOld),
             _ => Ok(()),
         }
     }
@@ -140,6 +150,12 @@ impl Transaction {
         let state = self.state();
         let changed = state.writes.iter().filter(|(_, it)| !matches!(it, Write::Touch | Write::SharedTouch));
         changed.map(|(key, _)| key).filter(|key| is_in(key, tables)).cloned().collect()
+    }
+
+    /// Whether it has changed a row of `table` since `savepoint`.
+    pub fn has_changed_since(&self, savepoint: Savepoint, table: TableId) -> bool {
+        let changes = |write: &Write| !matches!(write, Write::Touch | Write::SharedTouch);
+        self.state().writes.since(savepoint.writes).any(|(key, write)| is_in(key, &[table]) && changes(write))
     }
 
     /// Takes the reads and writes of these tables out of the transaction, once staged rows have taken their place.
@@ -162,26 +178,30 @@ impl Transaction {
     /// transaction that has adopted any, and no statement may follow it.
     ///
     /// This checks up to `to` just what the commit would have checked, and the commit then checks from there.
-    /// Checkers are asked only about what is not `known`. So a load that depends on nothing else survives their
-    /// forgetting and their failures, however long it has taken.
+    /// Checkers are asked only about what is not `known`, and [storage](super::vouching) if they have forgotten. So
+    /// work that has no rival survives their forgetting and their failures, however long it has taken.
     pub async fn catch_up(&self, to: Epoch, mut known: KnownChanges) -> Result<()> {
         let (from, config) = (self.snapshot().await?, self.database.config());
-        let is_serializable = self.state().isolation == Isolation::Serializable;
         self.check_guards(from, to)?;
-        known.tables.extend(self.state().staged.0.keys().chain([&TableId::SCHEMA]));
-        let give_up = self.database.now() + config.commit_patience;
+        known.tables.extend(self.state().staged.adopted.keys().chain([&TableId::SCHEMA]));
+        let (mut validation, give_up) =
+            (self.state().validation(), self.database.now() + config.commit_patience);
         loop {
             let topology = self.database.seated_topology().await?;
-            let mut footprints = self.state().earlier_footprints(&topology);
-            footprints.extend(self.state().footprints(&topology, is_serializable, config));
-            footprints
-                .iter_mut()
-                .try_for_each(|(_, it)| known.settle(it))
-                .map_err(|_| Error::SchemaChanged)?;
-            match self.database.confirm_footprints(footprints, to).await {
+            let unsettled = || {
+                let mut footprints = self.state().earlier_footprints(&topology);
+                footprints.extend(self.state().footprints(&topology, validation.covers_reads(), config));
+                let settled = footprints.iter_mut().try_for_each(|(_, it)| known.settle(it));
+                settled.map(|()| footprints).map_err(|_| Error::SchemaChanged)
+            };
+            match self.database.confirm_footprints(unsettled()?, to).await {
                 Ok(()) => break,
+                // As in the commit: snapshot isolation allows a stale read, at the price of exclusive deltas.
+                Err(Refusal::Changed(_) | Refusal::TooOld) if validation == Validation::ReadsIfUnchanged => {
+                    validation = Validation::Writes
+                }
                 Err(Refusal::Changed(key)) => return Err(Error::changed(key)),
-                Err(Refusal::TooOld) => return Err(Error::SnapshotTooOld),
+                Err(Refusal::TooOld) => break Box::pin(self.compare_footprints(&unsettled()?, to)).await?,
                 Err(_) if self.database.now() >= give_up => return Err(Error::Unavailable("a checker")),
                 Err(_) => self.database.sleep(config.ask_again_after).await,
             }
@@ -197,7 +217,7 @@ impl Transaction {
         for (key, counters) in Vec::from_iter(staged_deltas) {
             state.writes.rebase(&key, counters);
         }
-        if !is_serializable {
+        if !validation.covers_reads() {
             // Its reads may be stale by now, so the commit must not take them to be valid.
             state.reads.give_up();
         }

@@ -1,26 +1,41 @@
 //! ALTER TABLE.
+//!
+//! Invariant: a statement rewrites its table at most once, after all of its commands. So every new value is computed
+//! from the row as it was before the statement, as in PostgreSQL.
 
+use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use catalog::{Check, Column, Generated, IndexKind, Table, Validity};
-use parser::{Name, ast, expression_text, refuse, required, syntax_error, unpack, unsupported};
+use parser::{Name, ast, refuse, required, syntax_error, unpack, unsupported};
 use planner::expression::Expr;
-use types::{Error, Result, Type, Value, code};
+use planner::plan::Layout;
+use types::{Error, Result, Value, code};
 
 use super::constraint::{add_check, check_key_types};
 use super::table::identity_kind;
 use super::task::Task;
 use super::text::draft;
+use super::widening::{keeps_every_value, keeps_keys_and_checks};
 use super::{Editor, check_storage_options};
 use crate::execute::carried_values;
 use crate::failure::Outcome;
-use crate::system::mentions;
 
-/// For a command that has the rows rewritten: the columns that change, computed from the old row.
-type Rewrite = Option<Vec<(usize, Expr)>>;
+/// What the commands of one statement mean for the rows that its table has.
+struct Alteration {
+    /// The table before the statement.
+    old: Rc<Layout>,
+    /// By place, the columns that are added or retyped, each computed from the old row.
+    values: BTreeMap<usize, Expr>,
+    /// The places of those whose values cannot be told from the cells that are stored.
+    recomputed: Vec<usize>,
+}
 
-/// Times are kept in microseconds.
-const MOST_FRACTIONAL_DIGITS: i32 = 6;
+impl Alteration {
+    fn retyped(&self) -> impl Iterator<Item = usize> {
+        self.values.keys().copied().filter(|&place| place < self.old.width())
+    }
+}
 
 impl Editor<'_> {
     pub(super) async fn alter_table(
@@ -42,53 +57,96 @@ impl Editor<'_> {
             .map(|command| Ok(&**unpack!(command, AlterTableCmd)?))
             .collect::<Result<Vec<_>>>()?;
         commands.sort_by_key(|command| turn(command));
-        check_retypings_are_apart(&commands)?;
-        for command in commands {
-            // Each command sees the rows as the last left them.
-            self.publish().await?;
-            if let Some(owner) = &command.newowner {
-                self.change_relation_owner(Name::of(relation), owner)?;
-                continue;
-            }
+        let (changes, owners) = commands.split_at(commands.partition_point(|it| it.newowner.is_none()));
+        if !changes.is_empty() {
             refuse([(
                 alter.objtype() != ast::ObjectType::ObjectTable,
                 "this change of an index, view or sequence",
             )])?;
-            let mut table = self.own_table(relation)?;
-            self.online = is_alone
-                && alter.cmds.len() == 1
-                && matches!(
-                    command.subtype(),
-                    ast::AlterTableType::AtAddConstraint
-                        | ast::AlterTableType::AtValidateConstraint
-                        | ast::AlterTableType::AtSetNotNull
-                );
-            let old = self.binder().layout(self.catalog.table(table.oid))?;
-            let rewrite = self.command(&mut table, command)?;
-            if let Some(changed) =
-                rewrite.or((table.indexes[0].oid != old.table.indexes[0].oid).then(Vec::new))
-            {
-                let mut values = carried_values(&self.binder(), &old.table, &table)?;
-                changed.into_iter().for_each(|(place, value)| values[place] = value);
-                table.indexes.iter_mut().for_each(|index| index.storage = self.catalog.allocate_oid());
-                table.columns.iter_mut().for_each(|column| column.missing = None);
-                // Writing the rows afresh fills every index, and tests all but foreign keys.
-                self.tasks.retain(|task| matches!(task, Task::Validate { .. }));
-                self.online = false;
-                if is_alone
-                    && alter.cmds.len() == 1
-                    && self.rewrite_online(alter, command, &old, &mut table)?
-                {
-                    continue;
-                }
-                self.tasks.insert(0, Task::Rewrite { old, values });
-            }
-            self.catalog.put(table);
+            self.change_table(alter, changes, is_alone && commands.len() == 1)?;
+        }
+        for owner in owners.iter().flat_map(|command| &command.newowner) {
+            // The other commands are authorized while the table is still its owner's.
+            self.publish().await?;
+            self.change_relation_owner(Name::of(relation), owner)?;
         }
         Ok(super::rename::tag(alter.objtype()))
     }
 
-    fn command(&mut self, table: &mut Table, command: &ast::AlterTableCmd) -> Result<Rewrite> {
+    /// `is_alone` if there is one command, and no other statement in the transaction.
+    fn change_table(
+        &mut self,
+        alter: &ast::AlterTableStmt,
+        commands: &[&ast::AlterTableCmd],
+        is_alone: bool,
+    ) -> Result<()> {
+        use ast::AlterTableType::*;
+        let oid = self.own_table(required(&alter.relation)?)?.oid;
+        self.online = is_alone
+            && matches!(commands[0].subtype(), AtAddConstraint | AtValidateConstraint | AtSetNotNull);
+        let old = self.binder().layout(self.catalog.table(oid))?;
+        let mut alteration = Alteration { old, values: BTreeMap::new(), recomputed: Vec::new() };
+        for command in commands {
+            let mut table = Table::clone(self.catalog.table(oid));
+            self.command(&mut table, command, &mut alteration)?;
+            self.catalog.put(table);
+        }
+        self.review_foreign_keys(&alteration)?;
+        if !self.needs_rewrite(&alteration)? {
+            return Ok(());
+        }
+        let (Alteration { old, values: changed, .. }, mut table) =
+            (alteration, Table::clone(self.catalog.table(oid)));
+        let mut values = carried_values(&self.binder(), &old.table, &table)?;
+        changed.into_iter().for_each(|(place, value)| values[place] = value);
+        table.indexes.iter_mut().for_each(|index| index.storage = self.catalog.allocate_oid());
+        table.columns.iter_mut().for_each(|column| column.missing = None);
+        // Writing the rows afresh fills every index, and tests all but foreign keys.
+        self.tasks.retain(|task| matches!(task, Task::Validate { .. }));
+        self.online = false;
+        if !(is_alone && self.rewrite_online(alter, commands[0], &old, &mut table)?) {
+            self.tasks.insert(0, Task::Rewrite { old, values });
+            self.catalog.put(table);
+        }
+        Ok(())
+    }
+
+    /// False only if the rows and index entries that are stored are right for the table as it is now.
+    fn needs_rewrite(&self, alteration: &Alteration) -> Result<bool> {
+        let (old, new) = (&alteration.old, self.catalog.table(alteration.old.table.oid));
+        if !alteration.recomputed.is_empty() || new.indexes[0].oid != old.table.indexes[0].oid {
+            return Ok(true);
+        }
+        Ok(alteration.retyped().next().is_some() && !keeps_keys_and_checks(old, &*self.binder().layout(new)?))
+    }
+
+    /// Sees that the foreign keys at either end of a retyped column still hold. One statement may retype both ends.
+    fn review_foreign_keys(&mut self, alteration: &Alteration) -> Result<()> {
+        let (oid, retyped) = (alteration.old.table.oid, Vec::from_iter(alteration.retyped()));
+        for child in self.catalog.tables() {
+            for key in &child.foreign_keys {
+                let joins = |place: &usize| {
+                    child.oid == oid && key.columns.contains(place)
+                        || key.parent == oid && key.parent_columns.contains(place)
+                };
+                if retyped.iter().any(joins) {
+                    check_key_types(child, key, self.catalog.table(key.parent))?;
+                }
+                // A validation that is under way has passed some rows by their old values.
+                if key.validity != Validity::NotValid && alteration.recomputed.iter().any(joins) {
+                    self.tasks.push(Task::Validate { table: child.oid, constraint: key.oid, is_new: false });
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn command(
+        &mut self,
+        table: &mut Table,
+        command: &ast::AlterTableCmd,
+        alteration: &mut Alteration,
+    ) -> Result<()> {
         use ast::AlterTableType::*;
         let (definition, cascade) =
             (|| required(&command.def), command.behavior() == ast::DropBehavior::DropCascade);
@@ -104,7 +162,7 @@ impl Editor<'_> {
             AtAddColumn => {
                 let definition = unpack!(definition()?, ColumnDef)?;
                 match super::table::check_column_is_new(table, &definition.colname) {
-                    Ok(()) => return self.append_column(table, definition),
+                    Ok(()) => self.append_column(table, definition, alteration)?,
                     Err(exists) => skip(exists)?,
                 }
             }
@@ -121,6 +179,10 @@ impl Editor<'_> {
                 let constraint = constraint_oid(table, &command.name)?;
                 if table.indexes.iter().any(|index| index.oid == constraint) {
                     return Err(super::wrong_kind(Name::bare(&command.name), "check or foreign key"));
+                }
+                // Its own statement may yet fail, and would then take it away again.
+                if table.foreign_keys.iter().any(|key| key.oid == constraint && key.is_tentative()) {
+                    return Err(super::task::unfinished(&command.name));
                 }
                 if !self.online {
                     super::task::mark_done(table, constraint);
@@ -148,11 +210,8 @@ impl Editor<'_> {
             AtClusterOn if table.index_names().any(|name| name == command.name) => {}
             AtAlterConstraint => alter_deferral(table, unpack!(definition()?, AtalterConstraint)?)?,
             AtAlterColumnType => {
-                return self.change_type(
-                    table,
-                    table.place_of(&command.name)?,
-                    unpack!(definition()?, ColumnDef)?,
-                );
+                let place = table.place_of(&command.name)?;
+                self.change_type(table, place, unpack!(definition()?, ColumnDef)?, alteration)?;
             }
             AtEnableTrig | AtDisableTrig | AtEnableTrigAll | AtDisableTrigAll | AtEnableTrigUser
             | AtDisableTrigUser => {
@@ -169,11 +228,16 @@ impl Editor<'_> {
                 )));
             }
         }
-        Ok(None)
+        Ok(())
     }
 
     /// Old rows are left alone if they would all get the same value.
-    fn append_column(&mut self, table: &mut Table, definition: &ast::ColumnDef) -> Result<Rewrite> {
+    fn append_column(
+        &mut self,
+        table: &mut Table,
+        definition: &ast::ColumnDef,
+        alteration: &mut Alteration,
+    ) -> Result<()> {
         let (place, constraints) = (table.columns.len(), self.add_column(table, definition)?);
         let default = self.binder().default_value(table, &table.columns[place])?;
         let varies =
@@ -186,7 +250,10 @@ impl Editor<'_> {
             self.tasks.push(Task::NotNull { table: table.oid, column: place, stand_in: None });
         }
         constraints.iter().try_for_each(|constraint| self.add_constraint(table, constraint, false))?;
-        Ok(varies.then(Vec::new))
+        // A later command may give the column another default, which is not for the old rows.
+        alteration.values.insert(place, if varies { default } else { Expr::constant(value, default.ty) });
+        alteration.recomputed.extend(varies.then_some(place));
+        Ok(())
     }
 
     fn alter_column(&mut self, table: &mut Table, place: usize, command: &ast::AlterTableCmd) -> Result<()> {
@@ -252,23 +319,25 @@ impl Editor<'_> {
         table: &mut Table,
         place: usize,
         definition: &ast::ColumnDef,
-    ) -> Result<Rewrite> {
+        alteration: &mut Alteration,
+    ) -> Result<()> {
         refuse([(
             !self.views_using(table.oid, Some(place)).is_empty(),
             "altering the type of a column that a view uses",
         )])?;
-        let generated = &self.binder().layout(self.catalog.table(table.oid))?.generated;
-        let is_generated = table.columns[place].generated == Generated::Stored;
+        let is_generated = |place: usize| table.columns[place].generated == Generated::Stored;
+        let mut generated = alteration.old.generated.iter().filter(|(own, _)| is_generated(*own));
         refuse([
+            (alteration.values.contains_key(&place), "altering the type of a column twice in one statement"),
             (
-                generated.iter().any(|(_, value)| value.reads(|slot| slot == place)),
+                generated.any(|(_, value)| value.reads(|slot| slot == place)),
                 "altering the type of a column that a generated column uses",
             ),
-            (is_generated && definition.raw_default.is_some(), "USING for a generated column"),
+            (is_generated(place) && definition.raw_default.is_some(), "USING for a generated column"),
         ])?;
         let Column { ty, modifier, domain, collation, .. } =
             self.declared_column(&table.columns[place].name, &definition.type_name, &definition.coll_clause)?;
-        let mut binder = self.binder().over_table(table);
+        let mut binder = self.binder().over_table(&alteration.old.table);
         let old = table.columns[place].clone();
         let value = match &definition.raw_default {
             Some(using) => binder.stored_expression("transform expression", &draft(using)?)?,
@@ -279,30 +348,15 @@ impl Editor<'_> {
         }
         (table.columns[place].ty, table.columns[place].modifier) = (ty, modifier);
         let value = binder.assign(value, &table.columns[place])?;
-        let is_widened = value.arguments.first().and_then(Expr::as_slot) == Some(place)
-            && matches!(value.op, planner::expression::Op::Cast(_))
-            && holds_every_value(&table.columns[place], &old);
+        if !keeps_every_value(&value, place, &old, &table.columns[place]) {
+            alteration.recomputed.push(place);
+        }
+        alteration.values.insert(place, value);
         if old.is_identity() {
             self.retype_sequences(table, place)?;
         }
         (table.columns[place].domain, table.columns[place].collation) = (domain, collation);
-        self.copy_domain_checks(table, place)?;
-        // Another collation gives the column's indexes other keys.
-        let is_unchanged = (value.as_slot() == Some(place) || is_widened) && collation == old.collation;
-        let this = Rc::new(table.clone());
-        let current = |oid| if oid == this.oid { &this } else { self.catalog.table(oid) };
-        let own = this.foreign_keys.iter().filter(|key| key.columns.contains(&place)).map(|key| (&this, key));
-        let others =
-            self.catalog.references_to(this.oid).filter(|(_, key)| key.parent_columns.contains(&place));
-        for (child, key) in own.chain(others) {
-            check_key_types(current(child.oid), key, current(key.parent))?;
-            self.tasks.extend((!is_unchanged).then_some(Task::Validate {
-                table: child.oid,
-                constraint: key.oid,
-                is_new: false,
-            }));
-        }
-        Ok((!is_unchanged).then(|| vec![(place, value)]))
+        self.copy_domain_checks(table, place)
     }
 }
 
@@ -314,45 +368,18 @@ fn alter_deferral(table: &mut Table, alter: &ast::AtAlterConstraint) -> Result<(
     (key.deferrable, key.initially_deferred) = (alter.deferrable, alter.initdeferred);
     Ok(())
 }
-/// Whether each value that `old` can hold is stored just the same in `new`, and means the same there.
-fn holds_every_value(new: &Column, old: &Column) -> bool {
-    let ((new_size, new_scale), (old_size, old_scale)) =
-        (new.ty.unpack(new.modifier), old.ty.unpack(old.modifier));
-    let is_no_smaller = new_size.is_none() || old_size.is_some() && old_size <= new_size;
-    match new.ty {
-        _ if new.ty != old.ty => false,
-        Type::VARCHAR => is_no_smaller,
-        Type::NUMERIC => is_no_smaller && (new_size.is_none() || new_scale == old_scale),
-        Type::TIME | Type::TIMESTAMP | Type::TIMESTAMPTZ => {
-            is_no_smaller || new_size == Some(MOST_FRACTIONAL_DIGITS)
-        }
-        _ => false,
-    }
-}
 
 /// PostgreSQL runs a statement's commands in this order, whichever they are written in.
 fn turn(command: &ast::AlterTableCmd) -> u8 {
     use ast::AlterTableType::*;
     match command.subtype() {
+        _ if command.newowner.is_some() => 4,
         AtDropColumn | AtDropConstraint | AtDropNotNull | AtDropIdentity => 0,
         AtColumnDefault if command.def.is_none() => 0,
         AtAlterColumnType => 1,
         AtAddColumn => 2,
         _ => 3,
     }
-}
-
-/// PostgreSQL computes all of them from the old row, and we one after another.
-fn check_retypings_are_apart(commands: &[&ast::AlterTableCmd]) -> Result<()> {
-    let mut retyped = Vec::new();
-    for command in commands.iter().filter(|it| it.subtype() == ast::AlterTableType::AtAlterColumnType) {
-        let using = unpack!(required(&command.def)?, ColumnDef)?.raw_default.as_deref().map(expression_text);
-        let read = mentions(&using.transpose()?.unwrap_or_default()).columns;
-        let overlaps = read.iter().chain([&command.name]).any(|column| retyped.contains(&column));
-        refuse([(overlaps, "reading a column whose type the same statement alters")])?;
-        retyped.push(&command.name);
-    }
-    Ok(())
 }
 
 pub fn constraint_oid(table: &Table, name: &str) -> Result<u32> {

@@ -1,18 +1,24 @@
 //! Indexes and constraints.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use catalog::{
-    Check, ForeignKey, Index, IndexKey, IndexKind, IndexMethod, KeySource, ReferentialAction, Table, Validity,
+    Catalog, Check, ForeignKey, Index, IndexKey, IndexKind, IndexMethod, KeySource, Object, Oid,
+    ReferentialAction, Table, Validity,
 };
 use parser::{Name, Syntax, ast, refuse, required, strings, unpack, unsupported};
 use planner::bind::{check_distinct, collation_named, column_name, nulls_first};
 use planner::plan::Slots;
 use types::{Cast, Coercion, Error, Result, code};
 
-use super::task::Task;
+use super::task::{Task, own_catalog};
 use super::text::draft;
 use super::{Editor, check_storage_options};
+use crate::context::Context;
+use crate::failure::Outcome;
+
+const LOOK_AT_BUILD_EVERY: Duration = Duration::from_millis(100);
 
 fn places(table: &Table, names: &[ast::Node]) -> Result<Vec<usize>> {
     strings(names)?.into_iter().map(|name| table.place_of(name)).collect()
@@ -20,6 +26,24 @@ fn places(table: &Table, names: &[ast::Node]) -> Result<Vec<usize>> {
 
 fn names<'a>(table: &'a Table, places: impl IntoIterator<Item = &'a usize>) -> Vec<&'a str> {
     places.into_iter().map(|&place| table.columns[place].name.as_str()).collect()
+}
+
+fn is_being_built(catalog: &Catalog, schema: Oid, name: &str) -> bool {
+    let is_it = |index: &Index| index.name == name && !index.ready;
+    matches!(catalog.named(schema, name), Some(Object::Table(table)) if table.indexes.iter().any(is_it))
+}
+
+/// Waits, before its transaction has taken anything, for the end of a build of the index that `create` is about.
+pub async fn await_namesake(context: &Context, create: &ast::IndexStmt) -> Outcome<()> {
+    let table = Name::of(required(&create.relation)?);
+    loop {
+        let catalog = context.services.aside(async |errand| own_catalog(context, errand).await).await?;
+        let schema = catalog.find(table, &context.search_path()).map(|table| table.identity().1);
+        if !schema.is_some_and(|schema| is_being_built(&catalog, schema, &create.idxname)) {
+            return Ok(());
+        }
+        context.services.database.sleep(LOOK_AT_BUILD_EVERY).await;
+    }
 }
 
 impl Editor<'_> {
@@ -68,6 +92,16 @@ impl Editor<'_> {
             self.catalog.put(table);
         }
         Ok("CREATE INDEX")
+    }
+
+    /// Keeps IF NOT EXISTS from vouching for an index whose build may yet fail. The transaction may hold what that
+    /// build needs, so it cannot wait here. A statement that stands alone is made again, after [`await_namesake`].
+    pub(super) fn require_namesake_finished(&self, create: &ast::IndexStmt) -> Outcome<()> {
+        let schema = self.own_table(required(&create.relation)?)?.schema;
+        if is_being_built(&self.catalog, schema, &create.idxname) {
+            return Err(transaction::Error::SchemaChanged.into());
+        }
+        Ok(())
     }
 
     fn add_index(&mut self, table: &mut Table, index: Index) {
@@ -188,7 +222,7 @@ impl Editor<'_> {
     fn foreign_key(&self, table: &Table, constraint: &ast::Constraint) -> Result<ForeignKey> {
         let written = required(&constraint.pktable)?;
         let is_own = written.relname == table.name
-            && self.find(Name::of(written)).is_none_or(|found| found.oid() == table.oid);
+            && self.find(Name::of(written)).is_some_and(|found| found.oid() == table.oid);
         let parent = if is_own { table.clone() } else { self.table(written)? };
         let (columns, mut parent_columns) =
             (places(table, &constraint.fk_attrs)?, places(&parent, &constraint.pk_attrs)?);

@@ -1,14 +1,19 @@
 //! CREATE DATABASE and DROP DATABASE. A database is a set of schemas, which only its own sessions see.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
-use catalog::{Catalog, Database, EVERYONE, FIRST_DATABASE, Locale, Privileges, Schema, denied};
+use catalog::{Catalog, Database, EVERYONE, FIRST_DATABASE, Locale, Oid, Privileges, Schema, denied};
 use parser::{ast, literal_text, text_option, unpack};
 use types::{Error, Result, code};
 
 use super::{Editor, require_alone};
 use crate::catalog_store;
 use crate::failure::Outcome;
+use crate::survey::{Answer, Question};
+
+/// A client that has just closed its connection is not gone at once. PostgreSQL waits as long.
+const WAIT_FOR_SESSIONS: Duration = Duration::from_secs(5);
 
 impl Editor<'_> {
     pub(super) async fn create_database(
@@ -84,7 +89,7 @@ impl Editor<'_> {
         Ok("ALTER DATABASE")
     }
 
-    /// Nobody knows which sessions are in it, so this is always WITH (FORCE): their next transaction fails.
+    /// WITH (FORCE), the sessions that are in it fail from their next commit or transaction on.
     pub(super) async fn drop_database(
         &mut self,
         drop: &ast::DropdbStmt,
@@ -116,6 +121,9 @@ impl Editor<'_> {
                 format!("database \"{}\" is used by the replication slot \"{}\"", drop.dbname, slot.name);
             return Err(Error::new(code::OBJECT_IN_USE, message).with_hint("Drop the slot first.").into());
         }
+        if !drop.options.iter().any(|option| unpack!(option, DefElem).is_ok_and(|it| it.defname == "force")) {
+            self.require_unused(oid, &drop.dbname).await?;
+        }
         let contents = catalog_store::load(self.transaction, oid).await?;
         let mut emptied = Catalog::empty(oid);
         contents.objects().filter(|object| object.is_shared()).for_each(|object| emptied.put(object.clone()));
@@ -123,6 +131,31 @@ impl Editor<'_> {
         self.catalog.remove(oid);
         self.catalog.disown_dropped(contents.objects().filter(|it| !it.is_shared()).map(|it| it.oid()));
         Ok("DROP DATABASE")
+    }
+
+    /// Fails if some session is in the database, or may be, and has not left after a little while.
+    async fn require_unused(&self, database: Oid, name: &str) -> Result<()> {
+        let (services, question) = (&self.context.services, Question::Count { role: EVERYONE, database });
+        let give_up = services.database.now() + WAIT_FOR_SESSIONS;
+        loop {
+            let survey = services.host.survey(&question).await;
+            let count = |answer: &Answer| {
+                if let Answer::Count { of_database, .. } = answer { *of_database } else { 0 }
+            };
+            let detail = match (survey.answers.iter().map(count).sum(), survey.silent.first()) {
+                (0, None) => return Ok(()),
+                (0, Some(gateway)) => {
+                    format!("Gateway {gateway} did not answer, and may have sessions in it.")
+                }
+                (1, _) => "There is 1 other session using the database.".to_owned(),
+                (count, _) => format!("There are {count} other sessions using the database."),
+            };
+            if services.database.now() >= give_up {
+                let message = format!("database \"{name}\" is being accessed by other users");
+                return Err(Error::new(code::OBJECT_IN_USE, message).with_detail(detail));
+            }
+            services.database.sleep(WAIT_FOR_SESSIONS / 50).await;
+        }
     }
 }
 

@@ -221,11 +221,28 @@ impl Difference {
     ///
     /// Anybody may change her own password. If she could hold her role's row by that, she could keep
     /// a superuser from locking her out. So only a superuser's change locks the rows of roles.
-    pub async fn lock(&self, transaction: &Transaction, is_superuser: bool, wait: Wait) -> Outcome<()> {
+    ///
+    /// Nobody else knows of an object that `is_own`, so neither its rows nor the names within it are locked. If its
+    /// statement is run again it gets another oid, and each run would have new locks to take.
+    pub async fn lock(
+        &self,
+        transaction: &Transaction,
+        is_superuser: bool,
+        is_own: impl Fn(Oid) -> bool,
+        wait: Wait,
+    ) -> Outcome<()> {
+        let is_open =
+            |key: &&Key| key.columns().first_chunk().is_none_or(|oid| !is_own(Oid::from_be_bytes(*oid)));
         let role_rows = self.role_rows.iter().filter(|_| is_superuser);
-        let exclusive: Vec<_> =
-            self.altered.iter().chain(&self.contested_rows).chain(role_rows).cloned().collect();
-        let shared: Vec<_> = self.relied_on.difference(&self.altered).cloned().collect();
+        let exclusive: Vec<_> = self
+            .altered
+            .iter()
+            .chain(&self.contested_rows)
+            .chain(role_rows)
+            .filter(is_open)
+            .cloned()
+            .collect();
+        let shared: Vec<_> = self.relied_on.difference(&self.altered).filter(is_open).cloned().collect();
         let held = transaction.locks_held();
         transaction.hint(&exclusive, LockMode::Write, wait).await?;
         transaction.hint(&shared, LockMode::Share, wait).await?;

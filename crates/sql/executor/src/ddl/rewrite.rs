@@ -10,17 +10,15 @@
 
 use std::rc::Rc;
 
-use catalog::{Catalog, Index, Object, Oid, Successor, Table};
+use catalog::{Catalog, Index, Oid, Successor, Table};
 use parser::{ast, required, unpack};
 use planner::expression::Expr;
 use planner::plan::Layout;
-use transaction::Transaction;
 use types::{Result, Volatility};
 
 use super::Editor;
 use super::task::{Task, given_up};
 use super::text::draft;
-use crate::context::Context;
 use crate::execute::successor_values;
 use crate::failure::Outcome;
 use crate::services::leases;
@@ -129,29 +127,20 @@ fn is_stored_alike(filled: &Successor, wanted: &Successor) -> bool {
         && shapes(&filled.table) == shapes(&wanted.table)
 }
 
-/// Makes the change of `statement`, now that the table's `successor` has all rows in the storage `rows`.
+/// Makes the change of `statement`, now that the table's `successor` has all rows. `has_succeeded` says whether a
+/// catalog has that successor's storage in use.
 pub(super) async fn finish(
-    context: &Context,
-    (table, successor, rows): (Oid, Oid, Oid),
+    editor: &mut Editor<'_>,
+    successor: Oid,
     statement: &ast::AlterTableStmt,
+    has_succeeded: impl Fn(&Catalog) -> bool,
 ) -> Outcome<()> {
-    let has_succeeded = |catalog: &Catalog| matches!(catalog.get(table), Some(Object::Table(it)) if it.indexes[0].storage == rows);
-    let finish = async |transaction: &Transaction| {
-        let catalog = context.services.catalog(transaction, context.database).await?;
-        // An earlier try may have committed unbeknown to us.
-        if has_succeeded(&catalog) {
-            return Ok(());
-        }
-        context.state.borrow_mut().catalog = context.own_view(catalog)?;
-        let mut editor = Editor::new(context, transaction);
-        editor.rewriting = Rewriting::Finishing(successor);
-        editor.alter_table(statement, true).await?;
-        if !has_succeeded(&editor.catalog) {
-            return Err(given_up().into());
-        }
-        editor.publish().await?;
-        // A change feed sends the new rows with the commit that ends their lease.
-        leases::remove(transaction, &leases::key_of(successor))
-    };
-    context.services.patiently(finish).await
+    editor.rewriting = Rewriting::Finishing(successor);
+    editor.alter_table(statement, true).await?;
+    if !has_succeeded(&editor.catalog) {
+        return Err(given_up().into());
+    }
+    editor.publish().await?;
+    // A change feed sends the new rows with the commit that ends their lease.
+    leases::remove(editor.transaction, &leases::key_of(successor))
 }

@@ -54,6 +54,8 @@ impl Editor<'_> {
             self.key_by_row_id(&mut table);
         }
         copied.into_iter().try_for_each(|index| self.add_copied_index(&mut table, index))?;
+        // A foreign key's parent is looked for as if the table were there already, since it may be its own.
+        self.catalog.put(table.clone());
         others.iter().try_for_each(|constraint| self.add_constraint(&mut table, constraint, true))?;
         // There are no rows to see to.
         self.tasks.clear();
@@ -251,7 +253,8 @@ pub async fn create_table_as(
     if into.skip_data {
         return Ok(without_rows);
     }
-    let rows = task::copy_rows(context, transaction, query, parameters, oid, None).await?;
+    let layout = task::layout_of(context, oid)?;
+    let rows = task::copy_rows(context, transaction, query, parameters, layout, None).await?;
     crate::replication::trail::note_load(context, transaction, oid, rows);
     Ok(Completion { tag: "SELECT", rows: Some(rows) })
 }

@@ -8,7 +8,7 @@
 
 use std::rc::Rc;
 
-use catalog::{Catalog, Object, Oid, Table, Validity};
+use catalog::{Catalog, ForeignKey, Object, Oid, Table, Validity};
 use futures_util::future::try_join_all;
 use futures_util::lock::Mutex;
 use parser::ast;
@@ -21,13 +21,12 @@ use protocol::{HashSet, KeyRange, TableId};
 use transaction::{Reading, Transaction};
 use types::{Error, Value, code};
 
-use super::Editor;
 use crate::context::{Context, ShownProgress, Side};
 use crate::execute::{
-    Batches, Execution, TableReader, Validation, complete_row, copy_old_rows, duplicate_in_new_index, pace,
-    unique_violation, verify,
+    Batches, Execution, TableReader, Validation, complete_copy, complete_row, copy_old_rows,
+    duplicate_in_new_index, pace, unique_violation, verify,
 };
-use crate::failure::{Failure, Outcome};
+use crate::failure::Outcome;
 use crate::services::leases::{Part, Purpose};
 use crate::stage::{Buffer, Record, Stage};
 use crate::survey::Work;
@@ -36,6 +35,8 @@ use crate::survey::Work;
 const PARALLEL_SCANS: usize = 8;
 /// After a batch has met a writer, so many protect their entries one by one.
 const BATCHES_AFTER_CONFLICT: u32 = 16;
+/// A batch that has lost more often than this takes fewer rows.
+const LOSSES_BEFORE_SMALL_BATCH: u32 = 2;
 
 pub enum Task {
     /// Give every row its entry in a new index.
@@ -59,14 +60,24 @@ pub enum Task {
     Mirror { table: Oid, successor: Oid, rows: Oid, statement: Box<ast::AlterTableStmt> },
 }
 
-fn layout_of(context: &Context, table: Oid) -> types::Result<Rc<Layout>> {
+pub(super) fn layout_of(context: &Context, table: Oid) -> types::Result<Rc<Layout>> {
     let catalog = context.catalog();
     Binder::new(context, &catalog).layout(catalog.table(table))
+}
+
+/// The catalog at an errand's snapshot, as the session sees it.
+pub(super) async fn own_catalog(context: &Context, transaction: &Transaction) -> Outcome<Rc<Catalog>> {
+    Ok(context.own_view(context.services.catalog(transaction, context.database).await?)?)
 }
 
 pub(super) fn given_up() -> Error {
     let message = "another session changed the table, or gave this change up";
     Error::new(code::SERIALIZATION_FAILURE, message)
+}
+
+/// For a statement that would rely on a constraint which another has yet to finish.
+pub(super) fn unfinished(name: &str) -> Error {
+    Error::new(code::SERIALIZATION_FAILURE, format!("another session has not finished adding \"{name}\""))
 }
 
 /// Says of an index or a constraint that it covers the old rows too.
@@ -76,9 +87,10 @@ pub fn mark_done(table: &mut Table, oid: Oid) {
     table.foreign_keys.iter_mut().filter(|key| key.oid == oid).for_each(|key| key.validity = Validity::Valid);
 }
 
-/// Frees the writers of a table from checking the rows that they move, after a validation has failed.
-fn stop_validating(table: &mut Table, oid: Oid) {
-    let keys = table.foreign_keys.iter_mut().filter(|key| key.oid == oid && key.validity != Validity::Valid);
+/// Frees the writers of a table from checking the rows that they move, after the validation of an old key has failed.
+pub(super) fn stop_validating(table: &mut Table, is_meant: impl Fn(&ForeignKey) -> bool) {
+    let is_validating = |key: &ForeignKey| key.validity != Validity::Valid && !key.is_tentative();
+    let keys = table.foreign_keys.iter_mut().filter(|key| is_validating(key) && is_meant(key));
     keys.for_each(|key| key.validity = Validity::NotValid);
 }
 
@@ -109,7 +121,7 @@ enum Protection {
 }
 
 impl Task {
-    fn table(&self) -> Oid {
+    pub(super) fn table(&self) -> Oid {
         match self {
             Task::Fill { table, .. }
             | Task::Validate { table, .. }
@@ -120,7 +132,7 @@ impl Task {
     }
 
     /// The index, constraint or successor that writers uphold while the task runs online.
-    fn part(&self) -> Option<Oid> {
+    pub(super) fn part(&self) -> Option<Oid> {
         match *self {
             Task::Fill { index: oid, .. }
             | Task::Validate { constraint: oid, .. }
@@ -130,9 +142,22 @@ impl Task {
         }
     }
 
-    /// That of a lease on the part, unless it was there before the statement.
-    pub(super) fn lease_purpose(&self, database: Oid) -> Option<Purpose> {
-        let oid = self.part().filter(|_| !matches!(self, Task::Validate { is_new: false, .. }))?;
+    /// That of a lease on the part that the statement has added to `before`, or on the validation that it has begun.
+    pub(super) fn lease_purpose(&self, before: &Catalog, after: &Catalog) -> Option<Purpose> {
+        let (database, mut oid) = (after.database, self.part()?);
+        if let Task::Validate { is_new: false, table, constraint } = *self {
+            let spell = |catalog: &Catalog| match catalog
+                .table(table)
+                .foreign_keys
+                .iter()
+                .find(|key| key.oid == constraint)?
+                .validity
+            {
+                Validity::Validating(spell) => Some(spell),
+                _ => None,
+            };
+            oid = spell(after).filter(|_| spell(before).is_none())?;
+        }
         let part = Part { database, table: self.table(), oid };
         Some(if let Task::Mirror { rows, .. } = *self {
             Purpose::Rewrite { part, rows }
@@ -169,14 +194,7 @@ impl Task {
     pub(super) async fn run(self, context: &Context, transaction: &Transaction) -> Outcome<()> {
         transaction.expect_writes();
         if let Task::Rewrite { old, values } = self {
-            transaction.require_table(old.indexes[0].storage);
-            let mut program = Program::internal(Plan::scan(old.clone(), 0), values, old.width());
-            optimize::program(&mut program);
-            if let Node::Scan(scan) = &mut program.plan.node {
-                scan.reading = Reading::Untracked;
-            }
-            let source = Some(old.indexes[0].storage);
-            return copy_rows(context, transaction, &program, &[], old.table.oid, source).await.map(drop);
+            return rewrite(context, transaction, old, values).await;
         }
         let (layout, _shown) = (layout_of(context, self.table())?, self.show(context, false));
         transaction.require_table(layout.indexes[0].storage);
@@ -242,13 +260,17 @@ impl Task {
         wariness: &mut u32,
     ) -> Outcome<Progress> {
         *wariness = wariness.saturating_sub(1);
-        let mut is_repeated = false;
+        let mut losses = 0;
         let batch = async |transaction: &Transaction| {
-            if std::mem::replace(&mut is_repeated, true) {
+            if losses > 0 {
                 *wariness = BATCHES_AFTER_CONFLICT;
             }
             let protection = if *wariness == 0 { Protection::Scan } else { Protection::Entries };
-            self.advance(context, transaction, so_far, protection).await
+            // A copy conflicts with any write of its row, and a smaller batch is the likelier to get through.
+            let is_contested =
+                losses > LOSSES_BEFORE_SMALL_BATCH || matches!(self, Task::Mirror { .. }) && *wariness > 0;
+            losses += 1;
+            self.advance(context, transaction, so_far, protection, is_contested).await
         };
         context.services.patiently(batch).await.inspect(|progress| context.count_progress(progress.rows, 0))
     }
@@ -260,8 +282,12 @@ impl Task {
         transaction: &Transaction,
         so_far: Option<&Progress>,
         protection: Protection,
+        is_contested: bool,
     ) -> Outcome<Progress> {
-        let catalog = context.services.catalog(transaction, context.database).await?;
+        // A row's writer may only delete an entry that is absent, which a checker sees and no comparison of values
+        // does. So the batch must commit from this snapshot or not at all.
+        transaction.export_snapshot().await?;
+        let catalog = own_catalog(context, transaction).await?;
         let premise = self.premise(&catalog).ok_or_else(given_up)?;
         context.state.borrow_mut().catalog = catalog.clone();
         let layout = layout_of(context, self.table())?;
@@ -275,15 +301,16 @@ impl Task {
         let reading =
             if loaded_index.is_some() { Reading::Required(Columns::ALL) } else { Reading::Untracked };
         let mut reader = self.reader(&layout, reading);
+        let batches = match loaded_index {
+            _ if is_contested || context.services.must_be_gentle() => Batches::Gentle,
+            Some(_) => Batches::Large,
+            None => Batches::Usual,
+        };
         if let Some(so_far) = so_far.filter(|so_far| so_far.premise == premise) {
-            // A copy conflicts with any write of its row, and a smaller batch is the likelier to get through.
-            let is_contested = matches!(self, Task::Mirror { .. }) && protection == Protection::Entries;
-            let batches = match loaded_index {
-                _ if is_contested || context.services.must_be_gentle() => Batches::Gentle,
-                Some(_) => Batches::Large,
-                None => Batches::Usual,
-            };
             reader.resume(&so_far.unscanned, batches);
+        } else if is_contested {
+            let start = reader.position().clone();
+            reader.resume(&start, batches);
         }
         let rows = reader.next(transaction, &layout).await?.unwrap_or_default();
         // Another part of the scan may have put its own there meanwhile.
@@ -293,6 +320,11 @@ impl Task {
             None => self.batch(context, transaction, &layout, &rows).await?,
         }
         Ok(Progress { premise, unscanned: std::mem::take(reader.position()), rows: rows.len() })
+    }
+
+    /// Whether writers still do their part of this task.
+    pub(super) fn is_upheld(&self, catalog: &Catalog) -> bool {
+        self.premise(catalog).is_some()
     }
 
     /// `None` if writers no longer do their part of this task.
@@ -305,46 +337,6 @@ impl Task {
             || table.successor.as_ref().is_some_and(|successor| successor.oid == oid)
             || validity.is_some_and(|validity| validity != Validity::NotValid);
         is_upheld.then_some(Premise { storage: table.indexes[0].storage, validity })
-    }
-
-    /// Puts to use what [`Self::run_online`] has finished, or removes what it could not.
-    pub async fn conclude(&self, context: &Context, mut done: Outcome<()>) -> Outcome<()> {
-        let Some(oid) = self.part() else { return done };
-        if let (Ok(()), Task::Mirror { table, rows, statement, .. }) = (&done, self) {
-            done = super::rewrite::finish(context, (*table, oid, *rows), statement).await;
-            if done.is_ok() {
-                context.services.untidy.raise();
-                return done;
-            }
-        }
-        let succeeded = done.is_ok();
-        let concluded = context.services.patiently(async |transaction| {
-            context.state.borrow_mut().catalog =
-                context.services.catalog(transaction, context.database).await?;
-            let mut editor = Editor::new(context, transaction);
-            let Some(Object::Table(table)) = editor.catalog.get(self.table()) else { return Ok(()) };
-            let mut table = Table::clone(table);
-            if succeeded {
-                // It may have been removed since the last batch, and writers have then not upheld it.
-                self.premise(&editor.catalog).ok_or_else(given_up)?;
-            }
-            if let (true, &Task::NotNull { column, .. }) = (succeeded, self) {
-                table.columns[column].not_null = true;
-                super::drop::remove_part(&mut table, oid);
-            } else if succeeded {
-                mark_done(&mut table, oid);
-            } else if matches!(self, Task::Validate { is_new: false, .. }) {
-                stop_validating(&mut table, oid);
-            } else {
-                super::drop::remove_part(&mut table, oid);
-            }
-            editor.catalog.put(table);
-            editor.publish().await
-        });
-        let concluded = concluded.await;
-        context.services.untidy.raise();
-        // The first transaction has committed, so the statement must not be run again.
-        done.and(concluded).map_err(|failure| Failure::Sql(failure.into_error(context)))
     }
 
     async fn batch(
@@ -440,26 +432,63 @@ fn load_entries(
     Ok(transaction.load(&entries.take_batch(usize::MAX).expect("none is unique").rows)?)
 }
 
-/// Writes a query's rows into an empty table. If they are a column short, that is the row id. `source` is storage
-/// that the commit requires to stay unchanged.
+/// Fills the table's new storage with `values`, computed from each row that it has in the `old`.
+async fn rewrite(
+    context: &Context,
+    transaction: &Transaction,
+    old: Rc<Layout>,
+    values: Vec<Expr>,
+) -> Outcome<()> {
+    transaction.require_table(old.indexes[0].storage);
+    let (layout, calls_routines) = (layout_of(context, old.table.oid)?, values.iter().any(Expr::waits));
+    let mut program = Program::internal(Plan::scan(old.clone(), 0), values, old.width());
+    optimize::program(&mut program);
+    if let Node::Scan(scan) = &mut program.plan.node {
+        scan.reading = Reading::Untracked;
+    }
+    if !calls_routines {
+        return copy_rows(context, transaction, &program, &[], layout, Some(&old)).await.map(drop);
+    }
+    // A routine that reads the table must find its rows, which are still in the old storage.
+    let mut interim = Catalog::clone(&context.catalog());
+    interim.put(Table::clone(&old.table));
+    let interim = Rc::new(interim);
+    let edited = std::mem::replace(&mut context.state.borrow_mut().catalog, interim.clone());
+    let savepoint = transaction.savepoint();
+    let copied = copy_rows(context, transaction, &program, &[], layout, Some(&old)).await;
+    let left = std::mem::replace(&mut context.state.borrow_mut().catalog, edited);
+    copied?;
+    Ok(parser::refuse([
+        (!Rc::ptr_eq(&left, &interim), "a default that changes the schema while its column is added"),
+        (
+            transaction.has_changed_since(savepoint, old.indexes[0].storage),
+            "a default that writes the table to which its column is added",
+        ),
+    ])?)
+}
+
+/// Writes a query's rows into the empty storage of `layout`. If they are a column short, that is the row id. They may
+/// be copies of the rows of a `source`, which the commit requires to stay unchanged.
 pub(super) async fn copy_rows(
     context: &Context,
     transaction: &Transaction,
     query: &Program,
     parameters: &[Value],
-    table: Oid,
-    source: Option<TableId>,
+    layout: Rc<Layout>,
+    source: Option<&Layout>,
 ) -> Outcome<u64> {
     let execution = Execution::new(context, transaction, query, parameters);
-    let (mut cursor, mut count) = (execution.start(), 0);
-    let (layout, mut row) = (layout_of(context, table)?, Vec::new());
+    let (mut cursor, mut count, mut row) = (execution.start(), 0, Vec::new());
     let mut stage = Stage::new(context, transaction, layout.clone(), 0..layout.indexes.len());
-    source.inspect(|&storage| stage.watch(storage));
+    source.inspect(|source| stage.watch(source.indexes[0].storage));
     transaction.expect_writes();
     while stage.alongside(cursor.next()).await? {
         stage.alongside(execution.output(&mut row)).await?;
         row.resize_with(layout.width(), || context.services.row_id());
-        complete_row(&layout, &mut row, context)?;
+        match source {
+            Some(source) => complete_copy(&layout, &mut row, context, &source.table)?,
+            None => complete_row(&layout, &mut row, context)?,
+        }
         stage.push(&row).await?;
         count += 1;
     }

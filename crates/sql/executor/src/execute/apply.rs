@@ -6,7 +6,8 @@
 use std::rc::Rc;
 
 use bytes::Bytes;
-use catalog::{IndexKind, KeySource};
+use catalog::{Check, IndexKind, KeySource, Table};
+use planner::expression::Expr;
 use planner::plan::{Entry, Layout};
 use protocol::row::Columns;
 use protocol::{HashSet, Key, TableId};
@@ -38,9 +39,43 @@ pub enum Change {
 
 /// Computes a new row's generated columns, and tests it against NOT NULL and CHECK.
 pub fn complete_row(layout: &Layout, row: &mut [Value], context: &Context) -> Result<()> {
-    for (place, value) in &layout.generated {
+    generate(layout, row, context, |_, _| true)?;
+    test_row(layout, row, context, |_| true)
+}
+
+/// The same for a row of which an update has set the columns that `is_assigned`. A generated column that reads none of
+/// them keeps its value, which others may refer to, although its function may have been replaced since.
+pub fn complete_update(
+    layout: &Layout,
+    row: &mut [Value],
+    context: &Context,
+    is_assigned: impl Fn(usize) -> bool,
+) -> Result<()> {
+    generate(layout, row, context, |place, value| is_assigned(place) || value.reads(&is_assigned))?;
+    test_row(layout, row, context, |_| true)
+}
+
+/// The same for the copy that a rewrite makes of a row of the table `old`. Only the generated columns that are added
+/// are computed, and a check that is not validated goes on excusing the row.
+pub fn complete_copy(layout: &Layout, row: &mut [Value], context: &Context, old: &Table) -> Result<()> {
+    generate(layout, row, context, |place, _| place >= old.columns.len())?;
+    test_row(layout, row, context, |check| check.validated)
+}
+
+#[inline]
+fn generate(
+    layout: &Layout,
+    row: &mut [Value],
+    context: &Context,
+    is_due: impl Fn(usize, &Expr) -> bool,
+) -> Result<()> {
+    for (place, value) in layout.generated.iter().filter(|(place, value)| is_due(*place, value)) {
         row[*place] = value.compute(row, context)?;
     }
+    Ok(())
+}
+
+fn test_row(layout: &Layout, row: &[Value], context: &Context, applies: fn(&Check) -> bool) -> Result<()> {
     let table = &layout.table;
     let failing = |code, message: String| {
         let values: Vec<_> =
@@ -49,7 +84,7 @@ pub fn complete_row(layout: &Layout, row: &mut [Value], context: &Context) -> Re
         with_values(error, table, context, || format!("Failing row contains ({}).", values.join(", ")))
     };
     if let Some((column, _)) =
-        table.columns.iter().zip(&*row).find(|(column, value)| column.not_null && value.is_null())
+        table.columns.iter().zip(row).find(|(column, value)| column.not_null && value.is_null())
     {
         let message = format!(
             "null value in column \"{}\" of relation \"{}\" violates not-null constraint",
@@ -57,7 +92,7 @@ pub fn complete_row(layout: &Layout, row: &mut [Value], context: &Context) -> Re
         );
         return Err(failing(code::NOT_NULL_VIOLATION, message).with_column(&column.name));
     }
-    for (test, check) in layout.checks.iter().zip(&table.checks) {
+    for (test, check) in layout.checks.iter().zip(&table.checks).filter(|(_, check)| applies(check)) {
         if matches!(test.compute(row, context)?, Value::Bool(false)) {
             if let Some(copied) = check.copied {
                 let catalog = context.catalog();

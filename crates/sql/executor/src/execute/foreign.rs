@@ -21,7 +21,7 @@ use transaction::{Isolation, LockMode, Reading, Transaction, Wait, existence_key
 use types::{Error, Type, Value, code};
 
 use super::Execution;
-use super::apply::{Change, Changes, MOST_PREFETCHED, complete_row, write};
+use super::apply::{Change, Changes, MOST_PREFETCHED, complete_update, write};
 use crate::context::{Context, Obligation, Side};
 use crate::failure::{Failure, Outcome, show};
 use crate::table_locks;
@@ -391,6 +391,12 @@ async fn act(
     let catalog = context.catalog();
     let (layout, found) =
         children(context, transaction, child, key, &moved.keys().cloned().collect()).await?;
+    // What an action does could not be undone if the key then failed to be added. So the writer has to come again.
+    let changes_child =
+        |row: &Vec<Value>| action(&moved[&key_of(&key.columns, row)]) != ReferentialAction::Restrict;
+    if key.is_tentative() && found.iter().any(changes_child) {
+        return Err(transaction::Error::SchemaChanged.into());
+    }
     if let Some(wait) = wait {
         let keys: Vec<Key> = found.iter().map(|row| layout.row_key(row, &mut Vec::new())).collect();
         transaction.lock(&keys, LockMode::Write, wait).await?;
@@ -440,7 +446,7 @@ async fn act(
         let mut new = old.clone();
         key.columns.iter().zip(values).for_each(|(&place, value)| new[place] = value);
         if child.triggers.is_empty() {
-            complete_row(&layout, &mut new, context)?;
+            complete_update(&layout, &mut new, context, |place| key.columns.contains(&place))?;
         }
         rows.push(Change::Row { old: Some(old), new: Some(new) });
     }

@@ -54,6 +54,11 @@ impl<'a> Reservation<'a> {
         self.bytes
     }
 
+    /// See [`Spool::outgrows`].
+    pub fn outgrows(&self, most_bytes: usize) -> bool {
+        self.bytes > most_bytes.min(self.limit / 3)
+    }
+
     pub fn add_row(&mut self, row: &[Value]) -> Result<()> {
         self.add(size_of::<Vec<Value>>() + row.iter().map(Value::size_bytes).sum::<usize>())
     }
@@ -97,7 +102,7 @@ impl Spool<'_> {
 
     /// Whether these rows are too many to be changed by ordinary writes, for which each is held in three forms.
     pub fn outgrows(&self, most_bytes: usize) -> bool {
-        self.memory.bytes > most_bytes.min(self.memory.limit / 3)
+        self.memory.outgrows(most_bytes)
     }
 
     /// Keeps the row that is in the frame.

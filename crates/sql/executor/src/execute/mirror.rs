@@ -17,7 +17,7 @@ use protocol::{Key, TableId};
 use transaction::Transaction;
 use types::{Result, Value};
 
-use super::apply::{Change, Changes, complete_row, write};
+use super::apply::{Change, Changes, complete_copy, write};
 use super::pace;
 use crate::context::Context;
 use crate::failure::Outcome;
@@ -129,7 +129,7 @@ async fn add_copies(
     for row in rows {
         pace(1);
         let mut copy = mirror.values.iter().map(|it| it.compute(row, context)).collect::<Result<Vec<_>>>()?;
-        complete_row(&mirror.layout, &mut copy, context)?;
+        complete_copy(&mirror.layout, &mut copy, context, &layout.table)?;
         let entry = Layout::encode_entry(&mirror.layout.row_key(&copy, &mut scratch));
         transaction.put(entry_key(layout, successor, row, &mut scratch), entry)?;
         changes.push(Change::Row { old: None, new: Some(copy) });

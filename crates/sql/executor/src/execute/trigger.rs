@@ -12,7 +12,7 @@ use planner::plan::Layout;
 use types::{Result, Value};
 
 use super::Execution;
-use super::apply::{self, Change, Changes, complete_row};
+use super::apply::{self, Change, Changes, complete_update};
 use crate::failure::Outcome;
 
 /// How the names of PostgreSQL's triggers for foreign keys begin.
@@ -117,7 +117,13 @@ impl Execution<'_> {
         if let Some(old) = &old {
             self.require_unchanged(layout, old).await?;
         }
-        new.iter_mut().try_for_each(|new| complete_row(layout, new, self.context))?;
+        if let Some(new) = &mut new {
+            // A trigger may have set any column.
+            let is_all_new = old.is_none() || operation.triggers(Timing::Before, true).next().is_some();
+            complete_update(layout, new, self.context, |place| {
+                is_all_new || operation.assigned.contains(&place)
+            })?;
+        }
         Ok(Some(Change::Row { old, new }))
     }
 

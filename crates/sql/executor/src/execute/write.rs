@@ -12,7 +12,7 @@ use protocol::{HashSet, Key};
 use transaction::{Addition, Isolation, LockMode};
 use types::{Error, Type, Value, code};
 
-use super::apply::{Change, Changes, complete_row};
+use super::apply::{Change, Changes, complete_row, complete_update};
 use super::memory::Spool;
 use super::trigger::Operation;
 use super::{Execution, pace};
@@ -149,6 +149,7 @@ impl Execution<'_> {
         } else if !keys.is_empty() && update.is_none_or(|update| update.counters.is_empty()) {
             self.transaction.lock(&keys, LockMode::Write, wait).await?;
         }
+        let mut new_rows = self.reservation();
         for (place, key) in keys.into_iter().enumerate() {
             pace(1);
             rows.restore(place);
@@ -160,6 +161,12 @@ impl Execution<'_> {
                 Some(update) => self.updated(write, operation, update, key, old).await?,
                 None => self.deleted(operation, old).await?,
             };
+            if let (true, Some(Change::Row { new: Some(new), .. })) = (self.may_rewrite, &change) {
+                new_rows.add_row(new)?;
+                if new_rows.outgrows(self.context.services.bulk.changed_bytes) {
+                    return Err(Failure::TooManyRows);
+                }
+            }
             if let Some(change) = change {
                 self.record(write, operation, change);
                 self.emit().await;
@@ -203,7 +210,8 @@ impl Execution<'_> {
                 new[*place] = self.evaluate(value).await?;
             }
             if operation.is_none() {
-                complete_row(&write.layout, &mut new, self.context)?;
+                let is_assigned = |place| update.assignments.iter().any(|assignment| assignment.0 == place);
+                complete_update(&write.layout, &mut new, self.context, is_assigned)?;
             }
             Ok::<_, Failure>(Some(new))
         };

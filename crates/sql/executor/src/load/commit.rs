@@ -2,16 +2,17 @@
 //!
 //! It may have taken hours, whereas a checker remembers seconds of a busy load, and nothing from before it took
 //! over. So the transaction first catches up with the present. What it has assumed of the schema is judged by
-//! comparing two catalogs, and the tables that it replaces are looked at again. Only the rest needs the checkers' past.
+//! comparing two catalogs, and the tables that it replaces are looked at again. Only the rest needs the checkers' past,
+//! or else that of storage.
 
 use std::time::Duration;
 
-use catalog::{CATALOG, Catalog, LEASES, NAMES, RETIRED, SEQUENCES, TABLE_LOCKS};
+use catalog::{CATALOG, Catalog, LEASES, NAMES, Object, RETIRED, SEQUENCES, TABLE_LOCKS};
 use protocol::row::Columns;
 use protocol::{HashSet, TableId};
 use transaction::{Error, KnownChanges, Reading, Transaction};
 
-use super::first_key;
+use super::{Spill, first_key};
 use crate::catalog_store::retire;
 use crate::context::Context;
 use crate::ddl;
@@ -36,6 +37,22 @@ pub async fn commit(context: &Context, transaction: &Transaction, before: &Catal
         }
     };
     Err(explain_loss(context, failure))
+}
+
+/// Whether a transaction without staged rows, whose commit has met `failure`, may yet get through by [`commit`].
+/// That is worth it for a change of schema or a large write, which nobody can simply repeat.
+pub fn may_catch_up(
+    context: &Context,
+    transaction: &Transaction,
+    before: &Catalog,
+    failure: &Failure,
+) -> bool {
+    let catalog = context.catalog();
+    // What goes on in other databases does not show in this one's catalog.
+    let is_shared = |object: &&Object| object.is_shared();
+    matches!(failure, Failure::Transaction(error) if **error == Error::SnapshotTooOld)
+        && (transaction.has_changed_schema() || Spill::may_rescue(context, transaction))
+        && before.objects().filter(is_shared).eq(catalog.objects().filter(is_shared))
 }
 
 /// Keeps long work that has lost to a writer from being run again unasked.
@@ -87,5 +104,9 @@ async fn try_commit(context: &Context, transaction: &Transaction, before: &Catal
         let mut unused = lease.storages.iter().filter(|storage| !in_use.contains(storage));
         unused.try_for_each(|&storage| retire(transaction, storage))?;
     }
-    Ok(transaction.commit().await.map(drop)?)
+    match transaction.commit().await {
+        // A checker has taken over since the transaction caught up, which it can do again.
+        Err(Error::SnapshotTooOld) => Err(Error::Unavailable("a checker").into()),
+        committed => Ok(committed.map(drop)?),
+    }
 }

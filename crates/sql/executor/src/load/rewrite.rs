@@ -15,7 +15,7 @@ use types::Value;
 use super::with_new_storage;
 use crate::context::Context;
 use crate::ddl;
-use crate::execute::{Execution, complete_row};
+use crate::execute::{Execution, complete_update};
 use crate::failure::Outcome;
 use crate::stage::Stage;
 use crate::table_locks::{self, Mode};
@@ -29,7 +29,7 @@ pub(super) async fn is_worth_copying(transaction: &Transaction, storage: TableId
     Ok(transaction.size_bytes((0..=u8::MAX).map(in_bucket).collect()).await? <= LARGEST_TABLE_BYTES)
 }
 
-/// Runs `statement`, whose `program` has failed with [`crate::failure::Failure::TooManyRows`]. Returns how many rows it changed.
+/// Runs `statement`, whose `program` has [too many rows](crate::failure::Failure::is_too_many_rows). Returns how many rows it changed.
 pub async fn rewrite_table(
     context: &Context,
     transaction: &Transaction,
@@ -47,6 +47,8 @@ pub async fn rewrite_table(
     if has_condition && !is_worth_copying(transaction, old_storage).await? {
         return Err(Error::TOO_MANY_WRITES.into());
     }
+    // It may have found out only while it wrote its rows.
+    transaction.restart_statement();
     if context.locks_keys() {
         table_locks::lock(context, transaction, table, Mode::ExclusiveLock, context.lock_wait()).await?;
     }
@@ -60,6 +62,7 @@ pub async fn rewrite_table(
     stage.watch(old_storage);
     let execution = Execution::new(context, transaction, &query, parameters);
     let (mut cursor, mut row, mut count) = (execution.start(), Vec::new(), 0);
+    let assigned = write.assigned();
     while stage.alongside(cursor.next()).await? {
         stage.alongside(execution.output(&mut row)).await?;
         if row.pop() == Some(Value::Bool(true)) {
@@ -67,7 +70,7 @@ pub async fn rewrite_table(
             if matches!(write.action, Action::Delete) {
                 continue;
             }
-            complete_row(&layout, &mut row, context)?;
+            complete_update(&layout, &mut row, context, |place| assigned.contains(&place))?;
         }
         stage.push(&row).await?;
     }

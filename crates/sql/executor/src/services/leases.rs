@@ -31,6 +31,10 @@ use crate::failure::{Failure, Outcome};
 /// So many renewals in a row must fail before a lease expires.
 const RENEWALS_PER_LEASE: u32 = 10;
 
+/// The expiry of a lease that a client's transaction takes. Nobody can renew it before that commits, which may be hours
+/// later. So its time begins with its first renewal, by its holder or by whoever would reclaim it.
+pub(crate) const UNDATED: Epoch = Epoch(0);
+
 /// The right to fill some storage. Once it is dropped, the storage is reclaimed unless it has been published.
 pub struct Lease {
     key: Key,
@@ -198,8 +202,8 @@ impl Services {
     pub(crate) async fn lease_part(&self, transaction: &Transaction, purpose: Purpose) -> Outcome<Rc<Lease>> {
         let part = purpose.part().expect("a lease on storage is not taken in the client's transaction");
         let (key, began) = (key_of(part.oid), transaction.snapshot().await?);
-        let expires = began.after(self.bulk.lease);
-        transaction.put(key.clone(), Terms { began, expires, storages: Vec::new(), purpose }.encode())?;
+        let terms = Terms { began, expires: UNDATED, storages: Vec::new(), purpose };
+        transaction.put(key.clone(), terms.encode())?;
         Ok(self.hold(key, began, Vec::new()))
     }
 
@@ -232,7 +236,7 @@ impl Services {
         }
     }
 
-    async fn renew(&self, transaction: &Transaction, key: &Key) -> Outcome<()> {
+    pub(crate) async fn renew(&self, transaction: &Transaction, key: &Key) -> Outcome<()> {
         let Some(terms) = Terms::read(transaction, key).await? else { return Ok(()) };
         let expires = transaction.snapshot().await?.after(self.bulk.lease);
         Ok(transaction.put(key.clone(), Terms { expires, ..terms }.encode())?)

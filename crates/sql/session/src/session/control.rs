@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use executor::context::{Revocable, Staged};
 use executor::failure::{Failure, Outcome};
-use executor::load::{self, Spill};
+use executor::load;
 use executor::{ddl, execute};
 use parser::{Syntax, ast, literal_text, required, unpack};
 use transaction::{Isolation, Savepoint, Transaction};
@@ -137,9 +137,7 @@ impl Session {
                     .map(|()| None)
             }
             Ok(()) => match open.transaction.commit().await.map_err(Failure::from) {
-                Err(failure)
-                    if failure.is_timeout() && Spill::may_rescue(&self.context, &open.transaction) =>
-                {
+                Err(failure) if failure.is_timeout() => {
                     Box::pin(self.commit_as_load(failure)).await.map(|()| None)
                 }
                 committed => committed,

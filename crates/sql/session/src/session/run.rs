@@ -130,6 +130,11 @@ impl Session {
             Some(prepared) => prepared.plan(call.statement, &self.context)?,
             None => call.statement.plan(&[], &self.context)?,
         };
+        if let Some(read_as) = call.prepared.map(|it| &it.literal_types).filter(|types| !types.is_empty())
+            && (*read_as != program.parameters || program.needs_literals)
+        {
+            return Err(Failure::LiteralsOutdated);
+        }
         if program.parameters.len() > call.parameters.len() {
             let message = format!("there is no parameter ${}", program.parameters.len());
             return Err(Error::new(code::UNDEFINED_PARAMETER, message).into());
@@ -200,7 +205,7 @@ impl Session {
                     sink.start_over()?;
                     let (context, Call { statement, parameters, .. }) = (&self.context, call);
                     match stream(context, &transaction, program, parameters, &lookout, sink).await {
-                        Err(Failure::TooManyRows) => {
+                        Err(failure) if program.may_rewrite && failure.is_too_many_rows() => {
                             let syntax = &statement.syntax;
                             Box::pin(load::rewrite_table(context, &transaction, syntax, program, parameters))
                                 .await

@@ -69,7 +69,10 @@ impl Session {
         let may_be_stale = match failure {
             Failure::Sql(error) => error.code != types::code::QUERY_CANCELED,
             Failure::Transaction(error) => **error == transaction::Error::SchemaChanged,
-            Failure::CounterMatters | Failure::OidsReserved | Failure::TooManyRows => false,
+            Failure::CounterMatters
+            | Failure::OidsReserved
+            | Failure::TooManyRows
+            | Failure::LiteralsOutdated => false,
         };
         if may_be_stale {
             open.transaction = Rc::new(self.context.services.database.begin(Isolation::Snapshot));

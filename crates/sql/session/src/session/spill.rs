@@ -56,11 +56,16 @@ impl Session {
         spilled
     }
 
-    /// Makes a load of a large commit that has met `failure`, and commits that. Fails as before if it is not a load.
+    /// Commits as a load does, after a commit has met `failure` for want of time. Fails as before if that is of no use.
     pub(super) async fn commit_as_load(&mut self, failure: Failure) -> Outcome<()> {
-        self.spill(Spill::FailedCommit).await?;
+        let transaction = self.begin().transaction.clone();
+        if Spill::may_rescue(&self.context, &transaction) {
+            self.spill(Spill::FailedCommit).await?;
+        }
         let open = self.open.as_ref().expect("a spill is made in a transaction");
-        if !self.context.state.borrow().staged.has_rows() {
+        if !self.context.state.borrow().staged.has_rows()
+            && !load::may_catch_up(&self.context, &transaction, &open.before.catalog, &failure)
+        {
             return Err(failure);
         }
         load::commit(&self.context, &open.transaction, &open.before.catalog).await

@@ -61,8 +61,14 @@ impl Session {
         let values =
             stoppable(|| Ok(literals.iter().zip(&program.parameters).map(value).collect::<Option<_>>()))?;
         let settings = self.context.settings().clone();
-        let prepared =
-            Prepared { statement: None, parameters: types, columns: None, settings, is_deferred: false };
+        let prepared = Prepared {
+            statement: None,
+            parameters: types,
+            columns: None,
+            settings,
+            is_deferred: false,
+            literal_types: program.parameters.clone(),
+        };
         Ok(values.map(|values| (script, prepared, values)))
     }
 }

@@ -150,6 +150,12 @@ impl Session {
     /// A lone rewrite that loses to a writer of its table is made again, beside the writers.
     async fn change_schema(&mut self, statement: &Syntax, is_alone: bool) -> Outcome<&'static str> {
         self.run_portals_ahead().await?;
+        if let Syntax::IndexStmt(create) = statement
+            && create.if_not_exists
+            && is_alone
+        {
+            self.interruptible(ddl::await_namesake(&self.context, create)).await?;
+        }
         let occasion = if is_alone { Occasion::Alone } else { Occasion::AmongOthers };
         self.context.could_rewrite_online.set(false);
         let mark = self.context.mark();
@@ -375,6 +381,7 @@ impl Session {
         let (rest, completion) = self.open_cursor(call, held, sink.client).await?;
         let prepared = Rc::new(Prepared {
             is_deferred: false,
+            literal_types: Vec::new(),
             statement: Some(Statement::copy_of(&call.statement.syntax, call.statement.fingerprint)),
             parameters: Vec::new(),
             columns,

@@ -39,10 +39,6 @@ SELECT regexp_match(repeat('a', 20000), '(a|a*b)*');
 --> ERROR 0A000
 SELECT 1.00000000000000000001 ^ 0.5;
 --> ERROR 0A000
-CREATE TABLE pair (a int, b int);
---> CREATE TABLE
-ALTER TABLE pair ALTER a TYPE int USING b, ALTER b TYPE int USING a;
---> ERROR 0A000
 CREATE SEQUENCE named;
 --> CREATE SEQUENCE
 CREATE VIEW namer AS SELECT nextval('named');

@@ -1,0 +1,99 @@
+//! Lets storage vouch for long work whose beginning the checkers no longer know of.
+//!
+//! A checker that has just been given keys knows only their last second. Storage keeps a snapshot for as long as it is
+//! in use. So all that the commit depends on is read at both ends, and the checkers answer from the later one on.
+//!
+//! Invariant: this is used only where it is the rows that matter, and not what happened to them on the way. A copy of a
+//! table is as good as one made later, if the table is the same then. A lock says more, and is never vouched for.
+
+use super::buffer::{Read, Target, Write};
+use super::reread::{COMPARED_AT_ONCE, compare_range};
+use super::row_beside;
+use crate::{Error, Result, Transaction};
+use futures_util::future::{try_join, try_join_all};
+use protocol::message::check::{Counter, Footprint, RangeRead};
+use protocol::row::{self, Cell, Columns};
+use protocol::{Epoch, HashSet, Key, NodeId, TableId};
+
+impl Transaction {
+    /// Fails unless each footprint covers the same rows at `to` as at its own snapshot.
+    pub(super) async fn compare_footprints(
+        &self,
+        footprints: &[(NodeId, Footprint)],
+        to: Epoch,
+    ) -> Result<()> {
+        if !footprints.iter().all(|(_, footprint)| self.is_only_about_rows(footprint)) {
+            return Err(Error::SnapshotTooOld);
+        }
+        let parents: HashSet<Key> = {
+            let state = self.state();
+            state
+                .reads
+                .iter()
+                .filter(|read| read.is_existence)
+                .map(|read| read.target.start().clone())
+                .collect()
+        };
+        for (_, Footprint { snapshot, keys, ranges, .. }) in footprints {
+            let [before, after] = [*snapshot, to].map(|epoch| self.database.begin_reading_at(epoch));
+            before.expect_writes();
+            after.expect_writes();
+            for keys in keys.chunks(COMPARED_AT_ONCE) {
+                let row_of = |key: &Key| if parents.contains(key) { row_beside(key) } else { key.clone() };
+                let rows: Vec<Key> = keys.iter().map(|(key, _)| row_of(key)).collect();
+                let (old, new) =
+                    try_join(before.get(&rows, Columns::ALL), after.get(&rows, Columns::ALL)).await?;
+                let differs = |&place: &usize| match parents.contains(&keys[place].0) {
+                    true => old[place].is_some() != new[place].is_some(),
+                    false => old[place] != new[place],
+                };
+                if let Some(place) = (0..rows.len()).find(differs) {
+                    return Err(Error::Conflict(rows[place].clone()));
+                }
+            }
+            let whole = |read: &RangeRead| Read::new(Target::Range(read.range.clone()), Columns::ALL, true);
+            for ranges in ranges.chunks(COMPARED_AT_ONCE.isqrt()) {
+                let reads: Vec<Read> = ranges.iter().map(whole).collect();
+                try_join_all(reads.iter().map(|read| compare_range(read, &before, &after, Error::Conflict)))
+                    .await?;
+            }
+        }
+        let counted =
+            footprints.iter().flat_map(|(_, footprint)| &footprint.counters).map(|(key, _)| key.clone());
+        self.rebase_counters(&Vec::from_iter(counted), to).await?;
+        self.database.count(|counters| counters.rereads += 1);
+        Ok(())
+    }
+
+    /// The keys of the system's own tables may conflict without holding anything.
+    fn is_only_about_rows(&self, footprint: &Footprint) -> bool {
+        let state = self.state();
+        let is_users = |key: &Key| key.table().is_some_and(|table| table >= TableId::FIRST_FOR_USERS);
+        let is_lock = |key: &Key| matches!(state.writes.get(key), Some(Write::Touch | Write::SharedTouch));
+        footprint.keys.iter().all(|(key, _)| is_users(key) && !is_lock(key))
+            && footprint.ranges.iter().all(|read| is_users(&read.range.start))
+    }
+
+    /// Has the deltas to these rows count from their values at `to`, which the checkers will remember.
+    async fn rebase_counters(&self, keys: &[Key], to: Epoch) -> Result<()> {
+        let reader = self.database.begin_reading_at(to);
+        reader.expect_writes();
+        for keys in keys.chunks(COMPARED_AT_ONCE) {
+            for (key, stored) in keys.iter().zip(reader.get(keys, Columns::ALL).await?) {
+                let writes = &mut self.state().writes;
+                let Some(Write::Add { counters, .. }) = writes.get(key) else { continue };
+                let rebased = |counter: &Counter| match row::cells(stored.as_ref()?)
+                    .nth(counter.column.into())?
+                {
+                    Ok(Cell::Number { mantissa, .. }) if (counter.low..=counter.high).contains(&mantissa) => {
+                        Some(Counter { base: mantissa, as_of: to, ..*counter })
+                    }
+                    _ => None,
+                };
+                let counters = counters.iter().map(rebased).collect::<Option<_>>();
+                writes.rebase(key, counters.ok_or_else(|| Error::Conflict(key.clone()))?);
+            }
+        }
+        Ok(())
+    }
+}

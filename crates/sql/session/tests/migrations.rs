@@ -1,0 +1,384 @@
+//! A migration loses nothing: neither what others write meanwhile, nor what the rows held before it.
+
+mod support;
+
+use std::pin::pin;
+use std::time::Duration;
+
+use futures_util::FutureExt;
+use futures_util::future::{Either, join, select};
+use protocol::Role;
+use session::BulkSizes;
+use support::story::{tell, tell_at};
+use support::{Connection, World};
+
+const SHOP: &str = "
+    CREATE TABLE fans (id int PRIMARY KEY);
+    CREATE TABLE orders (id int PRIMARY KEY, fan int, cents int);
+    CREATE INDEX ON orders (cents);
+    INSERT INTO fans VALUES (1), (2);
+    INSERT INTO orders VALUES (1, 1, 100)";
+
+/// Runs each statement, and compares its answer.
+#[track_caller]
+fn check(setup: &str, steps: &[(&str, &str)]) {
+    let mut world = World::new();
+    let mut session = world.set_up(setup);
+    for (statement, answer) in steps {
+        assert_eq!(world.ask(&mut session, statement), *answer, "{statement}");
+    }
+}
+
+fn lose_checkers(world: &mut World) {
+    let clock = world.cluster.clock();
+    world.cluster.block_on(clock.sleep(Duration::from_secs(2)));
+    world.cluster.restart(Role::Checker);
+    world.cluster.block_on(clock.sleep(Duration::from_secs(2)));
+}
+
+/// Holds `change` still at one moment after another, each time in a new world, and then calls `meanwhile`.
+/// `audit` gets its answer.
+fn at_every_moment(
+    setup: &str,
+    change: &str,
+    meanwhile: impl Fn(&mut World, &mut Connection),
+    mut audit: impl FnMut(&mut World, &mut Connection, String),
+) {
+    for steps in 0.. {
+        let mut world = World::new();
+        let (mut changer, mut other) = (world.set_up(setup), world.connect());
+        let mut changing = pin!(changer.ask(change));
+        let moment = pin!(world.cluster.clock().sleep(Duration::from_micros(700) * steps));
+        if let Either::Left(_) = world.cluster.block_on(select(changing.as_mut(), moment)) {
+            return;
+        }
+        meanwhile(&mut world, &mut other);
+        let answer = world.cluster.block_on(changing);
+        audit(&mut world, &mut other, answer);
+    }
+}
+
+#[test]
+fn a_migration_fails_if_what_it_has_read_of_its_table_is_written() {
+    let copy = "CREATE TABLE copy AS SELECT cents FROM orders WHERE cents > 0";
+    for migration in [
+        format!("ALTER TABLE orders ADD note text; {copy}; DROP TABLE orders"),
+        format!("ALTER TABLE orders ADD note text; {copy}; TRUNCATE orders"),
+        format!("{copy}; DROP TABLE orders"),
+        "ALTER TABLE orders ADD euros int; UPDATE orders SET euros = cents; ALTER TABLE orders DROP cents"
+            .into(),
+    ] {
+        tell(
+            SHOP,
+            &format!(
+                "a BEGIN; {migration}
+                b INSERT INTO orders VALUES (2, 2, 200)
+                a COMMIT                        => ERROR 40001
+                a SELECT sum(cents) FROM orders => 300"
+            ),
+        );
+    }
+}
+
+#[test]
+fn a_migration_minds_neither_what_it_has_not_read_nor_a_change_that_it_has_undone() {
+    tell_at(
+        "REPEATABLE READ",
+        SHOP,
+        "a BEGIN; ALTER TABLE orders ADD note text; UPDATE orders SET note = 'x' WHERE id = 1; TABLE fans
+        b INSERT INTO orders VALUES (2, 2, 200); INSERT INTO fans VALUES (3)
+        a COMMIT => COMMIT
+        a BEGIN; SAVEPOINT s; ALTER TABLE orders DROP note; ROLLBACK TO s; TABLE orders; DELETE FROM fans
+        b INSERT INTO orders VALUES (3, 2, 200)
+        a COMMIT => COMMIT",
+    );
+}
+
+#[test]
+fn a_foreign_key_that_is_new_in_its_transaction_keeps_its_parents() {
+    for migration in [
+        "ALTER TABLE orders ADD FOREIGN KEY (fan) REFERENCES fans",
+        "ALTER TABLE orders ADD FOREIGN KEY (fan) REFERENCES fans NOT VALID; INSERT INTO orders VALUES (2, 1)",
+        "CREATE TABLE gifts (fan int REFERENCES fans INITIALLY DEFERRED); INSERT INTO gifts VALUES (1)",
+    ] {
+        tell(
+            SHOP,
+            &format!(
+                "a BEGIN; {migration}
+                b DELETE FROM fans WHERE id = 1 => DELETE 1
+                a COMMIT                        => ERROR 40001"
+            ),
+        );
+    }
+}
+
+#[test]
+fn a_foreign_key_that_fails_to_be_added_has_changed_no_row() {
+    for (action, deed) in [
+        ("ON DELETE CASCADE", "DELETE FROM fans WHERE id = 1"),
+        ("ON UPDATE SET NULL", "UPDATE fans SET id = 3 WHERE id = 1"),
+    ] {
+        at_every_moment(
+            &format!("{SHOP}; INSERT INTO orders VALUES (2, 99)"),
+            &format!("ALTER TABLE orders ADD FOREIGN KEY (fan) REFERENCES fans {action}"),
+            |world, other| drop(world.ask(other, deed)),
+            |world, other, answer| {
+                assert!(answer.starts_with("ERROR"), "{answer}");
+                assert_eq!(world.ask(other, "SELECT fan FROM orders WHERE id = 1"), "1");
+            },
+        );
+    }
+}
+
+/// Both kinds of batch, that of an index and that of a successor, are committed by the same code.
+#[test]
+fn a_batch_that_outlasts_its_checkers_adds_nothing_for_a_deleted_row() {
+    at_every_moment(
+        SHOP,
+        "CREATE UNIQUE INDEX ON orders (fan)",
+        |world, other| {
+            world.ask(other, "DELETE FROM orders");
+            lose_checkers(world);
+        },
+        |world, other, _| assert_eq!(world.ask(other, "INSERT INTO orders VALUES (7, 1)"), "INSERT 0 1"),
+    );
+}
+
+#[test]
+fn an_online_change_whose_last_commit_is_in_doubt_tells_no_lie() {
+    let is_not_null =
+        "SELECT attnotnull FROM pg_attribute WHERE attrelid = 'orders'::regclass AND attname = 'fan'";
+    for steps in 0.. {
+        let mut world = World::new();
+        let (mut changer, mut other) = (world.set_up(SHOP), world.connect());
+        let (mut changing, clock) =
+            (pin!(changer.ask("ALTER TABLE orders ALTER fan SET NOT NULL").fuse()), world.cluster.clock());
+        let mut run_for = |world: &mut World, time| match world
+            .cluster
+            .block_on(select(changing.as_mut(), pin!(clock.sleep(time))))
+        {
+            Either::Left((answer, _)) => Some(answer),
+            Either::Right(_) => None,
+        };
+        if run_for(&mut world, Duration::from_micros(700) * steps).is_some() {
+            break;
+        }
+        world.cluster.pause(Role::Sequencer);
+        let early = run_for(&mut world, Duration::from_secs(12));
+        world.cluster.resume(Role::Sequencer);
+        let answer = early.or_else(|| run_for(&mut world, Duration::from_secs(120))).unwrap();
+        world.cluster.block_on(other.wait(3000));
+        let is_applied = world.ask(&mut other, is_not_null) == "t";
+        assert!(
+            answer == "ERROR 40003" || is_applied == (answer == "ALTER TABLE"),
+            "{answer} after {steps} steps"
+        );
+    }
+}
+
+#[test]
+fn if_not_exists_vouches_only_for_an_index_that_is_finished() {
+    let create = "CREATE UNIQUE INDEX IF NOT EXISTS one_each ON orders (fan)";
+    at_every_moment(
+        &format!("{SHOP}; INSERT INTO orders VALUES (2, 1)"),
+        create,
+        |world, other| {
+            let answer = world.ask(other, &format!("BEGIN; SET LOCAL lock_timeout = 100; {create}"));
+            assert!(answer.starts_with("ERROR"), "{answer}");
+            world.ask(other, "ROLLBACK");
+        },
+        |_, _, answer| assert_eq!(answer, "ERROR 23505"),
+    );
+}
+
+#[test]
+fn a_validation_that_is_abandoned_ends() {
+    let setup = format!(
+        "{SHOP}; INSERT INTO orders VALUES (2, 99); ALTER TABLE orders ADD CONSTRAINT f FOREIGN KEY (fan) REFERENCES fans NOT VALID"
+    );
+    for steps in 0.. {
+        let mut world = World::new();
+        world.bulk_sizes = BulkSizes { lease: Duration::from_secs(2), ..BulkSizes::default() };
+        let (mut changer, mut other) = (world.set_up(&setup), world.connect());
+        let moment = pin!(world.cluster.clock().sleep(Duration::from_micros(700) * steps));
+        let validating = Box::pin(changer.ask("ALTER TABLE orders VALIDATE CONSTRAINT f"));
+        if let Either::Left(_) = world.cluster.block_on(select(validating, moment)) {
+            break;
+        }
+        world.tidy(&[&other], 4);
+        assert_eq!(world.ask(&mut other, "UPDATE orders SET id = 3 WHERE id = 2"), "UPDATE 1");
+    }
+}
+
+#[test]
+fn a_write_that_has_waited_for_a_change_of_type_reads_its_literals_again() {
+    tell_at(
+        "READ COMMITTED",
+        "ALTER DATABASE ledgerline SET ledgerline.read_committed = 'postgresql'; CREATE TABLE t (id int, v text)",
+        "a BEGIN; ALTER TABLE t ALTER v TYPE int USING v::int
+        b BEGIN
+        b INSERT INTO t VALUES (1, '042') => …
+        a COMMIT
+        b …                               => INSERT 0 1
+        b COMMIT
+        a SELECT v FROM t                 => 42",
+    );
+}
+
+#[test]
+fn the_commands_of_one_statement_compute_from_the_same_row() {
+    check(
+        "CREATE TABLE t (id int PRIMARY KEY, a int, b int, up int REFERENCES t, whole text, CHECK (a <> b));
+        INSERT INTO t VALUES (1, 10, 20, 1), (2, 30, 40, 1); CREATE SEQUENCE numbers",
+        &[
+            (
+                "ALTER TABLE t ALTER a TYPE text USING b, ALTER b TYPE text USING a, ALTER whole TYPE text USING t",
+                "ALTER TABLE",
+            ),
+            ("SELECT a, b, whole FROM t WHERE id = 1", "20 | 10 | (1,10,20,1,)"),
+            (
+                "ALTER TABLE t ADD n int DEFAULT nextval('numbers'), ADD m int DEFAULT currval('numbers')",
+                "ALTER TABLE",
+            ),
+            ("SELECT count(DISTINCT n) FROM t WHERE n = m", "2"),
+            ("ALTER TABLE t ALTER id TYPE text USING id + 5, ALTER up TYPE text USING up + 5", "ALTER TABLE"),
+            ("ALTER TABLE t ALTER id TYPE text USING id || 'x', DROP n", "ERROR 23503"),
+            (
+                "ALTER TABLE t ADD c int DEFAULT 1, ALTER c SET DEFAULT 2, ALTER m TYPE text USING a, DROP a",
+                "ALTER TABLE",
+            ),
+            ("SELECT up, c, m FROM t WHERE id = '7'", "6 | 1 | 40"),
+        ],
+    );
+}
+
+#[test]
+fn a_rewrite_is_skipped_only_if_nothing_would_come_out_otherwise() {
+    check(
+        "CREATE TABLE t (code varchar(20), hash int, bits int CHECK (bits << 31 < 0));
+        CREATE UNIQUE INDEX ON t (to_hex(hash)); INSERT INTO t VALUES ('abcdefgh', -5, 1)",
+        &[
+            ("ALTER TABLE t ALTER code TYPE varchar USING code::varchar(3)", "ALTER TABLE"),
+            ("SELECT code FROM t", "abc"),
+            ("ALTER TABLE t ALTER hash TYPE bigint", "ALTER TABLE"),
+            ("INSERT INTO t (hash) VALUES (-5)", "ERROR 23505"),
+            ("ALTER TABLE t ALTER bits TYPE bigint", "ERROR 23514"),
+        ],
+    );
+    let mut world = World::new();
+    world.set_up("CREATE DATABASE shop TEMPLATE template0 LOCALE_PROVIDER icu ICU_LOCALE 'de'");
+    let mut shop = world.connect_to("shop", "ledgerline").unwrap();
+    world.ask(&mut shop, "CREATE TABLE t (k \"char\" PRIMARY KEY); INSERT INTO t VALUES ('A'); ALTER TABLE t ALTER k TYPE text");
+    assert_eq!(world.ask(&mut shop, "INSERT INTO t VALUES ('A')"), "ERROR 23505");
+}
+
+#[test]
+fn a_counter_with_its_usual_checks_and_indexes_is_still_widened_in_one_commit() {
+    tell_at(
+        "REPEATABLE READ",
+        "CREATE TABLE t (id int PRIMARY KEY, sold int CHECK (sold >= 0 AND sold + 1 <= 9), name varchar(9));
+        CREATE INDEX ON t (lower(name)) WHERE sold > 0",
+        "a BEGIN; ALTER TABLE t ALTER id TYPE bigint, ALTER sold TYPE bigint USING sold::bigint
+        a ALTER TABLE t ALTER name TYPE varchar(20) USING name::varchar(20); ALTER TABLE t ALTER name TYPE text
+        b INSERT INTO t VALUES (1, 1, 'A')
+        a COMMIT => COMMIT
+        a SELECT id FROM t WHERE lower(name) = 'a' AND sold > 0 => 1",
+    );
+}
+
+#[test]
+fn a_rewrite_leaves_alone_what_it_was_not_asked_to_change() {
+    let slug = "CREATE OR REPLACE FUNCTION slug(text) RETURNS text IMMUTABLE LANGUAGE sql AS";
+    check(
+        &format!(
+            "{slug} 'SELECT lower($1)';
+            CREATE TABLE t (title text, slug text GENERATED ALWAYS AS (slug(title)) STORED, n int);
+            INSERT INTO t (title, n) VALUES ('Home', -1); {slug} 'SELECT upper($1)';
+            CREATE FUNCTION least_n() RETURNS int STABLE LANGUAGE sql AS 'SELECT min(n) FROM t';
+            CREATE FUNCTION more() RETURNS int LANGUAGE sql AS 'INSERT INTO t (n) VALUES (5) RETURNING n'"
+        ),
+        &[
+            ("UPDATE t SET n = -2 RETURNING slug", "home"),
+            ("ALTER TABLE t ADD CHECK (n > 0) NOT VALID", "ALTER TABLE"),
+            ("ALTER TABLE t ADD low int DEFAULT least_n()", "ALTER TABLE"),
+            ("SELECT slug, low FROM t", "home | -2"),
+            ("ALTER TABLE t ADD lost int DEFAULT more()", "ERROR 0A000"),
+            ("UPDATE t SET n = 1, title = title RETURNING slug", "HOME"),
+        ],
+    );
+}
+
+#[test]
+fn a_new_tables_foreign_key_finds_the_table_as_any_name_would() {
+    let create = "CREATE TABLE t (id int PRIMARY KEY, up int REFERENCES t)";
+    check(
+        &format!(
+            "{create}; INSERT INTO t VALUES (9); CREATE SCHEMA tenant; SET search_path = tenant, public; {create}"
+        ),
+        &[
+            ("INSERT INTO t VALUES (1, 9)", "ERROR 23503"),
+            ("CREATE TABLE u (id int PRIMARY KEY REFERENCES public.u)", "ERROR 42P01"),
+        ],
+    );
+}
+
+#[test]
+fn a_database_that_is_in_use_is_dropped_only_by_force() {
+    let mut world = World::new();
+    let mut admin = world.set_up("CREATE DATABASE shop");
+    let inside = world.connect_to("shop", "ledgerline").unwrap();
+    assert_eq!(world.ask(&mut admin, "DROP DATABASE shop"), "ERROR 55006");
+    drop(inside);
+    world.silent_gateways.borrow_mut().push(protocol::NodeId::visitor(1));
+    assert_eq!(world.ask(&mut admin, "DROP DATABASE shop"), "ERROR 55006");
+    world.silent_gateways.take();
+    assert_eq!(world.ask(&mut admin, "DROP DATABASE shop"), "DROP DATABASE");
+}
+
+#[test]
+fn a_temporary_table_is_leased_from_its_commit() {
+    let mut world = World::new();
+    world.bulk_sizes = BulkSizes { lease: Duration::from_secs(2), ..BulkSizes::default() };
+    let (mut owner, other) = (world.set_up("BEGIN; CREATE TEMP TABLE work AS SELECT 1"), world.connect());
+    world.tidy(&[&owner, &other], 5);
+    assert_eq!(world.ask(&mut owner, "COMMIT"), "COMMIT");
+    world.tidy(&[&other], 1);
+    assert_eq!(world.ask(&mut owner, "TABLE work"), "1");
+}
+
+#[test]
+fn a_temporary_table_is_made_and_indexed_like_any_other() {
+    let create = "DO $$ BEGIN PERFORM pg_sleep(1); CREATE TEMP TABLE t (id serial, v int); END $$";
+    let made_up =
+        "DO $$ BEGIN PERFORM pg_sleep(1); EXECUTE format('CREATE TABLE %I ()', gen_random_uuid()); END $$";
+    check("SELECT 1", &[(create, "DO"), ("CREATE INDEX ON t (v)", "CREATE INDEX"), (made_up, "DO")]);
+}
+
+#[test]
+fn a_migration_outlasts_its_checkers_unless_it_has_a_rival() {
+    for (deed, outcome) in
+        [("INSERT INTO fans VALUES (3)", "COMMIT"), ("INSERT INTO orders VALUES (2)", "ERROR 40001")]
+    {
+        let mut world = World::new();
+        let migration = "BEGIN; CREATE INDEX ON orders (fan); INSERT INTO orders VALUES (5)";
+        let (mut other, mut changer) = (world.set_up(SHOP), world.set_up(migration));
+        world.ask(&mut other, deed);
+        lose_checkers(&mut world);
+        assert_eq!(world.ask(&mut changer, "COMMIT"), outcome);
+    }
+}
+
+#[test]
+fn two_who_make_the_same_index_if_it_is_not_there_both_get_it() {
+    let create = "CREATE UNIQUE INDEX IF NOT EXISTS one_each ON orders (fan)";
+    for milliseconds in 0..12 {
+        let mut world = World::new();
+        let (mut first, mut second) = (world.set_up(SHOP), world.connect());
+        let later = async {
+            second.wait(milliseconds).await;
+            second.ask(create).await
+        };
+        let answers = world.cluster.block_on(join(first.ask(create), later));
+        assert_eq!(answers, ("CREATE INDEX".into(), "CREATE INDEX".into()));
+    }
+}

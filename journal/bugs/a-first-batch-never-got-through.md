@@ -1,0 +1,26 @@
+# The first batch of a rewrite never got through
+
+## How it showed
+
+A rewrite beside writers gave up with 40001 if they kept updating the table's first rows.
+
+## Cause
+
+A batch that has lost is made smaller, but the first never was.
+
+## Fix
+
+The first is too. So is a batch of any other build, once it has lost three times.
+
+## Tests
+
+- `a_rewrite_gets_past_a_writer_of_its_first_rows`, in crates/sql/session/tests/loads.rs
+- tests/bugs/schema/a_rewrite_beside_writers_gets_past_its_first_batch.py
+
+## Attempts to break it
+
+None yet.
+
+## Cost
+
+None.

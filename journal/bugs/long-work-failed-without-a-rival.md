@@ -1,0 +1,31 @@
+# Long work failed without a rival
+
+## How it showed
+
+A large transaction or a migration got "snapshot too old" if a checker's seat had moved, or if some other table had been truncated a few hundred times.
+
+## Cause
+
+The commit asked the checkers about all the time since its snapshot, and a new checker knows one second. A checker with too many floors also gave up the past of every table.
+
+## Fix
+
+Where checkers have forgotten, such a commit compares the rows that it depends on at its snapshot and at a new one (`state/vouching.rs`). That does
+not show that nothing happened, but that the transaction would have done the same later. It is never used for a lock, a name or an online batch,
+which depend on more than rows. A checker merges its floors by table.
+
+## Tests
+
+- `a_copied_table_outlasts_the_checkers_unless_it_is_written`, in crates/sql/session/tests/loads.rs
+- `a_migration_outlasts_its_checkers_unless_it_has_a_rival`, in crates/sql/session/tests/migrations.rs
+- tests/bugs/schema/a_large_transaction_outlasts_a_move_of_the_checkers_seats.py
+- tests/bugs/schema/churn_of_other_tables_does_not_make_a_transaction_too_old.py
+- `the_floors_of_many_tables_leave_an_idle_one_its_past`, in crates/commit/checker/src/history.rs
+
+## Attempts to break it
+
+None yet.
+
+## Cost
+
+After such a move, the commit reads a copied table twice more. A checker keeps up to 65,536 further floors.

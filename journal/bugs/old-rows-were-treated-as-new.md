@@ -1,0 +1,29 @@
+# Old rows were treated as new
+
+## How it showed
+
+After its function had been replaced, a generated key changed with any update or rewrite, and its children lost their parent. A rewrite also failed
+on rows that a `NOT VALID` constraint excuses.
+
+## Cause
+
+Every version of a row was completed like a new one: all generated columns computed, and all checks tested.
+
+## Fix
+
+As in PostgreSQL, an update computes only the generated columns that follow from what it sets, or all after a `BEFORE` trigger. A rewrite computes
+only those that it adds, and tests only what is validated.
+
+## Tests
+
+- `a_rewrite_leaves_alone_what_it_was_not_asked_to_change`, in crates/sql/session/tests/migrations.rs
+- tests/bugs/schema/a_generated_key_keeps_its_value_while_its_sources_do.py
+- tests/bugs/schema/a_rewrite_leaves_constraints_that_are_not_valid_alone.py
+
+## Attempts to break it
+
+None yet.
+
+## Cost
+
+None.
