@@ -16,7 +16,7 @@ text and what it meant to its author.
 | A user's function, type or domain | Its oid |
 | A built-in function | That it is built in. The types of its arguments cannot change, so they choose the same overload again |
 | A literal with a date, a time, a label or an object's name in it | Its type and its value |
-| `*` | It is spread out in the text |
+| `*`, also in `(record).*` | It is spread out in the text |
 
 A statement writes *drafts*. When it publishes its catalog, the ordinary binder binds each draft under the author's settings and
 notes what it finds (`bind/resolve.rs`). From then on the same binder asks the table and looks nothing up (`bind/reference.rs`).
@@ -52,6 +52,7 @@ all of its objects in the new form, before any name can come to mean something e
 - A change that breaks a field of a row type, or a name in the body of a function that a table calls, is refused with 0A000. PostgreSQL allows it.
 - A new overload that would fit a stored call as well as the function that it means is refused, because a dump could not tell them apart.
   Printing casts on the arguments would lift that.
+- One literal that is read as two types is refused, unless both are dates or times.
 - `REINDEX`, and the refill after a function is replaced, read the table in their own transaction, and fail with 40001 if it is written meanwhile.
   They could build a second index beside the writers, and swap it in.
 

@@ -97,14 +97,16 @@ impl<'a> Tokens<'a> {
     }
 }
 
-/// `text` with these spans replaced. They must not overlap.
+/// `text` with these spans replaced. One that lies within another is left alone.
 pub fn replace_spans(text: &str, mut edits: Vec<(Range<usize>, String)>) -> String {
     edits.sort_by_key(|(span, _)| (span.start, span.end));
     edits.dedup();
     let (mut edited, mut copied) = (String::new(), 0);
     for (span, new) in edits {
-        edited.extend([&text[copied..span.start], &new]);
-        copied = span.end;
+        if span.start >= copied {
+            edited.extend([&text[copied..span.start], &new]);
+            copied = span.end;
+        }
     }
     edited + &text[copied..]
 }

@@ -115,10 +115,14 @@ impl Sql {
         Sql { text: text.into(), resolution: None, former_sources: Vec::new() }
     }
 
-    /// An expression of our own making: `before`, a name that has this meaning, and `after`.
+    /// An expression of our own making: `before`, which may open a call, a name that has this meaning, and `after`.
     pub fn around(before: &str, meaning: Meaning, after: &str) -> Sql {
         let name = if let Meaning::Literal { .. } = meaning { "''" } else { "value" };
-        let references = vec![Reference { span: before.len()..before.len() + name.len(), meaning }];
+        let call = before
+            .strip_suffix('(')
+            .map(|it| Reference { span: 0..it.len(), meaning: Meaning::BuiltIn(it.into()) });
+        let own = Reference { span: before.len()..before.len() + name.len(), meaning };
+        let references = call.into_iter().chain([own]).collect();
         let resolution = Some(Rc::new(Resolution { references, conditions: None }));
         Sql { resolution, ..Sql::draft(&[before, name, after].concat()) }
     }

@@ -17,7 +17,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use bytes::Bytes;
-use catalog::{Catalog, Column, NAMES, Object, Oid, Rights, Table};
+use catalog::{Catalog, Column, NAMES, Object, Oid, Rights, Sql, Table};
 use parser::Name;
 use protocol::row::Columns;
 use protocol::{HashSet, Key, KeyRange, TableId};
@@ -83,11 +83,17 @@ impl Difference {
         if after.converted.is_empty() || !before.objects().chain(after.objects()).any(is_lasting_change) {
             return;
         }
+        let rights = after.rights();
         for object in std::mem::take(&mut after.converted).iter().filter_map(|&oid| after.get(oid)) {
-            let key = object_key(object.oid());
-            self.rows.insert(key.clone(), Some(encode(object)));
-            self.contested_rows.insert(key.clone());
-            self.required_rows.insert(key);
+            let oid = object.oid();
+            // Only the old form of its row has said that it is the founder's.
+            let owner = rights.get(&oid).filter(|_| !before.is_owner_stored(oid));
+            let owner = owner.map(|rights| (rights_key(oid), encode(rights)));
+            for (key, row) in [(object_key(oid), encode(object))].into_iter().chain(owner) {
+                self.rows.insert(key.clone(), Some(row));
+                self.contested_rows.insert(key.clone());
+                self.required_rows.insert(key);
+            }
         }
     }
 
@@ -182,6 +188,7 @@ impl Difference {
             let Some(routine) = catalog.routine(oid).filter(|_| seen.insert(oid)) else { continue };
             self.mentioned.insert(name_key(routine.schema, &routine.name));
             self.mentioned.extend(routine.foundations().filter_map(|oid| key_of_name(catalog, oid)));
+            routines.extend(routine.parameters.iter().flat_map(|it| &it.default).flat_map(Sql::routines));
             let Some(path) = path.filter(|_| routine.volatility == Volatility::Immutable) else { continue };
             let path = catalog
                 .path_of(path.iter().copied().chain([routine.schema]).chain(catalog.schema_oid("public")));

@@ -61,6 +61,15 @@ const ADVISORY_LOCKS: &[(&str, Request, Type)] = &[
     ("pg_advisory_unlock_all", Request::UnlockAll, Type::VOID),
 ];
 
+/// The parameters with which a function of the two lists above takes so many arguments, if it does.
+pub(super) fn parameters_of_effect(name: &str, count: usize) -> Option<Vec<Type>> {
+    if ADVISORY_LOCKS.iter().any(|function| function.0 == name) {
+        return (count <= 2).then(|| vec![if count == 1 { Type::INT8 } else { Type::INT4 }; count]);
+    }
+    let (_, _, parameters, required, _) = EFFECTS.iter().find(|effect| effect.0 == name)?;
+    parameters.get(..count).filter(|_| count >= *required).map(<[Type]>::to_vec)
+}
+
 /// The names of a built-in function's parameters, each with its default.
 fn named_parameters(function: &str) -> Option<&'static [(&'static str, Option<&'static str>)]> {
     const ZERO: Option<&str> = Some("0");

@@ -139,6 +139,10 @@ impl Binder<'_> {
             let target = unpack!(target, ResTarget)?;
             let node = required(&target.val)?;
             if let Some(columns) = self.star(node)? {
+                if unpack!(node, AIndirection).is_ok() && !columns.is_empty() {
+                    let names = || columns.iter().map(|column| column.name.to_string()).collect();
+                    self.note_edit(target.location, || super::resolve::Edit::SpreadFields(names()));
+                }
                 outputs.extend(columns);
                 continue;
             }

@@ -8,9 +8,11 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::rc::Rc;
 
-use catalog::{Column, Conditions, Holder, Meaning, Object, Reference, Resolution, Sql, Table, View};
+use catalog::{
+    Column, Conditions, Holder, Meaning, Object, Reference, Resolution, Sql, Table, View, literal_value,
+};
 use parser::{Syntax, Tokens, ast, malformed, node, parse, refuse, replace_spans, statement_text, unpack};
-use types::{Error, Result, code, quote_identifier};
+use types::{Category, Error, Result, code, quote_identifier, quote_literal};
 
 use super::query::column_name;
 use super::{Binder, Query};
@@ -18,7 +20,7 @@ use crate::plan::Slots;
 use crate::plan::expression::Slot;
 
 /// One edit can call for another, as when a `*` is spread out beneath an output that is named after it.
-const MOST_PASSES: usize = 6;
+const MOST_PASSES: usize = 8;
 
 /// What binding has found in one draft. Each item has the byte at which it starts.
 #[derive(Default)]
@@ -41,6 +43,8 @@ pub(super) enum Edit {
     NameOutput(String),
     /// Likewise to a call in FROM.
     NameSource(String),
+    /// Make an output for each of these fields, of the `(record).*` that starts here.
+    SpreadFields(Vec<String>),
 }
 
 /// One pass over some drafts.
@@ -167,6 +171,13 @@ impl Resolver<'_> {
             // As the deparser would write them, so that a restored dump is dumped as the same text.
             let (end, word, name) = match edit {
                 Edit::Replace(text) => return Ok((tokens.name(*start)?, text.clone())),
+                Edit::SpreadFields(names) => {
+                    let span = *start..tokens.end_of_output(*start)?;
+                    let record = sql.text[span.clone()].strip_suffix('*').ok_or_else(malformed)?;
+                    let fields: Vec<_> =
+                        names.iter().map(|name| format!("{record}{}", quote_identifier(name))).collect();
+                    return Ok((span, fields.join(", ")));
+                }
                 Edit::NameOutput(name) => (tokens.end_of_output(*start)?, " AS ", name),
                 Edit::NameSource(name) => (tokens.end_of_source(*start)?, " ", name),
             };
@@ -184,20 +195,47 @@ impl Resolver<'_> {
         let mut references = notes.references(&tokens)?;
         references.sort_by_key(|reference| (reference.span.start, reference.span.end));
         references.dedup();
-        let is_literal = |it: &Reference| matches!(it.meaning, Meaning::Literal { .. });
-        let pairs = references.windows(2).filter(|it| it[0].span == it[1].span && it.iter().all(is_literal));
-        let ambiguous: Vec<_> = pairs.map(|pair| pair[0].span.clone()).collect();
-        if !ambiguous.is_empty() && !self.is_lenient {
-            return Err(
-                Error::unsupported("storing a literal that is read as two types").with_hint("Cast it.")
-            );
+        let (mut kept, mut edits) = (Vec::new(), Vec::new());
+        for same in references.chunk_by(|left, right| left.span == right.span) {
+            if same.len() == 1 || !matches!(same[0].meaning, Meaning::Literal { .. }) {
+                kept.extend_from_slice(same);
+            } else if let Some(text) = self.text_for_all(same) {
+                edits.push((same[0].span.clone(), quote_literal(&text)));
+            } else if !self.is_lenient {
+                return Err(
+                    Error::unsupported("storing a literal that is read as two types").with_hint("Cast it.")
+                );
+            }
         }
-        references.retain(|reference| !ambiguous.contains(&reference.span));
+        let (references, edited) = (kept, replace_spans(&sql.text, edits));
+        if edited != *sql.text {
+            sql.text = edited.into();
+            return Ok(());
+        }
         let calls = references.iter().any(|reference| matches!(reference.meaning, Meaning::Routine(_)));
         let conditions = calls.then(|| self.conditions.clone());
         sql.former_sources.clear();
         sql.resolution = Some(Rc::new(Resolution { references, conditions }));
         Ok(())
+    }
+
+    /// For a time that is read as several types, as in BETWEEN: a text that gives each of those values in any session.
+    fn text_for_all(&self, readings: &[Reference]) -> Option<String> {
+        let value = |reading: &Reference| match &reading.meaning {
+            Meaning::Literal { ty, cell } if ty.category() == Category::DateTime => {
+                Some((*ty, literal_value(*ty, cell).ok()?))
+            }
+            _ => None,
+        };
+        let (values, session) =
+            (readings.iter().map(value).collect::<Option<Vec<_>>>()?, self.binder.context);
+        let texts = values.iter().filter_map(|(ty, value)| types::to_text(value, *ty, session).ok());
+        // The longest has the zone, if any has.
+        let text = texts.max_by_key(String::len)?;
+        values
+            .iter()
+            .all(|(ty, value)| types::parse_text(*ty, &text, session).as_ref() == Ok(value))
+            .then_some(text)
     }
 }
 

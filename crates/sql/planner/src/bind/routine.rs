@@ -32,8 +32,8 @@ impl Binder<'_> {
         }
         refuse([(call.func_variadic, "VARIADIC")])?;
         let (names, arguments) = self.named_arguments(&call.args)?;
-        let candidates: Vec<_> = overloads.into_iter().filter_map(|it| Candidate::of(it, &names)).collect();
-        let signatures: Vec<_> = candidates.iter().map(Candidate::types).collect();
+        let mut candidates: Vec<_> =
+            overloads.into_iter().filter_map(|it| Candidate::of(it, &names)).collect();
         let with_builtins = name.schema.is_none()
             && !self.is_resolved()
             && self.may_be_built_in(name)
@@ -43,8 +43,14 @@ impl Binder<'_> {
         let is_ahead =
             |it: &&Candidate| ahead.iter().any(|name| name == self.catalog.schema_name(it.routine.schema));
         let ahead = candidates.iter().take_while(is_ahead).count();
+        // Like any built-in function, `nextval` and its kin hide a later one that has the same parameters.
+        let effect = super::call::parameters_of_effect(name.name, arguments.len()).filter(|own| {
+            with_builtins && candidates[..ahead].iter().all(|candidate| candidate.types() != *own)
+        });
+        candidates.retain(|candidate| Some(candidate.types()) != effect);
+        let signatures: Vec<_> = candidates.iter().map(Candidate::types).chain(effect).collect();
         let chosen = Function::choose(name.name, with_builtins, &signatures, ahead, &types_of(&arguments))?;
-        let Some(Candidate { routine, places }) = chosen.map(|place| &candidates[place]) else {
+        let Some(Candidate { routine, places }) = chosen.and_then(|place| candidates.get(place)) else {
             let missing =
                 Error::new(code::UNDEFINED_FUNCTION, format!("function {name} has no such parameters"));
             return if self.is_resolved() || names.iter().any(Option::is_some) {
@@ -127,7 +133,7 @@ impl Binder<'_> {
 
     pub(super) fn default_argument(&self, parameter: &Parameter) -> Result<Expr> {
         let Some(sql) = &parameter.default else { return Ok(Expr::null(parameter.ty)) };
-        let mut binder = self.for_stored();
+        let mut binder = Binder { conditions: self.conditions.clone(), ..self.for_stored() };
         let node = binder.enter_expression(sql)?;
         // One default could otherwise call for another without end.
         binder.is_in_default_argument = true;

@@ -11,7 +11,7 @@ use super::scope::Relation;
 use super::typing::check_comparable;
 use super::{Binder, Output};
 use crate::plan::expression::{Effect, Expr, Op};
-use crate::plan::{IndexLayout, Layout, PinnedSettings};
+use crate::plan::{IndexLayout, Layout, Pinned, PinnedSettings};
 
 impl Binder<'_> {
     pub(super) fn for_stored(&self) -> Self {
@@ -197,7 +197,7 @@ impl Binder<'_> {
             };
             Ok((value.uncollated(), collation))
         };
-        let (keys, mut collations): (_, Vec<_>) = index.keys.iter().map(key).collect::<Result<_>>()?;
+        let (keys, mut collations): (Vec<_>, Vec<_>) = index.keys.iter().map(key).collect::<Result<_>>()?;
         if collations.iter().all(Option::is_none) {
             collations = Vec::new();
         }
@@ -210,6 +210,11 @@ impl Binder<'_> {
             predicate.insert(0, Expr::constant(false, Type::BOOL));
         }
         let settings = index.sql().find_map(Sql::conditions).map(|it| PinnedSettings::of(it)).transpose()?;
+        if let Some(settings) = settings.as_ref().filter(|_| self.is_checking) {
+            let pinned = Pinned { session: self.context, settings, catalog: Some(self.catalog) };
+            let asks = keys.iter().chain(&predicate).any(|part| asks_about_session(part, &pinned));
+            refuse([(asks, "an index whose function asks about the session")])?;
+        }
         Ok(IndexLayout { storage: TableId(index.storage), keys, collations, predicate, settings })
     }
 
@@ -309,6 +314,17 @@ impl Binder<'_> {
         refuse([(!self.parameters.is_empty(), "a parameter in EXECUTE")])?;
         self.finish(super::Query { plan: Default::default(), outputs }, "SELECT")
     }
+}
+
+/// Whether it has a call such as `current_user`, which would fail for every row under the `pinned` settings.
+fn asks_about_session(expr: &Expr, pinned: &dyn types::Environment) -> bool {
+    expr.any(&mut |part| match &part.op {
+        Op::Inline(inline) => asks_about_session(&inline.body, pinned),
+        Op::Call(_) if part.arguments.iter().all(|argument| argument.as_constant().is_some()) => {
+            part.compute(&[], pinned).is_err_and(|error| error.code == code::FEATURE_NOT_SUPPORTED)
+        }
+        _ => false,
+    })
 }
 
 /// A position in stored text would point at the wrong place in the client's statement.

@@ -69,3 +69,7 @@ CREATE DOMAIN pg_temp.positive AS int;
 --> CREATE DOMAIN
 CREATE TABLE lasting (n int CHECK (n::positive > 0));
 --> ERROR 0A000
+CREATE FUNCTION mine(text) RETURNS bool IMMUTABLE LANGUAGE sql AS 'SELECT $1 = current_user';
+--> CREATE FUNCTION
+CREATE INDEX ON forms (owner) WHERE mine(owner) AND false;
+--> ERROR 0A000

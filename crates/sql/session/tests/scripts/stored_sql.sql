@@ -259,3 +259,49 @@ TABLE pairs_again;
 TABLE archived;
 --> serial:int4
 --> 2
+-- The fields of a record are spread out too.
+CREATE TABLE shapes (x int, y int);
+--> CREATE TABLE
+INSERT INTO shapes VALUES (1, 2);
+--> INSERT 0 1
+CREATE VIEW fields AS SELECT (shapes).*, 3 AS three FROM shapes;
+--> CREATE VIEW
+CREATE VIEW populated AS SELECT (json_populate_record(NULL::shapes, (SELECT to_json(s) FROM (SELECT * FROM shapes) s))).*;
+--> CREATE VIEW
+ALTER TABLE shapes ADD z int;
+--> ALTER TABLE
+TABLE fields;
+--> x:int4 | y:int4 | three:int4
+--> 1 | 2 | 3
+TABLE populated;
+--> x:int4 | y:int4
+--> 1 | 2
+-- A user's function does not stand in for one that draws a number or takes a lock.
+CREATE TABLE numbered (id serial);
+--> CREATE TABLE
+CREATE FUNCTION nextval(regclass) RETURNS bigint LANGUAGE sql AS 'SELECT -1';
+--> CREATE FUNCTION
+CREATE FUNCTION pg_try_advisory_lock(bigint) RETURNS bool LANGUAGE sql AS 'SELECT false';
+--> CREATE FUNCTION
+ALTER TABLE numbered ALTER id TYPE bigint;
+--> ALTER TABLE
+INSERT INTO numbered DEFAULT VALUES RETURNING id;
+--> id:int8
+--> 1
+SELECT nextval('numbered_id_seq') > 0 AS is_drawn, public.nextval('numbered_id_seq'), pg_try_advisory_lock(1);
+--> is_drawn:bool | nextval:int8 | pg_try_advisory_lock:bool
+--> t | -1 | t
+-- One literal may be read as two types.
+CREATE TABLE spans (first date, last timestamptz);
+--> CREATE TABLE
+INSERT INTO spans VALUES ('2020-01-02', '2020-01-01 16:00+00');
+--> INSERT 0 1
+SET timezone = 'Asia/Tokyo';
+--> SET
+CREATE VIEW current_spans AS SELECT first FROM spans WHERE '2020-01-02' BETWEEN first AND last;
+--> CREATE VIEW
+RESET timezone;
+--> RESET
+TABLE current_spans;
+--> first:date
+--> 2020-01-02
