@@ -8,7 +8,6 @@ table's size. A continuous backup reads the log in the same way. The gateway's l
 
 A fix: count old rows against the transaction's limit while there is a slot, or write, fetch and decode an epoch in bounded pieces.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long, takes gigabytes.
 from rig import *
 from _stream import Stream

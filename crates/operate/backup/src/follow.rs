@@ -14,7 +14,7 @@ use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::time::Duration;
-use transaction::{Database, Error, LogQuery, Tables};
+use transaction::{Arrival, Database, Error, LogQuery, Tables};
 
 /// How finely a restore can tell times apart.
 const MARK_INTERVAL: Duration = Duration::from_millis(10);
@@ -66,6 +66,11 @@ pub fn stop_following(cluster: &Cluster, archive: &Archive) -> Result<bool> {
     })
 }
 
+/// A backup has no use for the rows that were deleted or replaced, and they may be of any size.
+fn without_old_rows(Arrival { row, is_old, .. }: Arrival) -> Bytes {
+    if is_old { Bytes::new() } else { Bytes::copy_from_slice(&row) }
+}
+
 struct Follower<'a> {
     database: &'a Database,
     store: Store<'a>,
@@ -109,7 +114,8 @@ impl Follower<'_> {
             let goal = self.marks.borrow().back().map_or(stored, |mark| mark.epoch);
             let (mut through, mut changes, mut bytes) = (stored, Vec::new(), 0);
             while through < goal && bytes < SEGMENT_BYTES {
-                let batch = persist(database, async || reader.next(goal).await).await?;
+                let batch =
+                    persist(database, async || reader.next_keeping(goal, without_old_rows).await).await?;
                 through = batch.through;
                 for (epoch, rows) in batch.epochs {
                     let first = changes.len();

@@ -15,16 +15,15 @@ mod retrace;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use bytes::Bytes;
 use catalog::{CATALOG, Catalog, LEASES, Object, Oid, Table};
 use executor::context::Context;
 use executor::replication::{LSN_BITS_WITHIN_EPOCH, OpenLoad, Past};
 use planner::plan::Layout;
 use protocol::{AttemptId, Epoch, HashMap, HashSet, Key, TableId};
-use transaction::RowChange;
 use types::{Lsn, Result};
 
 use self::retrace::Retracing;
+use crate::image::{self, Image, RowChange};
 
 /// A transaction's id has the low bits of its epoch, and this many for its place in that.
 const ID_BITS_WITHIN_EPOCH: u32 = 10;
@@ -78,8 +77,8 @@ impl Event {
 pub struct Change {
     /// As it was defined while it had the storage of these rows.
     pub table: Rc<Table>,
-    pub before: Option<Bytes>,
-    pub after: Option<Bytes>,
+    pub before: Option<Image>,
+    pub after: Option<Image>,
     /// An update has changed the primary key.
     pub is_moved: bool,
 }
@@ -134,13 +133,19 @@ impl<'a> Decoder<'a> {
     /// The transactions of the next epoch that has any changes, in order.
     pub fn decode(&mut self, epoch: Epoch, mut changes: Vec<RowChange>) -> Result<Vec<Commit>> {
         let before = self.context.catalog();
-        governor::paced(&changes).for_each(|change| self.past.apply(change));
+        for change in governor::paced(&changes).filter(|it| matches!(it.key.table(), Some(CATALOG | LEASES)))
+        {
+            self.past.apply(&image::read(change)?);
+        }
         if changes.iter().any(|change| change.key.table() == Some(CATALOG)) {
             self.load_catalog()?;
         }
         let mut trails = BTreeMap::<AttemptId, Vec<u8>>::new();
         for piece in changes.extract_if(.., |change| change.key.table() == Some(TableId::TRAILS)) {
-            trails.entry(piece.attempt).or_default().extend_from_slice(&piece.after.unwrap_or_default());
+            trails
+                .entry(piece.attempt)
+                .or_default()
+                .extend_from_slice(&image::read(&piece)?.after.unwrap_or_default());
         }
         let mut deeds = BTreeMap::<AttemptId, Deeds>::new();
         for (attempt, trail) in trails {
@@ -224,7 +229,8 @@ impl<'a> Decoder<'a> {
         let (Some(LEASES), Some(lease), None) = (change.key.table(), &change.before, &change.after) else {
             return Ok(Vec::new());
         };
-        let Some(OpenLoad { began, storages }) = OpenLoad::from_lease(lease, self.context.database)? else {
+        let Some(OpenLoad { began, storages }) = OpenLoad::from_lease(&lease.read()?, self.context.database)?
+        else {
             return Ok(Vec::new());
         };
         Ok(storages.into_iter().map(|storage| (storage, began)).collect())
@@ -240,7 +246,7 @@ impl<'a> Decoder<'a> {
                 (self.contents(&change.key), &change.before, &change.after)
                 && old != new
             {
-                displaced.insert(Layout::decode_entry(old)?);
+                displaced.insert(Layout::decode_entry(&old.read()?)?);
             }
         }
         let mut net = Vec::with_capacity(changes.len());

@@ -14,6 +14,7 @@
 
 mod command;
 mod decoder;
+mod image;
 mod link;
 mod output;
 mod sender;

@@ -4,7 +4,6 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use catalog::{Catalog, ColumnState, PublishedAction, Table};
 use executor::context::Context;
 use executor::failure::{Failure, Outcome};
@@ -15,6 +14,7 @@ use types::{Lsn, Result, Value, calendar};
 
 use crate::command::Start;
 use crate::decoder::{Change, Commit, Decoder, Event};
+use crate::image::{Hold, Image};
 use crate::link::{Duplex, Link, Stop};
 use crate::output::{self, Output, Row, has_full_identity};
 
@@ -106,7 +106,9 @@ impl<'a> Sender<'a> {
             let present = self.persist(async || Ok(database.begin_errand().snapshot().await?)).await?;
             self.present = (present, self.link.clock());
             while reader.position() < present {
-                let batch = self.persist(async || Ok(reader.next(present).await?)).await?;
+                let mut hold = Hold::new(&*context.services.host);
+                let next = async || Ok(reader.next_keeping(present, |row| hold.take(row)).await?);
+                let batch = self.persist(next).await?;
                 for (epoch, changes) in batch.epochs {
                     self.note_loads(&decoder, epoch)?;
                     let catalog = context.catalog();
@@ -210,6 +212,7 @@ impl<'a> Sender<'a> {
             let changes = batch.epochs.into_iter().flat_map(|(_, changes)| changes);
             // A batch whose outcome was unknown has been committed a second time.
             for RowChange { before, after, .. } in changes.filter(|change| change.before != change.after) {
+                let (before, after) = (before.map(Image::Held), after.map(Image::Held));
                 let lsn = Lsn(lsns.next().unwrap_or(lsns.end - 1));
                 self.send_row(
                     &Change { table: table.clone(), before, after, is_moved: false },
@@ -226,8 +229,8 @@ impl<'a> Sender<'a> {
         let Change { table, before, after, is_moved } = change;
         governor::work(table.columns.len());
         let shows_old = after.is_none() || *is_moved || has_full_identity(table);
-        let old = before.as_ref().filter(|_| shows_old).map(|row| values(table, row)).transpose()?;
-        let new = after.as_ref().map(|row| values(table, row)).transpose()?;
+        let old = before.as_ref().filter(|_| shows_old).map(|row| values(table, &row.read()?)).transpose()?;
+        let new = after.as_ref().map(|row| values(table, &row.read()?)).transpose()?;
         // A transaction may write a row, give its column another type, and drop the first.
         let catalog = self.context.catalog();
         if table.visible().flat_map(|(_, column)| column.ty.user_id()).any(|ty| catalog.get(ty).is_none()) {
@@ -285,7 +288,7 @@ fn values<'a>(table: &'a Table, mut stored: &'a [u8]) -> Result<Vec<Value>> {
     table.columns.iter().map(value).collect()
 }
 
-fn action(before: &Option<Bytes>, after: &Option<Bytes>) -> PublishedAction {
+fn action(before: &Option<Image>, after: &Option<Image>) -> PublishedAction {
     match (before, after) {
         (None, _) => PublishedAction::Insert,
         (Some(_), Some(_)) => PublishedAction::Update,

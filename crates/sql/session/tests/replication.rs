@@ -408,3 +408,23 @@ fn a_consumer_gets_past_a_load_that_failed_on_a_row_that_was_there_twice() {
     }
     assert_eq!(consume(&mut world), Ok(Vec::new()));
 }
+
+#[test]
+fn rows_beyond_a_streams_budget_wait_in_a_file_and_come_out_the_same() {
+    let stream = |buffer_bytes| {
+        let mut world = World::new();
+        let mut writer = world.set_up(
+            "CREATE TABLE files (id int PRIMARY KEY, n int, body text); ALTER TABLE files REPLICA IDENTITY FULL;
+             INSERT INTO files SELECT i, 0, repeat(i::text, 200) FROM generate_series(1, 40) i",
+        );
+        let changes =
+            "UPDATE files SET n = n + 1 WHERE id < 20; UPDATE files SET body = body || 'x' WHERE id > 10;
+                       DELETE FROM files WHERE id % 2 = 0";
+        run_all(&mut world, &mut writer, &[CREATE_SLOT, changes]);
+        world.bulk_sizes.buffer_bytes = buffer_bytes;
+        consume(&mut world).unwrap()
+    };
+    let held = stream(1 << 20);
+    assert_eq!(held.len(), 2 + 19 + 30 + 20);
+    assert_eq!(stream(1_000), held);
+}

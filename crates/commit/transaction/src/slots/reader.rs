@@ -4,7 +4,8 @@
 //! before its position. So an epoch is whole once every cursor has passed it.
 //!
 //! Only the cursors that are furthest behind fetch, so the reader holds about a page for each node, besides the
-//! epoch that it is putting together. A reader that is not called costs nobody anything.
+//! epoch that it is putting together. Nothing bounds the rows that one epoch deletes, so its caller may say
+//! [what to keep](LogReader::next_keeping) of each. A reader that is not called costs nobody anything.
 
 use crate::{Database, Error, Result};
 use bytes::Bytes;
@@ -33,20 +34,29 @@ pub struct LogQuery {
 /// What one transaction made of one row. Both sides are `None` for the deletion of a key that had no row, such as
 /// [`Key::to_empty`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RowChange {
+pub struct RowChange<Row = Bytes> {
     pub key: Key,
     /// The same for all the changes of one transaction.
     pub attempt: AttemptId,
-    pub before: Option<Bytes>,
-    pub after: Option<Bytes>,
+    pub before: Option<Row>,
+    pub after: Option<Row>,
 }
 
 /// Everything from the end of the last batch to the end of epoch `through`.
 #[derive(Debug)]
-pub struct LogBatch {
+pub struct LogBatch<Row = Bytes> {
     pub through: Epoch,
     /// Only those with changes, which are in the order of their keys, and for one key in the order of commits.
-    pub epochs: Vec<(Epoch, Vec<RowChange>)>,
+    pub epochs: Vec<(Epoch, Vec<RowChange<Row>>)>,
+}
+
+/// One version of a row, as it arrives.
+pub struct Arrival<'a> {
+    pub key: &'a [u8],
+    /// As a rule a slice of a whole page, which stays in memory for as long as this does.
+    pub row: Bytes,
+    /// It is what the epoch found, and so only ever a change's `before`.
+    pub is_old: bool,
 }
 
 struct Cursor {
@@ -57,13 +67,13 @@ struct Cursor {
 }
 
 /// Reads the row log in order. It may be dropped, or a call to it cancelled, at any time.
-pub struct LogReader {
+pub struct LogReader<Row = Bytes> {
     database: Database,
     tables: Tables,
     yielded: Epoch,
     cursors: Vec<Cursor>,
-    /// The parts of the epochs after `yielded`. Two parts of an epoch have no key in common.
-    fetched: BTreeMap<Epoch, Vec<Changes>>,
+    /// What has come of the epochs after `yielded`. A key's changes come together, but the keys in any order.
+    fetched: BTreeMap<Epoch, Vec<RowChange<Row>>>,
     /// How often in a row each node has failed to answer.
     failures: BTreeMap<NodeId, u32>,
     /// A node has said that this epoch is further back than its log may reach.
@@ -74,7 +84,7 @@ pub struct LogReader {
 
 impl Database {
     /// Reads the epochs after `after`, which some slot must be keeping.
-    pub fn read_log(&self, query: LogQuery, after: Epoch) -> LogReader {
+    pub fn read_log<Row>(&self, query: LogQuery, after: Epoch) -> LogReader<Row> {
         let (keys, next) = (KeySet::from_iter([query.keys]), LogPosition::start_of(after.next()));
         LogReader {
             database: self.clone(),
@@ -90,19 +100,30 @@ impl Database {
 }
 
 impl LogReader {
+    /// The next whole epochs, up to `through` at most, which must be committed. After [`Error::Unavailable`] it may be
+    /// called again. [`Error::HistoryLost`] is final.
+    pub async fn next(&mut self, through: Epoch) -> Result<LogBatch> {
+        self.next_keeping(through, |arrival| arrival.row).await
+    }
+}
+
+impl<Row: Clone> LogReader<Row> {
     /// The epoch at which the last batch ended.
     pub fn position(&self) -> Epoch {
         self.yielded
     }
 
-    /// The next whole epochs, up to `through` at most, which must be committed. After [`Error::Unavailable`] it may be
-    /// called again. [`Error::HistoryLost`] is final.
-    pub async fn next(&mut self, through: Epoch) -> Result<LogBatch> {
+    /// Like [`LogReader::next`], but each row is only held as what `keep` makes of it.
+    pub async fn next_keeping(
+        &mut self,
+        through: Epoch,
+        mut keep: impl FnMut(Arrival) -> Row,
+    ) -> Result<LogBatch<Row>> {
         // Then the topology names every node that may have logged these epochs.
         self.database.reach(through).await?;
         let mut give_up_at = None;
         while self.yielded < through && self.whole_through() == self.yielded {
-            if self.fetch(through).await? {
+            if self.fetch(through, &mut keep).await? {
                 give_up_at = None;
                 continue;
             }
@@ -113,8 +134,8 @@ impl LogReader {
             self.database.sleep(config.hedge_after).await;
         }
         self.yielded = self.whole_through().min(through).max(self.yielded);
-        let whole = self.fetched.extract_if(..=self.yielded, |_, _| true);
-        let epochs = whole.map(|(epoch, parts)| (epoch, resolve(&parts))).collect();
+        let mut epochs: Vec<_> = self.fetched.extract_if(..=self.yielded, |_, _| true).collect();
+        epochs.iter_mut().for_each(|(_, changes)| changes.sort_by(|left, right| left.key.cmp(&right.key)));
         Ok(LogBatch { through: self.yielded, epochs })
     }
 
@@ -123,7 +144,7 @@ impl LogReader {
     }
 
     /// Asks for a page for each cursor that holds up the next epoch. Returns whether every node answered.
-    async fn fetch(&mut self, through: Epoch) -> Result<bool> {
+    async fn fetch(&mut self, through: Epoch, keep: &mut impl FnMut(Arrival) -> Row) -> Result<bool> {
         let topology = self.database.topology();
         // A node that is given a range fetches its log, and the others may then leave.
         if std::mem::replace(&mut self.topology_version, topology.version) != topology.version {
@@ -150,7 +171,7 @@ impl LogReader {
             if let Some(Finding::RowLog(page)) = answer {
                 // Keys whose log the node is fetching stay in their cursor, as if it had been silent.
                 has_answered = page.awaited.is_empty();
-                self.take_page(index, node, &keys.without(&page.awaited), page);
+                self.take_page(index, node, &keys.without(&page.awaited), page, keep);
             }
             if has_answered {
                 self.failures.remove(&node);
@@ -197,7 +218,14 @@ impl LogReader {
     }
 
     /// Moves the keys that `node` was `asked` about out of their cursor, into ones that have learned from its answer.
-    fn take_page(&mut self, index: usize, node: NodeId, asked: &KeySet, page: LogPage) {
+    fn take_page(
+        &mut self,
+        index: usize,
+        node: NodeId,
+        asked: &KeySet,
+        page: LogPage,
+        keep: &mut impl FnMut(Arrival) -> Row,
+    ) {
         let cursor = &mut self.cursors[index];
         if page.is_overrun {
             self.overrun_at = Some(cursor.next.epoch);
@@ -208,7 +236,7 @@ impl LogReader {
         self.cursors.extend([refused, Cursor { keys: page.keys, next: page.rest, lacking: BTreeSet::new() }]);
         for (epoch, changes) in page.changes {
             assert!(epoch > self.yielded, "{node} sent changes of {epoch}, after {} was whole", self.yielded);
-            self.fetched.entry(epoch).or_default().push(changes);
+            resolve(&changes, keep, self.fetched.entry(epoch).or_default());
         }
     }
 
@@ -225,23 +253,24 @@ impl LogReader {
     }
 }
 
-/// Works out every version of every row in one epoch, from the rows that it found.
-fn resolve(parts: &[Changes]) -> Vec<RowChange> {
-    let mut changes: Vec<(&Changes, Change)> =
-        parts.iter().flat_map(|part| part.iter().map(move |change| (part, change))).collect();
-    changes.sort_by_key(|(_, change)| change.key);
-    let mut resolved = Vec::with_capacity(changes.len());
-    for of_key in changes.chunk_by(|(_, left), (_, right)| left.key == right.key) {
-        let mut row: Option<Bytes> = None;
-        for of_attempt in of_key.chunk_by(|(_, left), (_, right)| left.attempt == right.attempt) {
-            let (part, Change { key, attempt, operation }) = of_attempt[0];
-            let after = match operation {
+/// Works out every version of the rows in a part of one epoch, from the rows that it found.
+fn resolve<Row: Clone>(
+    part: &Changes,
+    keep: &mut impl FnMut(Arrival) -> Row,
+    resolved: &mut Vec<RowChange<Row>>,
+) {
+    let changes: Vec<Change> = part.iter().collect();
+    for of_key in changes.chunk_by(|left, right| left.key == right.key) {
+        let (mut row, mut kept): (Option<Bytes>, Option<Row>) = (None, None);
+        for of_attempt in of_key.chunk_by(|left, right| left.attempt == right.attempt) {
+            let Change { key, attempt, operation } = of_attempt[0];
+            row = match operation {
                 Operation::Put(whole) | Operation::Load(whole) | Operation::Note(whole)
                     if of_attempt.len() == 1 =>
                 {
                     Some(part.as_bytes().slice_ref(whole))
                 }
-                Operation::Put(_) => Some(join_pieces(of_attempt.iter().map(|(_, change)| change.operation))),
+                Operation::Put(_) => Some(join_pieces(of_attempt.iter().map(|change| change.operation))),
                 Operation::Add(delta) => {
                     let sum = row.as_ref().and_then(|row| delta.apply(row).ok());
                     Some(sum.expect("storage has applied this delta to this row").into())
@@ -249,13 +278,13 @@ fn resolve(parts: &[Changes]) -> Vec<RowChange> {
                 Operation::Delete => None,
                 other => panic!("{other:?} of {:?} does not belong in the row log", Key::from(key)),
             };
-            let before = std::mem::replace(&mut row, after.clone());
+            let after = row.clone().map(|row| keep(Arrival { key, row, is_old: attempt == FOUND }));
+            let before = std::mem::replace(&mut kept, after.clone());
             if attempt != FOUND {
                 resolved.push(RowChange { key: key.into(), attempt, before, after });
             }
         }
     }
-    resolved
 }
 
 fn join_pieces<'a>(operations: impl Iterator<Item = Operation<'a>>) -> Bytes {

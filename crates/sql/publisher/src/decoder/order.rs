@@ -8,7 +8,8 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
 
 use protocol::AttemptId;
-use transaction::RowChange;
+
+use crate::image::RowChange;
 
 #[derive(Default)]
 struct Vertex {

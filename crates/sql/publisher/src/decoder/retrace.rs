@@ -4,14 +4,14 @@
 
 use std::rc::Rc;
 
-use bytes::Bytes;
 use catalog::{Catalog, Object, Oid, Table, corrupt};
 use executor::replication::Remark;
 use protocol::{Epoch, HashMap, Key, TableId, codec, row};
-use transaction::{Found, RowChange, Step, Trail};
+use transaction::{Found, Step, Trail};
 use types::Result;
 
 use super::{Change, Event};
+use crate::image::{Image, RowChange};
 
 /// One transaction's trail, under the catalog that its epoch leaves.
 pub struct Retracing {
@@ -24,8 +24,8 @@ pub struct Retracing {
 
 /// What the transaction found at a key, and what is there at the step that the walk has got back to.
 struct Versions {
-    committed: Option<Bytes>,
-    present: Option<Bytes>,
+    committed: Option<Image>,
+    present: Option<Image>,
 }
 
 fn unreadable<T>(_: T) -> types::Error {
@@ -124,13 +124,13 @@ impl Retracing {
 }
 
 /// Returns the row that a step found, which is then the present one.
-fn put_back(versions: Option<&mut Versions>, found: Found) -> Result<Bytes> {
+fn put_back(versions: Option<&mut Versions>, found: Found) -> Result<Image> {
     let versions = versions.ok_or_else(|| unreadable(()))?;
     let row = match (found, &versions.committed) {
-        (Found::Own(row), _) => row,
+        (Found::Own(row), _) => Image::Held(row),
         (Found::Committed(amounts), Some(row)) if amounts.is_empty() => row.clone(),
         (Found::Committed(amounts), Some(row)) => {
-            row::add(row, amounts.into_iter()).map_err(unreadable)?.into()
+            Image::Held(row::add(&row.read()?, amounts.into_iter()).map_err(unreadable)?.into())
         }
         (Found::Committed(_), None) => return Err(unreadable(())),
     };
