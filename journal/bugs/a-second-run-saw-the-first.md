@@ -11,13 +11,13 @@ Each kind of rerun put back a different part of the session, and none knew of ef
 ## Fix
 
 `context/rerun.rs` is the one place that marks a session and puts it back, and it names every field. It also remembers `setval`, the numbers
-drawn after that, changes of slots and signals to other sessions, so that a second run is given their results and does not repeat them. A second
+drawn around that, changes of slots and signals to other sessions, so that a second run is given their results and does not repeat them. A second
 run that sets a sequence to another value may only move it on, and otherwise fails with 40001. A statement that notifies or takes an advisory
 lock makes no deltas.
 
 ## Tests
 
-In `crates/sql/session/tests/sequences.rs`: `a_statement_that_is_run_again_does_not_set_its_sequence_again`, `a_second_run_may_move_a_sequence_on_but_not_back`, `a_second_run_has_the_currval_of_the_first`.
+In `crates/sql/session/tests/sequences.rs`: `a_statement_that_is_run_again_does_not_set_its_sequence_again`, `a_second_run_sets_its_sequence_by_the_number_that_the_first_drew`, `a_second_run_may_move_a_sequence_on_but_not_back`, `a_second_run_has_the_currval_of_the_first`.
 In `tests/bugs/outcomes`: `a_statement_that_is_run_again_does_not_set_its_sequence_back`, `a_statement_that_is_run_again_sees_the_same_currval`, `an_update_of_counters_has_its_side_effects_once`.
 In `crates/sql/session/tests/outcomes.rs`: `an_update_that_gives_up_on_deltas_has_its_effects_once`.
 

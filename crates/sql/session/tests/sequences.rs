@@ -164,6 +164,20 @@ fn a_statement_that_is_run_again_does_not_set_its_sequence_again() {
 }
 
 #[test]
+fn a_second_run_sets_its_sequence_by_the_number_that_the_first_drew() {
+    let story = "
+        a SELECT setval('s', 100)
+        b BEGIN
+        b UPDATE t SET n = 1
+        a DO $$ begin PERFORM setval('s', nextval('s') - 10); UPDATE t SET n = 2; end $$ => …
+        b COMMIT
+        a … => DO
+        a SELECT nextval('s') => 92
+    ";
+    tell(NUMBERS, story);
+}
+
+#[test]
 fn a_second_run_may_move_a_sequence_on_but_not_back() {
     for (rivals, answer) in [(1, "ERROR 40001"), (100, "DO")] {
         let story = format!(

@@ -13,6 +13,8 @@ use super::{Context, Revocable};
 
 /// Past this many deeds, numbers are no longer remembered, and a second run draws new ones.
 const MOST_REMEMBERED_NUMBERS: usize = 65_536;
+/// The same, for a sequence that has not been set so far.
+const MOST_NUMBERS_BEFORE_A_SET: usize = 16;
 
 /// A session as it was before something that may have to be run again.
 pub struct Mark {
@@ -46,7 +48,7 @@ enum Deed {
         last: i64,
         called: bool,
     },
-    /// It followed a `Set`. Since that is not done twice, a second run must be given the same number.
+    /// If there is a `Set` of its sequence, before or after it, a second run must be given the same number.
     Draw {
         incarnation: u64,
         value: i64,
@@ -121,8 +123,12 @@ impl Context {
         self.own_settings.replace(own_settings.clone());
         self.sequence_values.replace(sequence_values.clone());
         self.notices.borrow_mut().truncate(*notices);
-        let Deeds { done, ahead, .. } = &mut *self.deeds.borrow_mut();
-        done.drain(done.len().min(*deeds_done)..).rev().for_each(|deed| ahead.push_front(deed));
+        let Deeds { done, ahead, set_sequences } = &mut *self.deeds.borrow_mut();
+        for deed in done.drain(done.len().min(*deeds_done)..).rev() {
+            if !matches!(deed, Deed::Draw { incarnation, .. } if !set_sequences.contains(&incarnation)) {
+                ahead.push_front(deed);
+            }
+        }
     }
 
     /// As [`Self::go_back_to`], for a transaction that has been rolled back. What it learned of the catalog stays.
@@ -194,7 +200,9 @@ impl Deeds {
 
     #[inline]
     pub(crate) fn note_draw(&mut self, incarnation: u64, value: i64) {
-        if self.has_set(incarnation) && self.done.len() < MOST_REMEMBERED_NUMBERS {
+        let most =
+            if self.has_set(incarnation) { MOST_REMEMBERED_NUMBERS } else { MOST_NUMBERS_BEFORE_A_SET };
+        if self.done.len() < most {
             self.done.push(Deed::Draw { incarnation, value });
         }
     }
