@@ -5,6 +5,8 @@ may return with an empty disk, a corrupt one, or an old copy. Plain Raft then lo
 fault. An entry is committed on A and B. B returns without it, A is slow, and B and C elect a leader
 that never had it.
 
+[One history](one-history.md) has since added tenures to this rule, and spared a restarted process from it.
+
 ## Options
 
 | option | why not |

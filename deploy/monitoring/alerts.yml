@@ -53,7 +53,8 @@ groups:
           runbook: docs/runbook.md#size
       - alert: LedgerlineDiskFilling
         expr: >-
-          min by (job, machine) (ledgerline_storage_disk_free_bytes / ledgerline_storage_disk_total_bytes) < 0.15
+          min by (job, machine) (ledgerline_storage_disk_free_bytes / ledgerline_storage_disk_total_bytes
+          or ledgerline_log_disk_free_bytes / ledgerline_log_disk_total_bytes) < 0.15
         for: 30s
         labels: {severity: warning}
         annotations:
@@ -61,7 +62,8 @@ groups:
           runbook: docs/runbook.md#disks
       - alert: LedgerlineDiskFullSoon
         expr: >-
-          min by (job, machine) (predict_linear(ledgerline_storage_disk_room_bytes[1h], 6 * 3600)) <= 0
+          min by (job, machine) (predict_linear(ledgerline_storage_disk_room_bytes[1h], 6 * 3600)
+          or predict_linear(ledgerline_log_disk_free_bytes[1h], 6 * 3600)) <= 0
         for: 30m
         labels: {severity: critical}
         annotations:
@@ -69,7 +71,8 @@ groups:
           runbook: docs/runbook.md#disks
       - alert: LedgerlineCorruption
         expr: >-
-          max by (job, node, machine) (increase(ledgerline_storage_corruptions_total[1h])) > 0
+          max by (job, node, machine) (increase(ledgerline_storage_corruptions_total[1h]) > 0
+          or (ledgerline_storage_corruptions_total unless ledgerline_storage_corruptions_total offset 1h)) > 0
         labels: {severity: warning}
         annotations:
           summary: "Storage {{ $labels.node }} on {{ $labels.machine }} has found its files corrupt."

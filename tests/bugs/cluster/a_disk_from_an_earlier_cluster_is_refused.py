@@ -9,7 +9,6 @@ The runbook says that a disk from an old image does no harm. Give each founding 
 replicas and kept in every log and store, or have `init` refuse a file whose id has been used.
 It is a race, and has held in one run, so run it several times.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long, depends on a race.
 from rig import *
 from _machines import *

@@ -9,7 +9,6 @@ have it keep the journal and accept the rest, or give the removal a proposal of 
 
 Ranges are small here, so that 4 MB a second are enough. Without the load, `scale` takes about 15 s.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 from rig import *
 

@@ -7,7 +7,6 @@ The runbook says that a disk from an old image does no harm. Count only a replic
 
 Its very first question goes to one random node, which saves it if that node is up. So here it starts a second before the others.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 from rig import *
 from _machines import *

@@ -7,7 +7,6 @@ Cause: `Group::open` (crates/base/consensus/src/group.rs) starts every replica i
 Fix: a disk cannot have been swapped under a supervisor that has held it open all along. Let the supervisor vouch for a process that it restarts, for example
 by a token that the replica had stored when it last rejoined and the end of the log that it last reported.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 from rig import *
 from _machines import *

@@ -9,7 +9,6 @@ Cause: the replacement takes over the old machine's node ids (`machine::run` in 
 earlier life of a peer for a new one. The old replica never restarted, so it does not go through `recovery.rs` either.
 Fix: order a replica's lives, for example by a number that a rejoining replica commits to its group, and refuse the older. Or give an empty directory new node ids.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 from rig import *
 from _twins import *

@@ -8,7 +8,6 @@ leader notices (`disk_hangs` in group/election.rs). Have any replica stop, or at
 
 It needs leave to use ptrace, by which it stops the thread that syncs.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 from rig import *
 from _machines import *

@@ -7,7 +7,6 @@ Cause: a replica resumes its stream by the number of its last epoch alone (`Stor
 Neither the router nor the replica compares histories, and nothing but `verify` compares the order digests.
 Fix: keep the term or a digest of the cut with the applied epoch, and have a replica whose cut is not the sequencer's stop, or copy its ranges again.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 from rig import *
 from _machines import *

@@ -7,7 +7,6 @@ only its present, so the old snapshot lives only on the processes that are leavi
 crates/commit/transaction/src/read/holds.rs). Have gateways name all of their open snapshots to a draining process at once, or keep
 a drained process for as long as that takes.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 from rig import *
 

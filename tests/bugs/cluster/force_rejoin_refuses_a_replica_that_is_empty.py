@@ -7,7 +7,6 @@ The sequencer that had the commits panics when it comes back ("the cut at index 
 Cause: `Group::stop_waiting_for_peers` (crates/base/consensus/src/group.rs) and `force_rejoin` (crates/operate/ledgerline/src/restart.rs) do not ask whether the replica has a log.
 Fix: show an empty replica as such in `status`, and refuse it without a further flag that says that commits may be lost.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 from rig import *
 from _machines import *

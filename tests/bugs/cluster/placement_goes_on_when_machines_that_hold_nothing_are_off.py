@@ -8,7 +8,6 @@ Cause: `Survey::close_round` (crates/operate/placement/src/survey.rs) distrusts 
 or have never answered. A distrusted round raises no suspicion, so they never become dead and drop out of the count. A new leader also forgets who was dead.
 Fix: leave draining machines and those under maintenance out of the count, and trust a round if the sequencer commits and the silence has lasted.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 from rig import *
 from _machines import *

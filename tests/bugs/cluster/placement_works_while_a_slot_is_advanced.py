@@ -9,7 +9,6 @@ only in the slots since, or keep their positions out of the topology. Spacing th
 
 Without the two sessions, this `scale` takes about 3 s.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 from rig import *
 

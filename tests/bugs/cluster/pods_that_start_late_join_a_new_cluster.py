@@ -8,7 +8,6 @@ Cause: `machine::init` (crates/operate/ledgerline/src/machine.rs) refuses once t
 The late replicas then start empty, and `Recovery::has_heard_enough` (crates/base/consensus/src/group/recovery.rs) wants two of three to have a log.
 Fix: let the first journals be `founding`, as those that `scale` adds are, or let the sequencer change nothing until every first replica has been heard from.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 from rig import *
 from _machines import *

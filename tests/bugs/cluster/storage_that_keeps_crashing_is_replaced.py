@@ -5,7 +5,6 @@ docs/placement.md says that the ranges of one that "keeps crashing" are copied t
 restarts at once whatever was killed, as by the kernel for its memory, or has lived for 3 s. So it answers in nearly every round.
 Count restarts too, by the process id or an incarnation in its answers.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 from rig import *
 

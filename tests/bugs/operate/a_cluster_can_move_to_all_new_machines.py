@@ -6,7 +6,6 @@ Cause: `machine::join` (crates/operate/ledgerline/src/machine.rs) looks for the 
 nobody tells a new machine of the topology. `init`'s guard asks the same machines, so it passes there. Both also try only a machine's first three ports.
 Fix: have `scale` hand the topology to the new machines' supervisors, or refuse a file that keeps no machine of the cluster.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 from rig import *
 from _machines import *

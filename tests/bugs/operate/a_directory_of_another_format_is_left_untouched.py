@@ -9,7 +9,6 @@ never remove a node's directory that is not ours.
 
 No old release is at hand here, so the directory is another cluster's, with the number of the format changed.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 from rig import *
 from _machines import *

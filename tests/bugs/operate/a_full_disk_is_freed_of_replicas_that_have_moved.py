@@ -5,7 +5,6 @@ docs/promises.md says that a replica with a full disk comes back with no operato
 Cause: `Supervisor::review` (crates/operate/ledgerline/src/supervisor.rs) must write the new topology before it retires anything, and `Supervisor::new` must write `running.json`.
 Fix: retire and delete first, which is safe since the topology is committed, or keep a small reserve file for those two. This needs `unshare`.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 from rig import *
 from _machines import *

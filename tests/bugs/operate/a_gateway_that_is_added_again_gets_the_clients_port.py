@@ -6,7 +6,6 @@ an operator interrupts a `scale` that removes a gateway, and scales back to the 
 `ledgerline run` is restarted. `status` prints the URL that is refused, and the balancer's port may say that it is ready. On a machine,
 pass the listener on to the successor, or have `scale` wait until the old gateway has left.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: depends on a race.
 from rig import *
 from _machines import *

@@ -4,7 +4,6 @@ Cause: the certificates and the revocation list are valid from 1975 (rcgen's def
 crates/operate/ledgerline/src/credentials.rs, whose comment says "at any date"), and rustls checks them against the machine's clock.
 Fix: give rustls a fixed `TimeProvider` between nodes (crates/base/runtime/src/security.rs), which also mends existing certificates. This needs libfaketime.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 from rig import *
 from _machines import *

@@ -5,7 +5,6 @@ docs/monitoring.md says that it fires when "storage has found its files corrupt"
 Cause: `Rocks::open` (crates/commit/storage/src/engine/rocks.rs) erases and only logs. The counter rises only in `Storage::mend` (crates/commit/storage/src/node.rs).
 Fix: count it. The rule in deploy/monitoring/alerts.yml takes an `increase`, so it must also catch a counter that starts at 1.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 from rig import *
 

@@ -6,7 +6,6 @@ since `run` goes by the directory, and `init` refuses to be repeated.
 Cause: node ids and ports follow from the file's order and counts (`ClusterFile::nodes` in crates/operate/ledgerline/src/cluster_file.rs), but the greeting compares only the cluster's id.
 Fix: put a digest of the first topology into the cluster's identity, and have `run` refuse or warn when its file or a peer disagrees.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 from rig import *
 from _machines import *

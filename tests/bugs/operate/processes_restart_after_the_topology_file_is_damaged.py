@@ -5,7 +5,6 @@ missing, although it has the topology in memory, and `run` mends it only at its 
 `ledgerline restart` for instance, fails at every start until the topology happens to change. With three machines a dead journal,
 sequencer or storage process does not change it. Write the file again whenever it cannot be read.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 from rig import *
 from _machines import *

@@ -7,7 +7,6 @@ which `scale --file` reports as done, that machine's switch is where no other lo
 Cause: `machine::run` (crates/operate/ledgerline/src/machine.rs) compares only the cluster's id. The directory does not record whose it is, and the topology has neither the ports nor a way to rename.
 Fix: record the host and the ports in the directory, and refuse a contradiction by name. `scale` should refuse changed ports. A command that changes addresses would be better still.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 from rig import *
 from _machines import *

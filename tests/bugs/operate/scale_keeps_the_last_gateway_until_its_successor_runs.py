@@ -6,7 +6,6 @@ Cause: `Step::recount` (crates/operate/ledgerline/src/scale/reconcile.rs) drains
 `Planner::remove_drained` (crates/operate/placement/src/groups.rs) removes it five seconds later, whatever has become of the new one.
 Fix: drain gateways only once those that are to stay are ready, or refuse a file with a machine that does not answer.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 from rig import *
 from _machines import *

@@ -5,7 +5,6 @@ So `ledgerline up --dir D & ledgerline status --dir D --wait 60` works on a new 
 Cause: `status::run` (crates/operate/ledgerline/src/status.rs) reads `running.json` once, and finds the last run's, whose corner of the loopback network is not the new one.
 Fix: wait until the directory is supervised and the file is that supervisor's, or start afresh when the file changes.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long, depends on a race.
 from rig import *
 

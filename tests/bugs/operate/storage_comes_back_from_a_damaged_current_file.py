@@ -6,7 +6,6 @@ the process exits. With three machines there is nowhere else to rebuild it, so i
 next failure stops all writes. docs/promises.md says that a replica with a corrupt disk comes back with no operator. Treat a
 store that lacks one of its own files as corrupt.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 from rig import *
 from _machines import *

@@ -20,6 +20,12 @@ pub enum Operation {
     Remove { file: FileId },
 }
 
+/// How far a log was durable: its tenure, the sequence number of its last segment, and that segment's length.
+///
+/// It is kept in memory that outlasts the process and not the machine, so no copy of a disk has one. A log that reaches
+/// its witness has forgotten nothing.
+pub type Witness = [u64; 3];
+
 /// A directory of numbered files. One batch of operations is under way at a time, so whatever
 /// gathers during a sync shares the next one. After an error, a disk must not be used again.
 pub trait Disk: Send {
@@ -36,4 +42,8 @@ pub trait Disk: Send {
 
     /// Whether the batch submitted last has become durable. Says so once.
     fn take_completion(&mut self) -> io::Result<bool>;
+
+    fn witness(&self) -> Option<Witness>;
+
+    fn set_witness(&mut self, witness: Option<Witness>) -> io::Result<()>;
 }

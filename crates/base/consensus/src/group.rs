@@ -11,6 +11,9 @@ mod membership;
 mod peer;
 mod recovery;
 mod tally;
+mod tenure;
+
+pub use tenure::REPLACED;
 
 use crate::log::{Ballot, Log};
 use crate::{Config, Disk};
@@ -18,16 +21,19 @@ use bytes::Bytes;
 use library::{node_id, raft_id};
 use peer::Peer;
 use protocol::message::replication::{
-    Base, Body, Content, LogEntry, Members, Raft, Replication, Stamp, Transfer,
+    Base, Body, Content, LogEntry, Members, Raft, Replication, Stamp, Tenure, Transfer,
 };
-use protocol::{Context, Fatal, NodeId, Position, Time, limits};
+use protocol::{Context, Fatal, NodeId, Position, Report, Time, limits};
 use raft::{ProgressState, StateRole};
 use rand::Rng;
 use std::cell::OnceCell;
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 /// Votes and acknowledgements that wait for a sync. Any more are dropped, as a network might.
 const HELD_MESSAGES: usize = limits::BACKLOG;
+/// A replica whose sync takes longer is no copy to count on, although it still answers.
+const LONGEST_SYNC: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Event {
@@ -44,6 +50,13 @@ pub struct Group {
     peers: BTreeMap<NodeId, Peer>,
     /// Until this is gone, the replica takes no part in Raft.
     recovery: Option<recovery::Recovery>,
+    /// The log has all that the recovery learned once it is synced up to this mark.
+    rejoined_at: u64,
+    /// Since when something has waited for the disk, with no sync finishing.
+    syncing_since: Option<Time>,
+    disk_hangs: bool,
+    /// The latest tenure that our peers know of this replica.
+    successor: Tenure,
     timers: election::Timers,
     wanted: membership::Wanted,
     /// The membership that the library has been told.
@@ -75,6 +88,7 @@ struct Counters {
 impl Group {
     pub fn open(config: Config, disk: Box<dyn Disk>) -> Result<Group, Fatal> {
         let log = Log::open(&config, disk)?;
+        let recovery = (!log.reaches_witness(config.me)).then(Default::default);
         let adopted = log.members().clone();
         let raft_config = raft::Config {
             id: raft_id(config.me),
@@ -93,7 +107,11 @@ impl Group {
             raft: raft.map_err(|error| Fatal(error.to_string()))?,
             life: OnceCell::new(),
             peers: BTreeMap::new(),
-            recovery: Some(Default::default()),
+            recovery,
+            rejoined_at: 0,
+            syncing_since: None,
+            disk_hangs: false,
+            successor: Tenure::default(),
             timers: Default::default(),
             wanted: Default::default(),
             adopted,
@@ -126,7 +144,8 @@ impl Group {
     }
 
     /// An operator's override, for a restarted replica whose peer is gone for good: it rejoins on
-    /// the word of those who answer. If its own disk is empty or old, that may lose commits.
+    /// the word of those who answer. It has no effect on one that [`Self::has_forgotten`]. An old disk that cannot
+    /// tell may lose commits by it.
     pub fn stop_waiting_for_peers(&mut self) {
         if let Some(recovery) = &mut self.recovery {
             tracing::warn!("rejoining without word from every peer, as an operator asked");
@@ -140,15 +159,23 @@ impl Group {
         }
         if self.peer(from).observe(message.from) {
             self.forget(from, context);
+            self.peer(from).roll_sum = None;
         }
-        if message.to != Some(self.stamp_for(from, context)) {
+        let is_believed = message.to == Some(self.stamp_for(from, context));
+        self.watch_for_twins(from, message.from.life, message.tenure, is_believed);
+        if !is_believed {
             // Any message tells the sender our stamp, and this one also answers a first probe.
             return self.answer_probe(from, None, context);
         }
+        self.take_roll(from, message.tenure, message.roll, context);
+        let is_outdated = message.tenure < self.tenure_of(from);
         match message.body {
             Body::Probe { copy_after } => self.answer_probe(from, copy_after, context),
-            Body::Status { status, copy } => self.take_status(from, status, copy),
-            _ if self.recovery.is_some() => {}
+            Body::Status { .. } if is_outdated => {}
+            Body::Status { status, copy } => self.take_status(from, *status, copy),
+            // The answer tells it that it has been replaced.
+            _ if is_outdated => self.answer_probe(from, None, context),
+            _ if !self.has_rejoined() => {}
             Body::Raft { term, message } => self.step(from, term, message, context),
             Body::Resign { term } if term == self.term() => self.disconnected(from, context),
             Body::Resign { .. } => {}
@@ -229,14 +256,30 @@ impl Group {
 
     /// Notices a finished sync, and what that commits.
     pub fn poll(&mut self, context: &mut Context) -> Result<(), Fatal> {
-        if let Some(last) = self.raft.mut_store().poll()? {
-            self.timers.beats_without_sync = 0;
+        let outcome = self.stop_if_superseded().and_then(|()| self.take_sync(context));
+        // Whatever rests on that sync leaves only after this turn.
+        let is_sound = outcome.is_ok() && self.recovery.is_none() && self.log().synced() >= self.rejoined_at;
+        self.raft.mut_store().bear_witness(self.config.me, is_sound)?;
+        outcome?;
+        self.syncing_since =
+            self.syncing_since.or(Some(context.now)).filter(|_| self.log().unsynced_bytes() > 0);
+        self.disk_hangs = self.syncing_since.is_some_and(|since| context.now - since > LONGEST_SYNC);
+        self.count_syncs();
+        self.recover(context);
+        Ok(())
+    }
+
+    fn take_sync(&mut self, context: &mut Context) -> Result<(), Fatal> {
+        if let Some((last, has_tenures)) = self.raft.mut_store().poll()? {
+            (self.timers.beats_without_sync, self.syncing_since) = (0, None);
             self.raft.on_persist_entries(last.index, last.term);
             self.settle(None);
             self.announce_sync(last, context);
+            if has_tenures {
+                // Our own claim may now be told, or another's has been granted.
+                self.peers.keys().for_each(|peer| self.answer_probe(*peer, None, context));
+            }
         }
-        self.count_syncs();
-        self.recover(context);
         Ok(())
     }
 
@@ -329,7 +372,8 @@ impl Group {
 
     fn send(&self, to: NodeId, body: Body, context: &mut Context) {
         let (from, stamp) = (self.stamp_for(to, context), self.peers.get(&to).and_then(|peer| peer.stamp));
-        context.send(to, Replication { from, to: stamp, body });
+        let (tenure, roll) = (self.own_tenure(), self.roll_for(to));
+        context.send(to, Replication { from, to: stamp, tenure, roll, body });
     }
 
     fn stamp_for(&self, peer: NodeId, context: &mut Context) -> Stamp {
@@ -395,7 +439,12 @@ impl Group {
 
     /// Whether its term and its log are no older than any that it has vouched for, even on a lost disk.
     pub fn has_rejoined(&self) -> bool {
-        self.recovery.is_none()
+        self.recovery.is_none() && !self.is_superseded()
+    }
+
+    /// Whether it has yet to rejoin, and knows that its disk is empty or is not the last that stood for it.
+    pub fn has_forgotten(&self) -> bool {
+        self.recovery.is_some() && (self.is_superseded() || self.last().index == 0)
     }
 
     /// Whether this is a voter that has caught up with a leader, in a group with the wanted members.
@@ -403,6 +452,7 @@ impl Group {
         let members = self.log().members();
         let is_settled = |wanted: &Vec<NodeId>| members.voters.iter().all(|voter| wanted.contains(voter));
         self.recovery.is_none()
+            && !self.disk_hangs
             && self.leader().is_some()
             && self.applied.term == self.term()
             && members.voters.contains(&self.config.me)
@@ -411,6 +461,12 @@ impl Group {
 
     pub fn voters(&self) -> &[NodeId] {
         &self.log().members().voters
+    }
+
+    /// Those of the last change in the log, committed or not. A replica that has missed the commit of a change, and
+    /// was then replaced, must not make a majority with the voter that the change removed.
+    pub fn latest_voters(&self) -> &[NodeId] {
+        &self.log().members_at(u64::MAX).voters
     }
 
     /// The last position that has been trimmed.
@@ -461,6 +517,8 @@ impl Group {
             ("raft_disk_bytes", self.disk_bytes()),
             ("raft_voters", self.voters().len() as u64),
             ("raft_recovering", self.recovery.is_some().into()),
+            ("raft_forgotten", self.has_forgotten().into()),
+            (Report::DISK_HANGS, self.disk_hangs.into()),
             ("raft_syncs_total", self.counters.syncs),
             ("raft_written_bytes_total", self.log().written()),
             ("raft_elections_won_total", self.counters.elections_won),

@@ -15,8 +15,8 @@ mod disk;
 mod group;
 mod log;
 
-pub use disk::{Disk, FileDisk, FileId, MemoryDisk, Operation};
-pub use group::{Event, Group};
+pub use disk::{Disk, FileDisk, FileId, MemoryDisk, Operation, Witness};
+pub use group::{Event, Group, REPLACED};
 
 use bytes::Bytes;
 use protocol::message::replication::{Content, LogEntry, Members};

@@ -7,13 +7,13 @@ mod index;
 mod record;
 mod segments;
 
-pub use record::Ballot;
+pub use record::{Ballot, Tenures};
 
-use crate::{Config, Disk, Operation};
+use crate::{Config, Disk, Operation, Witness};
 use bytes::Bytes;
 use index::Index;
-use protocol::message::replication::{Base, Content, LogEntry, Members};
-use protocol::{Fatal, Position};
+use protocol::message::replication::{Base, Content, LogEntry, Members, Tenure};
+use protocol::{Fatal, NodeId, Position};
 use record::Record;
 use segments::Segments;
 use std::cell::Cell;
@@ -33,6 +33,10 @@ pub struct Log {
     synced: u64,
     /// The value of `written` when the ballot last changed.
     ballot_written: u64,
+    synced_tenures: Tenures,
+    /// Where the durable part of the segments ends.
+    synced_end: (u64, u64),
+    witness: Option<Witness>,
     syncing: Option<Sync>,
     /// A read that failed where Raft cannot take an error. The next poll reports it.
     pub failure: Cell<Option<Fatal>>,
@@ -41,9 +45,12 @@ pub struct Log {
 /// What will be durable when the batch under way is.
 struct Sync {
     written: u64,
+    end: (u64, u64),
     last: Position,
     base_index: u64,
     base_sequence: u64,
+    /// Only if they have changed.
+    tenures: Option<Tenures>,
 }
 
 /// The writes that put a log of committed `entries` on an empty disk.
@@ -60,8 +67,11 @@ impl Log {
     pub fn open(config: &Config, disk: Box<dyn Disk>) -> Result<Log, Fatal> {
         let (segments, index) = Segments::replay(config, &*disk)?;
         Ok(Log {
+            witness: disk.witness(),
             disk,
+            synced_end: segments.end(),
             segments,
+            synced_tenures: index.tenures.clone(),
             index,
             cache: VecDeque::new(),
             cache_bytes: config.cache_bytes,
@@ -75,6 +85,34 @@ impl Log {
 
     pub fn ballot(&self) -> Ballot {
         self.index.ballot
+    }
+
+    pub fn tenures(&self) -> &Tenures {
+        &self.index.tenures
+    }
+
+    pub fn synced_tenure(&self, replica: NodeId) -> Tenure {
+        self.synced_tenures.get(&replica).copied().unwrap_or_default()
+    }
+
+    /// Whether the last life of `me` left a witness, and this log has all that it had synced.
+    pub fn reaches_witness(&self, me: NodeId) -> bool {
+        self.witness.is_some_and(|[tenure, sequence, length]| {
+            Tenure(tenure) == self.synced_tenure(me) && (sequence, length) <= self.synced_end
+        })
+    }
+
+    /// Leaves the next life word of what is durable now, or else that it must hear from its peers.
+    pub fn bear_witness(&mut self, me: NodeId, is_sound: bool) -> Result<(), Fatal> {
+        let witness = is_sound.then(|| [self.synced_tenure(me).0, self.synced_end.0, self.synced_end.1]);
+        if std::mem::replace(&mut self.witness, witness) != witness {
+            self.disk.set_witness(witness)?;
+        }
+        Ok(())
+    }
+
+    fn has_unsynced_tenures(&self) -> bool {
+        self.synced_tenures != self.index.tenures
     }
 
     pub fn commit(&self) -> u64 {
@@ -166,6 +204,13 @@ impl Log {
         self.index.commit = commit;
     }
 
+    pub fn raise_tenure(&mut self, replica: NodeId, tenure: Tenure) {
+        let mut tenures = self.index.tenures.clone();
+        let known = tenures.insert(replica, tenure);
+        assert!(known < Some(tenure), "{tenure:?} of {replica} came after {known:?}");
+        self.write(&Record::Tenures(tenures));
+    }
+
     pub fn trim(&mut self, index: u64, state: Bytes) {
         let term = self.term_at(index).expect("the new base is in the log");
         let members = self.members_at(index).clone();
@@ -189,26 +234,35 @@ impl Log {
         let starts = self.syncing.is_none() && self.segments.has_batch();
         if starts {
             let (base_index, base_sequence) = (self.base().position.index, self.index.base_sequence);
-            self.syncing = Some(Sync { written: self.written, last: self.last(), base_index, base_sequence });
+            let tenures = self.has_unsynced_tenures().then(|| self.index.tenures.clone());
+            self.syncing = Some(Sync {
+                written: self.written,
+                end: self.segments.end(),
+                last: self.last(),
+                base_index,
+                base_sequence,
+                tenures,
+            });
             self.disk.submit(self.segments.take_batch(), waker);
         }
         starts
     }
 
-    /// If a sync has finished, returns the last position that it covered.
-    pub fn poll(&mut self) -> Result<Option<Position>, Fatal> {
+    /// If a sync has finished, returns the last position that it covered, and whether it had new tenures.
+    pub fn poll(&mut self) -> Result<Option<(Position, bool)>, Fatal> {
         if let Some(failure) = self.failure.take() {
             return Err(failure);
         }
         let finished = self.syncing.is_some() && self.disk.take_completion()?;
         let Some(sync) = self.syncing.take_if(|_| finished) else { return Ok(None) };
-        self.synced = sync.written;
+        (self.synced, self.synced_end) = (sync.written, sync.end);
         self.segments.release(sync.base_index, sync.base_sequence);
         let evictable = self.synced.saturating_sub(self.cache_bytes);
         self.cache.drain(..self.cache.partition_point(|(_, written)| *written <= evictable));
         let entries = self.last().index - self.base().position.index;
         assert!(self.cache.len() as u64 <= entries, "{} of {entries} entries are cached", self.cache.len());
-        Ok(Some(sync.last))
+        let has_tenures = sync.tenures.map(|tenures| self.synced_tenures = tenures).is_some();
+        Ok(Some((sync.last, has_tenures)))
     }
 
     /// The first of the entries at `indexes`, and as many more as fit in `limit_bytes`.

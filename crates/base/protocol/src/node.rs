@@ -122,6 +122,8 @@ impl Report {
     /// The metric that says how late the machine's host has lately woken a sleeping thread, on average.
     /// Only the machine's [lookout](Topology::lookout) reports it.
     pub const LATENESS: &str = "machine_lateness_microseconds";
+    /// The metric that is 1 while a replica's disk does not finish a sync.
+    pub const DISK_HANGS: &str = "raft_disk_hangs";
     /// A machine that is this late is *starved*: its host has too little processor time for it.
     pub const STARVED: Duration = Duration::from_micros(400);
 

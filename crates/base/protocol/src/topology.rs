@@ -19,7 +19,8 @@ pub const ROUTERS_PER_SHARD: usize = 2;
 /// current one.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Topology {
-    /// Drawn at random when the cluster is created. Nodes and disks of another cluster are refused.
+    /// The upper half is the cluster's name, from its file, and the lower is drawn each time that a cluster is founded
+    /// under that name. Nodes and disks of another cluster or another founding are refused.
     pub cluster: u64,
     pub version: u64,
     /// The epoch whose cut brought in this version.
@@ -37,6 +38,8 @@ pub struct Topology {
     pub checkers: RangeMap<Option<CheckerSeat>>,
     /// A storage node may keep any number of ranges.
     pub ranges: RangeMap<RangeSpec>,
+    /// The epoch whose cut last changed `ranges`.
+    pub ranges_since: Epoch,
     /// The machines that may be down on purpose, each until some epoch. Their nodes are not replaced meanwhile.
     pub maintenance: BTreeMap<String, Epoch>,
     /// By name. Storage keeps its row log only while there is one.
@@ -75,7 +78,8 @@ pub struct JournalSpec {
     pub replicas: Vec<NodeId>,
     /// Gateways append only to open journals. A closed one is kept until it has been trimmed away.
     pub open: bool,
-    /// It has never been open, so a replica with an empty disk has lost nothing and may format it.
+    /// It has not been seen to work, so a replica with an empty disk may format it. Only a cluster's first journals
+    /// are open meanwhile.
     pub founding: bool,
 }
 
@@ -152,11 +156,17 @@ impl Topology {
             shards: RangeMap::even(vec![Vec::new()]),
             checkers: RangeMap::even(vec![None]),
             ranges: RangeMap::even(vec![range]),
+            ranges_since: Epoch(0),
             maintenance: BTreeMap::new(),
             slots: BTreeMap::new(),
             spent: Default::default(),
             lineage: Lineage::default(),
         }
+    }
+
+    /// What all the foundings of one cluster file have in common. No founding has it for its id.
+    pub fn name_of(cluster: u64) -> u64 {
+        cluster >> 32 << 32
     }
 
     /// The least time between cuts. Each cut costs three packets to every gateway and one to every other

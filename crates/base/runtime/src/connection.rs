@@ -10,7 +10,7 @@ use crate::transport::Stream;
 use crate::{Access, Security};
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use protocol::codec::PROTOCOL_VERSION;
-use protocol::{Message, NodeId, limits, timing};
+use protocol::{Message, NodeId, Topology, limits, timing};
 use socket2::{SockRef, TcpKeepalive};
 use std::io;
 use std::pin::Pin;
@@ -80,12 +80,19 @@ impl Hello {
     /// Checks that `theirs` answers this greeting.
     fn expect(self, theirs: Hello) -> io::Result<()> {
         let names = |called: NodeId, node: NodeId| called == node || called == Hello::ANYONE;
+        // Whoever is looking for a cluster has only its file, and so does not know which founding it will find.
+        let is_search = self.to == Hello::ANYONE || theirs.to == Hello::ANYONE;
+        let name = Topology::name_of(self.cluster);
+        let is_namesake = name == Topology::name_of(theirs.cluster);
+        let is_stranger = theirs.cluster != self.cluster && !(is_search && is_namesake);
         if theirs.version != self.version {
             Err(invalid(format!(
                 "the peer speaks protocol {}, and we speak {}",
                 theirs.version, self.version
             )))
-        } else if theirs.cluster != self.cluster {
+        } else if is_stranger && is_namesake && [self.cluster, theirs.cluster].contains(&name) {
+            Err(io::Error::other("one of us has yet to join the cluster"))
+        } else if is_stranger {
             Err(invalid("the peer belongs to another cluster"))
         } else if !names(self.to, theirs.from) || !names(theirs.to, self.from) {
             let (from, to) = (theirs.from, theirs.to);

@@ -14,6 +14,21 @@ const RELEASE: &str = concat!("release{version=\"", env!("CARGO_PKG_VERSION"), "
 // Of the whole process, because a gateway drives a node on each of its threads.
 static TURNS: AtomicU64 = AtomicU64::new(0);
 static MESSAGES_SENT: AtomicU64 = AtomicU64::new(0);
+/// Zero unless a disk is being watched.
+static DISK_TOTAL_BYTES: AtomicU64 = AtomicU64::new(0);
+static DISK_FREE_BYTES: AtomicU64 = AtomicU64::new(0);
+
+/// Has this process report the room in the file system of `path`. A thread of its own asks, since a disk may hang.
+pub fn watch_disk(path: std::path::PathBuf) -> io::Result<()> {
+    let watch = move || loop {
+        if let Ok(disk) = rustix::fs::statvfs(&path) {
+            DISK_FREE_BYTES.store(disk.f_bavail * disk.f_frsize, Relaxed);
+            DISK_TOTAL_BYTES.store(disk.f_blocks * disk.f_frsize, Relaxed);
+        }
+        std::thread::sleep(protocol::timing::RENEWAL_INTERVAL);
+    };
+    std::thread::Builder::new().name("disk watcher".into()).spawn::<_, ()>(watch).map(drop)
+}
 
 pub(crate) fn count_turn(messages_sent: usize) {
     TURNS.fetch_add(1, Relaxed);
@@ -34,7 +49,12 @@ pub(crate) fn of_process() -> impl Iterator<Item = (String, u64)> {
         ("process_resident_bytes", resident_bytes() as u64),
     ];
     let lateness = lateness::mean().map(|mean| (Report::LATENESS, mean.as_micros() as u64));
-    metrics.into_iter().chain(lateness).map(|(name, value)| (name.to_owned(), value))
+    let disk = [
+        ("log_disk_total_bytes", DISK_TOTAL_BYTES.load(Relaxed)),
+        ("log_disk_free_bytes", DISK_FREE_BYTES.load(Relaxed)),
+    ];
+    let disk = disk.into_iter().filter(move |_| disk[0].1 > 0);
+    metrics.into_iter().chain(lateness).chain(disk).map(|(name, value)| (name.to_owned(), value))
 }
 
 /// The memory that this process has, as the system counts it.

@@ -4,18 +4,31 @@
 use crate::transport::Stream;
 use rustls::client::WebPkiServerVerifier;
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, CertificateRevocationListDer, PrivateKeyDer, ServerName};
+use rustls::pki_types::{CertificateDer, CertificateRevocationListDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::WebPkiClientVerifier;
+use rustls::time_provider::TimeProvider;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use std::error::Error;
 use std::io;
 use std::sync::Arc;
+use std::time::{Duration, SystemTime};
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 /// How connections between nodes are protected. By default they are not.
 #[derive(Clone, Default)]
 pub struct Security {
     tls: Option<(TlsConnector, TlsAcceptor)>,
+}
+
+/// The date, but never one before 1976. Our certificates begin in 1975, and a clock that has lost its battery in 1970.
+#[derive(Debug)]
+struct Calendar;
+
+impl TimeProvider for Calendar {
+    fn current_time(&self) -> Option<UnixTime> {
+        const EARLIEST: Duration = Duration::from_secs(6 * 366 * 24 * 3600);
+        Some(UnixTime::since_unix_epoch(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().max(EARLIEST)))
+    }
 }
 
 impl Security {
@@ -39,11 +52,11 @@ impl Security {
         let provider = provider();
         let callees = WebPkiServerVerifier::builder_with_provider(roots.clone(), provider.clone());
         let callers = WebPkiClientVerifier::builder_with_provider(roots, provider.clone());
-        let client = ClientConfig::builder_with_provider(provider.clone())
+        let client = ClientConfig::builder_with_details(provider.clone(), Arc::new(Calendar))
             .with_safe_default_protocol_versions()?
             .with_webpki_verifier(callees.with_crls(revoked.clone()).build()?)
             .with_client_auth_cert(chain.clone(), key.clone_key())?;
-        let server = ServerConfig::builder_with_provider(provider.clone())
+        let server = ServerConfig::builder_with_details(provider.clone(), Arc::new(Calendar))
             .with_safe_default_protocol_versions()?
             .with_client_cert_verifier(callers.with_crls(revoked).build()?)
             .with_single_cert(chain, key)?;

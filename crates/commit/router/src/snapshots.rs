@@ -32,7 +32,16 @@ struct Request {
 
 impl Request {
     fn has_majority(&self, voters: &[NodeId], agrees: impl Fn(&ReadIndex) -> bool) -> bool {
-        2 * voters.iter().filter(|voter| self.replies.get(voter).is_some_and(&agrees)).count() > voters.len()
+        let counts = |(place, voter): &(usize, &NodeId)| {
+            self.replies.get(voter).is_some_and(|said| agrees(said) && !self.is_outdated(said, *place))
+        };
+        2 * voters.iter().enumerate().filter(counts).count() > voters.len()
+    }
+
+    /// Whether another reply shows that the voter in `place`, who `said` this, has been replaced without knowing it.
+    fn is_outdated(&self, said: &ReadIndex, place: usize) -> bool {
+        let mut others = self.replies.values().filter(|other| other.voters == said.voters);
+        others.any(|other| other.tenures.get(place) > said.tenures.get(place))
     }
 
     /// A later cut, or a change of voters, would have to be on the disks of a majority.

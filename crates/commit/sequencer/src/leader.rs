@@ -43,6 +43,7 @@ pub struct Leader {
     verdict: Verdict,
     /// What the next cut brings in.
     next_topology: Option<Topology>,
+    slot_changes: proposal::SlotChanges,
     review_at: Time,
     notify_at: Time,
     notices: usize,
@@ -75,6 +76,7 @@ impl Leader {
             retention: Retention::new(epoch),
             verdict: Verdict { throttled: state.cut.throttled.clone(), unwanted, unneeded: unwanted },
             next_topology: None,
+            slot_changes: Default::default(),
             review_at: Time::ZERO,
             notify_at: Time::ZERO,
             notices: 0,
@@ -126,9 +128,18 @@ impl Leader {
     }
 
     pub fn consider(&mut self, topology: Arc<Topology>, oldest: &Cut) {
-        match proposal::check(&topology, &self.proposed.topology, oldest, &self.proposed.cut) {
+        let (mut topology, State { topology: current, cut: newest }) =
+            (Arc::unwrap_or_clone(topology), &self.proposed);
+        self.slot_changes.rebase(&mut topology, current);
+        if !proposal::keep_journals(&mut topology, current, oldest, newest) {
+            return;
+        }
+        match proposal::check(&topology, current, oldest, newest) {
             Ok(()) => {
-                self.next_topology.get_or_insert_with(|| Arc::unwrap_or_clone(topology));
+                self.next_topology = Some(match self.next_topology.take() {
+                    Some(first) => proposal::combine(first, topology, current),
+                    None => topology,
+                });
                 // Its seats are put right before it is cut, or that would take a second generation.
                 self.review_at = Time::ZERO;
             }
@@ -281,7 +292,11 @@ impl Leader {
             unwanted,
         };
         if group.propose(codec::encode(&cut).into()).is_some() {
-            self.proposed = self.proposed.after(Arc::new(cut));
+            let next = self.proposed.after(Arc::new(cut));
+            if next.cut.topology.is_some() {
+                self.slot_changes.note(&self.proposed.topology, &next.topology);
+            }
+            self.proposed = next;
         }
         self.proposed_at = self.clock.now;
     }

@@ -129,7 +129,8 @@ impl Sequencer {
             return Ok(());
         };
         let reply = ReadIndex {
-            voters: self.group.voters().to_vec(),
+            voters: self.group.latest_voters().to_vec(),
+            tenures: self.group.latest_voters().iter().map(|voter| self.group.tenure_of(*voter)).collect(),
             committed: history.newest.cut.snapshot(),
             synced: history.synced(&self.group)?,
         };

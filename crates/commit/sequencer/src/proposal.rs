@@ -1,7 +1,63 @@
 //! Changes of topology: which are allowed, and what the sequencer fills in.
 
 use protocol::message::cut::Cut;
-use protocol::{Epoch, Generation, NodeId, Role, Topology};
+use protocol::{Epoch, Generation, NodeId, Role, Slot, Topology};
+use std::collections::{BTreeMap, VecDeque};
+
+/// A proposal that is older than this many changes of slots is refused.
+const MOST_SLOT_CHANGES: usize = 1024;
+
+/// The slots of each version since which nothing else has changed, oldest first. Slots may move hundreds of times a
+/// second, and no plan could be made between two of those.
+#[derive(Default)]
+pub struct SlotChanges(VecDeque<(u64, BTreeMap<String, Slot>)>);
+
+fn changes_only_slots(old: &Topology, new: &Topology) -> bool {
+    let Topology { version, since, spent, .. } = *old;
+    *old == Topology { version, since, spent, slots: old.slots.clone(), ..new.clone() }
+}
+
+/// Of two proposals for the same cut the first wins, unless it is about slots and the second is about all else.
+pub fn combine(first: Topology, second: Topology, current: &Topology) -> Topology {
+    match second.slots == current.slots && changes_only_slots(current, &first) {
+        true => Topology { slots: first.slots, ..second },
+        false => first,
+    }
+}
+
+impl SlotChanges {
+    pub fn note(&mut self, old: &Topology, new: &Topology) {
+        if changes_only_slots(old, new) {
+            self.0.push_back((old.version, old.slots.clone()));
+            self.0.drain(..self.0.len().saturating_sub(MOST_SLOT_CHANGES));
+        } else {
+            self.0.clear();
+        }
+    }
+
+    /// Moves a proposal that leaves the slots alone on to `current`, if only they have changed since it was made.
+    pub fn rebase(&self, proposed: &mut Topology, current: &Topology) {
+        if self.0.iter().any(|(version, slots)| {
+            Some(*version) == proposed.version.checked_sub(1) && *slots == proposed.slots
+        }) {
+            (proposed.version, proposed.slots) = (current.version + 1, current.slots.clone());
+        }
+    }
+}
+
+/// Puts back the closed journals whose entries may still be replayed, since only the sequencer knows which those are.
+/// Returns false if their removal was all that had been proposed.
+pub fn keep_journals(proposed: &mut Topology, current: &Topology, oldest: &Cut, newest: &Cut) -> bool {
+    let is_needed = |id| oldest.position(id) != newest.position(id) && !proposed.journals.contains_key(&id);
+    let kept = current.journals.iter().filter(|(id, spec)| !spec.open && is_needed(**id));
+    let kept: Vec<_> = kept.map(|(id, spec)| (*id, spec.clone())).collect();
+    if kept.is_empty() {
+        return true;
+    }
+    proposed.journals.extend(kept);
+    let Topology { version, since, spent, .. } = *current;
+    *current != Topology { version, since, spent, ..proposed.clone() }
+}
 
 /// Says why `proposed` may not follow `current`. `oldest` is the oldest cut that can be replayed.
 pub fn check(
@@ -53,4 +109,34 @@ pub fn stamp(next: &mut Topology, current: &Topology, epoch: Epoch) {
     };
     let stamps: Vec<_> = next.ranges.pieces().iter().map(|(keys, _)| since(keys)).collect();
     next.ranges.values_mut().zip(stamps).for_each(|(spec, since)| spec.since = since);
+    next.ranges_since = if next.ranges == current.ranges { current.ranges_since } else { epoch };
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_plan_passes_changes_of_slots_and_no_others() {
+        let with_slot = |version| {
+            let slot = Slot { id: Default::default(), after: Epoch(version), state: Default::default() };
+            Topology { version, slots: [("feed".to_owned(), slot)].into(), ..Topology::empty(1) }
+        };
+        let (mut changes, current) = (SlotChanges::default(), with_slot(3));
+        (1..3).for_each(|version| changes.note(&with_slot(version), &with_slot(version + 1)));
+        let maintenance = BTreeMap::from([("db1".to_owned(), Epoch(9))]);
+        let plan = Topology { version: 2, maintenance: maintenance.clone(), ..with_slot(1) };
+        let rebased = |changes: &SlotChanges, mut proposed: Topology| {
+            changes.rebase(&mut proposed, &current);
+            proposed
+        };
+        let next = Topology { version: 4, maintenance, ..current.clone() };
+        assert_eq!(rebased(&changes, plan.clone()), next);
+        let drops_the_slot = Topology { slots: BTreeMap::new(), ..plan.clone() };
+        assert_eq!(rebased(&changes, drops_the_slot.clone()), drops_the_slot);
+        let slots = with_slot(4).slots;
+        assert_eq!(combine(with_slot(4), next.clone(), &current), Topology { slots, ..next.clone() });
+        changes.note(&current, &next);
+        assert_eq!(rebased(&changes, plan.clone()), plan);
+    }
 }

@@ -17,6 +17,7 @@ use protocol::{
     Changes, Context, Epoch, Fatal, KeyRange, KeySet, Message, Meter, Node, NodeId, Report, Time, Topology,
     timing,
 };
+use rand::Rng;
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
@@ -58,6 +59,8 @@ pub struct Storage<E: Engine> {
     is_ready: bool,
     next_report: Time,
     rows_written: u64,
+    /// Drawn when it is first asked for.
+    life: Option<u64>,
     corruptions: u64,
     overtaken_by_trimming: u64,
 }
@@ -90,10 +93,16 @@ impl<E: Engine> Storage<E> {
             is_ready: false,
             next_report: Time::ZERO,
             rows_written: 0,
+            life: None,
             corruptions: 0,
             overtaken_by_trimming: 0,
             config,
         }
+    }
+
+    /// Counts what was found while the engine was being opened.
+    pub fn after_corruptions(self, corruptions: u64) -> Storage<E> {
+        Storage { corruptions, ..self }
     }
 
     pub fn applied(&self) -> Epoch {
@@ -342,8 +351,9 @@ impl<E: Engine> Storage<E> {
         ranges.filter(|keys| self.flusher.durable.whole.covers(keys))
     }
 
-    fn load(&mut self, GetLoad { large_bytes }: GetLoad, now: Time) -> Load {
-        let (reads_per_second, reads) = self.meter.take(now);
+    fn load(&mut self, GetLoad { large_bytes }: GetLoad, context: &mut Context) -> Load {
+        let life = *self.life.get_or_insert_with(|| context.random.random());
+        let (reads_per_second, reads) = self.meter.take(context.now);
         let kept = |keys: &KeyRange| {
             let size_bytes = self.store.engine.size_bytes(keys);
             let middle = (size_bytes > large_bytes).then(|| load::middle(&self.store.engine, keys));
@@ -351,6 +361,7 @@ impl<E: Engine> Storage<E> {
         };
         let (applied, durable) = (self.store.applied(), self.flusher.durable.epoch);
         Load {
+            life,
             applied,
             durable,
             ranges: self.safe_ranges().map(kept).collect(),
@@ -383,7 +394,10 @@ impl<E: Engine> Node for Storage<E> {
                 context.send(from, FromRouter::Topology(self.topology().update_from(known)));
             }
             Message::Admin(Admin::Flush) => self.flusher.hurry(context.now),
-            Message::GetLoad(question) => context.send(from, self.load(question, context.now)),
+            Message::GetLoad(question) => {
+                let load = self.load(question, context);
+                context.send(from, load)
+            }
             Message::Probe(probe) => {
                 let asker = Asker { node: from, id: probe.id, snapshot: probe.snapshot };
                 self.reader.receive(asker, Subject::Probe(probe.question));

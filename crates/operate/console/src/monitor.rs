@@ -171,8 +171,9 @@ impl State {
             let machines: BTreeSet<_> = topology.nodes.values().map(|spec| &spec.machine).collect();
             self.next_follow = context.now + FOLLOW_INTERVAL_PER_MACHINE * machines.len() as u32;
             self.contacts.retain(|node, _| nodes.contains(node));
-            if nodes.iter().all(|node| self.report(*node).is_none()) {
-                // The sequencer may have moved since this topology, and anyone may know where.
+            if !nodes.iter().any(|node| self.report(*node).is_some_and(|report| report.leader)) {
+                // The sequencer may have moved since this topology, and anyone may know where. A replica that it
+                // has left behind still answers, but never leads.
                 nodes.extend(topology.nodes.keys().choose(&mut context.random));
             }
         }

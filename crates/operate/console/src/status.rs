@@ -136,6 +136,11 @@ impl Monitor {
 }
 
 impl Process {
+    /// It is rejoining, and knows that its disk is empty or old.
+    pub fn has_forgotten(&self) -> bool {
+        self.metrics.get("raft_forgotten") == Some(&1)
+    }
+
     /// Nothing depends on it. It may be new, or on a dead machine that has been relieved.
     pub(crate) fn is_spare(&self, topology: &Topology) -> bool {
         match self.role {

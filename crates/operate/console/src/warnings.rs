@@ -38,10 +38,11 @@ fn mixed_releases(processes: &[Process]) -> Option<String> {
 
 fn low_disk(process: &Process) -> Option<String> {
     let metric = |name| process.metrics.get(name).copied();
-    let (free, total) = (metric("storage_disk_free_bytes")?, metric("storage_disk_total_bytes")?);
+    let free = metric("storage_disk_free_bytes").or(metric("log_disk_free_bytes"))?;
+    let total = metric("storage_disk_total_bytes").or(metric("log_disk_total_bytes"))?;
     let line = format!("{} has only {} of {} free", process.machine, gigabytes(free), gigabytes(total));
-    match metric("storage_disk_room_bytes")? {
-        0 => Some(format!("{line}, so it is given no more ranges, and ends long snapshots")),
+    match metric("storage_disk_room_bytes") {
+        Some(0) => Some(format!("{line}, so it is given no more ranges, and ends long snapshots")),
         _ => (free < total / 100 * LOW_DISK_PERCENT).then_some(line),
     }
 }

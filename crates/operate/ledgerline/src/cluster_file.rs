@@ -111,8 +111,21 @@ impl ClusterFile {
         text + "]\n"
     }
 
-    pub fn cluster(&self) -> Result<u64> {
-        u64::from_str_radix(&self.cluster, 16).context("`cluster` must be up to 16 hexadecimal digits")
+    /// See [`Topology::name_of`].
+    pub fn name(&self) -> Result<u64> {
+        let id = u64::from_str_radix(&self.cluster, 16)
+            .context("`cluster` must be up to 16 hexadecimal digits")?;
+        Ok(Topology::name_of(id ^ id << 32))
+    }
+
+    pub fn describes(&self, topology: &Topology) -> Result<bool> {
+        Ok(self.name()? == Topology::name_of(topology.cluster))
+    }
+
+    /// The first topology, with an id that no earlier cluster from this file has had.
+    pub fn found(&self) -> Result<Topology> {
+        let cluster = self.name()? | u64::from(rand::random_range(1..=u32::MAX));
+        Ok(Topology { cluster, ..self.first_topology()? })
     }
 
     pub fn machine(&self, host: &str) -> Result<&Machine> {
@@ -136,7 +149,7 @@ impl ClusterFile {
             checkers: RangeMap::even(vec![None; placement::seats_for(self.total(Role::Checker))]),
             ranges: RangeMap::even(ranges.collect()),
             nodes,
-            ..Topology::empty(self.cluster()?)
+            ..Topology::empty(self.name()?)
         })
     }
 

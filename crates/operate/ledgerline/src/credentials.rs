@@ -4,6 +4,7 @@
 //! authority.pem, password, metrics-token, revoked.pem    what every machine needs
 //! node.pem, node.key                                     an operator's identity, and that of `up`
 //! authority.key                                          issues and revokes certificates
+//! names                                                  every `--name` so far
 //! machines/HOST/                                         all that one machine needs, with a key of its own
 //! revoked/                                               every certificate that has been revoked
 //! ```
@@ -23,6 +24,7 @@ use runtime::Security;
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::PathBuf;
 use tokio_rustls::TlsAcceptor;
@@ -37,6 +39,8 @@ const PASSWORD: &str = "password";
 /// Opens the console's `/metrics`, and nothing else.
 const METRICS_TOKEN: &str = "metrics-token";
 const REVOCATION_LIST: &str = "revoked.pem";
+/// Those by which clients know the cluster, one on each line.
+const NAMES: &str = "names";
 const MACHINES: &str = "machines";
 const REVOKED: &str = "revoked";
 /// How `--renew` names the certificate that is no machine's.
@@ -51,7 +55,7 @@ pub struct Arguments {
     #[arg(long)]
     file: Option<PathBuf>,
     /// Another name by which clients know the cluster, such as a load balancer's, for the certificates that are
-    /// now issued [default: none]
+    /// issued from now on [default: those given before]
     #[arg(long = "name", value_name = "HOST")]
     names: Vec<String>,
     /// Give this machine, or `operator`, a new key, and revoke its old one [default: none]
@@ -236,6 +240,9 @@ pub fn run(Arguments { out, file, names, renew, revoke }: Arguments) -> Result<(
     }
 
     let authority = out.authority()?;
+    let earlier = out.read_if_there(NAMES)?.unwrap_or_default();
+    let names = Vec::from_iter(earlier.lines().map(str::to_owned).chain(names).collect::<BTreeSet<_>>());
+    out.write(NAMES, &names.join("\n"))?;
     for host in renew.iter().chain(&revoke) {
         out.revoke(&if known.contains(host) { out.machine(host) } else { out.clone() })?;
     }

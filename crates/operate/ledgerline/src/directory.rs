@@ -3,15 +3,23 @@
 //! ```text
 //! lock                 held by the supervisor
 //! topology             the newest that was seen, from which every process starts
+//! topology.spare       the same again, in case one is damaged
+//! machine.json         which machine of many this is
+//! founder              only from `init` until the cluster is founded
+//! replaced             only once another machine has taken this one's place
 //! running.json         what the supervisor runs, for its children and for the other commands
 //! unfinished-restore   only while a backup is being loaded
 //! restore-keys/        the credentials of the cluster that loads it
 //! .s.PGSQL.5432        a gateway's Unix socket
-//! journal-7/ …         one directory for each node
+//! journal-7/ …         one directory for each node, with a label that says whose it is
 //! ```
 //!
 //! Invariant: `topology` is written last when a cluster is created, and replaced atomically. A
 //! directory that has it is never bootstrapped again.
+
+mod ownership;
+
+pub use ownership::{Mark, Seat};
 
 use crate::credentials::Credentials;
 use crate::privacy;
@@ -29,6 +37,7 @@ use std::time::{Duration, Instant};
 
 /// How long a supervisor that was just killed may take to let go of its lock and its ports.
 const HANDOVER_TIME: Duration = Duration::from_secs(2);
+const TOPOLOGY_FILES: [&str; 2] = ["topology", "topology.spare"];
 
 #[derive(Clone, clap::Args)]
 pub struct Directory {
@@ -227,7 +236,7 @@ impl Directory {
     }
 
     pub fn has_cluster(&self) -> bool {
-        self.root.join("topology").exists()
+        TOPOLOGY_FILES.iter().any(|name| self.root.join(name).exists())
     }
 
     /// Deletes the disks of all nodes. The directory must have no cluster.
@@ -244,7 +253,11 @@ impl Directory {
 
     /// Refuses a directory with files that might be someone's data.
     pub fn ensure_unused(&self) -> Result<()> {
-        ensure!(!self.has_cluster(), "{} already holds a cluster", self.root.display());
+        ensure!(
+            !self.has_cluster() && !self.has_mark(Mark::Founder),
+            "{} already holds a cluster",
+            self.root.display()
+        );
         for entry in fs::read_dir(&self.root)? {
             let name = entry?.file_name().to_string_lossy().into_owned();
             ensure!(
@@ -258,22 +271,44 @@ impl Directory {
 
     pub fn topology(&self) -> Result<Arc<Topology>> {
         ensure!(self.has_cluster(), "there is no cluster in {}", self.root.display());
-        let path = self.root.join("topology");
-        let read = || {
-            let bytes = fs::read(&path)?;
-            let (body, checksum) = bytes.split_last_chunk().context("it is truncated")?;
-            ensure!(crc32c::crc32c(body) == u32::from_le_bytes(*checksum), "it fails its checksum");
-            let body = body.strip_prefix(&FORMAT_VERSION.to_le_bytes()).context("it has another format")?;
-            Ok(codec::decode(body)?)
-        };
-        read().with_context(|| format!("cannot read {}", path.display()))
+        self.ensure_our_format()?;
+        let [first, spare] = TOPOLOGY_FILES;
+        let read = |name| anyhow::Ok(codec::decode(&self.read_topology(name)?.1)?);
+        let topology = read(first).or_else(|error| read(spare).map_err(|_| error));
+        topology.with_context(|| format!("cannot read {}", self.root.join(first).display()))
+    }
+
+    /// A file that passes its checksum is not damaged, whatever is in it. So it is some other release's.
+    pub fn ensure_our_format(&self) -> Result<()> {
+        for (format, _) in TOPOLOGY_FILES.iter().filter_map(|name| self.read_topology(name).ok()) {
+            let path = self.root.display();
+            ensure!(
+                format == FORMAT_VERSION,
+                "{path} has another format: {format}, and this release has {FORMAT_VERSION}"
+            );
+        }
+        Ok(())
+    }
+
+    /// Whether both files are sound.
+    pub fn has_whole_topology(&self) -> bool {
+        TOPOLOGY_FILES.iter().all(|name| self.read_topology(name).is_ok())
+    }
+
+    /// The format, and the topology in it.
+    fn read_topology(&self, name: &str) -> Result<(u16, Vec<u8>)> {
+        let bytes = fs::read(self.root.join(name))?;
+        let (body, checksum) = bytes.split_last_chunk().context("it is truncated")?;
+        ensure!(crc32c::crc32c(body) == u32::from_le_bytes(*checksum), "it fails its checksum");
+        let (format, body) = body.split_first_chunk().context("it is truncated")?;
+        Ok((u16::from_le_bytes(*format), body.to_vec()))
     }
 
     pub fn save_topology(&self, topology: &Topology) -> Result<()> {
         let mut bytes = FORMAT_VERSION.to_le_bytes().to_vec();
         codec::encode_into(topology, &mut bytes);
         bytes.extend(crc32c::crc32c(&bytes).to_le_bytes());
-        self.replace("topology", &bytes, File::sync_all)
+        TOPOLOGY_FILES.iter().try_for_each(|name| self.replace(name, &bytes, File::sync_all))
     }
 
     pub fn running(&self) -> Result<Running> {
@@ -307,9 +342,9 @@ fn is_data(name: &str) -> bool {
 fn is_our_entry(name: &str) -> bool {
     let is_role = |text| ["gateway", "checker", "journal", "sequencer", "router", "storage"].contains(&text);
     let is_node = name.rsplit_once('-').is_some_and(|(role, id)| is_role(role) && id.parse::<u64>().is_ok());
-    is_node
-        || ["lock", "topology", "running.json", "unfinished-restore", "restore-keys"]
-            .contains(&name.trim_end_matches(".new"))
+    let files =
+        ["lock", "machine.json", "founder", "replaced", "running.json", "unfinished-restore", "restore-keys"];
+    is_node || files.iter().chain(&TOPOLOGY_FILES).any(|file| *file == name.trim_end_matches(".new"))
 }
 
 /// Tries to take something for as long as a dying predecessor might still hold it.

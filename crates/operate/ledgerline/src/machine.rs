@@ -1,33 +1,24 @@
 //! `ledgerline init` and `ledgerline run`: one machine of many.
 //!
-//! Invariant: only `init` creates replicas that may vote without having heard from their peers.
+//! Invariant: a cluster is founded only by machines that have been through `init`.
 //! `run` on an empty directory learns the topology from the cluster, and its replicas catch up.
 
 use crate::cluster_file::ClusterFile;
 use crate::console_password::ConsolePassword;
 use crate::credentials::Credentials;
-use crate::directory::{Directory, Place, Site, Tuning};
+use crate::directory::{Directory, Mark, Place, Seat, Site, Tuning};
 use crate::supervisor::Supervisor;
-use crate::{node, ports, switch};
+use crate::{joining, node, ports, switch};
 use anyhow::{Result, bail, ensure};
 use console::{Monitor, Scope};
-use futures_util::future::join_all;
-use protocol::message::admin::Admin;
-use protocol::{Message, Role, Topology};
-use rand::seq::IndexedRandom;
-use runtime::{Access, Call, Endpoint};
+use protocol::{Role, Topology};
+use runtime::Endpoint;
 use std::net::TcpListener;
 use std::path::PathBuf;
-use std::sync::{Arc, Once};
 use std::time::{Duration, Instant};
 
 /// How long to wait for something before saying what it is.
 const QUIET_WAIT: Duration = Duration::from_secs(20);
-const DISCOVERY_TIME: Duration = Duration::from_secs(2);
-/// More than one, since a machine's first node may have been drained.
-const DISCOVERY_PORTS: usize = 3;
-/// How many are asked at a time, besides the sequencer's. If all asked all, a large fleet could not start.
-const DISCOVERY_MACHINES: usize = 16;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -73,11 +64,11 @@ impl Arguments {
 pub fn init(arguments: Arguments) -> Result<()> {
     let (file, host, site) = arguments.open()?;
     let _lock = arguments.directory.lock()?;
-    let found = runtime::block_on(discover(&file, &site.access()?))?;
-    if found.is_some_and(|topology| topology.version > 0) {
+    if runtime::block_on(joining::discover(&file, &host, &site.access()?))?.has_running_cluster() {
         bail!("this cluster is already running, so `ledgerline run` alone will bring this machine into it");
     }
-    node::bootstrap(&arguments.directory, &file.first_topology()?, |machine| machine == host)
+    arguments.directory.ensure_unused()?;
+    arguments.directory.set_mark(Mark::Founder)
 }
 
 pub fn run(arguments: Arguments, tuning: Tuning) -> Result<()> {
@@ -86,17 +77,41 @@ pub fn run(arguments: Arguments, tuning: Tuning) -> Result<()> {
     let directory = &arguments.directory;
     let _lock = directory.lock()?;
     let console = ports::listen(&format!("{host}:{}", file.ports.console))?;
+    take_directory(directory, &file, &host, &site)?;
+    let (home, port) = (directory.clone(), ports::listen(&format!("{host}:{}", file.ports.switch()))?);
+    let switch = crate::on_thread(move || switch::supervise(&home, &port));
+    supervise(directory, site, file.ports.clients, console, async |_| switch.await)
+}
+
+/// Sees to it that the directory has this cluster's topology. One that is anybody else's is left as it is.
+fn take_directory(directory: &Directory, file: &ClusterFile, host: &str, site: &Site) -> Result<()> {
+    let (path, seat) =
+        (directory.path().display(), Seat { host: host.to_owned(), first_port: file.ports.first_node });
+    directory.ensure_our_format()?;
+    directory.ensure_seat(&seat)?;
+    ensure!(
+        !directory.has_mark(Mark::Replaced),
+        "another machine has taken the place of the one that had {path}; to use this one again, empty the directory"
+    );
     if let Err(error) = directory.topology() {
         if directory.has_cluster() {
             tracing::warn!("{error:#}; asking the other machines for it");
         }
-        directory.save_topology(&*runtime::block_on(join(&file, &site.access()?))?)?;
+        directory.ensure_data_is_of(|cluster| Some(Topology::name_of(cluster)) == file.name().ok())?;
+        let is_founder = directory.has_mark(Mark::Founder);
+        let topology = runtime::block_on(joining::join(file, host, is_founder, &site.access()?))?;
+        directory.ensure_data_is_of(|cluster| cluster == topology.cluster)?;
+        directory.save_topology(&topology)?;
     }
-    let is_ours = directory.topology()?.cluster == file.cluster()?;
-    ensure!(is_ours, "{} belongs to another cluster than the file's", directory.path().display());
-    let (home, port) = (directory.clone(), ports::listen(&format!("{host}:{}", file.ports.switch()))?);
-    let switch = crate::on_thread(move || switch::supervise(&home, &port));
-    supervise(directory, site, file.ports.clients, console, async |_| switch.await)
+    let topology = directory.topology()?;
+    ensure!(file.describes(&topology)?, "{path} belongs to another cluster than the file's");
+    if directory.has_mark(Mark::Founder) {
+        if topology.version == 0 {
+            node::format(directory, &topology, |spec| spec.machine == host && spec.role == Role::Sequencer)?;
+        }
+        directory.clear_mark(Mark::Founder)?;
+    }
+    directory.save_seat(&seat)
 }
 
 /// Runs a site's processes and its console, until it is told to stop or `meanwhile` returns.
@@ -140,45 +155,4 @@ pub async fn await_health(monitor: &Monitor) {
 
 pub fn url(host: &str, port: u16) -> String {
     format!("postgres://ledgerline@{host}:{port}/ledgerline")
-}
-
-async fn join(file: &ClusterFile, access: &Access) -> Result<Arc<Topology>> {
-    let mut warned = false;
-    loop {
-        if let Some(topology) = discover(file, access).await? {
-            return Ok(topology);
-        }
-        if !std::mem::replace(&mut warned, true) {
-            tracing::warn!(
-                "waiting for another machine to answer; a new cluster needs `ledgerline init` first"
-            );
-        }
-        tokio::time::sleep(Duration::from_millis(500)).await;
-    }
-}
-
-/// The newest topology that one of the first nodes of some machines in `file` knows.
-async fn discover(file: &ClusterFile, access: &Access) -> Result<Option<Arc<Topology>>> {
-    let cluster = file.cluster()?;
-    let ask = async |address: String| {
-        let answer =
-            async { Call::dial_address(cluster, &address, access).await?.ask(Admin::GetTopology).await };
-        match tokio::time::timeout(DISCOVERY_TIME, answer).await {
-            Ok(Ok(Message::Admin(Admin::Topology(topology)))) => Some(topology),
-            Ok(Err(error)) if error.kind() == std::io::ErrorKind::InvalidData => {
-                static WARNING: Once = Once::new();
-                WARNING.call_once(|| {
-                    tracing::warn!(%address, %error, "a machine has other credentials, another cluster or another version");
-                });
-                None
-            }
-            _ => None,
-        }
-    };
-    let ports = (file.ports.first_node..=u16::MAX).take(DISCOVERY_PORTS);
-    let (mut machines, others): (Vec<_>, Vec<_>) =
-        file.machines.iter().partition(|it| it.count(Role::Sequencer) > 0);
-    machines.extend(others.choose_multiple(&mut rand::rng(), DISCOVERY_MACHINES));
-    let addresses = ports.flat_map(|port| machines.iter().map(move |it| format!("{}:{port}", it.host)));
-    Ok(join_all(addresses.map(ask)).await.into_iter().flatten().max_by_key(|topology| topology.version))
 }

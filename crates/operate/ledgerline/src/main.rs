@@ -6,6 +6,7 @@ mod console_password;
 mod credentials;
 mod demo;
 mod directory;
+mod joining;
 mod machine;
 mod maintenance;
 mod node;

@@ -3,8 +3,8 @@
 use crate::directory::{Directory, Site};
 use crate::ports;
 use anyhow::{Context, Result};
-use consensus::FileDisk;
-use protocol::{Fatal, Node, NodeId, Role, Topology};
+use consensus::{Disk, FileDisk};
+use protocol::{Fatal, Node, NodeId, NodeSpec, Role, Topology};
 use runtime::{Access, Endpoint, Route};
 use std::net::TcpListener;
 use std::os::fd::AsFd;
@@ -29,7 +29,7 @@ pub fn run(Arguments { role, node, supervisor, directory }: Arguments) -> Result
     let fatal = serve(me, &directory).with_context(|| format!("{role} {me} cannot start"))?;
     // Other threads may be stuck on the same broken disk, so nothing is unwound.
     tracing::error!("stopping: {fatal}");
-    std::process::exit(1)
+    std::process::exit(if fatal.0 == consensus::REPLACED { crate::supervisor::REPLACED } else { 1 })
 }
 
 /// A gateway that ran out of file descriptors could let no superuser in, whatever it had reserved.
@@ -52,8 +52,7 @@ fn serve(me: NodeId, directory: &Directory) -> Result<Fatal> {
     let access = Access { route: switch.clone().map_or(site.route(), Route::Switch), ..site.access()? };
     let spec = seed.nodes.get(&me).context("it is not in the topology")?.clone();
     let listener = ports::listen(&access.route.locate(&spec.address))?;
-    let data = directory.node(spec.role, me);
-    std::fs::create_dir_all(&data).with_context(|| format!("cannot create {}", data.display()))?;
+    let data = directory.take_node(spec.role, me, seed.cluster)?;
     let share = Share::of(&seed, &site);
     let endpoint = Endpoint::member(me, listener, access).dialling_directly(runtime::direct_peers(spec.role));
     Ok(match spec.role {
@@ -92,11 +91,11 @@ fn serve(me: NodeId, directory: &Directory) -> Result<Fatal> {
         }
         Role::Checker => drive(checker::Checker::new(seed, rand::random(), Default::default()), endpoint),
         Role::Journal => {
-            let disk = Box::new(FileDisk::open(&data)?);
+            let disk = open_log(&data)?;
             drive(journal::Journal::open(me, seed, disk, Default::default())?, endpoint)
         }
         Role::Sequencer => {
-            let disk = Box::new(FileDisk::open(&data)?);
+            let disk = open_log(&data)?;
             let config = placement::Config::with_range_bytes(u64::from(site.tuning.range_size) << 20);
             let placement = placement::Placement::new(me, seed.clone(), config);
             let visitor = endpoint.reporting_visitor();
@@ -118,29 +117,41 @@ fn serve(me: NodeId, directory: &Directory) -> Result<Fatal> {
                 ..Default::default()
             };
             let engine = storage::rocks::Rocks::open(&data, memory_bytes - config.cache_bytes)?;
-            let engine = engine.with_scanners(share.storage_scanners)?;
-            drive(storage::Storage::new(me, seed, engine, config), endpoint)
+            let (was_erased, engine) = (engine.was_erased, engine.with_scanners(share.storage_scanners)?);
+            drive(
+                storage::Storage::new(me, seed, engine, config).after_corruptions(was_erased.into()),
+                endpoint,
+            )
         }
     })
+}
+
+fn open_log(data: &Path) -> Result<Box<FileDisk>> {
+    runtime::watch_disk(data.to_owned())?;
+    let (disk, memory) = (FileDisk::open(data)?, std::io::stdin().as_fd().try_clone_to_owned()?);
+    // Only a file in memory has seals. A supervisor of an earlier version passes none.
+    let is_memory = rustix::fs::fcntl_get_seals(&memory).is_ok();
+    Ok(Box::new(if is_memory { disk.witnessed_in(memory.into()) } else { disk }))
 }
 
 fn drive(node: impl Node, endpoint: Endpoint) -> Fatal {
     runtime::block_on(runtime::drive(node, endpoint))
 }
 
-/// Gives the Raft replicas on the machines that are `here` their first state. A replica that never
+/// Gives the Raft replicas that are `here` their first state. A replica that never
 /// got it, or has lost it, takes part in nothing until it has caught up with its peers.
-pub fn bootstrap(directory: &Directory, topology: &Topology, here: impl Fn(&str) -> bool) -> Result<()> {
-    directory.ensure_unused()?;
-    for (&node, spec) in topology.nodes.iter().filter(|(_, spec)| here(&spec.machine)) {
-        let disk = || FileDisk::open(directory.node(spec.role, node));
+pub fn format(directory: &Directory, topology: &Topology, here: impl Fn(&NodeSpec) -> bool) -> Result<()> {
+    let has_log = |spec: &NodeSpec| matches!(spec.role, Role::Journal | Role::Sequencer);
+    for (&node, spec) in topology.nodes.iter().filter(|(_, spec)| has_log(spec) && here(spec)) {
+        let mut disk = FileDisk::open(directory.take_node(spec.role, node, topology.cluster)?)?;
         match spec.role {
-            Role::Journal => journal::format(&mut disk()?, topology, node)?,
-            Role::Sequencer => sequencer::format(&mut disk()?, topology, node)?,
-            _ => {}
+            // An earlier try was interrupted after this one.
+            _ if !disk.files()?.is_empty() => {}
+            Role::Journal => journal::format(&mut disk, topology, node)?,
+            _ => sequencer::format(&mut disk, topology, node)?,
         }
     }
-    directory.save_topology(topology)
+    Ok(())
 }
 
 pub fn cores() -> usize {

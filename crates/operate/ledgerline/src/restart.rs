@@ -5,8 +5,8 @@
 
 use crate::directory::Directory;
 use crate::{machine, status};
-use anyhow::{Context, Result, ensure};
-use console::{Condition, Monitor};
+use anyhow::{Context, Result, bail, ensure};
+use console::{Condition, Monitor, Process};
 use protocol::message::admin::Admin;
 use protocol::{Node, NodeId, Role, Topology};
 use runtime::{Access, Call};
@@ -80,9 +80,17 @@ pub fn force_rejoin(ForceRejoin { directory, nodes }: ForceRejoin) -> Result<()>
     let access = directory.running()?.site.access()?;
     status::observe(&directory, async |monitor| {
         let (topology, processes) = (monitor.topology(), monitor.status().processes);
-        for node in nodes {
-            let process = processes.iter().find(|process| process.node == node);
-            let state = process.with_context(|| format!("there is no node {node}"))?.state;
+        let find = |node: &NodeId| {
+            processes.iter().find(|it| it.node == *node).with_context(|| format!("there is no node {node}"))
+        };
+        let chosen = nodes.iter().map(find).collect::<Result<Vec<_>>>()?;
+        if let Some(Process { node, machine, .. }) = chosen.iter().find(|process| process.has_forgotten()) {
+            bail!(
+                "{node} on {machine} has an empty or old disk, so commits that only its missing peer has would be lost. \
+                 Bring that peer back, or restore a backup. Nothing was changed"
+            );
+        }
+        for &Process { node, state, .. } in chosen {
             let mut call =
                 Call::dial(&topology, node, &access).await.with_context(|| format!("cannot reach {node}"))?;
             if state != Condition::Rejoining {

@@ -8,15 +8,17 @@ mod tests;
 use crate::cluster_file::{ClusterFile, Machine, Ports};
 use crate::directory::{Directory, Place};
 use crate::plan::Counts;
-use crate::{status, up};
+use crate::{joining, status, up};
 use anyhow::{Context, Result, bail, ensure};
 use console::{Condition, Monitor};
+use futures_util::future::join_all;
 use protocol::message::stream::ToRouter;
 use protocol::{Node, NodeId, NodeSpec, Role, Topology};
 use rand::seq::IteratorRandom;
 use reconcile::{groups, reconcile, staying};
 use runtime::{Access, Call};
 use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -43,10 +45,17 @@ pub fn run(Arguments { directory, counts, file }: Arguments) -> Result<()> {
         status::ensure_running(monitor).await?;
         match (site.place, file) {
             (Place::Loopback(_), None) => resize(monitor, &access, counts).await,
-            (Place::Machine { .. }, Some(file)) => {
+            (Place::Machine { switch_port, .. }, Some(file)) => {
                 let file = ClusterFile::read(&file)?;
-                ensure!(file.cluster()? == monitor.topology().cluster, "the file is of another cluster");
-                change(monitor, &access, file.ports, |_| Ok(file.machines.clone())).await
+                ensure!(file.describes(&monitor.topology())?, "the file is of another cluster");
+                ensure!(
+                    file.ports.switch() == switch_port,
+                    "a cluster's `first_node` port cannot be changed"
+                );
+                tokio::select! {
+                    outcome = change(monitor, &access, file.ports, |_| Ok(file.machines.clone())) => outcome,
+                    never = invite_the_silent(monitor, &access, &file) => match never {},
+                }
             }
             (Place::Loopback(_), Some(_)) => {
                 bail!("a cluster on one host is scaled by counts, not by a file")
@@ -56,6 +65,19 @@ pub fn run(Arguments { directory, counts, file }: Arguments) -> Result<()> {
             }
         }
     })
+}
+
+/// A new machine looks for the cluster only on the machines of its file, and all of those may be new.
+async fn invite_the_silent(monitor: &Monitor, access: &Access, file: &ClusterFile) -> Infallible {
+    loop {
+        let (topology, processes) = (monitor.topology(), monitor.status().processes);
+        let silent: BTreeSet<_> =
+            processes.iter().filter(|it| it.pid.is_none()).map(|it| &it.machine).collect();
+        let hosts = file.machines.iter().map(|machine| &machine.host).filter(|host| silent.contains(host));
+        let addresses: Vec<_> = hosts.map(|host| format!("{host}:{}", file.ports.first_node)).collect();
+        join_all(addresses.iter().map(|address| joining::invite(address, topology.clone(), access))).await;
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    }
 }
 
 /// Brings a cluster on loopback to `counts`.
@@ -83,7 +105,14 @@ async fn change(
         let is_listed = |spec: &NodeSpec| machines.iter().any(|machine| machine.host == spec.machine);
         let silent = staying(&current).find(|(node, spec)| is_listed(spec) && !is_up(*node));
         let work = match silent {
-            _ if next == *current => unfinished(&current, is_up).or_else(|| status.problems.first().cloned()),
+            Some((node, _)) if next == *current => Some(format!("{} does not answer", name(&current, node))),
+            None if next == *current => {
+                unfinished(&current, is_up).or_else(|| status.problems.first().cloned()).or_else(|| {
+                    let unheard =
+                        status.processes.iter().find(|it| it.state == Condition::NotHeardFromYet)?;
+                    Some(format!("{} has not been heard from yet", name(&current, unheard.node)))
+                })
+            }
             // Placement may be repairing what it had, and another step would undo that.
             Some((node, _)) if waited.is_some() => Some(format!("{} does not answer", name(&current, node))),
             _ => {

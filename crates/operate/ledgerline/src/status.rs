@@ -30,12 +30,20 @@ pub fn run(Arguments { directory, json, wait }: Arguments) -> Result<()> {
     while directory.running().is_err() && Instant::now() < deadline {
         std::thread::sleep(Duration::from_millis(100));
     }
-    let mut status = observe(&directory, async |monitor| {
-        while Instant::now() < deadline && !monitor.status().healthy {
-            tokio::time::sleep(Duration::from_millis(50)).await;
+    // Each `up` of a directory has other addresses, and the file may still be the last one's.
+    let route = || directory.running().ok().map(|running| running.site.route().locate("127.0.0.1:1"));
+    let mut status = loop {
+        let first_route = route();
+        let status = observe(&directory, async |monitor| {
+            while Instant::now() < deadline && !monitor.status().healthy && route() == first_route {
+                tokio::time::sleep(Duration::from_millis(50)).await;
+            }
+            Ok(monitor.status())
+        })?;
+        if route() == first_route {
+            break status;
         }
-        Ok(monitor.status())
-    })?;
+    };
     add_local_knowledge(&mut status, &directory)?;
     crate::say(if json { serde_json::to_string_pretty(&status)? } else { summary(&status).join("\n") })?;
     ensure!(status.healthy || (json && wait.is_none()), "the cluster is not healthy");
@@ -119,8 +127,13 @@ fn summary(status: &Status) -> Vec<String> {
     lines.push(String::new());
     // In full, unlike the problems, because `force-rejoin` may need them all.
     let rejoining = status.processes.iter().filter(|process| process.state == Condition::Rejoining);
-    let rejoining: Vec<_> = rejoining.map(|process| process.node.to_string()).collect();
-    lines.extend((!rejoining.is_empty()).then(|| format!("rejoining  {}", rejoining.join(" "))));
+    let (forgetful, sound): (Vec<_>, Vec<_>) = rejoining.partition(|process| process.has_forgotten());
+    for (heading, replicas, note) in
+        [("rejoining", sound, ""), ("rebuilding", forgetful, " (on empty or old disks)")]
+    {
+        let names: Vec<_> = replicas.iter().map(|process| process.node.to_string()).collect();
+        lines.extend((!names.is_empty()).then(|| format!("{heading:<10} {}{note}", names.join(" "))));
+    }
     lines.extend(
         status.processes.iter().flat_map(|process| &process.url).map(|url| format!("connect    {url}")),
     );

@@ -3,12 +3,13 @@
 //! Invariant: no child outlives the supervisor. Every role survives being killed at any moment, so
 //! killing is also how a child is stopped.
 
-use crate::directory::{Directory, Place, Running, Site};
+use crate::directory::{Directory, Mark, Place, Running, Site};
 use crate::{machine, ports, restart};
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use console::Monitor;
 use futures_util::future::join_all;
 use protocol::{Node, NodeId, Role, Topology};
+use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::process::{Pid, Signal};
 use std::collections::BTreeMap;
 use std::net::TcpListener;
@@ -24,11 +25,15 @@ const REVIEW_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_BACK_OFF: Duration = Duration::from_secs(5);
 /// A child that has lived this long is restarted at once.
 const STABLE_TIME: Duration = Duration::from_secs(3);
+/// The exit code of a replica that has found another machine running in its name.
+pub const REPLACED: i32 = 3;
 
 pub struct Supervisor {
     directory: Directory,
     running: Running,
     topology: Arc<Topology>,
+    /// The directory has an older topology, or some of this one's nodes are not among the children.
+    is_behind: bool,
     children: BTreeMap<NodeId, Child>,
     /// The first gateway's port. On loopback the others get spare ones.
     client_port: u16,
@@ -40,8 +45,10 @@ struct Child {
     /// When it was last started, or is next to be.
     start: Instant,
     back_off: Duration,
+    is_replaced: bool,
     /// A gateway's port stays open while it restarts, so that clients wait and are not refused.
-    clients: Option<TcpListener>,
+    /// A journal or a sequencer is given memory instead, for the [`consensus::Witness`] that it leaves its next life.
+    inheritance: Option<OwnedFd>,
 }
 
 impl Drop for Child {
@@ -58,10 +65,24 @@ impl Supervisor {
     pub fn new(directory: Directory, site: Site, client_port: u16, console: String) -> Result<Supervisor> {
         let running = Running { site, console, pids: BTreeMap::new(), urls: BTreeMap::new() };
         let topology = directory.topology()?;
-        let mut supervisor =
-            Supervisor { directory, running, topology, children: BTreeMap::new(), client_port };
+        let mut supervisor = Supervisor {
+            directory,
+            running,
+            topology,
+            is_behind: false,
+            children: BTreeMap::new(),
+            client_port,
+        };
         supervisor.adopt_assigned()?;
-        supervisor.directory.save_running(&supervisor.running)?;
+        match supervisor.directory.save_running(&supervisor.running) {
+            // A full disk is freed only by a supervisor that runs, and a machine's last file will do for its children.
+            Err(error)
+                if supervisor.running.site.switch().is_some() && supervisor.directory.running().is_ok() =>
+            {
+                tracing::error!("{error:#}")
+            }
+            saved => saved?,
+        }
         Ok(supervisor)
     }
 
@@ -71,6 +92,12 @@ impl Supervisor {
         let mut terminations = signal(SignalKind::terminate())?;
         let mut deaths = signal(SignalKind::child())?;
         loop {
+            if self.children.values().any(|child| child.is_replaced) {
+                // The other processes have successors too, and would take their connections.
+                self.children.clear();
+                self.directory.set_mark(Mark::Replaced)?;
+                bail!("another machine runs as {}, so this one stops", self.running.site.host());
+            }
             // A full disk or a taken port must not bring down the children that are well.
             if let Err(error) = self.review(monitor.topology()) {
                 tracing::error!("{error:#}");
@@ -100,22 +127,42 @@ impl Supervisor {
     fn review(&mut self, newest: Arc<Topology>) -> Result<()> {
         let started = self.start_due();
         if newest.version > self.topology.version {
-            self.directory.save_topology(&newest)?;
-            let previous = std::mem::replace(&mut self.topology, newest);
+            (self.topology, self.is_behind) = (newest, true);
+            // First, because the disk may have no room for the topology until then.
             self.retire_unassigned();
-            self.adopt_assigned().inspect_err(|_| self.topology = previous)?;
+        }
+        if self.is_behind {
+            self.directory.save_topology(&self.topology)?;
+            self.adopt_assigned()?;
+            self.is_behind = false;
         }
         started
     }
 
     fn adopt_assigned(&mut self) -> Result<()> {
         for (&node, spec) in &self.topology.clone().nodes {
-            if self.running.site.runs(&spec.machine) && !self.children.contains_key(&node) {
-                let clients =
-                    (spec.role == Role::Gateway).then(|| self.open_client_port(node)).transpose()?;
+            // A machine has one port for clients, so a gateway waits until the one before it has left.
+            let waits = spec.role == Role::Gateway
+                && self.running.site.switch().is_some()
+                && !self.running.urls.is_empty();
+            if self.running.site.runs(&spec.machine) && !self.children.contains_key(&node) && !waits {
+                let inheritance = match spec.role {
+                    Role::Gateway => Some(self.open_client_port(node)?.into()),
+                    Role::Journal | Role::Sequencer => Some(memfd_create("witness", MemfdFlags::CLOEXEC)?),
+                    _ => None,
+                };
                 let (start, back_off) = (Instant::now(), Duration::ZERO);
-                self.children
-                    .insert(node, Child { role: spec.role, process: None, start, back_off, clients });
+                self.children.insert(
+                    node,
+                    Child {
+                        role: spec.role,
+                        process: None,
+                        start,
+                        back_off,
+                        is_replaced: false,
+                        inheritance,
+                    },
+                );
             }
         }
         Ok(())
@@ -137,11 +184,11 @@ impl Supervisor {
         let retired: Vec<_> =
             self.children.extract_if(.., |node, _| !self.topology.nodes.contains_key(node)).collect();
         for (node, child) in retired {
-            let data = self.directory.node(child.role, node);
+            let (directory, role, cluster) = (self.directory.clone(), child.role, self.topology.cluster);
             drop(child);
             self.running.pids.remove(&node.0);
             self.running.urls.remove(&node.0);
-            std::thread::spawn(|| std::fs::remove_dir_all(data));
+            std::thread::spawn(move || directory.discard_node(role, node, cluster));
         }
         let _ = self.directory.save_running(&self.running);
     }
@@ -152,9 +199,15 @@ impl Supervisor {
         if !self.children.values().any(is_due) {
             return Ok(());
         }
-        if !self.directory.has_cluster() {
-            // The disk was emptied under us, and a child can start from nothing but these two files.
+        // The disk may have been emptied or damaged under us, and a child needs nothing but these files.
+        if self.directory.running().is_err() {
             self.directory.save_running(&self.running)?;
+        }
+        if !self.directory.has_whole_topology() {
+            self.directory.ensure_our_format()?;
+            self.is_behind = true;
+        }
+        if self.directory.topology().is_err() {
             self.directory.save_topology(&self.topology)?;
         }
         for (&node, child) in self.children.iter_mut().filter(|(_, child)| is_due(child)) {
@@ -167,18 +220,19 @@ impl Supervisor {
 
 impl Child {
     fn spawn(&mut self, node: NodeId, directory: &Directory) -> std::io::Result<u32> {
-        let clients = match &self.clients {
-            Some(listener) => Stdio::from(OwnedFd::from(listener.try_clone()?)),
+        let inheritance = match &self.inheritance {
+            Some(file) => Stdio::from(file.try_clone()?),
             None => Stdio::null(),
         };
         let arguments = ["node", &self.role.to_string(), &node.0.to_string()];
-        let process = command(&arguments, directory)?.stdin(clients).spawn()?;
+        let process = command(&arguments, directory)?.stdin(inheritance).spawn()?;
         self.start = Instant::now();
         Ok(self.process.insert(process).id())
     }
 
     fn reap(&mut self, node: NodeId) {
         let Some(Ok(Some(exit))) = self.process.as_mut().map(std::process::Child::try_wait) else { return };
+        self.is_replaced = exit.code() == Some(REPLACED);
         // A child that exits by itself is failing. One that was killed may be perfectly well.
         let was_stopped = exit.signal() == Some(Signal::TERM.as_raw());
         if self.start.elapsed() >= STABLE_TIME || was_stopped || exit.signal() == Some(Signal::KILL.as_raw())

@@ -48,9 +48,13 @@ pub fn serve(
     let Arguments { directory, port, counts, credentials, tuning } = arguments;
     let _lock = directory.lock()?;
     drop(ports::listen(&format!("127.0.0.1:{port}"))?);
+    directory.ensure_no_machines()?;
     let is_reopened = directory.has_cluster();
     if !is_reopened {
-        node::bootstrap(&directory, &first_topology(counts)?, |_| true)?;
+        directory.ensure_unused()?;
+        let topology = first_topology(counts)?;
+        node::format(&directory, &topology, |_| true)?;
+        directory.save_topology(&topology)?;
     }
     let loopback = ports::free_loopback(&*directory.topology()?, Ports::DEFAULT.first_node)?;
     let site = Site { place: Place::Loopback(loopback), credentials, tuning };
@@ -70,7 +74,7 @@ pub fn first_topology(counts: Counts) -> Result<Topology> {
     let processes = counts.processes_for(node::cores());
     let roles = processes.into_iter().flat_map(|(role, count)| std::iter::repeat_n(role, count));
     let machines = roles.zip(1..).map(|(role, number)| pretend_machine(number, role)).collect();
-    ClusterFile::new(Ports::DEFAULT, machines).first_topology()
+    ClusterFile::new(Ports::DEFAULT, machines).found()
 }
 
 pub fn pretend_machine(number: u16, role: Role) -> Machine {

@@ -18,12 +18,12 @@ pub fn plan(topology: &mut Topology, survey: &Survey, config: &Config, steps: &m
     planner.reshape_seats();
 }
 
-/// The sequencer refuses this until their entries can no longer be replayed.
-pub fn remove_closed_journals(topology: &mut Topology) {
-    topology.journals.retain(|_, journal| journal.open || journal.founding);
+/// Those that are closed in `current`. The sequencer keeps them until their entries can no longer be replayed.
+pub fn remove_closed_journals(next: &mut Topology, current: &Topology) {
+    next.journals.retain(|id, _| current.journals.get(id).is_none_or(|it| it.open || it.founding));
 }
 
-fn members(topology: &Topology, role: Role) -> Vec<NodeId> {
+pub fn members(topology: &Topology, role: Role) -> Vec<NodeId> {
     match role {
         Role::Sequencer => topology.sequencer.clone(),
         Role::Journal => topology.journals.values().flat_map(|journal| journal.replicas.clone()).collect(),
@@ -79,7 +79,11 @@ impl Planner<'_> {
             let is_drained = |node: &NodeId| {
                 self.survey.draining_rounds(*node) > grace
                     && !members.contains(node)
-                    && !(role == Role::Storage && self.survey.may_hold_history(*node, self.topology))
+                    && match role {
+                        Role::Gateway => !self.is_only_way_in(*node),
+                        Role::Storage => !self.survey.may_hold_history(*node, self.topology),
+                        _ => true,
+                    }
             };
             for node in
                 self.topology.nodes_in(role).filter(|node| !is_needed && is_drained(node)).collect::<Vec<_>>()
@@ -90,10 +94,21 @@ impl Planner<'_> {
         }
     }
 
+    /// Whether a draining gateway serves, and none that is to stay does. A successor on its machine waits for its port.
+    fn is_only_way_in(&self, gateway: NodeId) -> bool {
+        let machine = |node: NodeId| &self.topology.nodes[&node].machine;
+        let mut staying = self.topology.nodes_in(Role::Gateway).filter(|node| !self.is_draining(*node));
+        !self.survey.is_dead(gateway)
+            && !staying.any(|node| self.survey.is_ready(node) || machine(node) == machine(gateway))
+    }
+
     fn open_and_close_journals(&mut self) {
         for (id, mut journal) in self.topology.journals.clone() {
             let mut replicas = journal.replicas.iter().copied();
-            if journal.founding && replicas.clone().all(|node| self.survey.is_ready(node)) {
+            if journal.founding && journal.open {
+                // It is one of the cluster's first, and there may be no other. So it is waited for.
+                journal.founding = !replicas.any(|node| self.survey.is_ready(node));
+            } else if journal.founding && replicas.clone().all(|node| self.survey.is_ready(node)) {
                 (journal.founding, journal.open) = (false, true);
                 self.steps.count("journals_opened");
             } else if journal.founding && replicas.clone().any(|node| self.survey.is_dead(node)) {

@@ -119,12 +119,10 @@ impl Placement {
         next.maintenance.retain(|_, until| survey.epoch < *until);
         groups::plan(&mut next, survey, &self.config, &mut steps);
         ranges::plan(&mut next, survey, &mut self.history, &self.config, &mut steps);
-        if next == *self.topology {
-            // Only the sequencer knows whether it is time, so this must not hold up anything else.
-            groups::remove_closed_journals(&mut next);
-        } else {
+        if next != *self.topology {
             tracing::info!(version = next.version + 1, steps = ?steps.counts, "proposing a topology");
         }
+        groups::remove_closed_journals(&mut next, &self.topology);
         if next != *self.topology {
             next.version += 1;
             context.send(self.host, ToSequencer::Propose(Arc::new(next)));

@@ -2,15 +2,19 @@
 //!
 //! Silence is counted in rounds and not in time, so a pause or a leaping clock here condemns nobody.
 
-use crate::Config;
+use crate::{Config, groups};
 use protocol::message::load::Load;
-use protocol::{Epoch, HashSet, NodeId, Report, Slot, Topology};
+use protocol::{Epoch, HashSet, NodeId, NodeSpec, Report, Role, Slot, Topology};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// A replica's durable epoch trails by its flush interval. One that trails by far more has started
 /// over and not yet flushed what it has replayed.
 const MOST_UNFLUSHED: Duration = Duration::from_secs(120);
+/// A storage process that restarts this often, with no calm in between, counts as dead although it answers.
+const MOST_RESTARTS: u32 = 8;
+/// For this many rounds after a storage node has lost its last range, gateways may yet ask it to hold their snapshots.
+const ROUNDS_FOR_READERS: u32 = 3;
 
 enum Word {
     Report { ready: bool, leader: bool, epoch: Option<Epoch> },
@@ -23,7 +27,14 @@ struct Contact {
     /// Rises with each silent round and falls twice as fast with each answer, so a node that keeps
     /// crashing dies too, and one that comes back has to prove itself before it is given work.
     suspicion: u32,
+    /// For storage: its last life, how many have followed each other closely, and how long this one has lasted.
+    life: Option<u64>,
+    restarts: u32,
+    rounds_of_life: u32,
+    /// It answers, but its disk does not.
+    disk_hangs: bool,
     draining_rounds: u32,
+    relieved_rounds: u32,
     /// For a storage node that keeps no range: an epoch by which that was so. Its row log ends there or before.
     relieved_by: Option<Epoch>,
     /// Its silence is planned, so it does not count.
@@ -69,38 +80,64 @@ impl Survey {
 
     pub fn hear_report(&mut self, node: NodeId, report: &Report) {
         let &Report { ready, leader, epoch, .. } = report;
-        self.contacts
-            .entry(node)
-            .and_modify(|contact| contact.word = Some(Word::Report { ready, leader, epoch }));
+        let Some(contact) = self.contacts.get_mut(&node) else { return };
+        contact.word = Some(Word::Report { ready, leader, epoch });
+        contact.disk_hangs = report.metric(Report::DISK_HANGS) == Some(1);
     }
 
     pub fn hear_load(&mut self, node: NodeId, load: Load) {
         self.row_log_overrun = self.row_log_overrun.max(load.row_log_overrun);
-        self.contacts.entry(node).and_modify(|contact| contact.word = Some(Word::Load(load)));
+        let Some(contact) = self.contacts.get_mut(&node) else { return };
+        if contact.life.replace(load.life).is_some_and(|life| life != load.life) && !contact.is_in_maintenance
+        {
+            (contact.restarts, contact.rounds_of_life) = (contact.restarts.saturating_add(1), 0);
+        }
+        contact.word = Some(Word::Load(load));
     }
 
     /// Returns whether the round can be trusted. If most machines are silent, the fault is likelier
     /// to be ours than theirs.
     pub fn close_round(&mut self, sequencer: NodeId, topology: &Topology) -> bool {
         let Some(&Word::Report { epoch: Some(epoch), .. }) = self.word(sequencer) else { return false };
-        let mut machines = BTreeMap::new();
-        for (node, spec) in topology.nodes.iter().filter(|(node, _)| !self.is_dead(**node)) {
-            *machines.entry(&spec.machine).or_insert(false) |= self.word(*node).is_some();
-        }
-        if 2 * machines.values().filter(|answers| **answers).count() <= machines.len() {
+        // Machines that hold nothing, or are meant to be off, may be silent in any number.
+        let holders = [Role::Sequencer, Role::Journal, Role::Storage]
+            .into_iter()
+            .flat_map(|it| groups::members(topology, it));
+        let is_staying =
+            |spec: &NodeSpec| !spec.draining && !topology.maintenance.contains_key(&spec.machine);
+        let holders = holders.filter(|node| topology.nodes.get(node).is_some_and(is_staying));
+        if !self.do_most_answer(topology.nodes.keys().copied(), topology)
+            && !self.do_most_answer(holders, topology)
+        {
             return false;
         }
         self.epoch = epoch;
         let keepers: HashSet<_> = topology.ranges.values().flat_map(|range| range.keepers()).collect();
-        for (node, Contact { word, suspicion, relieved_by, is_in_maintenance, .. }) in &mut self.contacts {
-            *relieved_by = relieved_by.or(Some(epoch)).filter(|_| !keepers.contains(node));
-            *suspicion = match word {
-                Some(_) => suspicion.saturating_sub(2),
-                None if *is_in_maintenance => 0,
-                None => self.rounds_until_dead.min(*suspicion + 1),
+        for (node, contact) in &mut self.contacts {
+            contact.relieved_by = contact.relieved_by.or(Some(epoch)).filter(|_| !keepers.contains(node));
+            contact.relieved_rounds =
+                contact.relieved_by.map_or(0, |_| contact.relieved_rounds.saturating_add(1));
+            contact.rounds_of_life = contact.rounds_of_life.saturating_add(1);
+            if contact.rounds_of_life > self.rounds_until_dead {
+                contact.restarts = 0;
+            }
+            contact.suspicion = match contact.word {
+                _ if contact.restarts >= MOST_RESTARTS => self.rounds_until_dead,
+                Some(_) if !contact.disk_hangs => contact.suspicion.saturating_sub(2),
+                _ if contact.is_in_maintenance => 0,
+                _ => self.rounds_until_dead.min(contact.suspicion + 1),
             };
         }
         true
+    }
+
+    /// Whether most of the machines that have one of these `nodes` do.
+    fn do_most_answer(&self, nodes: impl Iterator<Item = NodeId>, topology: &Topology) -> bool {
+        let mut machines = BTreeMap::new();
+        for node in nodes.filter(|node| !self.is_dead(*node)) {
+            *machines.entry(&topology.nodes[&node].machine).or_insert(false) |= self.word(node).is_some();
+        }
+        2 * machines.values().filter(|answers| **answers).count() > machines.len()
     }
 
     fn word(&self, node: NodeId) -> Option<&Word> {
@@ -133,7 +170,9 @@ impl Survey {
             slot.after >= self.row_log_overrun && relieved_by.is_none_or(|end| slot.after < end)
         };
         match self.word(node) {
-            Some(Word::Load(load)) => load.holds_history,
+            Some(Word::Load(load)) => {
+                load.holds_history || self.contacts[&node].relieved_rounds <= ROUNDS_FOR_READERS
+            }
             _ => !self.is_dead(node) || topology.slots.values().any(is_behind),
         }
     }

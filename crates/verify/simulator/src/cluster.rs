@@ -313,7 +313,11 @@ impl Cluster {
             self.world.kill(feeder_of(id), machine_lives);
         }
         self.planners.remove(&id).into_iter().for_each(|planner| self.world.kill(planner, machine_lives));
-        self.disks.get(&id).iter().for_each(|disk| disk.lose_power(&mut self.dice));
+        if let Some(disk) = self.disks.get(&id) {
+            let witness = disk.witness().filter(|_| machine_lives);
+            disk.lose_power(&mut self.dice);
+            disk.set_witness(witness);
+        }
     }
 
     /// The members that have work, and are not running or do not call themselves ready.

@@ -2,7 +2,7 @@
 
 use crate::dice::Dice;
 use crate::world::Device;
-use consensus::MemoryDisk;
+use consensus::{Disk as _, MemoryDisk, Witness};
 
 /// A handle, which outlives the processes that use the disk.
 #[derive(Clone)]
@@ -49,6 +49,15 @@ impl Disk {
             Disk::Log(disk) => disk.crash(&mut dice.0),
             Disk::Rows(disk) => disk.crash(&mut dice.0),
         }
+    }
+
+    /// What the machine remembers of a log, for as long as it has power.
+    pub fn witness(&self) -> Option<Witness> {
+        self.log()?.witness()
+    }
+
+    pub fn set_witness(&self, witness: Option<Witness>) {
+        self.log().into_iter().for_each(|disk| _ = disk.clone().set_witness(witness));
     }
 
     pub fn corrupt(&self, dice: &mut Dice) {

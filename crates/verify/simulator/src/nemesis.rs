@@ -364,6 +364,7 @@ impl Run {
                 let machine_lives = self.dice.percent(50);
                 self.kill(&[id], machine_lives, until);
             }
+            replacement.iter().for_each(|replacement| replacement.set_witness(disk.witness()));
             self.cluster.disks.extend(replacement.map(|disk| (id, disk)));
         }
     }

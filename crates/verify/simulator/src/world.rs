@@ -48,6 +48,9 @@ pub struct World {
     woken: Arc<Mutex<Vec<NodeId>>>,
 }
 
+/// A process whose machine has been given up on.
+pub struct Sleeper(Process);
+
 struct Process {
     node: Box<dyn Node>,
     context: Context,
@@ -138,6 +141,19 @@ impl World {
     pub fn wrap(&mut self, id: NodeId, wrapper: impl FnOnce(Box<dyn Node>) -> Box<dyn Node>) {
         let process = self.processes.remove(&id).expect("it is running");
         self.processes.insert(id, Process { node: wrapper(process.node), ..process });
+    }
+
+    /// Freezes a process and takes it off the network, so that another can start under its id.
+    pub fn set_aside(&mut self, id: NodeId) -> Option<Sleeper> {
+        self.processes.remove(&id).map(Sleeper)
+    }
+
+    pub fn bring_back(&mut self, Sleeper(process): Sleeper) {
+        let id = process.context.me;
+        let process = Process { next_turn: Time::NEVER, sync_ends: Time::NEVER, paused: false, ..process };
+        assert!(self.processes.insert(id, process).is_none(), "{id} is already running");
+        self.refusing.remove(&id);
+        self.wake(id);
     }
 
     /// Ends a process. If its machine lives on, its peers see their connections break.

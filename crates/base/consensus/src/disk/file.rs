@@ -1,6 +1,6 @@
 //! A real directory, written and synced by a thread of its own.
 
-use super::{Disk, FileId, Operation};
+use super::{Disk, FileId, Operation, Witness};
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::FileExt;
@@ -17,6 +17,7 @@ pub struct FileDisk {
     batches: Option<SyncSender<(Vec<Operation>, Waker)>>,
     completions: Receiver<io::Result<()>>,
     thread: Option<JoinHandle<()>>,
+    witness: Option<File>,
 }
 
 impl FileDisk {
@@ -33,7 +34,13 @@ impl FileDisk {
                 waker.wake();
             }
         })?;
-        Ok(FileDisk { directory, batches: Some(batches), completions, thread: Some(thread) })
+        Ok(FileDisk { directory, batches: Some(batches), completions, thread: Some(thread), witness: None })
+    }
+
+    /// Keeps the [`Witness`] in `memory`, which must be a file that is on no disk.
+    pub fn witnessed_in(mut self, memory: File) -> FileDisk {
+        self.witness = Some(memory);
+        self
     }
 }
 
@@ -64,6 +71,22 @@ impl Disk for FileDisk {
             Ok(result) => result.map(|()| true),
             Err(TryRecvError::Empty) => Ok(false),
             Err(error) => Err(io::Error::other(error)),
+        }
+    }
+
+    fn witness(&self) -> Option<Witness> {
+        let mut words = [[0; 8]; 3];
+        self.witness.as_ref()?.read_exact_at(words.as_flattened_mut(), 0).ok()?;
+        Some(words.map(u64::from_le_bytes))
+    }
+
+    fn set_witness(&mut self, witness: Option<Witness>) -> io::Result<()> {
+        match (&self.witness, witness) {
+            (None, _) => Ok(()),
+            (Some(memory), None) => memory.set_len(0),
+            (Some(memory), Some(witness)) => {
+                memory.write_all_at(witness.map(u64::to_le_bytes).as_flattened(), 0)
+            }
         }
     }
 }

@@ -1,6 +1,6 @@
 //! A disk in memory that fails on demand.
 
-use super::{Disk, FileId, Operation};
+use super::{Disk, FileId, Operation, Witness};
 use rand::Rng;
 use std::collections::BTreeMap;
 use std::io;
@@ -22,6 +22,7 @@ struct State {
     holds_syncs: bool,
     fails_next_sync: bool,
     full: bool,
+    witness: Option<Witness>,
 }
 
 impl MemoryDisk {
@@ -64,7 +65,7 @@ impl MemoryDisk {
     /// Loses power: none, some or all of the sectors of the unsynced batch survive.
     pub fn crash(&self, random: &mut impl Rng) {
         let mut state = self.state();
-        state.completion = None;
+        (state.completion, state.witness) = (None, None);
         let Some((mut batch, _)) = state.pending.take() else { return };
         batch.truncate(random.random_range(0..=batch.len()));
         let survival = [0.0, 0.5, 0.9, 1.0][random.random_range(0..4)];
@@ -161,5 +162,14 @@ impl Disk for MemoryDisk {
 
     fn take_completion(&mut self) -> io::Result<bool> {
         self.state().completion.take().transpose().map(|completion| completion.is_some())
+    }
+
+    fn witness(&self) -> Option<Witness> {
+        self.state().witness
+    }
+
+    fn set_witness(&mut self, witness: Option<Witness>) -> io::Result<()> {
+        self.state().witness = witness;
+        Ok(())
     }
 }

@@ -23,6 +23,10 @@ pub struct Peer {
     pub unanswered: u32,
     /// For a leader: for how many heartbeats in a row it has been less than one behind.
     pub steady: u32,
+    /// The sum of the tenures that it knows, in this life.
+    pub roll_sum: Option<u64>,
+    /// The last life that came with an outdated tenure, and whether the holder of the latest has spoken since.
+    pub outsider: Option<(u64, bool)>,
 }
 
 impl Peer {

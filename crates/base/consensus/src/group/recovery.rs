@@ -1,28 +1,40 @@
 //! The rule for a replica that comes back.
 //!
-//! A disk restored from an old copy cannot tell that it is old, so *every* replica starts by
+//! A disk restored from an old copy cannot tell that it is old, so a replica without a [`crate::Witness`] starts by
 //! assuming that it has forgotten votes and acknowledgements. It takes no part in Raft until:
 //!
-//! 1. Every other voter has told it, in this life, its term and the end of its log.
+//! 1. Every other voter has granted it a new tenure, and then told it its term and the end of its log.
 //! 2. Its own disk is as up to date as the best of those. It copies from any peer that has as much, leader or not.
 //! 3. It has taken the highest term as one in which it has voted.
 //!
 //! Every quorum that it was ever part of had another member, so (1) reveals whatever it has
 //! forgotten. Recovering replicas answer one another, so a group that restarts all at once recovers
 //! by itself. The rule assumes that fewer than a majority of disks are lost or old at one time.
+//!
+//! Only the disk with a voter's latest tenure speaks for it. So a disk that is empty, or that has had a successor, first
+//! hears from the others and copies, and claims a tenure only then.
 
 use super::Group;
 use super::library::to_message;
 use crate::log::Log;
-use protocol::message::replication::{Body, Raft, Status, Transfer};
+use protocol::message::replication::{Body, Raft, Status, Tenure, Transfer};
 use protocol::{Context, NodeId, Position, Time};
+use rand::Rng;
 use std::collections::{BTreeMap, BTreeSet};
 
 /// A source that leaves this many rounds of probes unanswered is left for another.
 const SOURCE_PATIENCE: u64 = 4;
+/// For this many election timeouts, a disk that has had a successor listens for word that this one still runs.
+const SUCCESSOR_PATIENCE: u32 = 8;
 
 #[derive(Default)]
 pub struct Recovery {
+    /// The tenure that this life has claimed. From then on, only the answers that grant it count.
+    claim: Option<Tenure>,
+    /// Until then, an earlier disk leaves the place to its successor.
+    yield_until: Option<Time>,
+    /// Its successor has been heard since this life began.
+    pub is_replaced: bool,
     answers: BTreeMap<NodeId, Status>,
     /// The end of each peer's log in its latest answer, and the round of probes in which that came.
     latest: BTreeMap<NodeId, (Position, u64)>,
@@ -47,10 +59,17 @@ fn status_of(log: &Log) -> Status {
     let mut electorates = vec![log.members().voters.clone(), log.members_at(u64::MAX).voters.clone()];
     electorates.dedup();
     electorates.retain(|voters| !voters.is_empty());
-    Status { term: log.ballot().term, last: log.last(), commit: log.commit(), electorates }
+    let (term, last, commit) = (log.ballot().term, log.last(), log.commit());
+    Status { term, last, commit, electorates, granted: Tenure::default(), is_taken: false }
 }
 
 impl Recovery {
+    /// Drops what `peer` said under an earlier tenure.
+    pub fn forget(&mut self, peer: NodeId) {
+        self.answers.remove(&peer);
+        self.latest.remove(&peer);
+    }
+
     /// The best log. It has every committed change of membership that any has.
     fn best<'a>(&'a self, own: &'a Status) -> &'a Status {
         let all = self.answers.values().chain([own]);
@@ -67,25 +86,30 @@ impl Recovery {
         self.source
     }
 
-    fn has_heard_enough(&self, me: NodeId, own: &Status) -> bool {
-        let status = |voter: &NodeId| if *voter == me { Some(own) } else { self.answers.get(voter) };
+    fn has_heard_enough(&self, me: NodeId, own: &Status, has_forgotten: bool) -> bool {
+        let has_log = |voter: &NodeId| match *voter == me {
+            true => Some(!has_forgotten),
+            false => self.answers.get(voter).map(|status| !status.electorates.is_empty()),
+        };
         let suffices = |voters: &Vec<NodeId>| {
-            let heard = || voters.iter().filter_map(status);
-            let with_a_log = heard().filter(|status| !status.electorates.is_empty()).count();
+            let heard = || voters.iter().filter_map(has_log);
+            let with_a_log = heard().filter(|has_log| *has_log).count();
             // Each quorum must have a member that kept its log. A newcomer, which was never part of
             // one, needs no more than that, and can therefore replace a dead voter.
             2 * with_a_log >= voters.len() && (heard().count() == voters.len() || !voters.contains(&me))
         };
         let electorates = &self.best(own).electorates;
-        !electorates.is_empty() && (self.overridden || electorates.iter().all(suffices))
+        !electorates.is_empty() && (self.overridden && !has_forgotten || electorates.iter().all(suffices))
     }
 }
 
 impl Group {
     /// Any replica answers at any time, from memory: what it has not synced only asks more of the prober.
-    pub(super) fn answer_probe(&mut self, to: NodeId, copy_after: Option<u64>, context: &mut Context) {
+    pub(super) fn answer_probe(&self, to: NodeId, copy_after: Option<u64>, context: &mut Context) {
         let copy = copy_after.and_then(|index| self.piece_after(index));
-        self.send(to, Body::Status { status: status_of(self.log()), copy }, context);
+        let (granted, is_taken) = (self.log().synced_tenure(to), self.is_place_taken(to));
+        let status = Box::new(Status { granted, is_taken, ..status_of(self.log()) });
+        self.send(to, Body::Status { status, copy }, context);
     }
 
     fn piece_after(&self, index: u64) -> Option<Transfer> {
@@ -101,15 +125,20 @@ impl Group {
     }
 
     pub(super) fn take_status(&mut self, from: NodeId, status: Status, copy: Option<Transfer>) {
-        let own = status_of(self.log());
+        let (own, has_forgotten, is_earlier) =
+            (status_of(self.log()), self.has_forgotten(), self.is_earlier_disk());
         let Some(recovery) = &mut self.recovery else { return };
         recovery.highest_term = recovery.highest_term.max(status.term);
+        recovery.is_replaced |= status.is_taken && is_earlier && recovery.claim.is_none();
+        if recovery.claim.is_some_and(|claim| status.granted != claim) && !recovery.overridden {
+            return;
+        }
         let is_ahead = recency(status.last) > recency(own.last);
         recovery.latest.insert(from, (status.last, recovery.round));
 
         // Any answer from this life will do. Once there are enough, keep each peer's lowest, so
         // as not to chase a log that grows, nor wait for entries that a peer lost in a crash.
-        let had_enough = recovery.has_heard_enough(self.config.me, &own);
+        let had_enough = recovery.has_heard_enough(self.config.me, &own, has_forgotten);
         let known = recovery.answers.get(&from);
         if !had_enough || known.is_none_or(|known| recency(status.last) <= recency(known.last)) {
             recovery.answers.insert(from, status);
@@ -152,15 +181,34 @@ impl Group {
         self.counters.pieces_copied += 1;
     }
 
+    /// Whether this disk has stood for the replica, and another has since. An empty one is meant to take over.
+    fn is_earlier_disk(&self) -> bool {
+        self.is_superseded() && self.own_tenure() > Tenure::default()
+    }
+
     /// Asks for whatever is still missing, or ends the recovery.
     pub(super) fn recover(&mut self, context: &mut Context) {
-        let (me, disk_is_behind) = (self.config.me, self.disk_is_behind());
+        if self.recovery.is_none() {
+            return;
+        }
+        let (me, disk_is_behind, has_forgotten) =
+            (self.config.me, self.disk_is_behind(), self.has_forgotten());
+        let (is_superseded, is_earlier) = (self.is_superseded(), self.is_earlier_disk());
         let Some(recovery) = &mut self.recovery else { return };
+        if is_superseded && recovery.claim.take().is_some() {
+            recovery.yield_until = None;
+        }
+        let patience = self.config.timing.election * SUCCESSOR_PATIENCE;
+        let yields = is_earlier && context.now < *recovery.yield_until.get_or_insert(context.now + patience);
         let own = status_of(self.raft.store());
-        let has_heard_enough = recovery.has_heard_enough(me, &own);
+        let has_heard_enough = recovery.has_heard_enough(me, &own, has_forgotten) && !yields;
         let best = recovery.best(&own).clone();
         let is_behind = best.last != own.last;
-        if has_heard_enough && !is_behind && self.raft.store().unsynced_bytes() == 0 {
+        let has_caught_up = !is_behind && self.raft.store().unsynced_bytes() == 0;
+        if has_heard_enough && recovery.claim.is_none() && (has_caught_up || !has_forgotten) {
+            self.claim(context);
+            return self.recover(context);
+        } else if has_heard_enough && has_caught_up {
             let term = recovery.highest_term.max(own.term);
             return self.rejoin(term, context);
         }
@@ -172,7 +220,9 @@ impl Group {
             asked.extend(
                 best.electorates.iter().flatten().chain(&self.wanted.replicas).chain(self.peers.keys()),
             );
-            recovery.ask_at = context.now + self.config.timing.heartbeat;
+            // Each word of ours takes the connection from a successor, which needs time to be heard in between.
+            let timing = self.config.timing;
+            recovery.ask_at = context.now + if yields { timing.election } else { timing.heartbeat };
             recovery.round += 1;
         }
         let copies = has_heard_enough && is_behind && !disk_is_behind && (is_due || recovery.wants_piece);
@@ -188,6 +238,17 @@ impl Group {
         }
     }
 
+    fn claim(&mut self, context: &mut Context) {
+        let claim = self.successor.max(self.tenure_of(self.config.me)).next(context.random.random());
+        self.raft.mut_store().raise_tenure(self.config.me, claim);
+        let Some(recovery) = &mut self.recovery else { return };
+        recovery.claim = Some(claim);
+        // An earlier life may have helped to commit more since these were given.
+        if !recovery.overridden {
+            recovery.answers.clear();
+        }
+    }
+
     fn rejoin(&mut self, term: u64, context: &mut Context) {
         assert!(
             self.last().term <= term,
@@ -199,6 +260,7 @@ impl Group {
         // A vote for ourselves in a term that we will never campaign in is a vote for nobody else.
         self.raft.vote = self.raft.id;
         self.settle(None);
+        self.rejoined_at = self.log().written();
         // Replicas that start together rejoin up to a probe apart, and the preferred one should win.
         self.expect_no_leader(2 * self.config.timing.heartbeat, context);
         self.counters.rejoins += 1;

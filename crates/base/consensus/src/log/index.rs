@@ -1,6 +1,6 @@
 //! What a log holds, and where. Writing a record and replaying it change this in the same way.
 
-use super::record::{Ballot, Header, Record};
+use super::record::{Ballot, Header, Record, Tenures};
 use protocol::Position;
 use protocol::message::replication::{Base, Content, Members};
 use std::collections::VecDeque;
@@ -23,6 +23,7 @@ pub struct Slot {
 #[derive(Default)]
 pub struct Index {
     pub ballot: Ballot,
+    pub tenures: Tenures,
     /// A lower bound after a restart. Never below the base.
     pub commit: u64,
     pub base: Base,
@@ -62,6 +63,7 @@ impl Index {
             Record::State { ballot, commit } => {
                 (self.ballot, self.commit) = (*ballot, self.commit.max(*commit))
             }
+            Record::Tenures(tenures) => self.tenures = tenures.clone(),
             Record::Trim(base) => self.rebase(base, location),
             Record::Install(base) => {
                 self.slots.clear();

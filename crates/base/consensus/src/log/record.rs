@@ -5,9 +5,10 @@
 
 use protocol::NodeId;
 use protocol::codec;
-use protocol::message::replication::{Base, LogEntry};
+use protocol::message::replication::{Base, LogEntry, Tenure};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 
 const FRAME_BYTES: usize = 8;
 /// The most that a framed header takes, in this version of the format or any other.
@@ -50,7 +51,12 @@ pub enum Record {
     Trim(Base),
     /// Replaces all entries.
     Install(Base),
+    /// Repeated at the start of each segment, so that it is never trimmed away.
+    Tenures(Tenures),
 }
+
+/// The latest that is known of each replica. The log's own is the last that it has claimed.
+pub type Tenures = BTreeMap<NodeId, Tenure>;
 
 #[derive(Clone, Copy)]
 pub struct Salt(u32);

@@ -138,7 +138,7 @@ impl Segments {
             cluster: self.cluster,
             node: self.me,
             sequence: self.next_number,
-            previous: self.chain.back().map_or((0, 0), |last| (last.header.sequence, last.end)),
+            previous: self.end(),
             last_index: index.last().index,
             ballot: index.ballot,
         };
@@ -146,9 +146,17 @@ impl Segments {
         let file = self.spare.pop_front().unwrap_or(File { id: FileId(self.next_number), length: 0 });
         let mut segment = Segment { file, header, end: 0 };
         segment.write(&mut self.batch, Salt::HEADER, &versioned);
+        if !index.tenures.is_empty() {
+            segment.write(&mut self.batch, segment.salt(), &Record::Tenures(index.tenures.clone()));
+        }
         self.chain.push_back(segment);
         self.next_number += 1;
         self.writable = true;
+    }
+
+    /// The sequence number and the length of the last segment.
+    pub fn end(&self) -> (u64, u64) {
+        self.chain.back().map_or((0, 0), |last| (last.header.sequence, last.end))
     }
 
     pub fn has_batch(&self) -> bool {

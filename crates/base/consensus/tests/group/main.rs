@@ -3,6 +3,7 @@
 mod reader;
 mod storm;
 mod tally;
+mod twins;
 mod world;
 
 use bytes::Bytes;
@@ -148,6 +149,42 @@ fn an_operator_can_give_up_on_a_dead_peer() {
     assert_eq!(world.leader(), None);
     world.group(1).stop_waiting_for_peers();
     world.commit("later");
+}
+
+#[test]
+fn a_process_that_restarts_on_the_disk_that_it_left_needs_no_third_replica() {
+    for node in [0, 1] {
+        let mut world = running();
+        world.kill(2);
+        let paid = world.commit("paid");
+        world.restart_process_on(node, world.disks[node].clone());
+        assert!(world.commit("later") > paid);
+    }
+}
+
+#[test]
+fn one_that_restarts_on_a_copy_from_a_moment_ago_does() {
+    let mut world = running();
+    world.isolate(2);
+    let old = world.disks[1].copy();
+    world.commit("paid");
+    world.kill(0);
+    world.cut.clear();
+    for disk in [old.clone(), old] {
+        world.restart_process_on(1, disk);
+        world.run(3000);
+        assert_eq!(world.leader(), None);
+    }
+}
+
+#[test]
+fn a_follower_whose_disk_hangs_is_not_ready() {
+    let mut world = running();
+    world.hung_disk = Some(1);
+    world.commit("on two disks");
+    world.run_until(|world| !world.is_ready(1));
+    world.hung_disk = None;
+    world.run_until(|world| world.is_ready(1));
 }
 
 #[test]

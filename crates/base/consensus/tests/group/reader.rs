@@ -2,6 +2,7 @@
 
 use crate::world::World;
 use protocol::NodeId;
+use protocol::message::replication::Tenure;
 use rand::Rng;
 use std::collections::BTreeMap;
 
@@ -10,8 +11,8 @@ pub struct Reader {
     published: u64,
     /// The chance that a replica answers in a step.
     haste: f64,
-    /// Each replica's voters, and the last command that it had synced.
-    said: BTreeMap<NodeId, (Vec<NodeId>, u64)>,
+    /// Each replica's voters, their tenures, and the last command that it had synced.
+    said: BTreeMap<NodeId, (Vec<NodeId>, Vec<Tenure>, u64)>,
 }
 
 fn last_command(world: &World, through: u64) -> u64 {
@@ -25,27 +26,32 @@ impl Reader {
     }
 
     pub fn listen(&mut self, world: &mut World) {
-        for node in 0..world.processes.len() {
-            let id = NodeId(node as u64);
-            if self.said.contains_key(&id) || !world.random.random_bool(self.haste) {
-                continue;
-            }
-            let group = world.processes[node].as_ref().map(|process| &process.group);
-            let Some(group) = group.filter(|group| group.has_rejoined()) else { continue };
-            let (applied, voters) = (group.applied().index, group.voters());
-            let is_command = |index: &u64| {
-                group.read(*index, 0).is_ok_and(|read| read.first().is_some_and(|(_, data)| !data.is_empty()))
-            };
-            let synced = (applied + 1..=group.synced()).rfind(is_command);
-            self.said.insert(id, (voters.to_vec(), synced.unwrap_or_else(|| last_command(world, applied))));
-            let answers = voters.iter().filter_map(|voter| self.said.get(voter));
-            let denials = answers.filter(|(theirs, synced)| theirs == voters && *synced < self.published);
-            assert!(
-                2 * denials.count() <= voters.len(),
-                "stale snapshot: {} {:?}",
-                self.published,
-                self.said
-            );
+        world.as_twin(|world, node| self.listen_to(world, node));
+        (0..world.processes.len()).for_each(|node| self.listen_to(world, node));
+    }
+
+    fn listen_to(&mut self, world: &mut World, node: usize) {
+        let id = NodeId(node as u64);
+        if self.said.contains_key(&id) || !world.random.random_bool(self.haste) {
+            return;
         }
+        let group = world.processes[node].as_ref().map(|process| &process.group);
+        let Some(group) = group.filter(|group| group.has_rejoined()) else { return };
+        let (applied, voters) = (group.applied().index, group.latest_voters());
+        let is_command = |index: &u64| {
+            group.read(*index, 0).is_ok_and(|read| read.first().is_some_and(|(_, data)| !data.is_empty()))
+        };
+        let synced = (applied + 1..=group.synced()).rfind(is_command);
+        let tenures = voters.iter().map(|voter| group.tenure_of(*voter)).collect();
+        self.said
+            .insert(id, (voters.to_vec(), tenures, synced.unwrap_or_else(|| last_command(world, applied))));
+        let denies = |(place, voter): &(usize, &NodeId)| {
+            let Some((theirs, tenures, synced)) = self.said.get(voter) else { return false };
+            let is_outdated =
+                || self.said.values().any(|it| it.0 == voters && it.1[*place] > tenures[*place]);
+            theirs == voters && *synced < self.published && !is_outdated()
+        };
+        let denials = voters.iter().enumerate().filter(denies);
+        assert!(2 * denials.count() <= voters.len(), "stale snapshot: {} {:?}", self.published, self.said);
     }
 }

@@ -11,6 +11,7 @@ use rand::seq::IndexedRandom;
 struct Kind {
     followers_announce: bool,
     drags: bool,
+    twins: bool,
 }
 
 struct Storm {
@@ -18,6 +19,8 @@ struct Storm {
     old_disks: Vec<(usize, MemoryDisk)>,
     /// The one replica whose disk may have lost something, until it is ready again.
     damaged: Option<usize>,
+    /// The twin has yet to rejoin, and so may take its place back at any time.
+    twin_may_claim: bool,
     readers: Vec<Reader>,
 }
 
@@ -40,7 +43,51 @@ impl Storm {
                 _ => {}
             }
         }
-        self.damaged.take_if(|node| world.is_ready(*node));
+        self.damaged.take_if(|node| world.is_ready(*node) && world.is_current(*node) && !self.twin_may_claim);
+    }
+
+    /// Machines that are replaced or cloned while they run, and that reach some of their peers again.
+    /// And processes that restart on a machine that lives on, though not always on the same disk.
+    fn haunt(&mut self) {
+        let world = &mut self.world;
+        let count = world.processes.len();
+        let (roll, any) = (world.random.random_range(0..2000), world.random.random_range(0..count));
+        let side = (0..count).filter(|_| world.random.random_bool(0.3)).collect();
+        match (roll, &mut world.twin) {
+            (0..10, None) if self.damaged.is_none() => {
+                let disk = if roll < 5 { MemoryDisk::default() } else { world.disks[any].copy() };
+                self.twin_may_claim =
+                    world.processes[any].as_ref().is_some_and(|it| !it.group.has_rejoined());
+                world.replace(any, disk);
+                self.damaged = Some(any);
+            }
+            (0..6, Some(twin)) => twin.side = side,
+            (6..10, Some(twin)) => twin.process.iter_mut().for_each(|process| process.paused = roll < 8),
+            (10, Some(twin)) if self.damaged.is_none_or(|node| node == twin.node) => {
+                (self.damaged, self.twin_may_claim) = (Some(twin.node), true);
+                world.as_twin(|world, node| world.restart_on(node, world.disks[node].clone()));
+            }
+            (11, Some(_)) => (world.twin, self.twin_may_claim) = (None, false),
+            _ => {}
+        }
+        match roll {
+            20..28 => world.restart_process_on(any, world.disks[any].clone()),
+            28..32 if self.damaged.is_none() => {
+                let old = self.old_disks.iter().rfind(|(owner, _)| *owner == any).filter(|_| roll < 30);
+                let disk = old.map_or_else(|| world.disks[any].copy(), |(_, old)| old.copy());
+                if roll % 2 == 0 {
+                    disk.corrupt(&mut world.random);
+                }
+                world.restart_process_on(any, disk);
+                self.damaged = Some(any);
+            }
+            _ => {}
+        }
+        world.as_twin(|world, node| {
+            if world.processes[node].as_ref().is_some_and(|process| !process.paused) && roll % 20 == 0 {
+                world.group(node).propose(format!("the twin at {roll}").into());
+            }
+        });
     }
 
     /// Slow links, hung disks, members that come back, and readers that are answered late.
@@ -119,11 +166,12 @@ impl Storm {
     }
 }
 
-fn check(seed: u64, Kind { followers_announce, drags }: Kind) {
+fn check(seed: u64, Kind { followers_announce, drags, twins }: Kind) {
     let mut storm = Storm {
         world: World::with(seed, followers_announce),
         old_disks: Vec::new(),
         damaged: None,
+        twin_may_claim: false,
         readers: Vec::new(),
     };
     storm.world.mischief = *[0.0, 0.01, 0.1].choose(&mut storm.world.random).unwrap();
@@ -134,6 +182,9 @@ fn check(seed: u64, Kind { followers_announce, drags }: Kind) {
         if drags {
             storm.drag();
         }
+        if twins {
+            storm.haunt();
+        }
         if storm.world.random.random_bool(fault_chance) {
             storm.fault();
         }
@@ -142,6 +193,7 @@ fn check(seed: u64, Kind { followers_announce, drags }: Kind) {
 
     (storm.world.mischief, storm.world.hung_disk) = (0.0, None);
     storm.world.lags.clear();
+    storm.world.twin = None;
     // Healing goes on, because a sync that is yet to fail stops its process once more.
     let mut is_serving = || {
         storm.heal();
@@ -157,21 +209,28 @@ fn check(seed: u64, Kind { followers_announce, drags }: Kind) {
 
 #[test]
 fn no_storm_loses_a_commit_and_the_group_recovers_from_each() {
-    check_all(Kind { followers_announce: false, drags: false });
+    check_all(Kind { followers_announce: false, drags: false, twins: false });
 }
 
 #[test]
 fn nor_does_one_in_which_followers_announce() {
-    check_all(Kind { followers_announce: true, drags: false });
+    check_all(Kind { followers_announce: true, drags: false, twins: false });
 }
 
 #[test]
 fn nor_does_one_in_which_links_and_disks_drag() {
     for followers_announce in [false, true] {
-        let kind = Kind { followers_announce, drags: true };
+        let kind = Kind { followers_announce, drags: true, twins: false };
         // It lost a commit that the old voters had made after a change of members.
         check(301_730, kind);
         check_all(kind);
+    }
+}
+
+#[test]
+fn nor_does_one_in_which_replaced_machines_run_on() {
+    for drags in [false, true] {
+        check_all(Kind { followers_announce: drags, drags, twins: true });
     }
 }
 

@@ -4,8 +4,8 @@
 //! has two leaders, and that a leader whom a majority confirms has applied every commit.
 
 use bytes::Bytes;
-use consensus::{Config, Event, Group, MemoryDisk, Timing};
-use protocol::message::replication::Replication;
+use consensus::{Config, Disk, Event, Group, MemoryDisk, Timing};
+use protocol::message::replication::{Replication, Tenure};
 use protocol::{Context, Message, NodeId, Position, Time};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -21,6 +21,15 @@ pub struct Process {
     pub paused: bool,
 }
 
+/// A second machine that stands for the same replica.
+pub struct Twin {
+    pub node: usize,
+    pub process: Option<Process>,
+    pub disk: MemoryDisk,
+    /// The peers that are connected with it, and so not with the other.
+    pub side: BTreeSet<usize>,
+}
+
 pub struct Packet {
     pub due: u64,
     pub from: usize,
@@ -33,6 +42,11 @@ pub struct World {
     pub millis: u64,
     pub disks: Vec<MemoryDisk>,
     pub processes: Vec<Option<Process>>,
+    pub twin: Option<Twin>,
+    /// The highest that each replica has told anyone.
+    tenures: BTreeMap<usize, Tenure>,
+    /// Why replicas have stopped themselves.
+    pub complaints: Vec<String>,
     pub network: Vec<Packet>,
     /// Directed links that lose everything.
     pub cut: BTreeSet<(usize, usize)>,
@@ -45,7 +59,7 @@ pub struct World {
     pub lags: BTreeMap<(usize, usize), u64>,
     pub wanted: (u64, Vec<NodeId>),
     pub committed: BTreeMap<u64, (Position, Bytes)>,
-    leaders: BTreeMap<u64, usize>,
+    leaders: BTreeMap<u64, (usize, Tenure)>,
     /// The furthest that any replica has applied while it led, and so may have acknowledged.
     acknowledged: u64,
     followers_announce: bool,
@@ -77,6 +91,9 @@ impl World {
             millis: 0,
             disks: Vec::new(),
             processes: Vec::new(),
+            twin: None,
+            tenures: BTreeMap::new(),
+            complaints: Vec::new(),
             network: Vec::new(),
             cut: BTreeSet::new(),
             mischief: 0.0,
@@ -137,6 +154,42 @@ impl World {
         self.start(node);
     }
 
+    /// Restarts the process alone, so that the new one has the old one's witness, whatever its `disk`.
+    pub fn restart_process_on(&mut self, node: usize, mut disk: MemoryDisk) {
+        let witness = self.disks[node].witness();
+        self.kill(node);
+        disk.set_witness(witness).unwrap();
+        self.disks[node] = disk;
+        self.start(node);
+    }
+
+    /// Starts another machine on `disk`, under the same name. The old one runs on, and nobody hears it for now.
+    pub fn replace(&mut self, node: usize, disk: MemoryDisk) {
+        let (process, disk) = (self.processes[node].take(), std::mem::replace(&mut self.disks[node], disk));
+        self.twin = Some(Twin { node, process, disk, side: BTreeSet::new() });
+        self.start(node);
+    }
+
+    /// Does something with the twin in the place of the other machine.
+    pub fn as_twin(&mut self, action: impl FnOnce(&mut World, usize)) {
+        let swap = |world: &mut World| {
+            let Twin { node, process, disk, .. } = world.twin.as_mut()?;
+            std::mem::swap(process, &mut world.processes[*node]);
+            std::mem::swap(disk, &mut world.disks[*node]);
+            Some(*node)
+        };
+        if let Some(node) = swap(self) {
+            action(self, node);
+            swap(self);
+        }
+    }
+
+    /// Whether it runs, and no other life has claimed its place.
+    pub fn is_current(&self, node: usize) -> bool {
+        let tenure = self.processes[node].as_ref().map(|it| it.group.tenure_of(NodeId(node as u64)));
+        tenure.is_some() && tenure >= self.tenures.get(&node).copied()
+    }
+
     pub fn isolate(&mut self, node: usize) {
         self.cut.extend((0..self.disks.len()).flat_map(|other| [(node, other), (other, node)]));
     }
@@ -164,7 +217,8 @@ impl World {
     pub fn is_confirmed(&self, node: usize) -> bool {
         let group = |node: usize| self.processes[node].as_ref().map(|process| &process.group);
         let Some(leader) = group(node).filter(|group| group.leading().is_some()) else { return false };
-        let voters = leader.voters().iter().filter_map(|voter| group(voter.0 as usize));
+        let voters = leader.voters().iter().map(|voter| voter.0 as usize);
+        let voters = voters.filter(|voter| self.is_current(*voter)).filter_map(group);
         let terms = voters.filter(|voter| voter.has_rejoined()).map(Group::term);
         2 * terms.filter(|term| *term <= leader.term()).count() > leader.voters().len()
     }
@@ -175,7 +229,8 @@ impl World {
         let Some(voters) = group(node).map(Group::voters) else { return false };
         let holds = |it: &Group| it.synced() >= entry.index && it.term_at(entry.index) == Some(entry.term);
         let lacks = |it: &Group| it.committed() < entry.index && !holds(it);
-        let witnesses = voters.iter().filter_map(|voter| group(voter.0 as usize));
+        let witnesses = voters.iter().map(|voter| voter.0 as usize);
+        let witnesses = witnesses.filter(|voter| self.is_current(*voter)).filter_map(group);
         2 * witnesses.filter(|it| it.has_rejoined() && it.voters() == voters && lacks(it)).count()
             > voters.len()
     }
@@ -218,7 +273,8 @@ impl World {
 
     pub fn step(&mut self) {
         self.millis += 1;
-        (0..self.processes.len()).for_each(|node| self.turn(node));
+        (0..self.processes.len()).for_each(|node| self.turn(node, false));
+        self.as_twin(|world, node| world.turn(node, true));
         let newest =
             self.committed.last_key_value().map_or(Position::default(), |(_, (position, _))| *position);
         for node in 0..self.processes.len() {
@@ -237,15 +293,21 @@ impl World {
         }
     }
 
-    fn turn(&mut self, node: usize) {
+    fn turn(&mut self, node: usize, is_twin: bool) {
+        let side = self.twin.as_ref().filter(|twin| twin.node == node).map(|twin| twin.side.clone());
+        let is_connected = |peer: usize| side.as_ref().is_none_or(|side| side.contains(&peer) == is_twin);
         if self.random.random_bool(self.disk_speed) && self.hung_disk != Some(node) {
             self.disks[node].complete_sync();
         }
         if self.processes[node].as_ref().is_some_and(|process| process.paused) {
             return;
         }
-        let arrived: Vec<_> =
-            self.network.extract_if(.., |packet| packet.to == node && packet.due <= self.millis).collect();
+        let arrived: Vec<_> = self
+            .network
+            .extract_if(.., |packet| {
+                packet.to == node && packet.due <= self.millis && is_connected(packet.from)
+            })
+            .collect();
         let Some(mut process) = self.processes[node].take() else { return };
         let Process { group, context, .. } = &mut process;
         context.now = Time::ZERO + Duration::from_millis(self.millis);
@@ -253,13 +315,18 @@ impl World {
         for packet in arrived {
             group.receive(NodeId(packet.from as u64), packet.message, context);
         }
-        if self.apply(node, &mut process).is_err() {
+        if let Err(fatal) = self.apply(node, &mut process) {
+            self.complaints.push(fatal.0);
             return self.crash(node);
         }
         process.group.flush(&mut process.context);
         for (to, message) in process.context.outbox.drain(..) {
             let Message::Replication(message) = message else { panic!("a group sent {message:?}") };
-            self.send(node, to.0 as usize, message);
+            let highest = self.tenures.entry(node).or_default();
+            *highest = message.tenure.max(*highest);
+            if is_connected(to.0 as usize) {
+                self.send(node, to.0 as usize, message);
+            }
         }
         self.processes[node] = Some(process);
     }
@@ -280,7 +347,8 @@ impl World {
             }
         }
         if let Some(term) = group.leading() {
-            assert_eq!(*self.leaders.entry(term).or_insert(node), node, "term {term} has two leaders");
+            let life = (node, group.tenure_of(context.me));
+            assert_eq!(*self.leaders.entry(term).or_insert(life), life, "term {term} has two leaders");
             self.acknowledged = self.acknowledged.max(group.applied().index);
         }
         Ok(())
@@ -301,7 +369,7 @@ impl World {
     pub fn describe(&self) -> String {
         let groups = self.processes.iter().flatten().map(|Process { group, context, .. }| {
             let (leader, voters, last) = (group.leader(), group.voters(), group.last());
-            format!("{}: {leader:?} leads {voters:?}, {last:?}, {:?}\n", context.me, &group.metrics()[..6])
+            format!("{}: {leader:?} leads {voters:?}, {last:?}, {:?}\n", context.me, &group.metrics()[..7])
         });
         format!("wanted: {:?}\n{}", self.wanted, groups.collect::<String>())
     }

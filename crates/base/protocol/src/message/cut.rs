@@ -1,5 +1,6 @@
 //! Between the sequencer and those who talk to it: routers, the replicas of journals, and gateways' proxies.
 
+use super::replication::Tenure;
 use super::stream::Progress;
 use super::tail::Trim;
 use crate::{
@@ -82,7 +83,10 @@ pub struct Holdings {
 /// What one replica knows. A router or a proxy puts a snapshot together from a majority of these.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadIndex {
+    /// Those of the last change in its log, committed or not.
     pub voters: Vec<NodeId>,
+    /// The latest that it knows of each voter, itself included.
+    pub tenures: Vec<Tenure>,
     /// The newest cut that it knows to be committed.
     pub committed: Snapshot,
     /// The newest epoch on its disk, committed or not. Never less than `committed`.

@@ -12,6 +12,8 @@ pub struct GetLoad {
 /// What one storage node keeps, and where its reads have fallen since it was last asked.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Load {
+    /// Differs after each restart.
+    pub life: u64,
     pub applied: Epoch,
     pub durable: Epoch,
     /// The ranges that it has whole, and would still have after a crash.

@@ -10,7 +10,29 @@ pub struct Replication {
     pub from: Stamp,
     /// The last stamp that the sender saw from the receiver.
     pub to: Option<Stamp>,
+    /// The last that the sender's disk has claimed.
+    pub tenure: Tenure,
+    pub roll: Roll,
     pub body: Body,
+}
+
+/// Orders the lives that have stood for one replica, on whichever disks. Zero is before the first.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Tenure(pub u64);
+
+impl Tenure {
+    /// The upper half counts. The lower tells apart two lives that claim at once.
+    pub fn next(self, lot: u32) -> Tenure {
+        Tenure(((self.0 >> 32) + 1) << 32 | u64::from(lot))
+    }
+}
+
+/// The latest tenures that a replica knows of the others.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Roll {
+    /// The receiver has shown that it knows the same. This is their sum, with the sender's own.
+    Sum(u64),
+    Whole(Vec<(NodeId, Tenure)>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,7 +58,7 @@ pub enum Body {
         copy_after: Option<u64>,
     },
     Status {
-        status: Status,
+        status: Box<Status>,
         copy: Option<Transfer>,
     },
     /// The sender synced its log through this entry, during the entry's own term.
@@ -117,4 +139,8 @@ pub struct Status {
     /// The voters in force, then those of a change that is in the log but not known to be committed.
     /// Empty if the log is.
     pub electorates: Vec<Vec<NodeId>>,
+    /// The receiver's latest tenure that is durable on the sender's disk.
+    pub granted: Tenure,
+    /// Another life, with a later tenure than the receiver's, has spoken since the receiver first did.
+    pub is_taken: bool,
 }

@@ -67,6 +67,8 @@ pub struct Rocks {
     saved: Saved,
     /// How many files have been begun for ingestion, which names them.
     files_begun: u64,
+    /// It was too damaged to open.
+    pub was_erased: bool,
 }
 
 impl Rocks {
@@ -75,9 +77,17 @@ impl Rocks {
     pub fn open(directory: &Path, memory_bytes: usize) -> Result<Rocks> {
         let mut rocks = Rocks::closed(directory.join("rows"), options(memory_bytes), memory_bytes);
         _ = std::fs::remove_dir_all(rocks.incoming_directory());
+        // The file that names the manifest has no checksum, so damage there shows only as a file that is missing.
+        let is_damage = |error: &Error| match error {
+            Error::Failed(reason) => {
+                reason.contains("No such file") && directory.join("rows/CURRENT").exists()
+            }
+            _ => matches!(error, Error::Corrupt(_)),
+        };
         match rocks.open_database() {
-            Err(error @ Error::Corrupt(_)) => {
+            Err(error) if is_damage(&error) => {
                 tracing::error!(%error, "starting afresh");
+                rocks.was_erased = true;
                 rocks.erase()?;
             }
             opened => opened?,
@@ -105,6 +115,7 @@ impl Rocks {
             disk_readers: None,
             scanners: None,
             files_begun: 0,
+            was_erased: false,
         }
     }
 

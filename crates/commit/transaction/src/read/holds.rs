@@ -5,13 +5,17 @@
 
 use crate::Config;
 use protocol::message::read::Hold;
-use protocol::{Context, Epoch, Role, Time, Topology, limits};
+use protocol::{Context, Epoch, NodeId, Role, Time, Topology, limits};
 use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::rc::{Rc, Weak};
+use std::time::Duration;
 
 /// Only this many of one thread's snapshots are held, the oldest. The others have storage's retention.
 const MOST_HELD: usize = limits::SHORT_LIST;
+/// A storage node that is leaving is told of younger snapshots, and more often, since it stays only for those it holds.
+const LEAVERS_HOLD_AFTER: Duration = Duration::from_secs(1);
+const LEAVERS_INTERVAL: Duration = Duration::from_millis(250);
 
 /// A transaction's snapshot, which counts as in use until this is dropped.
 pub struct InUse(Rc<Cell<Epoch>>);
@@ -27,6 +31,7 @@ pub struct Holds {
     /// One for each transaction. Those that have ended are swept out before the list would have to grow.
     in_use: Vec<Weak<Cell<Epoch>>>,
     next_renewal: Time,
+    next_word_to_leavers: Time,
 }
 
 impl Holds {
@@ -46,9 +51,28 @@ impl Holds {
         all.into_iter().take(MOST_HELD)
     }
 
+    fn tell_leavers(&self, present: Epoch, topology: &Topology, context: &mut Context) {
+        let is_relieved =
+            |node: &NodeId| !topology.ranges.values().any(|range| range.replicas.contains(node));
+        for node in topology
+            .nodes
+            .iter()
+            .filter(|(_, it)| it.draining && it.role == Role::Storage)
+            .map(|(node, _)| *node)
+            .filter(is_relieved)
+        {
+            let old = self.oldest().take_while(|snapshot| present.since(*snapshot) >= LEAVERS_HOLD_AFTER);
+            old.for_each(|snapshot| context.send(node, Hold { snapshot }));
+        }
+    }
+
     /// It asks for no turn, since the stream brings several every second. Every storage node is told, because
     /// one that has lost its ranges may be the only one to have their past.
     pub fn tick(&mut self, present: Epoch, topology: &Topology, config: &Config, context: &mut Context) {
+        if context.now >= self.next_word_to_leavers {
+            self.next_word_to_leavers = context.now + LEAVERS_INTERVAL;
+            self.tell_leavers(present, topology, context);
+        }
         if context.now < self.next_renewal {
             return;
         }

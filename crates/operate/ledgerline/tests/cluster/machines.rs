@@ -113,9 +113,13 @@ fn a_rolling_restart_passes_over_a_dead_process_that_nothing_depends_on() {
     let file = fleet.directory.path().join("cluster.toml");
     let absent = format!("machine = [\n{{ host = \"{}\", run = {{ storage = 1 }} }},", fleet.host(4));
     fs::write(&file, fs::read_to_string(&file).unwrap().replace("machine = [", &absent)).unwrap();
-    fleet.command("scale --file cluster.toml", 1).succeeds();
+    let mut scale = Process(fleet.command("scale --file cluster.toml", 1).spawn().unwrap());
+    eventually("the new process", || {
+        fleet.command("status --json", 1).succeeds().contains(&fleet.host(4)).then_some(())
+    });
     assert!(fleet.command("status --wait 180", 1).succeeds().contains("Nothing depends on them"));
     fleet.command(&format!("restart --host {}", fleet.host(4)), 1).succeeds();
+    assert!(scale.0.try_wait().unwrap().is_none(), "`scale` waits for a machine that has never run");
 }
 
 #[test]

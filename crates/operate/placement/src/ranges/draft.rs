@@ -294,7 +294,8 @@ fn measure(topology: &Topology, survey: &Survey) -> Vec<Piece> {
         for kept in &load.ranges {
             let piece = &mut pieces[topology.ranges.index_of(&kept.keys.start)];
             // An older word from a joiner could be about an earlier stay, whose rows it has since dropped.
-            let has_joined = load.applied >= topology.since && piece.spec.keepers().any(|it| it == node);
+            let has_joined =
+                load.applied >= topology.ranges_since && piece.spec.keepers().any(|it| it == node);
             if piece.keys == kept.keys && (piece.spec.replicas.contains(&node) || has_joined) {
                 // The replica that has compacted best tells the truest size.
                 if piece.safe.is_empty() || (kept.size_bytes as f64) < piece.size_bytes {

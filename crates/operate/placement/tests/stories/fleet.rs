@@ -50,6 +50,8 @@ pub struct Fleet {
     pub row_log_overrun: Epoch,
     /// Nodes that answer, but not that they are ready.
     pub unready: Vec<NodeId>,
+    /// Nodes that say that their disks hang, and storage nodes that restart every third second.
+    pub ailing: Vec<NodeId>,
     /// The others all say that they lead.
     pub followers: Vec<NodeId>,
     /// How late each machine wakes, in microseconds. The others do not say.
@@ -231,7 +233,11 @@ impl Fleet {
                     ready: !self.unready.contains(&node),
                     leader: !self.followers.contains(&node),
                     epoch: Some(self.epoch()),
-                    metrics: Vec::from_iter(lateness.map(|micros| (Report::LATENESS.to_owned(), *micros))),
+                    metrics: lateness
+                        .map(|micros| (Report::LATENESS.to_owned(), *micros))
+                        .into_iter()
+                        .chain(self.ailing.contains(&node).then(|| (Report::DISK_HANGS.to_owned(), 1)))
+                        .collect(),
                 };
                 Some(Admin::Report { report, pid: 0, topology_version: self.topology().version }.into())
             }
@@ -377,7 +383,8 @@ impl Fleet {
                 .choose(random)
                 .map(|node| loads.entry(**node).and_modify(|load| load.reads.push(KeyRange::only(key))));
         }
-        for load in loads.values_mut() {
+        for (node, load) in &mut loads {
+            load.life = if self.ailing.contains(node) { self.seconds / 3 } else { 0 };
             load.reads_per_second =
                 (load.reads.len() as f64 * self.reads_per_second / samples.max(1) as f64) as u64;
             load.reads.truncate(128);

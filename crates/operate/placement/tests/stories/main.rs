@@ -249,6 +249,49 @@ fn placement_that_is_cut_off_from_most_machines_condemns_none() {
 }
 
 #[test]
+fn any_number_of_machines_that_hold_nothing_may_be_off() {
+    let mut fleet = Fleet::new(3, 1, 0);
+    fleet.edit(|topology| {
+        (3..9).for_each(|machine| _ = topology.add_node(spec(Role::Gateway, machine, 0)));
+        topology
+            .nodes_in(Role::Gateway)
+            .collect::<Vec<_>>()
+            .into_iter()
+            .for_each(|node| topology.drain(node));
+        topology.add_node(spec(Role::Gateway, 0, 0));
+    });
+    fleet.silent.extend((3..9).map(|machine| format!("m{machine}")));
+    fleet.run(10);
+    assert_eq!(fleet.topology().nodes_in(Role::Gateway).count(), 1);
+}
+
+#[test]
+fn the_last_gateway_stays_until_another_serves() {
+    let mut fleet = Fleet::new(3, 1, 0);
+    fleet.edit(|topology| {
+        let [old, _] = [0, 3].map(|machine| topology.add_node(spec(Role::Gateway, machine, 0)));
+        topology.drain(old);
+    });
+    fleet.silent.insert("m3".into());
+    fleet.run(60);
+    assert_eq!(fleet.topology().nodes_in(Role::Gateway).count(), 2);
+    fleet.silent.clear();
+    fleet.run(3);
+    assert_eq!(fleet.topology().nodes_in(Role::Gateway).count(), 1);
+}
+
+#[test]
+fn a_replica_that_answers_is_replaced_if_its_disk_hangs_or_it_keeps_crashing() {
+    for role in [Role::Journal, Role::Storage] {
+        let mut fleet = selling(6, 0, GB);
+        let victim = fleet.topology().nodes_in(role).next().unwrap();
+        fleet.ailing.push(victim);
+        fleet.run(90);
+        assert!(!members(fleet.topology()).flatten().any(|node| *node == victim), "{role}");
+    }
+}
+
+#[test]
 fn a_dead_machine_is_replaced_and_then_another() {
     let mut fleet = selling(9, 3, 3.0 * GB);
     for machine in ["m1", "m2"] {

@@ -1,7 +1,7 @@
 //! Sequences of faults that chance alone would take too long to find. Each was written for a mutant
 //! that had survived.
 
-use super::Fault;
+use super::{Fault, Wound};
 use crate::network::Effect;
 use crate::run::Run;
 use protocol::{NodeId, Role};
@@ -14,6 +14,7 @@ impl Run {
             1 | 2 => self.ambush_a_quorum(),
             3 => self.ambush_a_replay(),
             4 => self.ambush_a_gap(),
+            5 | 6 => self.ambush_a_replacement(),
             _ => {}
         }
     }
@@ -59,6 +60,51 @@ impl Run {
         let outage = self.dice.millis(300..=1_500);
         self.strike(fault, vec![leader], outage);
         self.strike(Fault::LostDisk, vec![witness], length / 4);
+    }
+
+    /// Replaces a machine that hangs, lets its successor help to commit, and wakes it beside the replica that lacks that.
+    fn ambush_a_replacement(&mut self) {
+        let (leader, followers) = self.any_group();
+        let (laggard, twin) = (followers[0], followers[1]);
+        self.review_damage();
+        if !self.damage.wounds.is_empty() {
+            return;
+        }
+        let Some(sleeper) = self.cluster.world.set_aside(twin) else { return };
+        self.note(format_args!("FAULT {twin} hangs, and is replaced"));
+        self.damage.machine = self.machine_of(twin);
+        self.damage.wounds.insert(twin, Wound::Hidden);
+        self.excused.insert(twin);
+        let old = self.cluster.disks[&twin].clone();
+        self.cluster.disks.insert(twin, if self.dice.percent(50) { old.emptied() } else { old.copy() });
+        self.cluster.crash(twin, false);
+        self.cluster.start_node(twin);
+        let (joining, selling, waking) =
+            (self.dice.millis(20..=600), self.dice.millis(30..=200), self.dice.millis(100..=1_000));
+        self.pass(joining);
+
+        let until = self.now() + selling + waking;
+        self.disturb(vec![leader], vec![laggard], Effect::Cut, until);
+        self.disturb(vec![laggard, twin], vec![twin, laggard], Effect::Cut, self.now() + selling);
+        self.rush();
+        self.pass(selling);
+        if !self.supervised.nodes.contains_key(&twin) {
+            return;
+        }
+        self.note(format_args!("FAULT the machine that was {twin} wakes"));
+        self.stage.count("replaced_machines_woken_total");
+        self.cluster.crash(twin, false);
+        self.cluster.disks.insert(twin, old);
+        self.cluster.world.bring_back(sleeper);
+        self.damage.wounds.insert(twin, Wound::Hidden);
+        self.strike(Fault::Pause, vec![leader], waking);
+        if self.dice.percent(40) {
+            // Nobody tells it, so it goes on answering readers.
+            self.disturb(vec![laggard, leader], vec![twin], Effect::Cut, until);
+        }
+        self.rush();
+        self.pass(waking);
+        self.strike(Fault::PowerLoss, vec![twin], Duration::from_millis(5));
     }
 
     /// Leaves a deposed leader with entries that were never committed, and then makes routers fetch.

@@ -1,0 +1,122 @@
+//! Two machines that stand for one replica.
+
+use crate::reader::Reader;
+use crate::running;
+use crate::world::{World, ids};
+use consensus::{MemoryDisk, REPLACED};
+
+/// Replica 2 is given to another machine, on `disk`, while the first runs on.
+fn replaced(disk: impl FnOnce(&World) -> MemoryDisk) -> World {
+    let mut world = running();
+    world.replace(2, disk(&world));
+    world.run_until(|world| world.is_ready(2));
+    world
+}
+
+/// Leaves the old machine alone with `peer`. The world's own checks notice if those two commit anything.
+fn split(world: &mut World, peer: usize) {
+    let others = (0..world.disks.len()).filter(|other| ![peer, 2].contains(other));
+    world.cut.extend(others.flat_map(|other| [(peer, other), (other, peer)]));
+    world.twin.as_mut().unwrap().side = [peer].into();
+    world.commit("with the new machine");
+    world.run(3000);
+    assert_eq!(world.group(peer).leader(), None);
+    assert!(world.twin.as_ref().unwrap().process.is_none(), "the old machine has stopped");
+}
+
+#[test]
+fn a_replaced_machine_makes_no_majority() {
+    split(&mut replaced(|_| MemoryDisk::default()), 1);
+}
+
+#[test]
+fn nor_does_one_that_was_cloned() {
+    split(&mut replaced(|world| world.disks[2].copy()), 1);
+}
+
+#[test]
+fn nor_once_both_its_peers_have_restarted() {
+    let mut world = replaced(|_| MemoryDisk::default());
+    (0..2).for_each(|node| world.restart_on(node, world.disks[node].clone()));
+    world.run_until(|world| (0..3).all(|node| world.is_ready(node)));
+    split(&mut world, 1);
+}
+
+#[test]
+fn nor_with_a_voter_that_has_never_heard_its_successor() {
+    let mut world = running();
+    let new = world.add_machine();
+    world.start(new);
+    world.run_until(|world| world.group(new).has_rejoined());
+    world.cut = [(2, new), (new, 2)].into();
+    world.replace(2, MemoryDisk::default());
+    world.run_until(|world| world.is_ready(2));
+    world.wanted = (1, ids(&[0, new, 2]));
+    world.run_until(|world| world.is_ready(new));
+    world.cut.clear();
+    split(&mut world, new);
+}
+
+#[test]
+fn nor_for_a_reader_with_a_voter_that_does_not_know_of_its_removal() {
+    let mut world = running();
+    let before = world.group(0).last();
+    world.isolate(1);
+    world.run(400);
+    world.wanted = (1, ids(&[0, 2]));
+    world.run_until(|world| world.group(2).last() > before);
+    world.cut.insert((0, 2));
+    world.run(10);
+    world.replace(2, MemoryDisk::default());
+    world.cut.remove(&(0, 2));
+    world.commit("paid");
+    Reader::ask(&world, 1.0).listen(&mut world);
+}
+
+#[test]
+fn an_earlier_disk_does_not_take_the_place_of_a_successor_that_runs() {
+    let mut world = replaced(|_| MemoryDisk::default());
+    let tenure = world.group(2).tenure_of(ids(&[2])[0]);
+    world.as_twin(|world, node| world.restart_on(node, world.disks[node].clone()));
+    // They take the connections from each other.
+    for round in 0..60 {
+        world.twin.as_mut().unwrap().side = if round % 2 == 0 { [0, 1].into() } else { [].into() };
+        world.run(110);
+    }
+    assert_eq!(world.complaints, [REPLACED]);
+    assert_eq!(world.group(0).tenure_of(ids(&[2])[0]), tenure);
+}
+
+#[test]
+fn an_earlier_disk_catches_up_if_its_successor_is_gone() {
+    let mut world = replaced(|_| MemoryDisk::default());
+    let paid = world.commit("paid");
+    let earlier = world.twin.take().unwrap().disk.copy();
+    world.restart_on(2, earlier);
+    world.run_until(|world| world.is_ready(2) && world.group(2).applied() >= paid);
+}
+
+#[test]
+fn an_operator_cannot_force_a_replica_that_knows_that_it_has_forgotten() {
+    for is_empty in [true, false] {
+        let mut world = running();
+        let earlier = if is_empty { MemoryDisk::default() } else { world.disks[1].copy() };
+        world.restart_on(1, world.disks[1].clone());
+        world.run_until(|world| world.is_ready(1));
+        world.isolate(2);
+        let paid = world.commit("paid");
+        world.kill(0);
+        world.cut.clear();
+        world.restart_on(1, earlier);
+        world.run(100);
+        assert!(world.group(1).has_forgotten());
+        world.group(1).stop_waiting_for_peers();
+        world.run(5000);
+        assert_eq!(world.leader(), None);
+
+        world.start(0);
+        world.run_until(|world| {
+            (0..3).all(|node| world.is_ready(node) && world.group(node).applied() >= paid)
+        });
+    }
+}

@@ -1,0 +1,25 @@
+# Certificates lost the cluster's name, and failed under a reset clock
+
+## How it showed
+
+A renewed or added machine's certificate lacked the names given earlier. A machine whose clock fell back to 1970 was cut off.
+
+## Cause
+
+The directory did not remember the names, and certificates begin in 1975.
+
+## Fix
+
+The names are kept in the directory. Between nodes, the date is never taken to be before 1976.
+
+## Tests
+
+`tests/bugs/operate/a_renewed_key_keeps_the_clusters_name.py`, `tests/bugs/operate/a_machine_whose_clock_is_reset_still_takes_part.py`.
+
+## Attempts to break it
+
+None yet.
+
+## Cost
+
+None. A directory that an earlier release made needs `--name` once more.

@@ -1,0 +1,52 @@
+# One history, whatever comes back
+
+[A replica that comes back](a-replica-that-comes-back.md) assumed that a replica has one life at a time. A machine that hangs, is replaced
+under its name and then wakes breaks that: the old life and the new each make a majority with a different peer.
+
+## Tenures
+
+Each life claims a *tenure*, a number above any that its peers know for that replica. It rejoins only when every other voter has the claim on
+disk, and has said afterwards how far its log goes. From then on they believe nothing from a lower one.
+
+- **Nothing is missed.** Whatever the old life helped to commit is on some other voter, which took it before it granted the claim, and so reports it.
+- **Nobody forgets.** A voter that loses its disk hears from all the others before it takes part, and so learns their tenures again.
+- **Later voters know.** Every message brings the sender's tenures, or their sum once the receiver has the same. The majority that commits a new voter
+  includes one that granted the claim. If it granted first, the tenure travels with the commit. If not, the claimant sees the change, and asks the new voter too.
+- **Readers know.** A snapshot rests on two replies, which now name the voters' tenures. A reply does not count if another shows that its sender has been replaced.
+- **An old disk knows itself**, if its replica has claimed since. It speaks for nobody until it has caught up, and cannot be forced.
+
+The storms found one hole in the first version. A voter is being removed, and has not heard of it. Another has the entry but not its commit, and is then
+replaced. Its successor needs no word from the leaver, so the leaver and the old life agree on the old voters, and on a stale snapshot. A reply therefore
+names the voters of the last change in the log, committed or not. Each majority of the old voters has somebody with that entry.
+
+| other options | why not |
+|---|---|
+| New node ids for an empty directory | A clone is not empty, and a change of members needs a quorum |
+| Commit the claim in the log | When all restart there is no leader to commit it |
+| Never let an earlier disk back | An old image must come back with no operator, and differs from a replaced machine only in that its successor is gone |
+
+So an earlier disk listens for two seconds. If a peer hears the successor meanwhile, which the stamps prove without a clock, the whole old machine stops, and
+marks its directory. If not, it catches up and claims like any other, and it is the successor that would be stopped. Either way there is one history.
+
+## A process that restarts alone
+
+A disk cannot tell that it is an old copy, but a machine that kept its power can. After each sync, and before anything that rests on it is sent, a replica
+writes where its log ends to memory that its supervisor holds. This is its *witness*. A new process whose log reaches the witness, under the same tenure,
+has forgotten nothing, and is a plain Raft replica after a crash. A swapped or corrupt disk falls short of the witness, and takes the long way.
+
+After a whole machine has restarted there is no witness, and one peer's word cannot do: an entry on the dead peer and on a disk that has been rolled back leaves
+both survivors exactly as they would be had it never been written. There the group still waits.
+
+## Foundings
+
+`init` runs on each machine alone, so it cannot draw an id that all share. It now only marks the directory. The first of the sequencer's machines draws the id
+when all three are marked and hold no cluster, and the others learn it as any empty machine does. The upper half of the id comes from the file, and is all that a
+search compares. Greetings, logs, stores and each node's directory carry the whole.
+
+One marked machine beside a running cluster therefore founds nothing, and joins. A cluster's first journals are *founding* until they have been seen to work, so
+their machines may come late.
+
+## What is left
+
+- A machine that is cloned with its memory has the same life twice, and nothing tells the two apart.
+- A replaced machine that has no journal and no sequencer is not told to stop. It changes no answer, but takes its successor's connections.
