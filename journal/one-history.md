@@ -37,6 +37,14 @@ has forgotten nothing, and is a plain Raft replica after a crash. A swapped or c
 After a whole machine has restarted there is no witness, and one peer's word cannot do: an entry on the dead peer and on a disk that has been rolled back leaves
 both survivors exactly as they would be had it never been written. There the group still waits.
 
+## An override that loses commits
+
+`force-rejoin` does nothing to a disk that knows that it has forgotten. An image from the replica's present tenure does not know. The command then looks for
+a witness: a process that has applied a later epoch than the sequencer's logs have, or a cut beyond a journal's. If the only one is the missing machine, the loss happens.
+
+So a forced replica goes on in a term far above any used, and puts a tenure over each silent voter that says where the log ended. That voter is fenced like one
+that was replaced. If its log goes beyond that point it may have another history, and so may the storage beside it. Its whole machine stops, and nothing is overwritten.
+
 ## Foundings
 
 `init` runs on each machine alone, so it cannot draw an id that all share. It now only marks the directory. The first of the sequencer's machines draws the id
@@ -48,5 +56,7 @@ their machines may come late.
 
 ## What is left
 
+- After an override that lost commits, storage is stopped only on a machine that has the silent replica of the sequencer, and only once that has heard from a peer.
+  A store does not itself prove its history. That would take an era in the topology, with a leap of its version, and in every read.
 - A machine that is cloned with its memory has the same life twice, and nothing tells the two apart.
 - A replaced machine that has no journal and no sequencer is not told to stop. It changes no answer, but takes its successor's connections.

@@ -6,7 +6,6 @@ Cause: `reconcile` (crates/operate/ledgerline/src/scale/reconcile.rs) copies the
 for ranges (crates/operate/placement/src/ranges/repair.rs), and nothing like it for journals, routers or the sequencer. Only `plan` warns.
 Fix: exchange members until no group is more crowded than it need be, or at least make it a warning of `scale` and `status`.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 from rig import *
 from _machines import *

@@ -13,7 +13,7 @@ mod recovery;
 mod tally;
 mod tenure;
 
-pub use tenure::REPLACED;
+pub use tenure::{FORKED, REPLACED};
 
 use crate::log::{Ballot, Log};
 use crate::{Config, Disk};
@@ -213,7 +213,7 @@ impl Group {
             _ if term == 0 => return,
             Raft::TakeOver if self.timers.retiring => return,
             Raft::Transfer(_) if self.disk_is_behind() => return,
-            Raft::Transfer(Transfer::Base(base)) => Some(base.clone()),
+            Raft::Transfer(Transfer::Base(base)) => Some(Base::clone(base)),
             _ => None,
         };
         self.before_step(from, &message, context);
@@ -519,6 +519,7 @@ impl Group {
             ("raft_recovering", self.recovery.is_some().into()),
             ("raft_forgotten", self.has_forgotten().into()),
             (Report::DISK_HANGS, self.disk_hangs.into()),
+            ("raft_last_index", self.last().index),
             ("raft_syncs_total", self.counters.syncs),
             ("raft_written_bytes_total", self.log().written()),
             ("raft_elections_won_total", self.counters.elections_won),

@@ -98,13 +98,13 @@ impl Log {
     /// Whether the last life of `me` left a witness, and this log has all that it had synced.
     pub fn reaches_witness(&self, me: NodeId) -> bool {
         self.witness.is_some_and(|[tenure, sequence, length]| {
-            Tenure(tenure) == self.synced_tenure(me) && (sequence, length) <= self.synced_end
+            tenure == self.synced_tenure(me).number && (sequence, length) <= self.synced_end
         })
     }
 
     /// Leaves the next life word of what is durable now, or else that it must hear from its peers.
     pub fn bear_witness(&mut self, me: NodeId, is_sound: bool) -> Result<(), Fatal> {
-        let witness = is_sound.then(|| [self.synced_tenure(me).0, self.synced_end.0, self.synced_end.1]);
+        let witness = is_sound.then(|| [self.synced_tenure(me).number, self.synced_end.0, self.synced_end.1]);
         if std::mem::replace(&mut self.witness, witness) != witness {
             self.disk.set_witness(witness)?;
         }

@@ -269,7 +269,9 @@ impl Node for Sequencer {
 
     fn report(&self) -> Report {
         let newest = self.history.as_ref().map(|history| &history.newest.cut);
+        let synced = self.history.as_ref().and_then(|history| history.synced(&self.group).ok());
         let metrics = [
+            ("sequencer_synced_epoch", synced.unwrap_or_default().0),
             ("sequencer_cuts_total", self.cuts),
             ("sequencer_generations_total", self.generations),
             ("sequencer_kept_cuts", self.history.as_ref().map_or(0, History::len) as u64),

@@ -6,7 +6,7 @@
 //! topology.spare       the same again, in case one is damaged
 //! machine.json         which machine of many this is
 //! founder              only from `init` until the cluster is founded
-//! replaced             only once another machine has taken this one's place
+//! replaced             only once the cluster has gone on without this directory
 //! running.json         what the supervisor runs, for its children and for the other commands
 //! unfinished-restore   only while a backup is being loaded
 //! restore-keys/        the credentials of the cluster that loads it

@@ -91,7 +91,7 @@ fn take_directory(directory: &Directory, file: &ClusterFile, host: &str, site: &
     directory.ensure_seat(&seat)?;
     ensure!(
         !directory.has_mark(Mark::Replaced),
-        "another machine has taken the place of the one that had {path}; to use this one again, empty the directory"
+        "{path} was replaced, or has commits that `force-rejoin` lost; to use this machine again, empty the directory"
     );
     if let Err(error) = directory.topology() {
         if directory.has_cluster() {

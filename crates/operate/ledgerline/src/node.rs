@@ -29,7 +29,8 @@ pub fn run(Arguments { role, node, supervisor, directory }: Arguments) -> Result
     let fatal = serve(me, &directory).with_context(|| format!("{role} {me} cannot start"))?;
     // Other threads may be stuck on the same broken disk, so nothing is unwound.
     tracing::error!("stopping: {fatal}");
-    std::process::exit(if fatal.0 == consensus::REPLACED { crate::supervisor::REPLACED } else { 1 })
+    let is_replaced = [consensus::REPLACED, consensus::FORKED].contains(&&*fatal.0);
+    std::process::exit(if is_replaced { crate::supervisor::REPLACED } else { 1 })
 }
 
 /// A gateway that ran out of file descriptors could let no superuser in, whatever it had reserved.

@@ -7,9 +7,12 @@ use crate::directory::Directory;
 use crate::{machine, status};
 use anyhow::{Context, Result, bail, ensure};
 use console::{Condition, Monitor, Process};
+use futures_util::future::join_all;
 use protocol::message::admin::Admin;
-use protocol::{Node, NodeId, Role, Topology};
+use protocol::message::cut::{Cut, FromSequencer, ToSequencer};
+use protocol::{Epoch, Message, Node, NodeId, Role, Topology};
 use runtime::{Access, Call};
+use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::timeout;
 
@@ -90,6 +93,9 @@ pub fn force_rejoin(ForceRejoin { directory, nodes }: ForceRejoin) -> Result<()>
                  Bring that peer back, or restore a backup. Nothing was changed"
             );
         }
+        let mut waiting = chosen.iter().filter(|process| process.state == Condition::Rejoining);
+        let cut = newest_cut(&topology, &access).await;
+        waiting.try_for_each(|replica| ensure_nothing_is_ahead(replica, &processes, cut.as_deref()))?;
         for &Process { node, state, .. } in chosen {
             let mut call =
                 Call::dial(&topology, node, &access).await.with_context(|| format!("cannot reach {node}"))?;
@@ -103,4 +109,44 @@ pub fn force_rejoin(ForceRejoin { directory, nodes }: ForceRejoin) -> Result<()>
         }
         Ok(())
     })
+}
+
+/// The newest that any replica of the sequencer knows to be committed.
+async fn newest_cut(topology: &Topology, access: &Access) -> Option<Arc<Cut>> {
+    let ask = async |node: &NodeId| {
+        let question = ToSequencer::GetCuts { request: 0, after: Epoch(u64::MAX) };
+        match timeout(STOP_TIME, async { Call::dial(topology, *node, access).await?.ask(question).await })
+            .await
+        {
+            Ok(Ok(Message::FromSequencer(FromSequencer::Cuts { mut cuts, .. }))) => cuts.pop(),
+            _ => None,
+        }
+    };
+    join_all(topology.sequencer.iter().map(ask)).await.into_iter().flatten().max_by_key(|cut| cut.epoch)
+}
+
+/// A disk may be old without knowing it. It shows if the cluster has built on more than the group's logs still have.
+fn ensure_nothing_is_ahead(replica: &Process, processes: &[Process], cut: Option<&Cut>) -> Result<()> {
+    let Some(group) = &replica.group else { return Ok(()) };
+    let fellows = || processes.iter().filter(|process| process.group == replica.group);
+    let best =
+        |metric| fellows().filter_map(|process| process.metrics.get(metric).copied()).max().unwrap_or(0);
+    let is_behind = match replica.role {
+        Role::Sequencer => {
+            let others = processes.iter().filter(|process| process.role != Role::Sequencer);
+            others.filter_map(|process| process.epoch).any(|epoch| epoch.0 > best("sequencer_synced_epoch"))
+        }
+        _ => {
+            let mut covered = cut.iter().flat_map(|cut| &cut.positions);
+            covered.any(|(journal, position)| {
+                journal.to_string() == *group && position.index > best("raft_last_index")
+            })
+        }
+    };
+    ensure!(
+        !is_behind,
+        "the replicas of {group} that answer lack commits that others have seen, so one of their disks is old. \
+         Bring the missing one back, or restore a backup. Nothing was changed"
+    );
+    Ok(())
 }

@@ -25,7 +25,7 @@ const REVIEW_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_BACK_OFF: Duration = Duration::from_secs(5);
 /// A child that has lived this long is restarted at once.
 const STABLE_TIME: Duration = Duration::from_secs(3);
-/// The exit code of a replica that has found another machine running in its name.
+/// The exit code of a replica that has found another machine running in its name, or its cluster in another history.
 pub const REPLACED: i32 = 3;
 
 pub struct Supervisor {
@@ -93,10 +93,10 @@ impl Supervisor {
         let mut deaths = signal(SignalKind::child())?;
         loop {
             if self.children.values().any(|child| child.is_replaced) {
-                // The other processes have successors too, and would take their connections.
+                // The other processes are as outdated. They would disturb their successors, or answer with lost rows.
                 self.children.clear();
                 self.directory.set_mark(Mark::Replaced)?;
-                bail!("another machine runs as {}, so this one stops", self.running.site.host());
+                bail!("the cluster has gone on without this {}, so it stops", self.running.site.host());
             }
             // A full disk or a taken port must not bring down the children that are well.
             if let Err(error) = self.review(monitor.topology()) {

@@ -95,7 +95,7 @@ pub fn is_settled(topology: &Topology, is_up: impl Fn(NodeId) -> bool) -> bool {
     // A bucket is not divided until it is large or hot.
     let every_bucket_is_apart = topology.ranges.pieces().len() >= BUCKETS;
     topology.nodes.values().all(|node| !node.draining)
-        && topology.journals.values().all(|journal| journal.open)
+        && topology.journals.values().all(|journal| journal.open && !journal.founding)
         && topology.ranges.values().all(|range| range.joining.is_empty())
         && (idle(Role::Storage) == 0 || every_bucket_is_apart)
         && idle(Role::Router) < ROUTERS_PER_SHARD

@@ -106,7 +106,7 @@ pub fn from_message(message: Message, log: &Log) -> Raft {
             let entries = message.entries.into_iter().map(from_entry).collect();
             Raft::Transfer(Transfer::Entries { after: position, entries, commit })
         }
-        MessageType::MsgSnapshot => Raft::Transfer(Transfer::Base(log.base().clone())),
+        MessageType::MsgSnapshot => Raft::Transfer(Transfer::Base(log.base().clone().into())),
         MessageType::MsgAppendResponse if reject => {
             Raft::Rejected { index, hint: Position { index: message.reject_hint, ..position }, commit }
         }

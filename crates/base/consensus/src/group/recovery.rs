@@ -17,7 +17,7 @@
 use super::Group;
 use super::library::to_message;
 use crate::log::Log;
-use protocol::message::replication::{Body, Raft, Status, Tenure, Transfer};
+use protocol::message::replication::{Base, Body, Raft, Status, Tenure, Transfer};
 use protocol::{Context, NodeId, Position, Time};
 use rand::Rng;
 use std::collections::{BTreeMap, BTreeSet};
@@ -96,10 +96,13 @@ impl Recovery {
             let with_a_log = heard().filter(|has_log| *has_log).count();
             // Each quorum must have a member that kept its log. A newcomer, which was never part of
             // one, needs no more than that, and can therefore replace a dead voter.
-            2 * with_a_log >= voters.len() && (heard().count() == voters.len() || !voters.contains(&me))
+            let is_forced = self.overridden && !has_forgotten && 2 * with_a_log > voters.len();
+            is_forced
+                || 2 * with_a_log >= voters.len()
+                    && (heard().count() == voters.len() || !voters.contains(&me))
         };
         let electorates = &self.best(own).electorates;
-        !electorates.is_empty() && (self.overridden && !has_forgotten || electorates.iter().all(suffices))
+        !electorates.is_empty() && electorates.iter().all(suffices)
     }
 }
 
@@ -115,7 +118,7 @@ impl Group {
     fn piece_after(&self, index: u64) -> Option<Transfer> {
         let log = self.log();
         if index < log.base().position.index {
-            return Some(Transfer::Base(log.base().clone()));
+            return Some(Transfer::Base(log.base().clone().into()));
         }
         let index = index.min(log.last().index);
         let after = Position { index, term: log.term_at(index)? };
@@ -159,7 +162,7 @@ impl Group {
             self.raft.become_follower(recovery.highest_term, raft::INVALID_ID);
         }
         let (copied, base) = match &piece {
-            Transfer::Base(base) => (base.position.index, Some(base.clone())),
+            Transfer::Base(base) => (base.position.index, Some(Base::clone(base))),
             Transfer::Entries { after, entries, .. }
                 if self.raft.raft_log.match_term(after.index, after.term) =>
             {
@@ -209,7 +212,13 @@ impl Group {
             self.claim(context);
             return self.recover(context);
         } else if has_heard_enough && has_caught_up {
-            let term = recovery.highest_term.max(own.term);
+            let mut term = recovery.highest_term.max(own.term);
+            let voters = best.electorates.iter().filter(|voters| voters.contains(&me)).flatten();
+            let is_silent = |voter: &NodeId| *voter != me && !recovery.answers.contains_key(voter);
+            let silent = Vec::from_iter(voters.copied().filter(is_silent).collect::<BTreeSet<_>>());
+            if recovery.overridden && !silent.is_empty() {
+                term = self.give_up_on(&silent, term, context);
+            }
             return self.rejoin(term, context);
         }
 

@@ -8,14 +8,22 @@
 //! brings what its sender knows, so that also holds for voters who join later. A life that learns of a later one stops.
 
 use super::Group;
+use super::recovery::recency;
 use protocol::message::replication::{Roll, Tenure};
 use protocol::{Context, Fatal, NodeId};
 
 /// Why a replica stops whose successor is running. Starting it again can only disturb that one.
 pub const REPLACED: &str = "another machine has taken this replica's place, and is running";
+/// Why a replica stops that has entries which its group went on without. The stores beside it may have them too.
+pub const FORKED: &str =
+    "this replica has entries that were lost when its group was forced to go on without it";
+
+fn far_beyond(term: u64) -> u64 {
+    ((term >> 32) + 1) << 32
+}
 
 fn sum(tenures: impl Iterator<Item = Tenure>) -> u64 {
-    tenures.fold(0, |sum, tenure| sum.wrapping_add(tenure.0))
+    tenures.fold(0, |sum, tenure| sum.wrapping_add(tenure.number))
 }
 
 impl Group {
@@ -78,8 +86,30 @@ impl Group {
             .is_some_and(|it| it.stamp.is_some_and(|stamp| it.outsider == Some((stamp.life, true))))
     }
 
+    /// For a replica that is forced to rejoin without `silent` voters: fences them, and returns the term to go on in.
+    /// No earlier history can have used that, even if our disk is an old one.
+    pub(super) fn give_up_on(&mut self, silent: &[NodeId], term: u64, context: &mut Context) -> u64 {
+        let given_up_at = Some(self.last());
+        for &voter in silent {
+            let tenure = Tenure { given_up_at, ..self.tenure_of(voter).next(u32::MAX) };
+            self.raft.mut_store().raise_tenure(voter, tenure);
+            self.forget(voter, context);
+        }
+        far_beyond(term)
+    }
+
+    /// Whether the group gave this replica up, and lacked something that is here. A disk does not know of its last commits.
+    fn has_another_history(&self) -> bool {
+        self.successor.given_up_at.is_some_and(|end| {
+            self.is_superseded()
+                && recency(self.last()) > recency(end)
+                && self.last().term < far_beyond(end.term)
+        })
+    }
+
     pub(super) fn stop_if_superseded(&self) -> Result<(), Fatal> {
         match &self.recovery {
+            _ if self.has_another_history() => Err(Fatal(FORKED.into())),
             None if self.is_superseded() => {
                 Err(Fatal("a later life of this replica has joined its group".into()))
             }

@@ -3,7 +3,7 @@
 use crate::reader::Reader;
 use crate::running;
 use crate::world::{World, ids};
-use consensus::{MemoryDisk, REPLACED};
+use consensus::{FORKED, MemoryDisk, REPLACED};
 
 /// Replica 2 is given to another machine, on `disk`, while the first runs on.
 fn replaced(disk: impl FnOnce(&World) -> MemoryDisk) -> World {
@@ -119,4 +119,44 @@ fn an_operator_cannot_force_a_replica_that_knows_that_it_has_forgotten() {
             (0..3).all(|node| world.is_ready(node) && world.group(node).applied() >= paid)
         });
     }
+}
+
+/// Replica 0 commits with 1 alone and goes silent. Replica 1 restarts, on its disk or an image of it, and is forced.
+fn forced(is_old: bool) -> World {
+    let mut world = running();
+    let old = world.disks[1].copy();
+    world.isolate(2);
+    world.commit("paid");
+    world.commit("paid too");
+    world.run(10);
+    world.process(0).paused = true;
+    world.cut.clear();
+    world.restart_on(1, if is_old { old } else { world.disks[1].clone() });
+    if is_old {
+        world.forget_commits();
+    }
+    world.run(100);
+    world.group(1).stop_waiting_for_peers();
+    (0..5).for_each(|_| _ = world.commit("later"));
+    world
+}
+
+#[test]
+fn a_replica_with_commits_that_an_override_lost_never_takes_part() {
+    let mut world = forced(true);
+    world.process(0).paused = false;
+    world.run(500);
+    world.restart_on(0, world.disks[0].clone());
+    world.run(5000);
+    assert_eq!(world.complaints, [FORKED, FORKED]);
+    world.restart_on(0, MemoryDisk::default());
+    world.run_until(|world| world.is_ready(0));
+}
+
+#[test]
+fn one_that_was_given_up_at_no_loss_comes_back() {
+    let mut world = forced(false);
+    world.restart_on(0, world.disks[0].clone());
+    world.run_until(|world| world.is_ready(0));
+    assert!(world.complaints.is_empty());
 }

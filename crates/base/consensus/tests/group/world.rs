@@ -190,6 +190,12 @@ impl World {
         tenure.is_some() && tenure >= self.tenures.get(&node).copied()
     }
 
+    /// For a story that goes beyond the fault model: what was committed so far may be lost.
+    pub fn forget_commits(&mut self) {
+        self.committed.clear();
+        self.acknowledged = 0;
+    }
+
     pub fn isolate(&mut self, node: usize) {
         self.cut.extend((0..self.disks.len()).flat_map(|other| [(node, other), (other, node)]));
     }

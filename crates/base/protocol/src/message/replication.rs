@@ -18,12 +18,17 @@ pub struct Replication {
 
 /// Orders the lives that have stood for one replica, on whichever disks. Zero is before the first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Tenure(pub u64);
+pub struct Tenure {
+    /// The upper half counts. The lower tells apart two lives that claim at once.
+    pub number: u64,
+    /// Set in a tenure that no life holds, but that an operator's override has put over a silent voter: where the
+    /// group's log ended then.
+    pub given_up_at: Option<Position>,
+}
 
 impl Tenure {
-    /// The upper half counts. The lower tells apart two lives that claim at once.
     pub fn next(self, lot: u32) -> Tenure {
-        Tenure(((self.0 >> 32) + 1) << 32 | u64::from(lot))
+        Tenure { number: ((self.number >> 32) + 1) << 32 | u64::from(lot), given_up_at: None }
     }
 }
 
@@ -100,7 +105,7 @@ pub enum Raft {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Transfer {
     Entries { after: Position, entries: Vec<LogEntry>, commit: u64 },
-    Base(Base),
+    Base(Box<Base>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

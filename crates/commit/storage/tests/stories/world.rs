@@ -115,6 +115,7 @@ impl World {
             version: 0,
             since: Epoch(0),
             generation: Generation(0),
+            ranges_since: Epoch(0),
             maintenance: BTreeMap::new(),
             slots: BTreeMap::new(),
             spent: Default::default(),

@@ -177,7 +177,35 @@ impl<'a> Step<'a> {
             moving.extend(group);
             targets.push(target);
         }
-        if moving.is_empty() { self.make_way(groups) } else { Ok(()) }
+        match moving.is_empty() {
+            true if self.needs().values().all(|need| *need == 0) => self.part_zones(groups),
+            true => self.make_way(groups),
+            false => Ok(()),
+        }
+    }
+
+    /// Every machine has its number, but a member shares its zone with a fellow. It moves to the machine of another
+    /// group's member, which the next step moves to its place. Both end less crowded than it was, so this comes to an end.
+    fn part_zones(&mut self, groups: &[Vec<NodeId>]) -> Result<()> {
+        if self.machines.iter().any(|machine| machine.zone.is_none()) {
+            return Ok(());
+        }
+        let zone = |node: NodeId| &self.topology.nodes[&node].zone;
+        let crowding = |(group, member): (&Vec<NodeId>, NodeId), place: NodeId| {
+            group.iter().filter(|it| **it != member && zone(**it) == zone(place)).count()
+        };
+        let members = || groups.iter().flat_map(|group| group.iter().map(move |member| (group, *member)));
+        let exchange = members().filter(|one| crowding(*one, one.1) > 0).find_map(|one| {
+            let other = members().find(|other| {
+                !self.is_on(one.0, self.host(other.1))
+                    && !self.is_on(other.0, self.host(one.1))
+                    && crowding(one, other.1).max(crowding(*other, one.1)) < crowding(one, one.1)
+            })?;
+            Some((one.1, *self.machines.iter().find(|machine| machine.host == self.host(other.1))?))
+        });
+        let Some((leaver, target)) = exchange else { return Ok(()) };
+        self.topology.drain(leaver);
+        self.add(target).map(drop)
     }
 
     /// Every group with a member too many already has one on the machine that lacks some. Another

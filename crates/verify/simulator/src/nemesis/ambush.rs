@@ -94,6 +94,8 @@ impl Run {
         self.note(format_args!("FAULT the machine that was {twin} wakes"));
         self.stage.count("replaced_machines_woken_total");
         self.cluster.crash(twin, false);
+        // A repair that was meant for this disk may have gone to the other.
+        old.mend();
         self.cluster.disks.insert(twin, old);
         self.cluster.world.bring_back(sleeper);
         self.damage.wounds.insert(twin, Wound::Hidden);

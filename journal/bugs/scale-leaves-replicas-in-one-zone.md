@@ -1,0 +1,25 @@
+# `scale` left two replicas in one zone
+
+## How it showed
+
+When zones were added to the cluster file, `scale` reported success with two replicas of each journal in one zone.
+
+## Cause
+
+It moved members only where a machine had the wrong number.
+
+## Fix
+
+Once the numbers are right, it exchanges members between groups for as long as that parts a zone (`part_zones`).
+
+## Tests
+
+`tests/bugs/operate/scale_parts_replicas_that_share_a_zone.py`.
+
+## Attempts to break it
+
+None yet.
+
+## Cost
+
+None.
