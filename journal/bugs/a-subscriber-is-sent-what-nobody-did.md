@@ -13,8 +13,8 @@ The decoder had only the last state of each key, and guessed the rest. It took a
 
 ## Fix
 
-A transaction that writes a published table, or any table while there is a logical slot, records a *trail*: each row's change in order, each truncation and load,
-the definition of a table that gets new storage, and the time. It travels in the entry as notes, which only the row log keeps. The decoder walks it back from
+A transaction records a *trail*: each row's change in order, each truncation and load,
+the definition of a table that gets new storage, and the time. If a table is published, or there is a logical slot at the commit, it travels in the entry as notes, which only the row log keeps. The decoder walks it back from
 the committed rows, so the trail carries only those versions that the transaction overwrote itself. A rewrite leaves no step, and sends nothing.
 
 A statement's rows are put in an order that breaks no unique index. Where they swap values, one first goes through a NULL. If none can, the statement fails
@@ -31,6 +31,6 @@ None yet.
 
 ## Cost
 
-Every transaction looks once for each table that it writes whether that is published. If so, or beside a logical slot, its entry grows by about 40 bytes and a key for each row,
-and by the versions that it overwrites, all of which count towards its 255 MiB. Entries have a new operation.
+Every transaction records its trail in memory, up to 8 MiB of it unless a table is published. With a publication or a logical slot, its entry grows by about 40 bytes and a key for each row,
+and by the versions that it overwrites, which for a published table count towards its 255 MiB. Entries have a new operation.
 A subscriber has to make a rewrite's `USING` itself, as beside PostgreSQL. A swap of values that cannot be NULL now fails on a published table.

@@ -158,6 +158,7 @@ impl Transaction {
                 &holdings,
                 self.database.receipt_key(),
                 self.database.config().row_piece_bytes,
+                &topology,
                 self.database.now(),
             );
             state.ask_lock_keepers(&holdings, &topology, &mut footprints);

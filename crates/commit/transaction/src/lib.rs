@@ -26,7 +26,7 @@ pub use locks::positions::RowLock;
 pub use predict::{Shapes, Values};
 pub use protocol::message::row_log::Tables;
 pub use protocol::{LockMode, Reading};
-pub use slots::{Arrival, LogBatch, LogQuery, LogReader, RowChange};
+pub use slots::{Arrival, LOGICAL_SLOT_PREFIX, LogBatch, LogQuery, LogReader, RowChange};
 pub use state::buffer::Addition;
 pub use state::staged::KnownChanges;
 pub use state::trail::{Following, Found, Step, Trail};

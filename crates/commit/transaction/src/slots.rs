@@ -17,6 +17,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+/// The start of the names of the slots whose readers want [trails](crate::Trail).
+pub const LOGICAL_SLOT_PREFIX: &str = "logical:";
 /// How often a proposer looks whether the topology has changed.
 const POLL: Duration = timing::RESOLUTION;
 

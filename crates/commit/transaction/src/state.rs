@@ -53,7 +53,7 @@ use std::time::Duration;
 const LOOKUPS_AT_ONCE: usize = limits::KEYS_PER_TURN;
 
 /// What fits in an entry, with room for the receipt, the marks and the outcome.
-const MOST_WRITTEN_BYTES: usize = MAX_WRITE_SET_BYTES - (1 << 20);
+pub(crate) const MOST_WRITTEN_BYTES: usize = MAX_WRITE_SET_BYTES - (1 << 20);
 
 /// One for each item that was looked up. `None` if it needed no lookup, or has no answer yet.
 type Answers = SmallVec<[Option<Answer>; 2]>;

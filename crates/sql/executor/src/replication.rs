@@ -36,7 +36,7 @@ pub const MOST_SLOTS: usize = 64;
 pub const PLUGINS: [&str; 2] = ["pgoutput", "test_decoding"];
 
 /// Sets logical slots apart from the topology's others.
-const PREFIX: &str = "logical:";
+const PREFIX: &str = transaction::LOGICAL_SLOT_PREFIX;
 /// A consumer that reconnects at once may find its last session still saving its position.
 const HANDOVER_TIME: Duration = Duration::from_secs(1);
 const POLL: Duration = Duration::from_millis(100);

@@ -4,7 +4,7 @@
 //! published plays no part here.
 //!
 //! A transaction's [trail](transaction::Trail) says what it did to the tables that it follows. Of any other table only
-//! the net effect is known. That is so if the table is in no publication, and the write was huge or began before there was a slot.
+//! the net effect is known. That is so if the table is in no publication, and the write was very large.
 //!
 //! A change of schema and a write to the same table by another transaction never share an epoch, since the checkers
 //! grant neither while the other is pending. So all of an epoch's rows are read under the catalog that it leaves.

@@ -154,6 +154,15 @@ fn a_consumer_is_sent_what_the_application_did_in_its_order() {
 }
 
 #[test]
+fn a_transaction_that_is_older_than_the_publication_and_the_slot_is_sent_as_it_was_done() {
+    let mut world = World::new();
+    let (mut writer, mut admin) = (world.set_up(TABLE), world.connect());
+    run_all(&mut world, &mut writer, &["INSERT INTO t VALUES (1)", "BEGIN", "UPDATE t SET id = 2"]);
+    run_all(&mut world, &mut admin, &["CREATE PUBLICATION p FOR TABLE t", CREATE_SLOT]);
+    check(&mut world, &mut writer, &[("COMMIT", "UPDATE: old-key: id:1 new-tuple: id:2 n:0")]);
+}
+
+#[test]
 fn a_rewrite_sends_only_the_changes_around_it() {
     let (mut world, mut writer, _) = loading_world();
     run_all(

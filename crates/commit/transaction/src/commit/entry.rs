@@ -1,11 +1,11 @@
 //! What a transaction appends to a journal.
 
 use crate::locks::lost::Holding;
-use crate::state::State;
 use crate::state::buffer::Write;
+use crate::state::{MOST_WRITTEN_BYTES, State};
 use protocol::message::check::Footprint;
 use protocol::row::Delta;
-use protocol::{AttemptId, Change, Changes, ChangesBuilder, Key, NodeId, Operation, Time};
+use protocol::{AttemptId, Change, Changes, ChangesBuilder, Key, NodeId, Operation, Time, Topology};
 use std::collections::BTreeMap;
 
 impl State {
@@ -17,6 +17,7 @@ impl State {
         holdings: &[Holding],
         receipt: Key,
         row_piece_bytes: usize,
+        topology: &Topology,
         now: Time,
     ) -> Changes {
         let only_read =
@@ -30,7 +31,9 @@ impl State {
             .map(|key| Change { key, attempt, operation: Operation::Mark })
             .collect();
         // In a bucket whose subscribers get some of the entry anyway.
-        let bucket = self.writes.iter().next().map(|(key, _)| key.bucket());
+        let is_wanted =
+            self.writes.trail.is_wanted(topology, MOST_WRITTEN_BYTES.saturating_sub(self.writes.bytes()));
+        let bucket = self.writes.iter().next().filter(|_| is_wanted).map(|(key, _)| key.bucket());
         let trail =
             bucket.map_or(Vec::new(), |it| self.writes.trail.pieces(it, attempt, now, row_piece_bytes));
         marks.extend(trail.iter().map(|(key, piece)| Change {

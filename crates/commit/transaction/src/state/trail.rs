@@ -6,13 +6,14 @@
 //! A step carries no row that the log has anyway. It says what it found, and what it left is what the next step
 //! at that key found, or else what the transaction committed.
 //!
-//! Invariant: a table is *followed* from the transaction's first change of it, or not at all.
+//! Invariant: a table is *followed* from the transaction's first change of it, or not at all. So the trail is recorded
+//! even while nobody reads it, since a slot may be made before the commit.
 
 use super::buffer::Write;
-use crate::Transaction;
+use crate::{LOGICAL_SLOT_PREFIX, Transaction};
 use bytes::Bytes;
 use protocol::codec::{self, Malformed, put_bytes, take_bytes};
-use protocol::{AttemptId, Key, TableId, Time};
+use protocol::{AttemptId, Key, TableId, Time, Topology};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -52,9 +53,11 @@ impl Trail {
     /// `bytes` are the rows of one attempt's keys in [`TableId::TRAILS`], joined in order. It calls `pace` for each step.
     pub fn decode(mut bytes: &[u8], pace: impl Fn()) -> Result<Trail, Malformed> {
         let ((time, followed), mut steps) = (codec::decode(take_bytes(&mut bytes)?)?, Vec::new());
-        while !bytes.is_empty() {
+        while let Some((length, rest)) = bytes.split_first_chunk() {
             pace();
-            steps.push(codec::decode(take_bytes(&mut bytes)?)?);
+            let step;
+            (step, bytes) = rest.split_at_checked(u32::from_le_bytes(*length) as usize).ok_or(Malformed)?;
+            steps.push(codec::decode(step)?);
         }
         Ok(Trail { time, followed, steps })
     }
@@ -64,7 +67,7 @@ impl Trail {
 #[derive(Clone, Copy, PartialEq)]
 pub enum Following {
     No,
-    /// Unless that takes much room.
+    /// Unless that takes much room, or there is no logical slot at the commit.
     IfCheap,
     Always,
 }
@@ -74,17 +77,27 @@ pub enum Following {
 pub struct Recording {
     tables: SmallVec<[(TableId, Following); 4]>,
     /// The storage of the rows that steps have named, each with its table.
-    storages: Vec<(TableId, TableId)>,
+    storages: SmallVec<[(TableId, TableId); 4]>,
+    /// Each after its length.
     steps: Vec<u8>,
     /// Where the steps begin that stand and fall with the write at each mark.
-    marks: Vec<(usize, usize)>,
+    marks: SmallVec<[(usize, usize); 4]>,
     /// One moment, by the time of day and by the node's clock.
-    clock: (i64, Time),
+    clock: Option<(i64, Time)>,
+    /// Some table is followed whatever it costs.
+    is_required: bool,
 }
 
 impl Recording {
+    /// What it counts for in the transaction's size.
     pub fn bytes(&self) -> usize {
-        self.steps.len()
+        if self.is_required { self.steps.len() } else { 0 }
+    }
+
+    /// Whether it goes into an entry that has `spare_bytes` besides those that are counted.
+    pub fn is_wanted(&self, topology: &Topology, spare_bytes: usize) -> bool {
+        let has_slot = || topology.slots.keys().any(|name| name.starts_with(LOGICAL_SLOT_PREFIX));
+        self.is_required || has_slot() && self.steps.len() <= spare_bytes
     }
 
     fn following(&self, table: TableId) -> Option<Following> {
@@ -105,28 +118,31 @@ impl Recording {
         if self.marks.last().is_none_or(|last| last.0 < mark) {
             self.marks.push((mark, self.steps.len()));
         }
-        put_bytes(&mut self.steps, &codec::encode(step));
+        let start = self.steps.len();
+        self.steps.extend([0; 4]);
+        codec::encode_into(step, &mut self.steps);
+        let length = (self.steps.len() - start - 4) as u32;
+        self.steps[start..start + 4].copy_from_slice(&length.to_le_bytes());
     }
 
     pub fn undo_to(&mut self, mark: usize) {
-        while let Some((_, length)) = self.marks.pop_if(|last| last.0 >= mark) {
+        while let Some(&(_, length)) = self.marks.last().filter(|last| last.0 >= mark) {
+            self.marks.pop();
             self.steps.truncate(length);
         }
     }
 
     /// The writes to these storages leave the transaction, so the steps that name them mean nothing any more.
     pub fn forget(&mut self, storages: &[TableId]) {
-        let forgotten: Vec<_> = self.storages.extract_if(.., |it| storages.contains(&it.0)).collect();
+        let forgotten: Vec<_> = self.storages.iter().copied().filter(|it| storages.contains(&it.0)).collect();
         forgotten.into_iter().for_each(|(_, table)| self.give_up(table));
     }
 
     /// The keys and the rows in which it travels, in order. None if no table is followed.
     pub fn pieces(&self, bucket: u8, attempt: AttemptId, now: Time, piece_bytes: usize) -> Vec<(Key, Bytes)> {
         let followed: Vec<_> = self.tables.iter().filter(|it| it.1 != Following::No).map(|it| it.0).collect();
-        if followed.is_empty() {
-            return Vec::new();
-        }
-        let (time, mut whole) = (self.clock.0 + (now - self.clock.1).as_micros() as i64, Vec::new());
+        let Some(clock) = self.clock.filter(|_| !followed.is_empty()) else { return Vec::new() };
+        let (time, mut whole) = (clock.0 + (now - clock.1).as_micros() as i64, Vec::new());
         put_bytes(&mut whole, &codec::encode(&(time, followed)));
         whole.extend_from_slice(&self.steps);
         let whole = Bytes::from(whole);
@@ -153,9 +169,8 @@ impl Transaction {
             let (following, now) = (decide(), self.database.now());
             let trail = &mut self.state().writes.trail;
             trail.tables.push((table, following));
-            if following != Following::No {
-                trail.clock = (time_of_day(), now);
-            }
+            trail.clock.get_or_insert_with(|| (time_of_day(), now));
+            trail.is_required |= following == Following::Always;
             following
         });
         following != Following::No
@@ -176,6 +191,9 @@ impl Transaction {
     /// row as it was, if an earlier step has left it otherwise than the write set has it.
     pub fn add_step(&self, table: TableId, old: Option<Key>, new: Option<Key>, found: Option<Bytes>) {
         let writes = &mut self.state().writes;
+        if writes.trail.following(table) == Some(Following::No) {
+            return;
+        }
         let storage = old.as_ref().or(new.as_ref()).and_then(Key::table).expect("a row has a key");
         if !writes.trail.storages.contains(&(storage, table)) {
             writes.trail.storages.push((storage, table));

@@ -7,14 +7,16 @@ use std::rc::Rc;
 
 use catalog::{Catalog, Generated, Object, Oid, Table};
 use planner::plan::Layout;
-use protocol::{HashMap, Key, Node, TableId, codec};
+use protocol::{HashMap, Key, TableId, codec};
 use serde::{Deserialize, Serialize};
 use transaction::{Following, Transaction};
 use types::{Error, Result, Value};
 
-use super::PREFIX;
 use crate::context::Context;
 use crate::execute::{Change, Changes, complete_row, pace, unique_violation};
+
+/// A larger statement is not worth putting in order for a table that probably nobody reads.
+const MOST_UNPUBLISHED_ROWS: usize = 1 << 18;
 
 /// What happened to a table as a whole.
 #[derive(Serialize, Deserialize)]
@@ -49,13 +51,11 @@ fn is_published(catalog: &Catalog, table: Oid) -> bool {
 fn follows(context: &Context, transaction: &Transaction, table: &Table) -> bool {
     let decide = || {
         let catalog = context.catalog();
-        let has_slot = || context.services.database.topology().slots.keys().any(|it| it.starts_with(PREFIX));
-        let following = match is_published(&catalog, table.oid) {
+        match is_published(&catalog, table.oid) {
+            _ if catalog.is_temporary(table.schema) => Following::No,
             true => Following::Always,
-            false if has_slot() => Following::IfCheap,
-            false => return Following::No,
-        };
-        if catalog.is_temporary(table.schema) { Following::No } else { following }
+            false => Following::IfCheap,
+        }
     };
     transaction.follows(TableId(table.oid), decide, || context.services.host.now_micros())
 }
@@ -124,14 +124,32 @@ fn add_steps(context: &Context, transaction: &Transaction, Changes { layout, row
     if matches!(context.catalog().get(layout.table.oid), Some(Object::Table(table)) if is_successor(table)) {
         return Ok(());
     }
+    if rows.len() > MOST_UNPUBLISHED_ROWS && !is_published(&context.catalog(), layout.table.oid) {
+        transaction.stop_following(TableId(layout.table.oid));
+        return Ok(());
+    }
     let mut steps =
         Steps { context, transaction, layout, rows, parked: HashMap::default(), scratch: Vec::new() };
     let has = |is_new| rows.iter().any(|change| sides(change)[usize::from(is_new)].is_some());
-    if rows.len() > 1 && has(false) && has(true) {
+    if rows.len() > 1
+        && has(false)
+        && has(true)
+        && !rows.iter().all(|change| keeps_unique_keys(layout, change))
+    {
         return steps.add_in_order();
     }
     governor::paced(0..rows.len()).for_each(|place| steps.add(place));
     Ok(())
+}
+
+/// Most updates do, and that is quickly seen.
+fn keeps_unique_keys(layout: &Layout, change: &Change) -> bool {
+    let [Some(old), Some(new)] = sides(change) else { return matches!(change, Change::Add { .. }) };
+    let mut unique = layout.indexes.iter().zip(&layout.table.indexes).filter(|it| it.1.is_unique());
+    unique.all(|(index, _)| {
+        index.predicate.is_empty()
+            && index.keys.iter().all(|key| key.as_slot().is_some_and(|it| old[it] == new[it]))
+    })
 }
 
 /// The row before and after. A delta has neither, and changes no key.
