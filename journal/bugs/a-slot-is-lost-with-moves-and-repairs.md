@@ -23,7 +23,7 @@ node that has that part, and merges into its own entries. A damaged log is fetch
 
 ## Tests
 
-`row_log` in the simulator, placement's `a_replica_stays_until_its_heir_has_the_row_log`, and a mutant. In tests/bugs/feed,
+`row_log` in the simulator, placement's `a_replica_stays_until_its_heir_has_the_row_log`, and a mutant. The seeds no longer excuse a lost log by lost disks. In tests/bugs/feed,
 `a_slot_survives_a_crash_after_a_move` and `a_slot_outlasts_disks_that_are_replaced_in_turn`.
 
 ## Attempts to break it

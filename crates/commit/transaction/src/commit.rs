@@ -158,8 +158,7 @@ impl Transaction {
                 &holdings,
                 self.database.receipt_key(),
                 self.database.config().row_piece_bytes,
-                &topology,
-                self.database.now(),
+                &state.trail(id, &topology, self.database.now(), self.database.config().row_piece_bytes),
             );
             state.ask_lock_keepers(&holdings, &topology, &mut footprints);
             state.places.set_committing(true);

@@ -16,8 +16,7 @@ const SLOT: &str = "follower";
 pub async fn follow(database: Database, stage: Rc<Stage>, is_log_small: bool, mut dice: Dice) {
     while !stage.closing.get() {
         if follow_awhile(&database, &stage, &mut dice).await == Err(Error::HistoryLost) {
-            let is_excused = is_log_small || stage.damaged_stores.borrow().len() > 1;
-            assert!(is_excused, "history lost: the row log is gone, and no bound or lost disk explains it");
+            assert!(is_log_small, "history lost: the row log is gone, and no bound explains it");
             stage.count("row_log_losses_total");
             _ = database.drop_slot(SLOT).await;
         }

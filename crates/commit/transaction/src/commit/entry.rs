@@ -3,12 +3,27 @@
 use crate::locks::lost::Holding;
 use crate::state::buffer::Write;
 use crate::state::{MOST_WRITTEN_BYTES, State};
+use bytes::Bytes;
 use protocol::message::check::Footprint;
 use protocol::row::Delta;
 use protocol::{AttemptId, Change, Changes, ChangesBuilder, Key, NodeId, Operation, Time, Topology};
 use std::collections::BTreeMap;
 
 impl State {
+    /// The pieces of the trail, if anybody wants it. They are in a bucket whose subscribers get some of the entry anyway.
+    pub(super) fn trail(
+        &self,
+        attempt: AttemptId,
+        topology: &Topology,
+        now: Time,
+        piece_bytes: usize,
+    ) -> Vec<(Key, Bytes)> {
+        let (trail, spare_bytes) =
+            (&self.writes.trail, MOST_WRITTEN_BYTES.saturating_sub(self.writes.bytes()));
+        let first = self.writes.iter().next().filter(|_| trail.is_wanted(topology, spare_bytes));
+        first.map_or(Vec::new(), |(key, _)| trail.pieces(key.bucket(), attempt, now, piece_bytes))
+    }
+
     /// The write set, the trail, the receipt, and a mark for each checker that would not otherwise see it.
     pub(super) fn changes(
         &self,
@@ -17,8 +32,7 @@ impl State {
         holdings: &[Holding],
         receipt: Key,
         row_piece_bytes: usize,
-        topology: &Topology,
-        now: Time,
+        trail: &[(Key, Bytes)],
     ) -> Changes {
         let only_read =
             footprints.values().filter(|part| !part.keys.iter().any(|(_, access)| access.changes()));
@@ -30,12 +44,6 @@ impl State {
             .chain([&receipt])
             .map(|key| Change { key, attempt, operation: Operation::Mark })
             .collect();
-        // In a bucket whose subscribers get some of the entry anyway.
-        let is_wanted =
-            self.writes.trail.is_wanted(topology, MOST_WRITTEN_BYTES.saturating_sub(self.writes.bytes()));
-        let bucket = self.writes.iter().next().filter(|_| is_wanted).map(|(key, _)| key.bucket());
-        let trail =
-            bucket.map_or(Vec::new(), |it| self.writes.trail.pieces(it, attempt, now, row_piece_bytes));
         marks.extend(trail.iter().map(|(key, piece)| Change {
             key,
             attempt,
