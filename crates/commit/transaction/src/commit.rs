@@ -16,15 +16,30 @@ pub(crate) mod outcome;
 use crate::commit::attempts::{Attempt, Fate};
 use crate::commit::machine::{Machine, Step, Validation};
 use crate::state::State;
-use crate::{Error, Expected, Isolation, Result, Transaction};
+use crate::{Error, Expected, Isolation, Result, Transaction, Wait};
+use futures_util::FutureExt;
+use futures_util::future::{Either, select};
 use protocol::message::check::{ClaimMode, Refusal};
 use protocol::{Epoch, Key, Node, NodeId, TableId};
+use std::future::poll_fn;
 use std::hash::BuildHasher;
+use std::task::{self, Poll};
 
 /// How many large commits each checker's seat lets be under way at once.
 const LANES_OF_A_SEAT: u64 = 4;
 /// How many batches of loads may be under way at once, for each journal.
 const LANES_OF_A_JOURNAL: u64 = 4 * LANES_OF_A_SEAT;
+
+/// Is ready once the client no longer wants a commit to go on.
+type Stop<'a> = &'a dyn Fn(&mut task::Context) -> Poll<()>;
+
+/// Only for work during which no attempt is under way.
+async fn unless_stopped<T>(stop: Stop<'_>, work: impl Future<Output = Result<T>>) -> Result<T> {
+    match select(poll_fn(stop), Box::pin(work)).await {
+        Either::Left(_) => Err(Error::Interrupted),
+        Either::Right((done, _)) => done,
+    }
+}
 
 impl Error {
     pub(crate) fn changed(key: Key) -> Error {
@@ -36,7 +51,12 @@ impl Transaction {
     /// Returns the commit's epoch, or `None` if there was nothing to write. Drop the transaction
     /// afterwards, whatever the result.
     pub async fn commit(&self) -> Result<Option<Epoch>> {
-        self.make_attempts().await.inspect_err(|error| {
+        self.commit_unless(&|_| Poll::Pending, Wait::Forever).await
+    }
+
+    /// As [`Self::commit`]. Between attempts nothing is in doubt, so there it heeds `stop`, and `wait` for each lock.
+    pub async fn commit_unless(&self, stop: Stop<'_>, wait: Wait) -> Result<Option<Epoch>> {
+        self.make_attempts(stop, wait).await.inspect_err(|error| {
             // Its caller may go on to stage the rows, in commits that need lanes of their own.
             self.lane().inspect(|lane| self.leave_place(lane));
             match error {
@@ -46,7 +66,7 @@ impl Transaction {
         })
     }
 
-    async fn make_attempts(&self) -> Result<Option<Epoch>> {
+    async fn make_attempts(&self, stop: Stop<'_>, wait: Wait) -> Result<Option<Epoch>> {
         self.state().schema.check_current()?;
         if self.should_renew_snapshot() {
             Box::pin(self.renew_snapshot()).await?;
@@ -80,9 +100,9 @@ impl Transaction {
             let step = machine.step(fate, &self.state().writes);
             match step {
                 Step::Finish(result) => return result.map(Some),
-                Step::Attempt => {}
-                Step::Pause(duration) => self.database.sleep(duration).await,
-                Step::Rebase(key) => self.rebase_on(key).await?,
+                Step::Attempt => unless_stopped(stop, async { Ok(()) }).await?,
+                Step::Pause(duration) => unless_stopped(stop, self.database.sleep(duration).map(Ok)).await?,
+                Step::Rebase(key) => unless_stopped(stop, self.rebase_on(key, wait)).await?,
                 Step::ConfirmLocks => Box::pin(self.confirm_locks()).await?,
                 Step::Reread => {
                     if give_up.is_some_and(|time| self.database.now() >= time) {
@@ -94,7 +114,8 @@ impl Transaction {
                     continue;
                 }
                 Step::Queue(key) => {
-                    self.queue_for(key, machine.validation.covers_reads()).await?;
+                    unless_stopped(stop, self.queue_for(key, machine.validation.covers_reads(), wait))
+                        .await?;
                     // A lock may be any time in coming.
                     give_up = None;
                 }
@@ -109,7 +130,7 @@ impl Transaction {
     async fn attempt_in_lane(&self, lane: Option<&Key>, machine: &Machine) -> Result<Fate> {
         if let Some(lane) = lane {
             // The commit is right without it, and will find out for itself if a checker is gone.
-            _ = self.queue_for_key(lane, ClaimMode::Exclusive).await;
+            _ = self.queue_for_key(lane, ClaimMode::Exclusive, Wait::Forever).await;
         }
         let fate = self.attempt(machine.validation.covers_reads(), machine.voids).await?;
         if let Fate::Refused(Refusal::Changed(key) | Refusal::Claimed(key) | Refusal::Pending(key)) = &fate {
@@ -190,14 +211,14 @@ impl Transaction {
     }
 
     /// Moves the snapshot past the replacement of a row. A position in its queue keeps it from being replaced again.
-    async fn rebase_on(&self, key: Key) -> Result<()> {
-        let changed = self.queue_for_key(&key, ClaimMode::Add).await?;
+    async fn rebase_on(&self, key: Key, wait: Wait) -> Result<()> {
+        let changed = self.queue_for_key(&key, ClaimMode::Add, wait).await?;
         let epoch = changed.ok_or(Error::Conflict(key.clone()))?.epoch;
         self.refresh(key, epoch).await
     }
 
     /// Waits behind those who claimed a key that this transaction writes without a claim.
-    async fn queue_for(&self, key: Key, validated: bool) -> Result<()> {
+    async fn queue_for(&self, key: Key, validated: bool, wait: Wait) -> Result<()> {
         let adds = self.state().writes.get(&key).is_some_and(|write| !write.access(validated).exclusive);
         let mode = if adds { ClaimMode::Add } else { ClaimMode::Exclusive };
         // It has had its turn and lost it, and the rival may be waiting for its other rows. To queue again
@@ -206,10 +227,17 @@ impl Transaction {
             return Err(Error::Conflict(key));
         }
         // If the row changed, the next attempt finds out whether that matters.
-        if let Some(tenure) = self.queue_for_key(&key, mode).await?.and_then(|news| news.turn) {
-            self.state().places.hold(&key, mode, tenure);
+        if let Some(tenure) = self.queue_for_key(&key, mode, wait).await?.and_then(|news| news.turn) {
+            self.state().hold(&key, mode, tenure);
         }
         Ok(())
+    }
+}
+
+impl Transaction {
+    /// Whether its commit will have anything to write.
+    pub fn changes_anything(&self) -> bool {
+        self.state().changes_anything()
     }
 }
 

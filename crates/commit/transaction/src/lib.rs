@@ -28,6 +28,7 @@ pub use protocol::message::row_log::Tables;
 pub use protocol::{LockMode, Reading};
 pub use slots::{Arrival, LOGICAL_SLOT_PREFIX, LogBatch, LogQuery, LogReader, RowChange};
 pub use state::buffer::Addition;
+pub use state::nesting::Outer;
 pub use state::staged::KnownChanges;
 pub use state::trail::{Following, Found, Step, Trail};
 pub use state::{Isolation, Savepoint, Transaction, existence_key};
@@ -72,6 +73,9 @@ pub enum Error {
     /// Under [`Wait::No`] or [`Wait::For`]. 55P03.
     #[error("could not obtain lock on row")]
     LockNotAvailable(Key),
+    /// The caller has stopped a commit between two attempts. 57014.
+    #[error("canceling statement due to user request")]
+    Interrupted,
     /// 54000.
     #[error("the transaction {0}")]
     TooLarge(&'static str),

@@ -10,6 +10,7 @@ pub(crate) mod lost;
 mod picking;
 pub(crate) mod positions;
 pub(crate) mod request;
+mod turns;
 mod waiting;
 
 use crate::admission::backlog::Backlog;
@@ -90,13 +91,17 @@ impl Transaction {
         };
         let generation = self.database.stream(|stream| stream.topology().generation);
         self.settle_intention_locks(|key| keys.contains(key));
+        if self.state().statements.has_gone_back() {
+            Box::pin(self.catch_up_with_inner_locks(keys)).await?;
+        }
         let mut last_awaited = None;
         while let Some(awaited) = self.lock_in_key_order(keys, mode, is_write, wait).await? {
             // It waits for that row alone, so a cycle that remains is the client's own.
             self.claim(&awaited, mode, wait).await?;
             // To keep the row puts it out of order with others who lock these rows at once. But if it has lost the
             // same row before, a queue of rivals may be waiting to take it in turn, each to end in a deadlock.
-            if last_awaited.replace(awaited.clone()) != Some(awaited) {
+            let is_in_vain = self.state().places.has_met_deadlock;
+            if last_awaited.replace(awaited.clone()) != Some(awaited) && !is_in_vain {
                 self.leave_unwritten_among(&mut self.state(), keys);
             }
         }

@@ -6,6 +6,7 @@
 
 pub(crate) mod buffer;
 mod long_holders;
+pub(crate) mod nesting;
 pub(crate) mod precision;
 mod read_committed;
 mod redefined;
@@ -370,6 +371,7 @@ impl Transaction {
         state.earlier_bytes = state.writes.bytes();
         state.row_sizes = RowSizes::default();
         state.end_query();
+        state.go_on_to_newest_snapshot();
         state.skipping = Skipping::Stale;
         self.settle_places(&mut state);
     }

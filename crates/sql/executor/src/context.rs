@@ -264,7 +264,21 @@ impl Context {
     /// Whether keys, foreign keys and tables are locked as in PostgreSQL, so that rivals wait at their statements
     /// instead of failing at commit. If any session of a database relies on that, all must do it.
     pub fn locks_keys(&self) -> bool {
-        self.settings().has_postgresql_read_committed
+        self.settings().has_postgresql_read_committed || self.database_locks_keys()
+    }
+
+    /// What the database says now, whatever it said when the session connected.
+    pub(crate) fn database_locks_keys(&self) -> bool {
+        let state = self.state.borrow();
+        let mut defaults =
+            state.catalog.database_by_oid(self.database).into_iter().flat_map(|it| &it.defaults);
+        defaults
+            .any(|(name, value)| name == settings::READ_COMMITTED && value.eq_ignore_ascii_case("postgresql"))
+    }
+
+    /// False if the transaction has a snapshot to which it will keep. No table vanishes from that.
+    pub fn must_lock_to_keep_tables(&self) -> bool {
+        !self.has_snapshot.get() || self.isolation_level() == Isolation::ReadCommitted
     }
 
     /// How long a statement waits for a lock.
@@ -383,8 +397,7 @@ impl Context {
 
 impl Drop for Context {
     fn drop(&mut self) {
-        self.locks.in_use.set(false);
-        self.locks.unlock_all();
+        self.locks.abandon();
         if !self.activity.slots.get_mut().is_empty() {
             self.services.slot_released.raise();
         }

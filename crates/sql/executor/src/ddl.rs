@@ -38,7 +38,7 @@ use catalog::{Catalog, Object, Oid, Privileges, TEMPORARY_SCHEMA, Table, Validit
 use parser::{Name, Syntax, ast, refuse, required, unpack, unsupported};
 use planner::bind::Binder;
 use protocol::{HashSet, Key, TableId};
-use transaction::{Transaction, Wait};
+use transaction::{LockMode, Transaction, Wait};
 use types::{Error, Result, code};
 
 pub use self::constraint::await_namesake;
@@ -482,7 +482,7 @@ impl<'a> Editor<'a> {
 
     async fn lock(&self, lock: &ast::LockStmt) -> Outcome<&'static str> {
         let mode = Mode::try_from(lock.mode).map_err(|_| parser::malformed())?;
-        if mode != Mode::AccessShareLock && !self.context.locks_keys() {
+        if mode != Mode::AccessShareLock && !self.context.database_locks_keys() {
             let error = Error::unsupported("LOCK TABLE other than IN ACCESS SHARE MODE");
             return Err(error
                 .with_hint(format!("It needs a database whose {READ_COMMITTED} is 'postgresql'."))
@@ -491,9 +491,15 @@ impl<'a> Editor<'a> {
         for relation in &lock.relations {
             let name = Name::of(unpack!(relation, RangeVar)?);
             let object = self.find(name).ok_or_else(|| undefined_relation(name))?;
-            // The weakest lock only keeps a table from vanishing, which a snapshot does already.
+            let wait = if lock.nowait { Wait::No } else { self.context.lock_wait() };
+            // Whoever drops a table or changes it needs its name.
+            let name = Vec::from_iter(difference::key_of_name(&self.catalog, object.oid()));
             if mode == Mode::AccessShareLock {
                 self.require(Privileges::SELECT, object.oid())?;
+                if self.context.must_lock_to_keep_tables() {
+                    self.transaction.lock(&name, LockMode::Share, wait).await?;
+                    self.transaction.note_lock_is_asked_for();
+                }
                 continue;
             }
             refuse([(!matches!(object, Object::Table(_)), "LOCK TABLE of anything but a table")])?;
@@ -502,8 +508,10 @@ impl<'a> Editor<'a> {
             if !(may_insert || may(Privileges::DELETE) || may(Privileges::TRUNCATE)) {
                 self.require(Privileges::UPDATE, object.oid())?;
             }
-            let wait = if lock.nowait { Wait::No } else { self.context.lock_wait() };
             table_locks::lock(self.context, self.transaction, object.oid(), mode, wait).await?;
+            if mode == Mode::AccessExclusiveLock {
+                self.transaction.lock(&name, LockMode::Write, wait).await?;
+            }
             self.transaction.note_lock_is_asked_for();
         }
         Ok("LOCK TABLE")

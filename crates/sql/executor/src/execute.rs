@@ -43,7 +43,7 @@ use std::task::Poll;
 
 use futures_util::future::LocalBoxFuture;
 use planner::expression::{Answers, Expr, Slot};
-use planner::plan::{JoinMethod, Node, Plan, Program, Scan};
+use planner::plan::{JoinMethod, Lock, Node, Plan, Program, Scan};
 use protocol::{HashMap, HashSet, Key};
 use transaction::Transaction;
 use types::Value;
@@ -95,7 +95,8 @@ pub struct Execution<'a> {
     changes: RefCell<Vec<Changes>>,
     /// The keys of rows that the statement has changed, where it could meet one again.
     changed: RefCell<HashSet<Key>>,
-    lock_tally: crate::services::advisory::Tally,
+    /// How many rows some locking operators take at a time, since their consumers may stop early.
+    lock_steps: RefCell<HashMap<*const Lock, usize>>,
     /// Is shown the first row that any scan finds.
     pub lookout: Option<Lookout<'a>>,
     has_found_a_row: Cell<bool>,
@@ -169,7 +170,7 @@ impl<'a> Execution<'a> {
             join_filters: RefCell::default(),
             changes: RefCell::default(),
             changed: RefCell::default(),
-            lock_tally: RefCell::default(),
+            lock_steps: RefCell::default(),
             lookout: None,
             has_found_a_row: Cell::new(false),
             may_rewrite: false,
@@ -211,7 +212,6 @@ impl<'a> Execution<'a> {
         if self.has_missed_sharers.take() && self.can_start_again {
             Box::pin(self.transaction.catch_up_with_sharers_of_rows()).await?;
         }
-        self.context.locks.settle(&self.lock_tally);
         Ok(())
     }
 

@@ -65,6 +65,10 @@ impl Failure {
         }
     }
 
+    pub fn is_deadlock(&self) -> bool {
+        matches!(self, Failure::Transaction(error) if matches!(**error, transaction::Error::Deadlock(_)))
+    }
+
     pub fn is_lock_not_available(&self) -> bool {
         matches!(self, Failure::Transaction(error) if matches!(**error, transaction::Error::LockNotAvailable(_)))
     }

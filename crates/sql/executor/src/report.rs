@@ -24,6 +24,7 @@ impl Failure {
             Cause::Conflict(key) | Cause::LockLost(key) => (code::SERIALIZATION_FAILURE, Some(key)),
             Cause::Deadlock(key) => (code::DEADLOCK_DETECTED, Some(key)),
             Cause::LockNotAvailable(key) => (code::LOCK_NOT_AVAILABLE, Some(key)),
+            Cause::Interrupted => (code::QUERY_CANCELED, None),
             Cause::TooLarge(_) => (code::PROGRAM_LIMIT_EXCEEDED, None),
             Cause::InTheFuture(_) => (code::INVALID_PARAMETER_VALUE, None),
             Cause::OutcomeUnknown => (code::STATEMENT_COMPLETION_UNKNOWN, None),

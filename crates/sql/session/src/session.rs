@@ -3,6 +3,7 @@
 //! Invariant: a transaction is run again only if the client cannot tell. Either all of its output is
 //! taken back, or the second run gives exactly the output of the first.
 
+mod advisory;
 mod alarm;
 mod control;
 mod engine;

@@ -333,3 +333,172 @@ fn a_routine_does_not_keep_a_row_that_it_has_not_matched() {
         b …                                                     => 1",
     );
 }
+
+fn at_read_committed(setup: &str, story: &str) {
+    tell_at("READ COMMITTED", &format!("{SETUP}; {setup}; {READ_COMMITTED}"), story);
+}
+
+#[test]
+fn a_row_is_locked_only_when_it_is_fetched() {
+    let routine = "CREATE FUNCTION next_job() RETURNS int LANGUAGE plpgsql AS $$ DECLARE job int; BEGIN
+        SELECT id INTO job FROM jobs ORDER BY id FOR UPDATE SKIP LOCKED; RETURN job; END $$";
+    for take in ["SELECT next_job()", &format!("SELECT id FROM ({FREE}) free LIMIT 1")] {
+        tell(
+            &format!("{SETUP}; {routine}"),
+            &format!(
+                "
+                a BEGIN
+                a {take}    => 1
+                b {take}    => 2"
+            ),
+        );
+    }
+}
+
+#[test]
+fn a_delta_that_waits_at_its_commit_heeds_its_time_limits() {
+    tell(
+        SETUP,
+        &format!(
+            "
+            a BEGIN; {TRY}
+            b SET lock_timeout = 200
+            b UPDATE jobs SET n = n + 1     => ERROR 55P03
+            c SET statement_timeout = 200
+            c UPDATE jobs SET n = n + 1     => ERROR 57014
+            a COMMIT
+            a SELECT sum(n) FROM jobs       => 0"
+        ),
+    );
+}
+
+#[test]
+fn each_statement_of_a_routine_is_fresh_and_its_caller_keeps_its_snapshot() {
+    at_read_committed(
+        "CREATE FUNCTION await_done() RETURNS bigint LANGUAGE plpgsql AS $$ BEGIN
+            WHILE NOT EXISTS (TABLE done) LOOP PERFORM pg_sleep(0.05); END LOOP;
+            RETURN (SELECT sum(n) FROM jobs);
+        END $$;
+        CREATE FUNCTION lock_late(job int) RETURNS bool LANGUAGE plpgsql AS $$ BEGIN
+            PERFORM await_done(); PERFORM FROM jobs WHERE id = job FOR UPDATE; RETURN true;
+        END $$",
+        "
+        a SELECT await_done(), (SELECT sum(n) FROM jobs WHERE random() < 2)     => …
+        b UPDATE jobs SET n = 5; INSERT INTO done VALUES (1)
+        a …                                                                     => 10 | 0
+        b DELETE FROM done
+        a BEGIN; UPDATE jobs SET n = n + 1 WHERE id = 1 AND lock_late(id)       => …
+        b UPDATE jobs SET n = 7; INSERT INTO done VALUES (1)
+        a …
+        a COMMIT                                                                => COMMIT
+        a SELECT n FROM jobs ORDER BY id                                        => 8; 7",
+    );
+}
+
+#[test]
+fn a_routine_that_has_waited_for_a_parent_sees_its_new_children() {
+    let setup = "CREATE TABLE steps (job int REFERENCES jobs ON DELETE CASCADE);
+        CREATE FUNCTION count_steps() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+            PERFORM FROM jobs WHERE id = 1 FOR UPDATE;
+            IF NOT EXISTS (TABLE steps) THEN RAISE 'none'; END IF;
+            INSERT INTO done SELECT count(*) FROM steps; RETURN OLD;
+        END $$;
+        CREATE TRIGGER keep BEFORE DELETE ON jobs FOR EACH ROW EXECUTE FUNCTION count_steps();
+        CREATE TRIGGER settle AFTER UPDATE ON jobs FOR EACH STATEMENT EXECUTE FUNCTION count_steps()";
+    for statement in ["DELETE FROM jobs WHERE id = 1", "UPDATE jobs SET n = n + 1 WHERE id = 2"] {
+        at_read_committed(
+            setup,
+            &format!(
+                "
+                a BEGIN; INSERT INTO steps VALUES (1)
+                b {statement}   => …
+                a COMMIT
+                b …
+                a TABLE done    => 1"
+            ),
+        );
+    }
+}
+
+#[test]
+fn a_routine_may_lock_a_row_and_then_catch_an_exception() {
+    at_read_committed(
+        "CREATE TABLE steps (job int REFERENCES jobs); INSERT INTO steps VALUES (1);
+        CREATE FUNCTION close() RETURNS bool LANGUAGE plpgsql AS $$ BEGIN
+            PERFORM FROM jobs FOR UPDATE; DELETE FROM jobs; RETURN true;
+        EXCEPTION WHEN foreign_key_violation THEN RETURN false; END $$",
+        &format!(
+            "
+            a BEGIN
+            a SELECT close()    => f
+            b {FREE}            => 1; 2"
+        ),
+    );
+}
+
+#[test]
+fn a_key_that_is_being_removed_is_not_yet_a_conflict() {
+    at_read_committed(
+        "SELECT 1",
+        "
+        a BEGIN; DELETE FROM jobs WHERE id = 1
+        b INSERT INTO jobs VALUES (1) ON CONFLICT DO NOTHING    => …
+        a COMMIT
+        b …                                                     => INSERT 0 1
+        b BEGIN; INSERT INTO jobs VALUES (1) ON CONFLICT DO NOTHING
+        a DELETE FROM jobs WHERE id = 1                         => DELETE 1",
+    );
+}
+
+#[test]
+fn for_update_keeps_out_children_that_refer_to_any_unique_key() {
+    at_read_committed(
+        "CREATE TABLE events (id int PRIMARY KEY, code text UNIQUE); INSERT INTO events VALUES (1, 'final');
+        CREATE TABLE tickets (code text REFERENCES events (code))",
+        "
+        a BEGIN; SELECT FROM events FOR UPDATE
+        b BEGIN; INSERT INTO tickets VALUES ('final')   => …
+        a COMMIT
+        b …
+        a SELECT FROM events FOR UPDATE NOWAIT          => ERROR 55P03",
+    );
+}
+
+#[test]
+fn a_session_that_is_older_than_the_setting_heeds_the_locks_of_tables() {
+    tell_at(
+        "READ COMMITTED",
+        SETUP,
+        &format!(
+            "
+            a INSERT INTO done VALUES (1)
+            b {READ_COMMITTED}
+            c BEGIN; LOCK done
+            a INSERT INTO done VALUES (1)   => …
+            c COMMIT
+            a …                             => INSERT 0 1"
+        ),
+    );
+}
+
+#[test]
+fn to_lock_a_table_takes_no_snapshot_and_keeps_the_table() {
+    for (setting, mode) in
+        [("SELECT 1", "ACCESS SHARE"), (READ_COMMITTED, "ACCESS SHARE"), (READ_COMMITTED, "SHARE")]
+    {
+        for change in ["TRUNCATE jobs", "DROP TABLE jobs"] {
+            tell(
+                &format!("{SETUP}; {setting}"),
+                &format!(
+                    "
+                    a BEGIN; LOCK jobs IN {mode} MODE
+                    b INSERT INTO done VALUES (1)
+                    b {change}                                                  => …
+                    a SELECT count(*), (SELECT count(*) FROM done) FROM jobs    => 2 | 1
+                    a COMMIT                                                    => COMMIT
+                    b …"
+                ),
+            );
+        }
+    }
+}

@@ -61,12 +61,12 @@ fn a_routine_that_locks_a_row_sees_what_its_sharers_committed() {
 }
 
 #[test]
-fn a_routine_that_locks_many_rows_one_by_one_is_run_only_twice() {
+fn a_routine_that_locks_many_rows_one_by_one_is_run_only_once() {
     tell(
         "
         a INSERT INTO t SELECT generate_series(3, 40); CREATE SEQUENCE runs
         a DO $$ begin PERFORM nextval('runs'); FOR i IN 1..40 LOOP PERFORM FROM t WHERE id = i FOR UPDATE; END LOOP; end $$
-        a SELECT currval('runs')                    => 2",
+        a SELECT currval('runs')                    => 1",
     );
 }
 

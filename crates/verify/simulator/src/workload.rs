@@ -229,6 +229,7 @@ fn name_of(error: &Error) -> &'static str {
         Error::LockNotAvailable(_) => "client_locks_refused_total",
         Error::OutcomeUnknown => "client_unknown_outcomes_total",
         Error::Rerun
+        | Error::Interrupted
         | Error::TooLarge(_)
         | Error::InTheFuture(_)
         | Error::NotificationsMissed(_)

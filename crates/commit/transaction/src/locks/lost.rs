@@ -26,26 +26,33 @@ pub(crate) struct Holding<Keys = Key> {
 
 impl State {
     pub(crate) fn holdings(&self, topology: &Topology) -> SmallVec<[Holding; 2]> {
-        self.gather_holdings(topology, Key::clone, |_, _| {})
+        gather_with(self.places.locks(), topology, Key::clone, |_, _| {})
     }
+}
 
-    fn gather_holdings<Keys>(
-        &self,
-        topology: &Topology,
-        first: impl Fn(&Key) -> Keys,
-        add: impl Fn(&mut Keys, &Key),
-    ) -> SmallVec<[Holding<Keys>; 2]> {
-        let mut holdings = SmallVec::<[Holding<Keys>; 2]>::new();
-        for (key, tenure) in self.places.locks() {
-            // Whoever has the key now counts, since a checker that has been replaced may not know it yet.
-            let checker = topology.checkers.get(key).1.expect("every partition has a checker").node;
-            match holdings.iter_mut().rfind(|it| it.checker == checker && it.tenure == tenure) {
-                Some(holding) => add(&mut holding.keys, key),
-                None => holdings.push(Holding { checker, tenure, keys: first(key) }),
-            }
+pub(super) fn gather<'a>(
+    locks: impl IntoIterator<Item = (&'a Key, Tenure)>,
+    topology: &Topology,
+) -> SmallVec<[Holding<Vec<Key>>; 2]> {
+    gather_with(locks, topology, |key| vec![key.clone()], |keys, key| keys.push(key.clone()))
+}
+
+fn gather_with<'a, Keys>(
+    locks: impl IntoIterator<Item = (&'a Key, Tenure)>,
+    topology: &Topology,
+    first: impl Fn(&Key) -> Keys,
+    add: impl Fn(&mut Keys, &Key),
+) -> SmallVec<[Holding<Keys>; 2]> {
+    let mut holdings = SmallVec::<[Holding<Keys>; 2]>::new();
+    for (key, tenure) in locks {
+        // Whoever has the key now counts, since a checker that has been replaced may not know it yet.
+        let checker = topology.checkers.get(key).1.expect("every partition has a checker").node;
+        match holdings.iter_mut().rfind(|it| it.checker == checker && it.tenure == tenure) {
+            Some(holding) => add(&mut holding.keys, key),
+            None => holdings.push(Holding { checker, tenure, keys: first(key) }),
         }
-        holdings
     }
+    holdings
 }
 
 impl Transaction {
@@ -62,6 +69,13 @@ impl Transaction {
 
     /// Fails unless the checkers have had the transaction down for each of its locks all along.
     pub(crate) async fn confirm_locks(&self) -> Result<()> {
+        self.confirm_holdings(|topology| gather(self.state().places.locks(), topology)).await
+    }
+
+    pub(super) async fn confirm_holdings(
+        &self,
+        holdings: impl Fn(&Topology) -> SmallVec<[Holding<Vec<Key>>; 2]>,
+    ) -> Result<()> {
         let confirm = async |Holding { checker, tenure, keys }: Holding<Vec<Key>>| {
             for keys in keys.chunks(MOST_KEYS_AT_ONCE) {
                 let question = Question::Holds { transaction: self.id(), tenure, keys: keys.to_vec() };
@@ -77,12 +91,7 @@ impl Transaction {
         let mut paused = Duration::ZERO;
         loop {
             let topology = self.database.seated_topology().await?;
-            let locks = self.state().gather_holdings(
-                &topology,
-                |key| vec![key.clone()],
-                |keys, key| keys.push(key.clone()),
-            );
-            match try_join_all(locks.into_iter().map(confirm)).await {
+            match try_join_all(holdings(&topology).into_iter().map(confirm)).await {
                 Ok(answered) if !answered.contains(&false) => return Ok(()),
                 Err(error) if self.database.topology().generation == topology.generation => {
                     return Err(error);

@@ -200,10 +200,10 @@ impl Transaction {
                     Some(Reply::Moved) => return Ok(indexes.iter().copied().zip(vec![None; indexes.len()])),
                     _ => return Err(Error::Unavailable("a checker")),
                 };
-            let places = &mut self.state().places;
+            let state = &mut *self.state();
             for (&index, _) in indexes.iter().zip(&picks).filter(|(_, pick)| **pick == Pick::Taken) {
-                places.queue(candidates[index], checker, mode);
-                places.hold(candidates[index], mode, tenure);
+                state.places.queue(candidates[index], checker, mode);
+                state.hold(candidates[index], mode, tenure);
             }
             Ok(indexes.iter().copied().zip(picks.into_iter().map(Some).collect::<Vec<_>>()))
         });

@@ -8,7 +8,7 @@ use crate::locks::request::Inquiry;
 use crate::state::State;
 use crate::state::buffer::Write;
 use protocol::message::check::{Claim, ClaimMode, Tenure};
-use protocol::{Key, NodeId, TableId};
+use protocol::{Epoch, Key, NodeId, TableId};
 use smallvec::SmallVec;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -51,6 +51,10 @@ pub struct Places {
     pub is_any_asked_for: bool,
     /// How often places have been given back to break a cycle of our own making.
     pub times_given_way: u32,
+    /// The running statement has been in a cycle that was not of our making, so to give way is of no use.
+    pub has_met_deadlock: bool,
+    /// See [`super::turns`].
+    pub presence: Option<Key>,
 }
 
 /// A claim that was made before the statement got to its lock: beside the read of its rows, or
@@ -107,6 +111,8 @@ struct Hold {
     first_mode: ClaimMode,
     /// The last under which it is known to have been held ever since it was granted.
     tenure: Tenure,
+    /// That from which the key was unchanged when it was first granted.
+    snapshot: Epoch,
     /// The numbers of the grants by which it was first held, and by which it got its present mode.
     first_grant: u64,
     last_grant: u64,
@@ -141,15 +147,14 @@ impl Places {
         self.granted[first..].iter().map(|(_, key)| key.clone())
     }
 
-    /// Nobody has been told of the locks that the statement has taken. If it wants them again, it finds them held.
+    /// Nobody has been told of the keys that the statement has taken. If it wants them again, it finds them held.
     pub fn undo_statement(&mut self) {
         let mark = self.grants_before_statement;
         for key in Vec::from_iter(self.granted_since(mark)) {
             let hold = self.places.get_mut(&key).and_then(|place| place.hold.as_mut());
-            if let Some(hold) = hold.filter(|hold| hold.first_grant > mark && hold.standing == Standing::Lock)
-            {
+            if let Some(hold) = hold.filter(|hold| hold.first_grant > mark && hold.mode != ClaimMode::Hint) {
+                self.locks -= usize::from(hold.standing == Standing::Lock);
                 hold.standing = Standing::Provisional;
-                self.locks -= 1;
             }
         }
     }
@@ -164,6 +169,15 @@ impl Places {
     /// Whether the lock on `key` was granted, or upgraded, after `mark`.
     pub fn is_granted_since(&self, key: &Key, mark: u64) -> bool {
         self.hold_of(key).is_some_and(|hold| hold.last_grant > mark)
+    }
+
+    /// Whether `key` is held, and may have changed between `snapshot` and its grant.
+    pub fn is_held_from_after(&self, key: &Key, snapshot: Epoch) -> bool {
+        self.hold_of(key).is_some_and(|hold| hold.snapshot > snapshot)
+    }
+
+    pub fn tenure_of(&self, key: &Key) -> Option<Tenure> {
+        self.hold_of(key).map(|hold| hold.tenure)
     }
 
     /// Has the key count as `standing` at least, if it is held.
@@ -249,8 +263,7 @@ impl Places {
         (place.checker, place.wanted) = (checker, wanted);
     }
 
-    /// The key's turn has come. It is held [provisionally](Standing::Provisional), unless it was held before.
-    pub fn hold(&mut self, key: &Key, mode: ClaimMode, tenure: Tenure) {
+    fn hold(&mut self, key: &Key, mode: ClaimMode, tenure: Tenure, snapshot: Epoch) {
         if self.holds(key, mode) {
             return;
         }
@@ -266,7 +279,15 @@ impl Places {
                 self.queued -= 1;
                 self.held_of_system += usize::from(is_of_system(key));
                 let (standing, first_grant) = (Standing::Provisional, self.grants);
-                Hold { standing, mode, first_mode: mode, tenure, first_grant, last_grant: first_grant }
+                Hold {
+                    standing,
+                    mode,
+                    first_mode: mode,
+                    tenure,
+                    snapshot,
+                    first_grant,
+                    last_grant: first_grant,
+                }
             }
         });
     }
@@ -289,6 +310,11 @@ impl Places {
 }
 
 impl State {
+    /// The key's turn has come. It is held [provisionally](Standing::Provisional), unless it was held before.
+    pub(crate) fn hold(&mut self, key: &Key, mode: ClaimMode, tenure: Tenure) {
+        self.places.hold(key, mode, tenure, self.snapshot.expect("a claim names a snapshot"));
+    }
+
     /// In order, so that two statements cannot deadlock by claiming the same rows. A row that the transaction has
     /// staged needs no lock, since nobody else can see it. Nor does it need one to write a row that it has put.
     pub(super) fn still_to_claim<'a>(
@@ -381,6 +407,7 @@ impl Transaction {
     /// Between two statements: leaves all that the first has not come to rely on.
     pub(crate) fn settle_places(&self, state: &mut State) {
         self.leave_unwanted_places(state);
+        state.places.has_met_deadlock = false;
         let mark = std::mem::replace(&mut state.places.grants_before_statement, state.places.grants);
         self.leave_provisional_places(state, mark);
     }

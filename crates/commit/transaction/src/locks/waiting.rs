@@ -104,8 +104,8 @@ impl Vigil<'_> {
 
 impl Transaction {
     /// Queues for one key, as a hint. Returns the news if the row changed meanwhile.
-    pub(crate) async fn queue_for_key(&self, key: &Key, mode: ClaimMode) -> Result<Option<News>> {
-        let news = self.claim(key, mode, Wait::Forever).await?;
+    pub(crate) async fn queue_for_key(&self, key: &Key, mode: ClaimMode, wait: Wait) -> Result<Option<News>> {
+        let news = self.claim(key, mode, wait).await?;
         self.state().places.raise(key, Standing::Hint);
         Ok(news)
     }
@@ -134,7 +134,7 @@ impl Transaction {
         match &result {
             Ok(Waited::Granted(tenure)) => {
                 state.trace.note(format_args!("{} row locks are granted", keys.len()));
-                keys.iter().for_each(|key| state.places.hold(key, mode, *tenure));
+                keys.iter().for_each(|key| state.hold(key, mode, *tenure));
             }
             Ok(Waited::GaveWay(_) | Waited::Divided) => {}
             Ok(Waited::Changed(_)) => {
@@ -202,13 +202,14 @@ impl Transaction {
             1 if !statement.is_empty() && wait == Wait::Forever => Patience::UntilNear,
             _ => Patience::UntilTurn,
         };
+        let has_presence = self.state().places.presence.is_some();
         let mut vigil = Vigil {
             config: self.database.config(),
             wait,
             waited: Duration::ZERO,
             unanswered: Duration::ZERO,
             paused: Duration::ZERO,
-            holds_nothing: self.state().places.held() == 0,
+            holds_nothing: self.state().places.held() == 0 && !has_presence,
             is_known_to_queue: changes_seen > 0,
             suspicious_from: None,
             gave_way_at: None,
@@ -331,7 +332,8 @@ impl Transaction {
     /// `None` if the client itself has asked to wait for `key` while holding all that is held.
     fn disorder(&self, key: &Key, statement: &[Key]) -> Option<Disorder> {
         let state = self.state();
-        if statement.iter().any(|other| other != key && Self::is_taken_early(&state, other)) {
+        let is_taken_early = |other| other != key && Self::is_taken_early(&state, other);
+        if !state.places.has_met_deadlock && statement.iter().any(is_taken_early) {
             Some(Disorder::KeyOrder)
         } else {
             // To wait for a key that it shares is an upgrade, which the client has asked for.
@@ -377,9 +379,13 @@ impl Transaction {
         }
         let since = vigil.suspicious_from.unwrap_or(vigil.waited);
         vigil.suspicious_from = chain.contains(&self.id()).then_some(since);
+        // Only a real cycle comes round twice.
+        let is_in_deadlock = chain.iter().filter(|&&other| other == self.id()).count() > 1;
+        self.state().places.has_met_deadlock |= is_in_deadlock;
         if cycle_to_break(self.id(), &chain).is_some_and(|steps| vigil.has_outlasted_hearsay(since, steps)) {
             return Err(Error::Deadlock(key));
         }
+        self.show_presence();
         self.database.set_chain(self.id(), chain);
         Ok(())
     }

@@ -9,6 +9,7 @@
 //! the statement that did so. Its locks make that all but certain, and the confirmation makes it certain.
 
 use crate::commit::outcome;
+use crate::locks::Skipping;
 use crate::state::{Savepoint, State};
 use crate::{Error, Isolation, Result, Transaction};
 use protocol::message::check::{Access, ClaimMode, Footprint};
@@ -34,7 +35,9 @@ pub(crate) struct Statements {
     /// Since when nobody must have recorded an outcome under the transaction's public id.
     outcome_base: Option<Epoch>,
     /// The mark of the locks that were held before the present snapshot was asked for.
-    locks_before_snapshot: u64,
+    pub(super) locks_before_snapshot: u64,
+    /// The snapshot from which the transaction has [gone back](super::nesting) to its present one.
+    pub(super) newest: Option<Epoch>,
     has_moved_on: bool,
     /// How often the running statement has been started again by [`Transaction::catch_up_with_sharers_of_rows`].
     catch_ups: u32,
@@ -61,6 +64,10 @@ impl Statements {
     /// Whether the transaction has ever left a snapshot on which something of it was based.
     pub fn has_moved_on(&self) -> bool {
         self.has_moved_on
+    }
+
+    pub fn has_gone_back(&self) -> bool {
+        self.newest.is_some()
     }
 
     /// To be called as marks change their meaning. All that was done must have been confirmed up to `snapshot`.
@@ -99,6 +106,7 @@ impl State {
     pub(crate) fn leave_snapshot_for(&mut self, to: Epoch) {
         let from = self.base_on_snapshot();
         let statements = &mut self.statements;
+        let to = statements.newest.take().map_or(to, |newest| newest.max(to));
         statements.has_moved_on |= !statements.bases.is_empty() || statements.outcome_base.is_some();
         self.schema.catalog_epoch.get_or_insert(from);
         // News from a checker may have taken the snapshot further than the sequencer now vouches for.
@@ -194,7 +202,23 @@ impl Transaction {
         assert_eq!(self.isolation(), Isolation::ReadCommitted, "only this level forgets its reads");
         // A table that has only been read may change from here on.
         self.state().schema.guards.retain(|guard| guard.required);
+        self.take_snapshot_for_statement().await
+    }
+
+    /// For a transaction at any level that has locked tables and read nothing: it has yet to see its snapshot.
+    pub async fn renew_first_snapshot(&self) -> Result<()> {
+        let locks = self.state().places.mark();
+        let (fresh, _) = self.database.fresh_epoch(Duration::ZERO).await?;
+        self.check_guards(self.snapshot().await?, fresh)?;
+        let state = &mut *self.state();
+        state.leave_snapshot_for(fresh);
+        (state.statements.locks_before_snapshot, state.skipping) = (locks, Skipping::Fresh);
+        Ok(())
+    }
+
+    pub(super) async fn take_snapshot_for_statement(&self) -> Result<()> {
         self.take_fresh_snapshot().await?;
+        self.state().go_on_to_newest_snapshot();
         let snapshot = self.working_snapshot().await?;
         if self.state().has_old_base(snapshot, self.database.config().confirm_statements_after) {
             self.confirm_earlier_statements().await?;

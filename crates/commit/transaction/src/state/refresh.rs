@@ -113,7 +113,7 @@ impl Transaction {
     }
 
     /// Waits before checkers are asked again, or fails if that is of no use.
-    pub(super) async fn pause_after(&self, refusal: Refusal, give_up: Time) -> Result<()> {
+    pub(crate) async fn pause_after(&self, refusal: Refusal, give_up: Time) -> Result<()> {
         match refusal {
             Refusal::Changed(key) => return Err(Error::changed(key)),
             Refusal::TooOld => return Err(Error::SnapshotTooOld),
@@ -146,7 +146,7 @@ impl Transaction {
 
 impl Database {
     /// Has each checker confirm that nothing in its footprint changed between that footprint's snapshot and `to`.
-    pub(super) async fn confirm_footprints(
+    pub(crate) async fn confirm_footprints(
         &self,
         footprints: impl IntoIterator<Item = (NodeId, Footprint)>,
         to: Epoch,

@@ -79,8 +79,10 @@ impl Transaction {
     }
 
     fn guard(&self, table: TableId, required: bool) {
-        let State { snapshot, schema, .. } = &mut *self.state();
-        if let (Some(from), Some(to)) = (schema.catalog_epoch, *snapshot) {
+        let State { snapshot, schema, statements, .. } = &mut *self.state();
+        // The snapshot will go on to the newest that it has been at, with no further look at the guards.
+        let snapshot = statements.newest.filter(|_| required).or(*snapshot);
+        if let (Some(from), Some(to)) = (schema.catalog_epoch, snapshot) {
             schema.is_outdated |= self.database.schema_log(|log| log.may_have_changed(table, from, to));
         }
         match schema.guards.iter_mut().find(|guard| guard.table == table) {

@@ -51,8 +51,8 @@ impl Listed {
     fn locks(&self) -> Vec<RowLock> {
         let transaction = self.context.activity.transaction.borrow().upgrade();
         let mut locks = transaction.map_or(Vec::new(), |transaction| transaction.row_locks());
-        // This one only tells others that the transaction is in progress.
-        locks.retain(|lock| lock.key.table() != Some(TableId::OUTCOMES));
+        // These only tell others that the transaction is in progress, or that its session waits.
+        locks.retain(|lock| lock.key.table() != Some(TableId::OUTCOMES) && !advisory::is_presence(&lock.key));
         for (key, is_granted) in self.context.locks.report() {
             locks.retain(|known| known.key != key);
             locks.push(RowLock { key, mode: ClaimMode::Exclusive, is_granted });

@@ -23,6 +23,7 @@ pub struct Mark {
     sequence_values: Rc<Vec<(Oid, i64)>>,
     notices: usize,
     deeds: usize,
+    locks: usize,
 }
 
 /// The effects that no rollback undoes, such as `setval`, for as long as their statement may be run again.
@@ -72,6 +73,7 @@ impl Context {
             sequence_values,
             notices,
             deeds,
+            locks,
             // No statement changes these.
             services: _,
             process_id: _,
@@ -95,8 +97,6 @@ impl Context {
             could_rewrite_online: _,
             // `state` says how many of them count.
             deferred: _,
-            // Counts change only as a statement ends, and its transaction is then not run again.
-            locks: _,
             // A second run must ask for the same name, or it would wait for a new lock each time.
             temporary_schema_number: _,
             // An export ends with its transaction, and a second run gives it another name.
@@ -113,12 +113,14 @@ impl Context {
             sequence_values: sequence_values.borrow().clone(),
             notices: notices.borrow().len(),
             deeds: deeds.borrow().done.len(),
+            locks: locks.mark(),
         }
     }
 
     /// Undoes what has been done to the session since `mark`, so that it can be run again.
     pub fn go_back_to(&self, mark: &Mark) {
-        let Mark { state, own_settings, sequence_values, notices, deeds: deeds_done } = mark;
+        let Mark { state, own_settings, sequence_values, notices, deeds: deeds_done, locks } = mark;
+        self.locks.go_back_to(*locks);
         self.state.replace(state.clone());
         self.own_settings.replace(own_settings.clone());
         self.sequence_values.replace(sequence_values.clone());

@@ -308,7 +308,7 @@ fn extension_key(catalog: &Catalog, extension: &str) -> Key {
 }
 
 /// The key for the name that an object has.
-fn key_of_name(catalog: &Catalog, oid: Oid) -> Option<Key> {
+pub(super) fn key_of_name(catalog: &Catalog, oid: Oid) -> Option<Key> {
     Some(match catalog.get(oid)? {
         Object::Schema(schema) => name_key(schema.database, &schema.name),
         object => name_key(object.identity().1, object.identity().2),

@@ -93,14 +93,7 @@ impl Execution<'_> {
                     database: context.database,
                     lock_timeout,
                 };
-                let answer = Box::pin(advisory::call(
-                    &caller,
-                    self.transaction,
-                    request,
-                    arguments,
-                    &self.outermost().lock_tally,
-                ))
-                .await?;
+                let answer = Box::pin(advisory::call(&caller, self.transaction, request, arguments)).await?;
                 if request == AdvisoryRequest::Unlock && answer == Value::Bool(false) {
                     context.warn(code::WARNING, "you don't own a lock of type ExclusiveLock");
                 }

@@ -151,8 +151,8 @@ async fn keep_out_children(
     if !statement.may_have_missed_sharers(&locks) {
         return Ok(());
     }
-    // To start again could find more parents to remove, and so on without end. But a routine's caller has more to read.
-    if statement.caller.is_none() && transaction.isolation() == Isolation::ReadCommitted {
+    // To start again could find more parents to remove, and so on without end.
+    if transaction.isolation() == Isolation::ReadCommitted {
         transaction.look_past_sharers().await?;
     } else {
         statement.outermost().has_missed_sharers.set(true);
@@ -319,6 +319,14 @@ async fn verify_with(
     let found = transaction
         .get(&parents, if is_serializable { Columns::NONE.into() } else { Reading::Untracked })
         .await?;
+    if let (Protection::EachParent { wait: Some(wait) }, Side::Child) = (protection, side)
+        && catalog.table(key.parent).indexes[0].oid != key.parent_index
+    {
+        // FOR UPDATE knows a parent only by the key of its row.
+        let rows: types::Result<Vec<Key>> =
+            found.iter().flatten().map(|entry| Layout::decode_entry(entry)).collect();
+        hold_parents(transaction, &rows?, wait).await?;
+    }
     let missing = keys
         .into_iter()
         .zip(found)

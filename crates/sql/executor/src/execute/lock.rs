@@ -1,8 +1,8 @@
 //! FOR UPDATE and FOR SHARE: finds the rows, locks them, and only then hands them on.
 
-use planner::plan::{Lock, LockScope, LockWait, Plan};
+use planner::plan::{Lock, LockScope, LockWait, Node, Plan};
 use protocol::{Key, TableId};
-use transaction::{Isolation, LockMode, Wait, existence_key};
+use transaction::{Wait, existence_key};
 use types::{Error, code};
 
 use super::Execution;
@@ -17,23 +17,29 @@ const MOST_INSERTED_KEYS: usize = 1 << 14;
 const MOST_LOCKS: usize = 1 << 21;
 
 impl Execution<'_> {
+    /// Says that no more than so many `rows` of `plan` may be fetched. No row is locked before it is.
+    pub(super) fn expect_at_most(&self, plan: &Plan, rows: usize) {
+        let rows = match &plan.node {
+            Node::Lock(lock) => {
+                let mut steps = self.lock_steps.borrow_mut();
+                let step = steps.entry(lock).or_insert(usize::MAX);
+                *step = rows.clamp(1, *step);
+                1
+            }
+            Node::Project(_) | Node::With { .. } => rows,
+            Node::Limit(_) | Node::Filter(_) | Node::Join(_) | Node::Append(_) => 1,
+            _ => return,
+        };
+        plan.inputs.iter().for_each(|input| self.expect_at_most(input, rows));
+    }
+
     pub(super) async fn lock(&self, lock: &Lock, input: &Plan) -> Outcome<()> {
-        let mode = lock.mode;
-        // A routine's next statement must see what the lock's sharers have committed, but it has the snapshot of the
-        // statement that called it.
-        let is_read_committed = self.transaction.isolation() == Isolation::ReadCommitted;
-        let must_see_sharers = self.caller.is_some() && is_read_committed && mode != LockMode::Share;
-        if must_see_sharers && !self.outermost().can_start_again {
-            return Err(
-                Error::unsupported("FOR UPDATE in a routine that COPY calls at READ COMMITTED").into()
-            );
-        }
         let mut wanted = self.rows_wanted(&lock.limit).await?;
+        let step = self.lock_steps.borrow().get(&std::ptr::from_ref(lock)).copied().unwrap_or(usize::MAX);
         let (queues, table) =
             (&self.context.services.queues, lock.tables.first().map_or(0, |it| it.0.table.oid));
-        let mut batch =
-            if lock.wait == LockWait::Skip { queues.candidates_for(table, wanted) } else { wanted };
-        let mut skipped = 0;
+        let (skips, mut skipped) = (lock.wait == LockWait::Skip, 0);
+        let mut batch = if skips { queues.candidates_for(table, wanted.min(step)) } else { wanted.min(step) };
         let (mut cursor, mut rows) = (self.open(input), self.spool(&input.live));
         while wanted > 0 {
             let mut keys = Vec::new();
@@ -42,45 +48,55 @@ impl Execution<'_> {
                 keys.push(self.in_scope(self.locked_keys(lock), lock.scope));
             }
             let Some(last) = rows.len().checked_sub(1) else { break };
-            self.check_room_for_locks(&keys[..keys.len().min(wanted)])?;
-            let taken = match lock.wait {
-                LockWait::Skip => {
-                    let taken = self.transaction.lock_free_rows(&keys, wanted, mode).await?;
-                    let reached = taken.last().filter(|_| taken.len() == wanted).unwrap_or(&last);
-                    skipped += reached + 1 - taken.len();
+            let mut next = 0;
+            while next <= last && wanted > 0 {
+                let taken = self.lock_first(lock, &keys[next..], wanted.min(step)).await?;
+                let reached =
+                    taken.last().filter(|_| taken.len() == wanted.min(step)).map_or(last, |it| next + it);
+                if skips {
+                    skipped += reached + 1 - next - taken.len();
                     queues.note_skipped(table, skipped);
-                    taken
                 }
-                wait => {
-                    let wait = if wait == LockWait::Fail { Wait::No } else { self.context.lock_wait() };
-                    self.transaction.lock(&keys.concat(), mode, wait).await?;
-                    (0..=last).collect()
+                wanted -= taken.len();
+                for place in taken {
+                    // A row that is never fetched would be kept from the rivals that it is meant for.
+                    if skips {
+                        self.context.check_effect()?;
+                    }
+                    self.emit_row(&input.live, rows.row(next + place)).await;
                 }
-            };
-            wanted -= taken.len();
-            // TRUNCATE and a rewrite change the rows without writing their keys, so no lock keeps those out.
-            for (layout, _) in lock.tables.iter().filter(|_| !taken.is_empty()) {
-                self.transaction.guard_schema(TableId(layout.table.oid));
-            }
-            for place in taken {
-                self.transaction.note_lock_is_asked_for();
-                if must_see_sharers && self.may_have_missed_sharers(&keys[place]) {
-                    self.outermost().has_missed_sharers.set(true);
-                }
-                // A row that is never fetched would be kept from the rivals that it is meant for.
-                if lock.wait == LockWait::Skip {
-                    self.context.check_effect()?;
-                }
-                self.emit_row(&input.live, rows.row(place)).await;
+                next = reached + 1;
             }
             rows.restore(last);
             rows.clear();
             batch = batch.saturating_mul(4);
         }
-        if wanted > 0 && lock.wait == LockWait::Skip {
+        if wanted > 0 && skips {
             self.transaction.check_none_is_missed()?;
         }
         Ok(())
+    }
+
+    /// Locks up to `wanted` of the rows that have these keys, and returns their places.
+    async fn lock_first(&self, lock: &Lock, rows: &[Vec<Key>], wanted: usize) -> Outcome<Vec<usize>> {
+        let first = &rows[..rows.len().min(wanted)];
+        self.check_room_for_locks(first)?;
+        let taken = match lock.wait {
+            LockWait::Skip => self.transaction.lock_free_rows(rows, wanted, lock.mode).await?,
+            wait => {
+                let wait = if wait == LockWait::Fail { Wait::No } else { self.context.lock_wait() };
+                self.transaction.lock(&first.concat(), lock.mode, wait).await?;
+                (0..first.len()).collect()
+            }
+        };
+        if !taken.is_empty() {
+            self.transaction.note_lock_is_asked_for();
+            // TRUNCATE and a rewrite change the rows without writing their keys, so no lock keeps those out.
+            lock.tables
+                .iter()
+                .for_each(|(layout, _)| self.transaction.guard_schema(TableId(layout.table.oid)));
+        }
+        Ok(taken)
     }
 
     fn check_room_for_locks(&self, rows: &[Vec<Key>]) -> types::Result<()> {

@@ -61,6 +61,9 @@ impl<'a> Execution<'a> {
         for execution in self.lineage() {
             let is_due = |changes: &mut Changes| table.is_none_or(|oid| changes.layout.table.oid == oid);
             let due: Vec<_> = execution.changes.borrow_mut().extract_if(.., is_due).collect();
+            if self.context.locks_keys() {
+                execution.note_inserted_keys(&due)?;
+            }
             for changes in due {
                 apply::write(self.context, self.transaction, &changes, Some(self.context.lock_wait()))
                     .await?;

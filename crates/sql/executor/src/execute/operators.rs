@@ -204,6 +204,9 @@ impl Execution<'_> {
 
     pub(super) async fn limit(&self, limit: &Limit, input: &Plan) -> Outcome<()> {
         let (offset, end) = self.bounds(limit).await?;
+        if self.program.writes && end < usize::MAX {
+            self.expect_at_most(input, end);
+        }
         let (mut cursor, mut place) = (self.open(input), 0);
         while place < end && cursor.next().await? {
             if place >= offset {

@@ -9,7 +9,7 @@ use planner::expression::{Comparison, Expr, Op};
 use planner::plan::{Action, Counter, Layout, LockScope, OnConflict, Plan, Update, Write};
 use protocol::row::{self, Cell, Columns};
 use protocol::{HashSet, Key};
-use transaction::{Addition, Isolation, LockMode};
+use transaction::{Addition, Isolation, LockMode, existence_key};
 use types::{Error, Type, Value, code};
 
 use super::apply::{Change, Changes, complete_row, complete_update};
@@ -400,6 +400,11 @@ impl Execution<'_> {
         let keys: Vec<Key> = to_follow.iter().map(|(_, key)| key.clone()).collect();
         for ((place, key), stored) in to_follow.into_iter().zip(self.transaction.get(&keys, columns).await?) {
             found[place] = Some((key, stored.ok_or_else(|| corrupt("an index entry leads to no row"))?));
+        }
+        if self.context.locks_keys() && !locks_rows {
+            // A key is known to be taken only once whoever may be removing it has ended.
+            let present: Vec<Key> = found.iter().flatten().map(|row| existence_key(&row.0)).collect();
+            self.transaction.take_turn(&present, LockMode::Share, self.context.lock_wait()).await?;
         }
         if !to_lock.is_empty() {
             let wait = self.context.lock_wait();

@@ -1,7 +1,8 @@
 //! Advisory locks, which migration tools take so that only one of them runs.
 //!
-//! A transaction's lock is a write of the lock's key, and a shared one is a write that passes others of its kind. A session's lock is a row there that names the
-//! session, with a pulse beside it that its gateway renews. A lock whose pulse has stopped is free.
+//! Everybody queues for the lock's key. A transaction's lock is a lock on that key and a write of it, and a shared one is
+//! a write that passes others of its kind. A session's lock is a row beside the key that names the session, with a pulse
+//! that its gateway renews. Whoever has the turn at the key waits there until that row is gone, or its pulse has stopped.
 //!
 //! Invariant: no write commits under a lock that has been lost, however long its gateway was paused,
 //! because each commit requires the row to name its session still. And whoever gets a lock sees all
@@ -16,7 +17,7 @@ use std::time::Duration;
 use catalog::{ADVISORY_LOCKS, Oid};
 use planner::expression::AdvisoryRequest as Request;
 use protocol::row::{self, Columns};
-use protocol::{Key, Time};
+use protocol::{Epoch, Key, Time};
 use transaction::{LockMode, Reading, Transaction, Wait};
 use types::{Error, Value, code};
 
@@ -33,32 +34,40 @@ const MOST_LOCKS: usize = 1024;
 /// A transaction that holds this many locks on names, tables and numbers gets an error for another advisory one.
 const MOST_LOCKS_OF_A_TRANSACTION: usize = 32_768;
 
-/// What a statement will do to its session's counts if it succeeds. It may be run more than once.
-pub type Tally = RefCell<Vec<(Key, i64)>>;
-
 /// One session's locks.
 #[derive(Default)]
 pub struct Locks {
     /// Names the session in its rows.
     token: u64,
-    /// Each lock whose row may name the session, and how often it is held. At zero it is to be given up.
-    counts: RefCell<BTreeMap<Key, i64>>,
-    /// The open transaction has locked or unlocked, so nothing is given up before it ends.
-    pub in_use: Cell<bool>,
+    /// Each lock whose row may name the session.
+    entries: RefCell<BTreeMap<Key, Entry>>,
+    /// What the running statement does to the counts, once it is sure not to be run again.
+    tally: RefCell<Vec<(Key, i64)>>,
+    /// The session has ended. Until then it gives up its rows itself.
+    is_abandoned: Cell<bool>,
     /// The last transaction changed a count, which no rollback undoes, so it cannot be run again.
     pub have_changed: Cell<bool>,
     /// The lock that the running statement is trying to get.
     awaited: RefCell<Option<Key>>,
-    /// Keeps taking a row and giving it up apart.
-    turn: futures_util::lock::Mutex<()>,
 }
 
-#[derive(PartialEq)]
+#[derive(Clone, Copy, Default)]
+struct Entry {
+    /// How often it is held.
+    count: i64,
+    /// Its row is known to have been written for the session.
+    is_taken: bool,
+    /// Whatever the count, the open transaction commits only under this lock.
+    is_kept: bool,
+}
+
+#[derive(Clone, Copy, PartialEq)]
 enum Holder {
     Nobody,
     Lapsed,
     Us,
-    Another,
+    /// With its token.
+    Another(u64),
 }
 
 /// Whose a lock is.
@@ -91,9 +100,25 @@ impl Drop for Awaiting<'_> {
     }
 }
 
+/// Apart from the lock's key, so that those who queue there hold up no change of the row.
+fn row_key(lock: &Key) -> Key {
+    Key::from(&[&lock[..], &[1]].concat()[..])
+}
+
 /// Apart from the lock's row, so that renewing it disturbs no commit.
 fn pulse_key(lock: &Key) -> Key {
     Key::from(&[&lock[..], &[0]].concat()[..])
+}
+
+/// No database has the oid with which its name begins.
+fn presence_of(token: u64) -> Key {
+    let name = [&Oid::MIN.to_be_bytes()[..], &token.to_be_bytes()].concat();
+    Key::new(Key::bucket_for(&name), ADVISORY_LOCKS, &name)
+}
+
+/// Whether the key stands for a session, and not for a lock.
+pub(crate) fn is_presence(key: &Key) -> bool {
+    key.table() == Some(ADVISORY_LOCKS) && key.columns().starts_with(&Oid::MIN.to_be_bytes())
 }
 
 fn number(stored: &Option<bytes::Bytes>) -> Option<i128> {
@@ -109,21 +134,16 @@ fn put_number(transaction: &Transaction, key: Key, number: u64) -> Outcome<()> {
 
 fn remove(transaction: &Transaction, key: &Key) -> Outcome<()> {
     transaction.delete(pulse_key(key))?;
-    Ok(transaction.delete(key.clone())?)
+    Ok(transaction.delete(row_key(key))?)
 }
 
-/// False if another transaction has the key and `wait` has run out.
-async fn claim(transaction: &Transaction, key: &Key, mode: LockMode, wait: Wait) -> Outcome<bool> {
-    let keys = std::slice::from_ref(key);
-    // A session's lock is its row, and the turn at its key only orders those who take it.
-    let claimed = match mode {
-        LockMode::Write | LockMode::Share => transaction.hint(keys, mode, wait).await,
-        _ => transaction.lock(keys, mode, wait).await,
-    };
-    match claimed {
-        Err(transaction::Error::LockNotAvailable(_)) => Ok(false),
-        locked => Ok(locked.map(|()| true)?),
-    }
+fn lost() -> Failure {
+    let message = "an advisory lock was lost while this gateway was out of touch";
+    Error::new(code::OBJECT_NOT_IN_PREREQUISITE_STATE, message).into()
+}
+
+fn too_many() -> Failure {
+    Error::new(code::PROGRAM_LIMIT_EXCEEDED, "too many advisory locks").into()
 }
 
 /// The session that calls an advisory lock function.
@@ -139,16 +159,8 @@ pub async fn call(
     transaction: &Transaction,
     request: Request,
     arguments: &[Value],
-    tally: &Tally,
 ) -> Outcome<Value> {
     let (locks, key) = (caller.locks, lock_key(caller.database, arguments));
-    locks.in_use.set(true);
-    transaction.note_lock_is_asked_for();
-    let count = |key: &Key| {
-        let changes: i64 =
-            tally.borrow().iter().filter(|change| change.0 == *key).map(|change| change.1).sum();
-        locks.counts.borrow().get(key).unwrap_or(&0) + changes
-    };
     let (changes, answer) = match request {
         Request::Lock { for_session, waits } => {
             let kind = if for_session { Kind::Session } else { Kind::Transaction };
@@ -159,13 +171,13 @@ pub async fn call(
             let got = acquire(caller, transaction, &key, Kind::SharedTransaction, waits).await?;
             (Vec::new(), if waits { "".into() } else { got.into() })
         }
-        Request::Unlock if count(&key) > 0 => (vec![(key, -1)], true.into()),
+        Request::Unlock if locks.count(&key) > 0 => (vec![(key, -1)], true.into()),
         Request::Unlock => (Vec::new(), false.into()),
         Request::UnlockAll => {
-            (locks.counts.borrow().keys().map(|key| (key.clone(), -count(key))).collect(), "".into())
+            (locks.entries.borrow().keys().map(|key| (key.clone(), -locks.count(key))).collect(), "".into())
         }
     };
-    tally.borrow_mut().extend(changes.into_iter().filter(|change| change.1 != 0));
+    locks.tally.borrow_mut().extend(changes.into_iter().filter(|change| change.1 != 0));
     Ok(answer)
 }
 
@@ -176,48 +188,84 @@ async fn acquire(
     kind: Kind,
     waits: bool,
 ) -> Outcome<bool> {
-    if transaction.system_locks_held() >= MOST_LOCKS_OF_A_TRANSACTION {
-        return Err(Error::new(code::PROGRAM_LIMIT_EXCEEDED, "too many advisory locks").into());
-    }
     let (services, locks) = (caller.services, caller.locks);
+    if transaction.system_locks_held() >= MOST_LOCKS_OF_A_TRANSACTION {
+        return Err(too_many());
+    }
+    transaction.note_lock_is_asked_for();
+    if locks.has_already(services, key).await? {
+        // To queue would be to wait behind those who wait for the session.
+        locks.edit(key, |entry| entry.is_kept |= kind != Kind::Session);
+        return Ok(true);
+    }
     let limit = if waits { caller.lock_timeout } else { Some(Duration::ZERO) };
     let deadline = limit.map_or(Time::NEVER, |limit| services.database.now() + limit);
+    let mode = if kind == Kind::SharedTransaction { LockMode::SharedUpdate } else { LockMode::Update };
+    let free_at = match await_freedom(caller, transaction, key, mode, deadline).await {
+        Err(failure) if failure.is_lock_not_available() => {
+            transaction.give_turn_back(key);
+            let timeout = Error::new(code::LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout");
+            return if waits { Err(timeout.into()) } else { Ok(false) };
+        }
+        free_at => free_at?,
+    };
+    // The snapshot must show what earlier holders did. A turn proves nothing of that, since a new checker gives turns
+    // before it has heard of any change.
+    let keys = [row_key(key), key.clone()];
+    if kind == Kind::Session {
+        transaction.catch_up_if_changed(&keys, free_at).await?;
+        locks.take(services, key).await?;
+        // Otherwise a transaction may have found the lock free before the row was there.
+        transaction.confirm_turn(key).await?;
+        locks.edit(key, |entry| entry.is_taken = true);
+        transaction.give_turn_back(key);
+        transaction.set_presence(locks.presence());
+    } else {
+        transaction.catch_up_if_changed(&keys[..1], free_at).await?;
+        transaction.lock(&keys[1..], mode, Wait::Forever).await?;
+        // It is a real write, which is judged, and which the next holder meets, even if the transaction makes no other.
+        if kind == Kind::Transaction {
+            transaction.delete(key.clone())?;
+        }
+    }
+    Ok(true)
+}
+
+/// Takes the turn at `key`, and waits until no other session has the lock. Returns an epoch at which that was so.
+async fn await_freedom(
+    caller: &Caller<'_>,
+    transaction: &Transaction,
+    key: &Key,
+    mode: LockMode,
+    deadline: Time,
+) -> Outcome<Epoch> {
+    let (services, locks) = (caller.services, caller.locks);
+    let wait = || match services.database.now() {
+        _ if deadline == Time::NEVER => Wait::Forever,
+        now if now < deadline => Wait::For(deadline - now),
+        _ => Wait::No,
+    };
     locks.awaited.replace(Some(key.clone()));
     let _awaiting = Awaiting(locks);
+    transaction.take_turn(std::slice::from_ref(key), mode, wait()).await?;
     loop {
-        let holder = match kind {
-            Kind::Session => locks.take(services, key).await?,
-            _ => services.aside(async |look| locks.evict_lapsed(look, key).await).await?,
-        };
-        // The claim moves our snapshot past the last holder's commits, and has the statement run again.
-        let mode = match kind {
-            Kind::Session => LockMode::Share,
-            Kind::SharedTransaction if holder != Holder::Us => LockMode::SharedUpdate,
-            _ => LockMode::Update,
-        };
-        let wait =
-            limit.map_or(Wait::Forever, |limit| if limit.is_zero() { Wait::No } else { Wait::For(limit) });
-        if holder != Holder::Another && claim(transaction, key, mode, wait).await? {
-            // But a claim proves nothing: a new checker gives turns before it has heard of any change.
-            // So a transaction's lock is a real write, judged even if the transaction makes no other.
-            if holder != Holder::Us && kind == Kind::Transaction {
-                remove(transaction, key)?;
-            } else if kind == Kind::Session
-                && locks.holder(transaction, key, Reading::Untracked).await? != Holder::Us
-            {
-                return Err(transaction::Error::Conflict(key.clone()).into());
+        let look = services.aside(async |look| {
+            let holder = locks.holder(look, key).await?;
+            // The row goes, so that its session commits nothing more under the lock.
+            if holder == Holder::Lapsed {
+                remove(look, key)?;
             }
-            return Ok(true);
-        }
-        match services.database.now() >= deadline {
-            true if waits => {
-                return Err(
-                    Error::new(code::LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout").into()
-                );
+            Ok((holder, look.snapshot().await?))
+        });
+        match look.await? {
+            (Holder::Nobody | Holder::Us, epoch) => return Ok(epoch),
+            (Holder::Lapsed, _) => {}
+            (Holder::Another(_), _) if wait() == Wait::No => {
+                return Err(transaction::Error::LockNotAvailable(key.clone()).into());
             }
-            true => return Ok(false),
-            false => {
+            (Holder::Another(token), _) => {
                 transaction.withdraw_claims();
+                transaction.wait_behind_presence(&presence_of(token), wait()).await?;
                 services.database.sleep(LOOK_EVERY).await;
             }
         }
@@ -231,125 +279,196 @@ impl Locks {
 
     #[inline]
     pub fn are_none(&self) -> bool {
-        self.counts.borrow().is_empty()
+        self.entries.borrow().is_empty()
+    }
+
+    /// The key that the session's transactions claim while they wait.
+    pub fn presence(&self) -> Key {
+        presence_of(self.token)
     }
 
     /// The session's locks for `pg_locks`, each with whether it is held or else waited for.
     pub(crate) fn report(&self) -> Vec<(Key, bool)> {
-        let held = self.keys(true);
+        let held = self.keys(|entry| entry.count > 0 || entry.is_kept);
         let awaited = self.awaited.borrow().clone().filter(|key| !held.contains(key));
         held.into_iter().map(|key| (key, true)).chain(awaited.map(|key| (key, false))).collect()
     }
 
-    pub(crate) fn settle(&self, tally: &Tally) {
-        for (key, change) in tally.take() {
-            *self.counts.borrow_mut().entry(key).or_default() += change;
+    fn keys(&self, is_wanted: impl Fn(&Entry) -> bool) -> Vec<Key> {
+        self.entries.borrow().iter().filter(|(_, entry)| is_wanted(entry)).map(|it| it.0.clone()).collect()
+    }
+
+    fn entry(&self, key: &Key) -> Entry {
+        self.entries.borrow().get(key).copied().unwrap_or_default()
+    }
+
+    fn edit(&self, key: &Key, edit: impl FnOnce(&mut Entry)) {
+        self.entries.borrow_mut().get_mut(key).map(edit);
+    }
+
+    /// How often the lock is held, as the running statement has left it so far.
+    fn count(&self, key: &Key) -> i64 {
+        let tally = self.tally.borrow();
+        self.entry(key).count + tally.iter().filter(|it| it.0 == *key).map(|it| it.1).sum::<i64>()
+    }
+
+    #[inline]
+    pub(crate) fn mark(&self) -> usize {
+        self.tally.borrow().len()
+    }
+
+    pub(crate) fn go_back_to(&self, mark: usize) {
+        self.tally.borrow_mut().truncate(mark);
+    }
+
+    /// The statement has ended, with an error or without. If it `is_undone`, only its unlocks count.
+    pub fn settle(&self, is_undone: bool) {
+        let mut changes = BTreeMap::<Key, i64>::new();
+        self.tally.take().into_iter().for_each(|(key, change)| *changes.entry(key).or_default() += change);
+        for (key, change) in changes.into_iter().filter(|(_, change)| !is_undone || *change < 0) {
+            self.edit(&key, |entry| entry.count = (entry.count + change).max(0));
             self.have_changed.set(true);
         }
     }
 
-    pub fn unlock_all(&self) {
-        self.counts.borrow_mut().values_mut().for_each(|count| *count = 0);
+    #[inline]
+    pub fn end_transaction(&self) {
+        self.entries.borrow_mut().values_mut().for_each(|entry| entry.is_kept = false);
     }
 
-    async fn holder(&self, transaction: &Transaction, key: &Key, reading: Reading) -> Outcome<Holder> {
-        let named = number(&transaction.get(std::slice::from_ref(key), reading).await?[0]);
-        if named.is_none_or(|token| token == self.token.into()) {
-            return Ok(named.map_or(Holder::Nobody, |_| Holder::Us));
-        }
-        let pulse = number(&transaction.get(&[pulse_key(key)], Reading::Untracked).await?[0]).unwrap_or(0);
+    pub fn unlock_all(&self) {
+        self.entries.borrow_mut().values_mut().for_each(|entry| entry.count = 0);
+    }
+
+    /// The session has ended, and leaves its rows for its gateway to remove.
+    pub(crate) fn abandon(&self) {
+        self.is_abandoned.set(true);
+        self.unlock_all();
+        self.end_transaction();
+    }
+
+    /// At the snapshot of `transaction`. The read binds it to nothing.
+    async fn holder(&self, transaction: &Transaction, key: &Key) -> Outcome<Holder> {
+        let read = async |key| Ok::<_, Failure>(number(&transaction.get(&[key], Reading::Schema).await?[0]));
+        let token = match read(row_key(key)).await? {
+            None => return Ok(Holder::Nobody),
+            Some(token) if token == self.token.into() => return Ok(Holder::Us),
+            Some(token) => token as u64,
+        };
+        let pulse = read(pulse_key(key)).await?.unwrap_or(0);
         // A pulse from the future came with a backup.
         let is_alive = (pulse..pulse + LEASE_EPOCHS).contains(&transaction.snapshot().await?.0.into());
-        Ok(if is_alive { Holder::Another } else { Holder::Lapsed })
+        Ok(if is_alive { Holder::Another(token) } else { Holder::Lapsed })
     }
 
-    /// Removes the row of a session whose pulse has stopped, so that it commits nothing more under the lock.
-    async fn evict_lapsed(&self, transaction: &Transaction, key: &Key) -> Outcome<Holder> {
-        match self.holder(transaction, key, Reading::Untracked).await? {
-            Holder::Lapsed if claim(transaction, key, LockMode::Write, Wait::No).await? => {
-                remove(transaction, key).map(|()| Holder::Nobody)
-            }
-            Holder::Lapsed => Ok(Holder::Another),
-            holder => Ok(holder),
+    async fn is_ours_now(&self, services: &Services, key: &Key) -> Outcome<bool> {
+        services.aside(async |look| Ok(self.holder(look, key).await? == Holder::Us)).await
+    }
+
+    /// Whether the session has the lock's row. Fails if it believes that it holds the lock, and does not.
+    async fn has_already(&self, services: &Services, key: &Key) -> Outcome<bool> {
+        let entry = self.entry(key);
+        if !entry.is_taken || self.is_ours_now(services, key).await? {
+            return Ok(entry.is_taken);
         }
+        if self.count(key) > 0 || entry.is_kept {
+            // The error may be caught, and the transaction must not commit even then.
+            self.edit(key, |entry| (entry.count, entry.is_kept) = (0, true));
+            return Err(lost());
+        }
+        self.edit(key, |entry| entry.is_taken = false);
+        Ok(false)
     }
 
-    /// Makes the lock's row name this session, unless another holds it.
-    async fn take(self: &Rc<Locks>, services: &Services, key: &Key) -> Outcome<Holder> {
-        let _turn = self.turn.lock().await;
-        if self.counts.borrow().len() >= MOST_LOCKS {
-            return Err(Error::new(code::PROGRAM_LIMIT_EXCEEDED, "too many advisory locks").into());
+    /// Makes the lock's row name this session. The caller has the turn at its key, and has found it free.
+    async fn take(self: &Rc<Locks>, services: &Services, key: &Key) -> Outcome<()> {
+        if self.entries.borrow().len() >= MOST_LOCKS {
+            return Err(too_many());
         }
         // Noted first, since the row may be written even if we never hear that it was.
-        self.counts.borrow_mut().entry(key.clone()).or_default();
+        self.entries.borrow_mut().entry(key.clone()).or_default();
         services.lock_holders.borrow_mut().insert(self.token, self.clone());
         services.has_lock_holders.raise();
         let take = services.aside(async |transaction| {
-            match self.holder(transaction, key, Reading::Untracked).await? {
-                Holder::Nobody | Holder::Lapsed
-                    if claim(transaction, key, LockMode::Write, Wait::No).await? =>
-                {
-                    put_number(transaction, key.clone(), self.token)?;
-                    put_number(transaction, pulse_key(key), transaction.snapshot().await?.0)
-                        .map(|()| Holder::Us)
-                }
-                Holder::Us => Ok(Holder::Us),
-                _ => Ok(Holder::Another),
+            let is_free = matches!(self.holder(transaction, key).await?, Holder::Nobody | Holder::Us);
+            if is_free {
+                put_number(transaction, row_key(key), self.token)?;
+                put_number(transaction, pulse_key(key), transaction.snapshot().await?.0)?;
             }
+            Ok(is_free)
         });
-        take.await
+        if take.await? { Ok(()) } else { Err(transaction::Error::LockLost(key.clone()).into()) }
     }
 
-    fn keys(&self, held: bool) -> Vec<Key> {
-        self.counts
-            .borrow()
-            .iter()
-            .filter(|(_, count)| (**count > 0) == held)
-            .map(|(key, _)| key.clone())
-            .collect()
-    }
-
-    /// Makes the commit depend on every lock that the session believes it has.
-    pub async fn fence(&self, transaction: &Transaction) -> Outcome<()> {
-        for key in self.keys(true) {
-            if self.holder(transaction, &key, Reading::Required(Columns::ALL)).await? != Holder::Us {
-                self.counts.borrow_mut().remove(&key);
-                let message = "an advisory lock was lost while this gateway was out of touch";
-                return Err(Failure::Sql(Error::new(code::OBJECT_NOT_IN_PREREQUISITE_STATE, message)));
+    /// Makes the commit depend on every lock under which the transaction may have worked.
+    pub async fn fence(&self, services: &Services, transaction: &Transaction) -> Outcome<()> {
+        let writes = transaction.changes_anything();
+        for key in self.keys(|entry| entry.is_taken) {
+            let (entry, is_in_tally) = (self.entry(&key), self.tally.borrow().iter().any(|it| it.0 == key));
+            // A statement that only locks or unlocks has done nothing under the lock.
+            let is_needed = entry.is_kept || if is_in_tally { writes } else { entry.count > 0 };
+            if !is_needed {
+                continue;
+            }
+            if self.holder(transaction, &key).await? == Holder::Us {
+                transaction.require(row_key(&key), Columns::ALL);
+                continue;
+            }
+            // The snapshot may be older than the row.
+            if writes {
+                transaction.freeze(&row_key(&key), Wait::Forever).await?;
+            }
+            if !self.is_ours_now(services, &key).await? {
+                self.edit(&key, |entry| *entry = Entry::default());
+                return Err(lost());
             }
         }
         Ok(())
     }
 
     /// Removes the rows of the locks that are no longer held. After a failure, they lapse.
-    pub async fn give_up(&self, services: &Services) {
-        let _turn = self.turn.lock().await;
-        let keys = if self.in_use.get() { Vec::new() } else { self.keys(false) };
-        self.counts.borrow_mut().retain(|key, _| !keys.contains(key));
-        self.change_ours(services, &keys, async |transaction, key| remove(transaction, key)).await;
+    ///
+    /// A transaction that `is_open` may have worked under them. It is let off only for those that have lasted until now.
+    pub async fn give_up(&self, services: &Services, is_open: bool) {
+        let keys = self.keys(|entry| entry.count == 0 && !entry.is_kept);
+        if keys.is_empty() {
+            return;
+        }
+        // A caller that is dropped meanwhile leaves them to the gateway.
+        let removed =
+            self.change_ours(services, &keys, async |transaction, key| remove(transaction, key)).await;
+        for key in keys {
+            if is_open && self.entry(&key).is_taken && !removed.contains(&key) {
+                self.edit(&key, |entry| entry.is_kept = true);
+            } else {
+                self.entries.borrow_mut().remove(&key);
+            }
+        }
     }
 
+    /// Returns the keys for which it is known to have done so.
     async fn change_ours(
         &self,
         services: &Services,
         keys: &[Key],
         change: impl AsyncFn(&Transaction, &Key) -> Outcome<()>,
-    ) {
-        let _ = services
-            .aside(async |transaction| {
-                for key in keys {
-                    if self.holder(transaction, key, Reading::Untracked).await? == Holder::Us {
-                        change(transaction, key).await?;
-                    }
+    ) -> Vec<Key> {
+        let changed = services.aside(async |transaction| {
+            let mut ours = Vec::new();
+            for key in keys {
+                if self.holder(transaction, key).await? == Holder::Us {
+                    change(transaction, key).await?;
+                    ours.push(key.clone());
                 }
-                Ok(())
-            })
-            .await;
+            }
+            Ok(ours)
+        });
+        changed.await.unwrap_or_default()
     }
 }
 
 impl Services {
-    /// Renews the locks of living sessions, and gives up the rest. Never returns.
+    /// Renews the locks of living sessions, and gives up those of the others. Never returns.
     pub async fn tend_locks(&self) {
         let mut last_pulse = self.database.now();
         loop {
@@ -367,9 +486,11 @@ impl Services {
     }
 
     async fn tend(&self, locks: &Locks, renew: bool) {
-        locks.give_up(self).await;
+        if locks.is_abandoned.get() {
+            locks.give_up(self, false).await;
+        }
         if renew {
-            let keys: Vec<_> = locks.counts.borrow().keys().cloned().collect();
+            let keys: Vec<_> = locks.keys(|_| true);
             let pulse = async |transaction: &Transaction, key: &Key| {
                 put_number(transaction, pulse_key(key), transaction.snapshot().await?.0)
             };

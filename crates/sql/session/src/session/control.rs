@@ -125,7 +125,8 @@ impl Session {
                 Box::pin(self.interruptible(checks)).await?;
             }
             if !self.context.locks.are_none() && self.context.has_snapshot.get() {
-                Box::pin(self.context.locks.fence(&open.transaction)).await?;
+                let fence = self.context.locks.fence(&self.context.services, &open.transaction);
+                Box::pin(self.interruptible(fence)).await?;
             }
             Ok(())
         };
@@ -136,7 +137,7 @@ impl Session {
                     .await
                     .map(|()| None)
             }
-            Ok(()) => match open.transaction.commit().await.map_err(Failure::from) {
+            Ok(()) => match self.commit_within_limits(&open.transaction).await {
                 Err(failure) if failure.is_timeout() => {
                     Box::pin(self.commit_as_load(failure)).await.map(|()| None)
                 }
@@ -153,9 +154,6 @@ impl Session {
             self.context.services.untidy.raise();
         }
         self.end();
-        if !self.context.locks.are_none() {
-            Box::pin(self.context.locks.give_up(&self.context.services)).await;
-        }
         if self.is_listening() {
             Box::pin(self.await_notifications(seen)).await;
         }
@@ -224,7 +222,7 @@ impl Session {
         self.context.has_snapshot.set(false);
         self.context.rights.forget();
         self.context.exports.withdraw(executor::context::Exporter::Transaction);
-        self.context.locks.in_use.set(false);
+        self.context.locks.end_transaction();
         self.context.learn_from_inserts();
         self.governor.end_transaction();
     }

@@ -9,7 +9,8 @@ use std::time::Duration;
 use executor::failure::Outcome;
 use executor::services::Services;
 use governor::{Governor, Limits, Pause, Stop, WorkingSet};
-use protocol::HashMap;
+use protocol::{Epoch, HashMap};
+use transaction::Transaction;
 
 use super::Session;
 use super::portal::Portal;
@@ -101,6 +102,21 @@ impl Session {
     pub(super) fn check_between_statements(&self) -> Outcome<()> {
         executor::execute::pace(1);
         if self.canceller.0.is_raised() { Err(types::stopped(Stop::Cancelled).into()) } else { Ok(()) }
+    }
+
+    /// Commits, unless the client cancels that or its time runs out while no attempt is under way.
+    pub(super) async fn commit_within_limits(&self, transaction: &Transaction) -> Outcome<Option<Epoch>> {
+        let (deadline, services) = (self.governor.limits().deadline_micros, &self.context.services);
+        let stop = |task: &mut std::task::Context| match self.canceller.0.poll(task) {
+            Poll::Pending => deadline.map_or(Poll::Pending, |at| self.alarm.poll(at, services, task)),
+            cancelled => cancelled,
+        };
+        match transaction.commit_unless(&stop, self.context.lock_wait()).await {
+            Err(transaction::Error::Interrupted) if !self.canceller.0.is_raised() => {
+                Err(types::stopped(Stop::TimedOut).into())
+            }
+            committed => Ok(committed?),
+        }
     }
 
     /// Gives `work` up if the client cancels it or it passes a limit, whether it is then waiting or computing.

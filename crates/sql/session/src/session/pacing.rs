@@ -50,7 +50,12 @@ impl Session {
     /// connection.
     pub(super) async fn conclude_at_pace(&mut self, done: Outcome<()>) -> Result<()> {
         let has_lost = done.as_ref().is_err_and(Failure::is_conflict);
+        let is_undone =
+            done.as_ref().is_err_and(|it| (it.is_conflict() || it.is_timeout()) && !it.is_deadlock());
         let done = self.conclude(done);
+        if !self.context.locks.are_none() {
+            Box::pin(self.settle_advisory_locks(is_undone)).await;
+        }
         if std::mem::take(&mut self.has_released_locks) {
             Box::pin(self.context.services.database.await_releases()).await;
         }

@@ -77,9 +77,7 @@ impl Session {
         self.history = history.filter(|_| !call.is_last && !is_rolled_back && !is_paused);
         match (&mut self.history, &self.open) {
             (Some(history), Some(open)) if !open.has_started_portals => {
-                if history.first_lock.is_none()
-                    && (open.transaction.has_asked_for_locks() || self.context.locks.in_use.get())
-                {
+                if history.first_lock.is_none() && open.transaction.has_asked_for_locks() {
                     history.first_lock = Some(start);
                 }
                 history.steps.push(Step {

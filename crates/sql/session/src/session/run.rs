@@ -44,6 +44,9 @@ impl Session {
         } else {
             context.services.host.now_micros()
         });
+        if !context.locks.are_none() {
+            self.show_advisory_locks();
+        }
         let done = async {
             if let Some(spill) = self.spill_due(false)
                 && !matches!(call.statement.syntax, Syntax::TransactionStmt(_))
@@ -69,6 +72,9 @@ impl Session {
             Ok(completion)
         };
         let done = done.await;
+        if !self.context.locks.are_none() {
+            Box::pin(self.end_advisory_statement(done.as_ref().err())).await;
+        }
         self.open.iter_mut().for_each(|open| open.is_snapshot_spent = true);
         match done {
             Ok(_) => sink.send_notices(&self.context),
@@ -124,6 +130,13 @@ impl Session {
         Ok((self.begin().transaction.clone(), program))
     }
 
+    /// For a statement with deltas, which fires no trigger for a row.
+    fn may_run_routines(&self, program: &Program) -> bool {
+        let catalog = self.context.catalog();
+        let mut triggers = program.row_uses.iter().flat_map(|(table, _)| &catalog.table(*table).triggers);
+        program.nesting.calls_volatile || triggers.any(|trigger| trigger.enabled && !trigger.for_each_row)
+    }
+
     /// The plan under the catalog that has been loaded.
     pub(super) fn program(&self, call: Call<'_>) -> Outcome<Rc<Program>> {
         let program = match call.prepared {
@@ -174,7 +187,8 @@ impl Session {
         if let Some(prepared) = call.prepared.filter(|prepared| prepared.columns.is_some()) {
             prepared.check_columns(program.columns.as_ref())?;
         }
-        if is_alone && program.without_deltas.is_some() && transaction.isolation() == Isolation::ReadCommitted
+        let may_pass = is_alone && program.without_deltas.is_some();
+        if may_pass && transaction.isolation() == Isolation::ReadCommitted && !self.may_run_routines(&program)
         {
             // With one statement the levels are alike, and a delta that is refused at commit is tried again unseen.
             transaction.set_isolation(Isolation::Snapshot);

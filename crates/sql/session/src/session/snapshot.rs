@@ -36,7 +36,10 @@ impl Session {
         open.is_snapshot_spent = true;
         if is_unused {
             self.rollback();
-        } else if !self.context.has_snapshot.get() && open.transaction.has_snapshot() {
+        } else if !self.context.has_snapshot.get()
+            && open.transaction.has_snapshot()
+            && !open.transaction.has_locks()
+        {
             open.transaction = Rc::new(self.context.services.database.begin(Isolation::Snapshot));
         }
     }
@@ -175,6 +178,12 @@ impl Session {
         let (context, open) = (&self.context, self.open.as_mut().expect("a transaction has been opened"));
         if !open.transaction.has_snapshot() {
             count_preparation(self.preparation.take(), &open.transaction, context);
+        } else {
+            if open.transaction.has_locks() {
+                // It has locked tables, and so could not be dropped with its provisional snapshot.
+                Box::pin(open.transaction.renew_first_snapshot()).await?;
+            }
+            open.transaction.advance_schema();
         }
         let catalog =
             context.own_view(context.services.catalog(&open.transaction, context.database).await?)?;

@@ -7,7 +7,6 @@ use executor::context::Context;
 use executor::ddl::Occasion;
 use executor::execute::{self, Execution};
 use executor::failure::{Failure, Outcome};
-use executor::table_locks::Mode;
 use executor::{copy, ddl, explain, settings};
 use parser::{Syntax, ast, literal_text, malformed, refuse, required, syntax_error, unpack};
 use planner::bind::Binder;
@@ -120,6 +119,7 @@ impl Session {
             Syntax::ConstraintsSetStmt(set) => self.set_constraints(set).await?,
             Syntax::CopyStmt(statement) => {
                 self.run_portals_ahead().await?;
+                self.load_catalog().await?;
                 if statement.is_from && self.context.locks_keys() {
                     self.edit_catalog(async |session, transaction| {
                         copy::lock_table(&session.context, transaction, statement).await
@@ -142,9 +142,21 @@ impl Session {
             Syntax::LockStmt(_) if let Err(error) = self.require_block_or_script("LOCK TABLE") => {
                 return Err(error.into());
             }
+            lock @ Syntax::LockStmt(_) => self.lock_tables(lock).await?,
             other => self.change_schema(other, is_alone).await?,
         };
         Ok(Completion { tag, rows: None })
+    }
+
+    /// It needs a snapshot for its catalog, but leaves the transaction's own to the first query.
+    async fn lock_tables(&mut self, statement: &Syntax) -> Outcome<&'static str> {
+        self.run_portals_ahead().await?;
+        let had_snapshot = self.context.has_snapshot.get();
+        let locked = self.edit_catalog(async |session, transaction| {
+            session.context.has_snapshot.set(had_snapshot);
+            ddl::run(&session.context, transaction, statement, Occasion::AmongOthers).await
+        });
+        Ok(locked.await?.0)
     }
 
     /// A lone rewrite that loses to a writer of its table is made again, beside the writers.
@@ -181,11 +193,7 @@ impl Session {
         let change = async |session: &Session, transaction: &Transaction| {
             ddl::run(&session.context, transaction, statement, occasion).await
         };
-        let only_looks = match statement {
-            Syntax::LockStmt(lock) => lock.mode == Mode::AccessShareLock as i32 || !self.context.locks_keys(),
-            other => matches!(other, Syntax::VacuumStmt(_)),
-        };
-        let (tag, unfinished) = if only_looks {
+        let (tag, unfinished) = if matches!(statement, Syntax::VacuumStmt(_)) {
             let transaction = self.preview_catalog().await?;
             change(self, &transaction).await?
         } else {

@@ -7,6 +7,7 @@ use parser::{Syntax, parse, syntax_error};
 use planner::bind::{Reference, Scope, Variable};
 use planner::expression::{Expr, Op};
 use planner::plan::{Node, OutputColumn, Program};
+use transaction::Isolation;
 use types::{Error, NO_MODIFIER, Result, Type, Value, code};
 
 use super::activation::{Activation, Typed, convert};
@@ -125,7 +126,7 @@ impl Activation<'_> {
     pub async fn run_sql(&self, sql: &Sql, wanted: Wanted) -> Outcome<Answer> {
         self.review_rights().await?;
         if !is_planned(&sql.syntax) {
-            return self.run_utility(&sql.syntax).await;
+            return self.afresh(self.run_utility(&sql.syntax)).await;
         }
         let plan = self.code.plan(sql, self.scope(), self.caller.context)?;
         self.run_program(&plan.program, &self.parameters_of(&plan), wanted).await
@@ -153,7 +154,7 @@ impl Activation<'_> {
                 let parameters: Vec<_> = plan.inputs.iter().map(|it| values[it.0.variable].clone()).collect();
                 self.run_program(&plan.program, &parameters, wanted).await?
             } else {
-                self.run_utility(&statement).await?
+                self.afresh(self.run_utility(&statement)).await?
             };
         }
         Ok(answer)
@@ -194,14 +195,26 @@ impl Activation<'_> {
             self.caller.transaction.expect_writes();
         }
         let plain = program.without_deltas.as_ref().map(|plain| (plain, self.caller.context.mark()));
-        match (self.execute(program, parameters, wanted).await, plain) {
+        match (self.afresh(self.execute(program, parameters, wanted)).await, plain) {
             // It has written nothing yet, since a statement with deltas calls nothing that writes before its end.
             (Err(Failure::CounterMatters), Some((plain, mark))) => {
                 self.caller.context.go_back_to(&mark);
-                Box::pin(self.execute(plain, parameters, wanted)).await
+                Box::pin(self.afresh(self.execute(plain, parameters, wanted))).await
             }
             (done, _) => done,
         }
+    }
+
+    /// Under READ COMMITTED, each statement of a volatile routine has a snapshot of its own.
+    async fn afresh(&self, statement: impl Future<Output = Outcome<Answer>>) -> Outcome<Answer> {
+        let transaction = self.caller.transaction;
+        let is_fresh = self.code.routine.is_volatile() && transaction.isolation() == Isolation::ReadCommitted;
+        let outer = if is_fresh { Some(Box::pin(transaction.begin_inner_statement()).await?) } else { None };
+        let done = Box::pin(statement).await;
+        if let Some(outer) = outer.filter(|_| !done.as_ref().is_err_and(Failure::is_rerun)) {
+            transaction.return_to(outer);
+        }
+        done
     }
 
     async fn execute(&self, program: &Program, parameters: &[Value], wanted: Wanted) -> Outcome<Answer> {
@@ -212,6 +225,9 @@ impl Activation<'_> {
         let mut execution = Execution::new(context, transaction, program, parameters);
         execution.caller =
             Some(Caller { execution: self.caller, is_volatile: self.code.routine.is_volatile() });
+        if let (Wanted::First(rows), "SELECT") = (wanted, program.tag) {
+            execution.expect_at_most(&program.plan, rows);
+        }
         let (mut cursor, mut memory) = (execution.start(), execution.reservation());
         let (mut rows, mut count) = (Vec::new(), 0);
         let fetched: Outcome<()> = async {

@@ -1,0 +1,84 @@
+//! What it takes to build a lock that outlasts its transaction out of the ordinary queues.
+//!
+//! Such a lock is a row, and is in no queue. To let the search for deadlocks pass through its holder all the same, the
+//! holder's transactions claim a key that names the holder, their *presence*, whenever they wait. Whoever waits for the
+//! lock queues for that key.
+
+use crate::locks::positions::Standing;
+use crate::locks::request::Inquiry;
+use crate::{Error, LockMode, Result, Transaction, Wait};
+use protocol::message::check::{Access, ClaimMode, Patience, Question, Refusal, Tenure};
+use protocol::row::Columns;
+use protocol::{Epoch, Key, Node};
+
+impl Transaction {
+    /// Waits as [`Self::lock`] does, and keeps the keys until the statement ends, unless it goes on to lock them.
+    pub async fn take_turn(&self, keys: &[Key], mode: LockMode, wait: Wait) -> Result<()> {
+        self.await_keys(keys, mode.claim_mode(), false, wait).await
+    }
+
+    /// Fails unless the turn at `key` has been the transaction's ever since it was taken.
+    pub async fn confirm_turn(&self, key: &Key) -> Result<()> {
+        let tenure = self.state().places.tenure_of(key).ok_or_else(|| Error::LockLost(key.clone()))?;
+        self.confirm_holdings(|topology| super::lost::gather([(key, tenure)], topology)).await
+    }
+
+    /// Unless the key is locked.
+    pub fn give_turn_back(&self, key: &Key) {
+        self.leave_place(key);
+    }
+
+    /// Keeps `key` from changing until the transaction ends, whatever became of it between the snapshot and now.
+    pub async fn freeze(&self, key: &Key, wait: Wait) -> Result<()> {
+        while !self.state().places.holds(key, ClaimMode::Share) {
+            if let Some(tenure) = self.claim(key, ClaimMode::Share, wait).await?.and_then(|news| news.turn) {
+                self.state().hold(key, ClaimMode::Share, tenure);
+            }
+        }
+        self.state().places.raise(key, Standing::Lock);
+        Ok(())
+    }
+
+    /// Fails with [`Error::Rerun`], having moved the snapshot to `to`, if any of the keys may have changed by then.
+    pub async fn catch_up_if_changed(&self, keys: &[Key], to: Epoch) -> Result<()> {
+        let from = self.snapshot().await?;
+        let give_up = self.database.now() + self.database.config().read_patience;
+        while from < to && !keys.is_empty() {
+            let topology = self.database.seated_topology().await?;
+            let reads = keys.iter().map(|key| (key.clone(), Access::reading(Columns::ALL))).collect();
+            let footprints = self.state().footprints_since(from, reads, &[], &topology);
+            match self.database.confirm_footprints(footprints, to).await {
+                Ok(()) => break,
+                Err(Refusal::Changed(_) | Refusal::TooOld) => {
+                    let rerun = self.restart_statement();
+                    return self.move_for_rerun(keys[0].clone(), to).await.and(Err(rerun));
+                }
+                Err(refusal) => self.pause_after(refusal, give_up).await?,
+            }
+        }
+        Ok(())
+    }
+
+    /// From now on it claims `presence` whenever it waits.
+    pub fn set_presence(&self, presence: Key) {
+        self.state().places.presence = Some(presence);
+    }
+
+    /// Returns at once, unless a transaction with this `presence` is waiting. Then it waits for that one's statement.
+    pub async fn wait_behind_presence(&self, presence: &Key, wait: Wait) -> Result<()> {
+        self.show_presence();
+        let waited = self.claim(presence, ClaimMode::Share, wait).await;
+        self.leave_place(presence);
+        waited.map(drop)
+    }
+
+    /// The claim needs no reply, since others queue behind it whether or not it has its turn. It goes with the statement.
+    pub(super) fn show_presence(&self) {
+        let Some(key) = self.state().places.presence.clone() else { return };
+        let Some(seat) = self.database.topology().checkers.get(&key).1 else { return };
+        let claim = self.enter_queues(seat.node, &[&key], ClaimMode::Exclusive);
+        self.state().hold(&key, ClaimMode::Exclusive, Tenure::default());
+        let question = Question::Claim { claim, wait: Patience::None, check: None };
+        Inquiry::default().ask(&self.database, seat.node, question);
+    }
+}

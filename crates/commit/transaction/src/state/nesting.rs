@@ -1,0 +1,59 @@
+//! READ COMMITTED within a routine: a snapshot for each of its statements, and then its caller's again.
+//!
+//! The caller may have more to read, so the snapshot goes back. Whatever is written keeps the snapshot at which it was
+//! made as its [base](super::read_committed), so the commit needs to know nothing of this.
+//!
+//! Invariant: the snapshot is behind an earlier one only until the client's statement ends.
+
+use super::State;
+use crate::read::holds::InUse;
+use crate::{Isolation, Result, Transaction};
+use protocol::{Epoch, Key};
+
+/// The snapshot of a statement while one of its routine's runs.
+pub struct Outer {
+    snapshot: Epoch,
+    locks_before_snapshot: u64,
+    _in_use: InUse,
+}
+
+impl State {
+    pub(super) fn go_on_to_newest_snapshot(&mut self) {
+        if let Some(newest) = self.statements.newest {
+            self.leave_snapshot_for(newest);
+        }
+    }
+}
+
+impl Transaction {
+    /// Takes a fresh snapshot. Unless the statement is to be run again, [`Self::return_to`] must follow.
+    pub async fn begin_inner_statement(&self) -> Result<Outer> {
+        assert_eq!(self.isolation(), Isolation::ReadCommitted, "only this level has several snapshots");
+        let snapshot = self.snapshot().await?;
+        let locks_before_snapshot = self.state().statements.locks_before_snapshot;
+        let outer = Outer { snapshot, locks_before_snapshot, _in_use: self.database.use_snapshot(snapshot) };
+        self.take_snapshot_for_statement().await?;
+        Ok(outer)
+    }
+
+    pub fn return_to(&self, outer: Outer) {
+        let state = &mut *self.state();
+        state.go_on_to_newest_snapshot();
+        let newest = state.snapshot.expect("the inner statement had one");
+        if newest > outer.snapshot {
+            state.leave_snapshot_for(newest);
+            state.move_snapshot(outer.snapshot);
+            state.statements.newest = Some(newest);
+            state.statements.locks_before_snapshot = outer.locks_before_snapshot;
+        }
+    }
+
+    /// A key that a routine has locked may have changed between its caller's snapshot and its own. To find it locked
+    /// would not tell the caller of that.
+    pub(crate) async fn catch_up_with_inner_locks(&self, keys: &[Key]) -> Result<()> {
+        let (snapshot, newest) = (self.snapshot().await?, self.state().statements.newest);
+        let is_doubtful = |key: &&Key| self.state().places.is_held_from_after(key, snapshot);
+        let doubtful: Vec<Key> = keys.iter().filter(is_doubtful).cloned().collect();
+        self.catch_up_if_changed(&doubtful, newest.unwrap_or(snapshot)).await
+    }
+}

@@ -1,0 +1,142 @@
+//! A session's advisory locks, which outlast its transactions.
+
+mod support;
+
+use futures_util::future::join;
+use support::World;
+use support::story::{tell, tell_at};
+
+const SETUP: &str =
+    "CREATE TABLE jobs (id serial PRIMARY KEY, note text); INSERT INTO jobs (note) VALUES ('')";
+const READ_COMMITTED: &str = "ALTER DATABASE ledgerline SET ledgerline.read_committed = 'postgresql'";
+
+#[test]
+fn a_lock_is_free_once_unlocked_and_is_taken_whatever_follows() {
+    tell(
+        SETUP,
+        "
+        a SELECT pg_advisory_lock(1), pg_advisory_lock(2)
+        a BEGIN; INSERT INTO jobs (note) VALUES ('a'); SELECT pg_advisory_unlock(1)
+        b SELECT pg_try_advisory_xact_lock(1)                       => t
+        a COMMIT                                                    => COMMIT
+        a DO $$ begin PERFORM pg_advisory_unlock(2), pg_advisory_lock(3); RAISE 'no'; END $$ => ERROR P0001
+        b SELECT pg_try_advisory_lock(2), pg_try_advisory_lock(3)   => t | f
+        a BEGIN; SELECT pg_advisory_lock(4); ROLLBACK
+        b SELECT pg_try_advisory_lock(4)                            => f",
+    );
+}
+
+#[test]
+fn a_session_never_waits_for_itself() {
+    tell(
+        SETUP,
+        "
+        a BEGIN; SELECT pg_advisory_xact_lock(1), pg_advisory_xact_lock_shared(2)
+        a SELECT pg_try_advisory_lock(1), pg_try_advisory_lock(2)   => t | t
+        a COMMIT                                                    => COMMIT
+        b SELECT 1 FROM pg_advisory_lock(1)                         => …
+        a BEGIN; SELECT pg_advisory_xact_lock(1), pg_advisory_lock(1)
+        a SELECT pg_advisory_unlock_all()
+        b …                                                         => …
+        a COMMIT                                                    => COMMIT
+        b …                                                         => 1",
+    );
+}
+
+#[test]
+fn sessions_and_transactions_wait_in_one_queue() {
+    tell(
+        SETUP,
+        "
+        a BEGIN; SELECT pg_advisory_xact_lock_shared(1)
+        b SELECT 1 FROM pg_advisory_lock(1)                 => …
+        c SELECT 1 FROM pg_advisory_xact_lock_shared(1)     => …
+        a COMMIT
+        b …                                                 => 1
+        c …                                                 => …
+        b SELECT pg_advisory_unlock(1)                      => t
+        c …                                                 => 1",
+    );
+}
+
+#[test]
+fn a_deadlock_through_a_sessions_lock_ends_one_side() {
+    let (one, two) = ("SELECT 1 FROM pg_advisory_lock(1)", "SELECT 1 FROM pg_advisory_lock(2)");
+    let row = "UPDATE jobs SET note = 'x'";
+    for (holds, wants) in [(two, two), (&format!("BEGIN; {row}"), row)] {
+        let mut world = World::new();
+        let (mut first, mut second) = (world.set_up(SETUP), world.connect());
+        world.ask(&mut first, one);
+        world.ask(&mut second, holds);
+        let ask = async |connection: &mut support::Connection, text| {
+            let answer = connection.ask(text).await;
+            connection.ask("ROLLBACK; SELECT pg_advisory_unlock_all()").await;
+            answer
+        };
+        let answers = world.cluster.block_on(join(ask(&mut first, wants), ask(&mut second, one)));
+        assert!((answers.0 == "ERROR 40P01") != (answers.1 == "ERROR 40P01"), "{answers:?}");
+    }
+}
+
+#[test]
+fn a_free_lock_is_taken_without_a_second_run() {
+    for setting in ["SELECT 1", READ_COMMITTED] {
+        tell(
+            &format!("{SETUP}; {setting}"),
+            "
+            a BEGIN; SELECT count(*) FROM jobs
+            b INSERT INTO jobs VALUES (9)
+            a SELECT pg_try_advisory_lock(nextval('jobs_id_seq')), lastval() < 5    => t | t
+            a ROLLBACK; BEGIN; SELECT pg_advisory_lock(7); INSERT INTO jobs VALUES (8)
+            a COMMIT                                                                => COMMIT",
+        );
+    }
+}
+
+#[test]
+fn an_imported_snapshot_may_be_older_than_a_lock() {
+    let mut world = World::new();
+    let (mut leader, mut worker) = (world.set_up(SETUP), world.connect());
+    world.ask(&mut leader, "BEGIN ISOLATION LEVEL REPEATABLE READ");
+    let snapshot = world.ask(&mut leader, "SELECT pg_export_snapshot()");
+    world.ask(&mut worker, "SELECT pg_advisory_lock(1)");
+    for work in ["SELECT 1", "INSERT INTO jobs VALUES (7)"] {
+        world.ask(&mut worker, "BEGIN ISOLATION LEVEL REPEATABLE READ");
+        world.ask(&mut worker, &format!("SET TRANSACTION SNAPSHOT '{snapshot}'; {work}"));
+        assert_eq!(world.ask(&mut worker, "COMMIT"), "COMMIT", "{work}");
+    }
+    assert_eq!(world.ask(&mut worker, "SELECT pg_advisory_unlock(1)"), "t");
+}
+
+#[test]
+fn nothing_commits_under_a_lock_that_has_lapsed() {
+    let write = "INSERT INTO jobs VALUES (7)";
+    for work in [
+        format!("{write}; SELECT pg_advisory_unlock(1)"),
+        format!("BEGIN; {write}; SELECT pg_advisory_unlock(1); COMMIT"),
+        format!("SELECT pg_advisory_lock(1); {write}"),
+        format!("{write}; DO 'BEGIN PERFORM pg_advisory_lock(1); EXCEPTION WHEN others THEN NULL; END'"),
+    ] {
+        let mut world = World::new();
+        let (mut holder, mut rival) = (world.set_up(SETUP), world.connect());
+        // Nobody renews its pulse.
+        world.ask(&mut holder, "SELECT pg_advisory_lock(1)");
+        world.ask(&mut rival, "SELECT pg_advisory_xact_lock(1)");
+        assert_eq!(world.ask(&mut holder, &work), "ERROR 55000", "{work}");
+        assert_eq!(world.ask(&mut holder, "SELECT pg_try_advisory_lock(1)"), "t", "after {work}");
+    }
+}
+
+#[test]
+fn a_wait_for_a_sessions_lock_heeds_its_timeout() {
+    tell_at(
+        "READ COMMITTED",
+        SETUP,
+        "
+        a SELECT pg_advisory_lock(1)
+        b SET lock_timeout = 200; SELECT pg_advisory_lock(1)    => ERROR 55P03
+        b BEGIN; SELECT pg_try_advisory_xact_lock_shared(1)
+        a SELECT pg_advisory_unlock(1)
+        c SELECT pg_try_advisory_lock(1)                        => t",
+    );
+}
