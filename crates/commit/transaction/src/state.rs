@@ -5,6 +5,7 @@
 //! after checkers confirm that. READ COMMITTED gives this up: see [`read_committed`].
 
 pub(crate) mod buffer;
+mod found_rows;
 mod long_holders;
 pub(crate) mod nesting;
 pub(crate) mod precision;

@@ -27,11 +27,18 @@ enum Users {
     RowLockers,
     Writers,
     Maintainers,
+    /// No mode keeps these out.
+    Movers,
 }
 
 fn key(table: Oid, users: Users, stripe: u8) -> Key {
     let bucket = stripe * (u8::MAX / STRIPES + 1);
     Key::new(bucket, TABLE_LOCKS, &[&table.to_be_bytes()[..], &[users as u8]].concat())
+}
+
+/// What is [touched](Transaction::note_move) when a row of `table` gets another primary key.
+pub(crate) fn marker_of_moves(table: Oid) -> Key {
+    key(table, Users::Movers, table as u8 % STRIPES)
 }
 
 /// The table whose lock `key` is a part of.

@@ -2,6 +2,7 @@
 
 mod support;
 
+use futures_util::future::{Either, join_all, select, select_all};
 use protocol::{CheckerSeat, RangeMap, Role};
 use simulator::{Disturbance, Effect};
 use std::time::Duration;
@@ -501,4 +502,71 @@ fn to_lock_a_table_takes_no_snapshot_and_keeps_the_table() {
             );
         }
     }
+}
+
+#[test]
+fn a_statement_that_has_waited_keeps_to_the_rows_that_it_found() {
+    let cases = [
+        ("UPDATE jobs SET note = 'a' WHERE id = 1; INSERT INTO jobs VALUES (3)", "DELETE 2"),
+        ("DELETE FROM jobs WHERE id = 1; INSERT INTO jobs VALUES (3)", "DELETE 1"),
+        ("UPDATE jobs SET id = 3 WHERE id = 1", "DELETE 2"),
+    ];
+    for (rival, answer) in cases {
+        at_read_committed(
+            "SELECT 1",
+            &format!(
+                "
+                a BEGIN; {rival}
+                b DELETE FROM jobs  => …
+                a COMMIT            => COMMIT
+                b …                 => {answer}"
+            ),
+        );
+    }
+}
+
+#[test]
+fn an_update_of_a_busy_queue_comes_to_an_end() {
+    for setting in ["SELECT 1", READ_COMMITTED] {
+        let mut world = World::new();
+        world.set_up(&format!("{SETUP}; {setting}"));
+        let (mut updater, mut workers) = (world.connect(), [(); 8].map(|()| world.connect()));
+        let work = workers.iter_mut().zip(10..).map(async |(worker, first)| {
+            for id in (first..10_000).step_by(8) {
+                worker.ask(&format!("INSERT INTO jobs VALUES ({id})")).await;
+                worker.ask(&format!("DELETE FROM jobs WHERE id = {id}")).await;
+            }
+        });
+        let update = async {
+            updater.wait(50).await;
+            updater.ask("BEGIN").await;
+            updater.ask("UPDATE jobs SET note = 'x'").await
+        };
+        let first = world.cluster.block_on(select(Box::pin(update), join_all(work)));
+        let is_fine = |answer: &str| {
+            answer.starts_with("UPDATE") || setting != READ_COMMITTED && answer == "ERROR 40001"
+        };
+        assert!(matches!(first, Either::Left((answer, _)) if is_fine(&answer)), "{setting}");
+    }
+}
+
+#[test]
+fn clients_that_retry_their_deadlocks_make_progress() {
+    let mut world = World::new();
+    world.set_up(&format!("{SETUP}; INSERT INTO jobs VALUES (3, 0, '')"));
+    let (timer, mut clients) = (world.connect(), [(); 3].map(|()| world.connect()));
+    let retry = clients.iter_mut().zip(1..).map(|(client, own)| {
+        Box::pin(async move {
+            for pause in [50].into_iter().chain(std::iter::repeat(0)) {
+                client.ask(&format!("BEGIN; SELECT FROM jobs WHERE id = {own} FOR UPDATE")).await;
+                client.wait(pause).await;
+                client.ask(&format!("UPDATE jobs SET n = {own}")).await;
+                if client.ask("COMMIT").await == "COMMIT" {
+                    return;
+                }
+            }
+        })
+    });
+    let first = world.cluster.block_on(select(select_all(retry), Box::pin(timer.wait(15_000))));
+    assert!(matches!(first, Either::Left(_)), "nobody has committed");
 }

@@ -41,22 +41,29 @@ impl Transaction {
 
     /// Fails with [`Error::Rerun`], having moved the snapshot to `to`, if any of the keys may have changed by then.
     pub async fn catch_up_if_changed(&self, keys: &[Key], to: Epoch) -> Result<()> {
-        let from = self.snapshot().await?;
+        if !self.may_have_changed(keys, self.snapshot().await?, to).await? {
+            return Ok(());
+        }
+        let rerun = self.restart_statement();
+        self.move_for_rerun(keys[0].clone(), to).await.and(Err(rerun))
+    }
+
+    /// False if the checkers know that none of the keys changed between the two epochs.
+    pub(crate) async fn may_have_changed(&self, keys: &[Key], from: Epoch, to: Epoch) -> Result<bool> {
         let give_up = self.database.now() + self.database.config().read_patience;
-        while from < to && !keys.is_empty() {
+        if from >= to || keys.is_empty() {
+            return Ok(false);
+        }
+        loop {
             let topology = self.database.seated_topology().await?;
             let reads = keys.iter().map(|key| (key.clone(), Access::reading(Columns::ALL))).collect();
             let footprints = self.state().footprints_since(from, reads, &[], &topology);
             match self.database.confirm_footprints(footprints, to).await {
-                Ok(()) => break,
-                Err(Refusal::Changed(_) | Refusal::TooOld) => {
-                    let rerun = self.restart_statement();
-                    return self.move_for_rerun(keys[0].clone(), to).await.and(Err(rerun));
-                }
+                Ok(()) => return Ok(false),
+                Err(Refusal::Changed(_) | Refusal::TooOld) => return Ok(true),
                 Err(refusal) => self.pause_after(refusal, give_up).await?,
             }
         }
-        Ok(())
     }
 
     /// From now on it claims `presence` whenever it waits.

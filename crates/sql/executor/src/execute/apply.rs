@@ -202,6 +202,9 @@ pub async fn write(
             let (before, after) = (entry(old)?, entry(new)?);
             if index == 0 {
                 row_keys = [&before, &after].map(|entry| entry.as_ref().map(|entry| entry.key.clone()));
+                if locks_keys && matches!(&row_keys, [Some(old), Some(new)] if old != new) {
+                    transaction.note_move(&table_locks::marker_of_moves(layout.table.oid));
+                }
             }
             // A row with a new primary key may have slipped past the scan that fills the index.
             let moves = before != after || !definition.ready && row_keys[0] != row_keys[1];

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use catalog::{Column, Event, corrupt};
 use futures_util::future::LocalBoxFuture;
 use planner::expression::{Comparison, Expr, Op};
-use planner::plan::{Action, Counter, Layout, LockScope, OnConflict, Plan, Update, Write};
+use planner::plan::{Action, Counter, KeyValues, Layout, LockScope, Node, OnConflict, Plan, Update, Write};
 use protocol::row::{self, Cell, Columns};
 use protocol::{HashSet, Key};
 use transaction::{Addition, Isolation, LockMode, existence_key};
@@ -17,6 +17,7 @@ use super::memory::Spool;
 use super::trigger::Operation;
 use super::{Execution, pace};
 use crate::failure::{Failure, Outcome};
+use crate::table_locks;
 
 /// Keeps sums of counters and their bounds far from overflow.
 const LARGEST_MANTISSA: i128 = 10i128.pow(36);
@@ -104,9 +105,15 @@ impl Execution<'_> {
         let (mut cursor, mut rows, mut keys) = (self.open(input), self.spool(&input.live), Vec::new());
         // A join may find a row twice, and two parts of a statement may. It is changed once.
         let may_repeat = !input.inputs.is_empty() || !self.program.ctes.is_empty();
-        let mut memory = self.reservation();
+        let (mut memory, keeps_to_rows) = (self.reservation(), self.keeps_to_its_rows(input));
         while cursor.next().await? {
             let key = layout.row_key(&self.frame.borrow()[write.first..], &mut scratch);
+            if keeps_to_rows && self.transaction.is_newcomer(&key) {
+                let marker = table_locks::marker_of_moves(layout.table.oid);
+                if !Box::pin(self.transaction.takes_newcomer(&key, marker)).await? {
+                    continue;
+                }
+            }
             if !may_repeat || self.changed.borrow_mut().insert(key.clone()) {
                 keys.push(key);
                 rows.push()?;
@@ -129,7 +136,30 @@ impl Execution<'_> {
                 return Err(Failure::TooManyRows);
             }
         }
-        self.change_found(write, operation.as_ref(), update, &rows, keys).await
+        let snapshot = self.transaction.working_snapshot().await?;
+        let is_read_committed = self.transaction.isolation() == Isolation::ReadCommitted;
+        let found = (keeps_to_rows && (is_read_committed || keys.len() > 1)).then(|| keys.clone());
+        let changed = self.change_found(write, operation.as_ref(), update, &rows, keys).await;
+        if let Some(found) = found.filter(|_| changed.as_ref().is_err_and(Failure::is_rerun)) {
+            self.transaction.note_found_rows(found, snapshot);
+        }
+        changed
+    }
+
+    /// Whether a second run of the statement may leave out the rows that the first did not find. Not so if other rows
+    /// decide which it is about, since those are read afresh.
+    fn keeps_to_its_rows(&self, input: &Plan) -> bool {
+        let Node::Scan(scan) = &input.node else { return false };
+        let bounds = scan.access.ranges.iter().flat_map(|bounds| {
+            let prefix = bounds.prefix.iter().filter_map(|values| match values {
+                KeyValues::One(value) | KeyValues::Any(value) => Some(value),
+                KeyValues::Null => None,
+            });
+            prefix.chain(bounds.limits.iter().map(|limit| &limit.1)).chain(&bounds.pattern)
+        });
+        let is_alone = self.caller.is_none() && self.program.ctes.is_empty();
+        let is_plain = |condition: &Expr| !condition.waits() && !condition.is_volatile();
+        is_alone && !self.program.nesting.changes_row_by_row && scan.filter.iter().chain(bounds).all(is_plain)
     }
 
     /// Locks and changes `rows`, which have these `keys`.
