@@ -4,7 +4,6 @@ docs/sql.md admits it ("Deadlocks between sessions' locks are not detected"). A 
 crates/sql/executor/src/services/advisory.rs, `acquire`, so the wait is in no checker's chain of waits.
 Fix: have a waiter follow who waits for whom, as pg_blocking_pids can, and end one side with 40P01.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 from concurrent.futures import FIRST_COMPLETED, wait
 

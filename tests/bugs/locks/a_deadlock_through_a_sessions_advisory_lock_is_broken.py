@@ -5,7 +5,6 @@ Cause: `acquire` (crates/sql/executor/src/services/advisory.rs) waits for a sess
 no wait-for chain passes through it.
 Fix: put the waiter in the holder's chain, for example by having the holder's transactions claim a key that names their session.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 from rig import *
 from _sessions import *

@@ -4,7 +4,6 @@ Cause: `acquire` (crates/sql/executor/src/services/advisory.rs) polls for a sess
 key's queue. So it is served only if it happens to find the queue empty. docs/isolation.md says that queues are in the order of arrival.
 Fix: queue for the key, and write the lock's row when the turn comes.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 from rig import *
 from _sessions import *

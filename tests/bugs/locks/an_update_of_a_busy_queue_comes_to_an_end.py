@@ -7,7 +7,6 @@ Both levels are affected.
 Fix: after a few runs, keep newcomers out with a lock on the range or the table, or keep to the first run's rows.
 It is a race, which one UPDATE has won after 27 s. So five are made, and each gets 10 s.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long, judges a time, depends on a race.
 from rig import *
 from _sessions import *

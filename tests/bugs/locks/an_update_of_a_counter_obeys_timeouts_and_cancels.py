@@ -5,7 +5,6 @@ Cause: a delta takes no lock at its statement. It meets the holder in the commit
 (crates/commit/transaction/src/commit.rs) wait with `Wait::Forever`, and `Session::commit` is never interruptible and defers termination.
 Fix: between attempts nothing is in doubt, so let those two waits heed `lock_timeout`, the statement's limits and a cancel.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 from rig import *
 from _sessions import *

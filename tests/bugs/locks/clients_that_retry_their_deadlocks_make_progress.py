@@ -6,7 +6,6 @@ crates/commit/transaction/src/locks/waiting.rs). `Transaction::lock` (locks.rs) 
 same one twice running. With two rows to win it alternates between them, and each victim's retry takes its row again.
 Fix: stop giving way once a row has been lost twice in the statement, in any order, so that the cycle's youngest is the one to give up.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long, depends on a race.
 from rig import *
 

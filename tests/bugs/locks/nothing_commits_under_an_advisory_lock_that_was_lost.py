@@ -5,7 +5,6 @@ Cause: `Locks::fence` (crates/sql/executor/src/services/advisory.rs) checks only
 unlocked in a transaction is held until that ends. And `Locks::take` takes a lost lock again without a word, though its count says that it is held.
 Fix: fence every lock that was held at any time in the transaction, and fail a `take` that finds a counted lock not to be its own.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 from rig import *
 

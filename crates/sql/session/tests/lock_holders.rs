@@ -343,7 +343,10 @@ fn at_read_committed(setup: &str, story: &str) {
 fn a_row_is_locked_only_when_it_is_fetched() {
     let routine = "CREATE FUNCTION next_job() RETURNS int LANGUAGE plpgsql AS $$ DECLARE job int; BEGIN
         SELECT id INTO job FROM jobs ORDER BY id FOR UPDATE SKIP LOCKED; RETURN job; END $$";
-    for take in ["SELECT next_job()", &format!("SELECT id FROM ({FREE}) free LIMIT 1")] {
+    let with = format!("WITH free AS ({FREE}) SELECT id FROM free LIMIT 1");
+    let endless = "WITH RECURSIVE tried (id) AS (SELECT 1 UNION ALL SELECT id + 1 FROM tried)";
+    let advisory = format!("{endless} SELECT id FROM tried WHERE pg_try_advisory_xact_lock(id) LIMIT 1");
+    for take in ["SELECT next_job()", &format!("SELECT id FROM ({FREE}) free LIMIT 1"), &with, &advisory] {
         tell(
             &format!("{SETUP}; {routine}"),
             &format!(

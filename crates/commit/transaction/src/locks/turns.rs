@@ -8,7 +8,6 @@ use crate::locks::positions::Standing;
 use crate::locks::request::Inquiry;
 use crate::{Error, LockMode, Result, Transaction, Wait};
 use protocol::message::check::{Access, ClaimMode, Patience, Question, Refusal, Tenure};
-use protocol::row::Columns;
 use protocol::{Epoch, Key, Node};
 
 impl Transaction {
@@ -48,7 +47,7 @@ impl Transaction {
         self.move_for_rerun(keys[0].clone(), to).await.and(Err(rerun))
     }
 
-    /// False if the checkers know that none of the keys changed between the two epochs.
+    /// False if the checkers know that nobody wrote or touched any of the keys between the two epochs.
     pub(crate) async fn may_have_changed(&self, keys: &[Key], from: Epoch, to: Epoch) -> Result<bool> {
         let give_up = self.database.now() + self.database.config().read_patience;
         if from >= to || keys.is_empty() {
@@ -56,7 +55,7 @@ impl Transaction {
         }
         loop {
             let topology = self.database.seated_topology().await?;
-            let reads = keys.iter().map(|key| (key.clone(), Access::reading(Columns::ALL))).collect();
+            let reads = keys.iter().map(|key| (key.clone(), Access::EXCLUSIVE)).collect();
             let footprints = self.state().footprints_since(from, reads, &[], &topology);
             match self.database.confirm_footprints(footprints, to).await {
                 Ok(()) => return Ok(false),

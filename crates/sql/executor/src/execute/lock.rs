@@ -28,6 +28,9 @@ impl Execution<'_> {
             }
             Node::Project(_) | Node::With { .. } => rows,
             Node::Limit(_) | Node::Filter(_) | Node::Join(_) | Node::Append(_) => 1,
+            &Node::CteScan { cte, .. } if self.is_read_in_part(cte) => {
+                return self.expect_at_most(&self.program.ctes[cte].plan, rows);
+            }
             _ => return,
         };
         plan.inputs.iter().for_each(|input| self.expect_at_most(input, rows));

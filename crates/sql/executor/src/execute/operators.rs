@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use catalog::system::SystemTable;
 use planner::expression::{Expr, Op, Slot};
-use planner::plan::{Limit, Plan, SetCall, Union};
+use planner::plan::{Limit, Node, Plan, SetCall, Union};
 use protocol::{HashMap, HashSet};
 use types::{Error, Kind, Value, code};
 
@@ -111,7 +111,40 @@ impl Execution<'_> {
         Ok(rows)
     }
 
+    /// Whether a WITH query has one reader, which is opened once and has a LIMIT above it.
+    pub(super) fn is_read_in_part(&self, cte: usize) -> bool {
+        self.leads_to(&self.program.plan, cte, false)
+    }
+
+    fn leads_to(&self, plan: &Plan, wanted: usize, is_limited: bool) -> bool {
+        governor::work(1);
+        let inputs = match plan.node {
+            Node::CteScan { cte, .. } => {
+                let body = &self.program.ctes[cte];
+                let leads_on = || cte == wanted || self.leads_to(&body.plan, wanted, true);
+                return is_limited && body.references == 1 && !body.writes && leads_on();
+            }
+            Node::Project(_) | Node::Filter(_) | Node::With { .. } | Node::Limit(_) | Node::Append(_) => {
+                &plan.inputs[..]
+            }
+            Node::Join(_) => &plan.inputs[..1],
+            _ => return false,
+        };
+        let is_limited = is_limited || matches!(plan.node, Node::Limit(_));
+        inputs.iter().any(|input| self.leads_to(input, wanted, is_limited))
+    }
+
     pub(super) async fn cte_scan(&self, cte: usize, slots: &[Slot]) -> Outcome<()> {
+        if self.is_read_in_part(cte) {
+            // It makes only the rows that are asked for, which matters if it locks, has effects or has no end.
+            let body = &self.program.ctes[cte];
+            let (mut cursor, mut row) = (self.open(&body.plan), Vec::new());
+            while cursor.next().await? {
+                self.evaluate_all(&body.outputs, &mut row).await?;
+                self.emit_row(slots, &row).await;
+            }
+            return Ok(());
+        }
         for row in self.cte_rows(cte).await?.iter() {
             self.emit_row(slots, row).await;
         }
