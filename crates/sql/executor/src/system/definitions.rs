@@ -115,8 +115,22 @@ impl Sight<'_> {
     /// The default of a column or a parameter.
     pub(super) fn value_definition(&self, sql: &Sql, ty: Type, subject: Subject) -> String {
         let text = self.print(sql, subject);
-        match parse_expression(&text).ok().and_then(|node| node.node) {
-            Some(Syntax::AConst(ast::AConst { val: Some(ast::a_const::Val::Sval(_)), .. })) => {
+        let mut parsed = parse_expression(&text).ok().and_then(|node| node.node);
+        // A restored dump has the cast that is added here, and must be dumped as the same text again.
+        let is_own_type = |written: &ast::TypeName| {
+            let declared = Binder::new(self.context, &self.catalog).declared_column("", written);
+            written.typmods.is_empty() && declared.is_ok_and(|it| it.ty == ty && it.domain.is_none())
+        };
+        if let Some(Syntax::TypeCast(cast)) = &parsed
+            && cast.type_name.as_ref().is_some_and(is_own_type)
+            && let Some(Syntax::AConst(string @ ast::AConst { val: Some(ast::a_const::Val::Sval(_)), .. })) =
+                cast.arg.as_ref().and_then(|arg| arg.node.as_ref())
+        {
+            parsed = Some(Syntax::AConst(string.clone()));
+        }
+        match parsed {
+            Some(Syntax::AConst(ast::AConst { val: Some(ast::a_const::Val::Sval(string)), .. })) => {
+                let text = types::quote_literal(&string.sval);
                 let is_number = ty.category() == Category::Number && !text.contains(char::is_alphabetic);
                 if is_number { text.replace('\'', "") } else { format!("{text}::{}", self.name_for_cast(ty)) }
             }

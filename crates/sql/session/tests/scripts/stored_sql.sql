@@ -305,3 +305,11 @@ RESET timezone;
 TABLE current_spans;
 --> first:date
 --> 2020-01-02
+-- A default is shown alike with and without the cast that a dump gives it.
+CREATE TABLE shown (a varchar(9) DEFAULT 'x', b varchar(9) DEFAULT 'x'::character varying, c timestamp DEFAULT '2020-01-01'::timestamp);
+--> CREATE TABLE
+SELECT column_name::text, column_default::text FROM information_schema.columns WHERE table_name = 'shown';
+--> column_name:text | column_default:text
+--> a | 'x'::character varying
+--> b | 'x'::character varying
+--> c | '2020-01-01 00:00:00'::timestamp without time zone
