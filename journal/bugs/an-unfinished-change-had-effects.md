@@ -12,7 +12,7 @@ An online change commits its index or constraint first, so that writers uphold i
 
 ## Fix
 
-A write that would set off the action of a foreign key that is still tentative fails as a conflict, and nobody else may validate that key.
+A write that would set off the action of a foreign key that is still tentative fails as a conflict, and so does a `TRUNCATE` that would cascade through it. Nobody else may validate that key.
 `IF NOT EXISTS` waits for the end of the build, or fails with 40001 in a block. A spell of validation has a lease, and ends with it.
 
 ## Tests

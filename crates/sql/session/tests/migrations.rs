@@ -117,6 +117,7 @@ fn a_foreign_key_that_fails_to_be_added_has_changed_no_row() {
     for (action, deed) in [
         ("ON DELETE CASCADE", "DELETE FROM fans WHERE id = 1"),
         ("ON UPDATE SET NULL", "UPDATE fans SET id = 3 WHERE id = 1"),
+        ("", "TRUNCATE fans CASCADE"),
     ] {
         at_every_moment(
             &format!("{SHOP}; INSERT INTO orders VALUES (2, 99)"),
@@ -380,5 +381,22 @@ fn two_who_make_the_same_index_if_it_is_not_there_both_get_it() {
         };
         let answers = world.cluster.block_on(join(first.ask(create), later));
         assert_eq!(answers, ("CREATE INDEX".into(), "CREATE INDEX".into()));
+    }
+}
+
+#[test]
+fn a_check_is_not_called_valid_over_rows_that_were_rewritten_after_its_scan() {
+    for (change, using) in [("ADD CHECK (cents > 0)", "-cents"), ("ALTER cents SET NOT NULL", "NULL")] {
+        at_every_moment(
+            SHOP,
+            &format!("ALTER TABLE orders {change}"),
+            |world, other| {
+                let rewrite = format!("ALTER TABLE orders ALTER cents TYPE int USING {using}");
+                world.ask(other, &format!("SET lock_timeout = 100; {rewrite}"));
+            },
+            |world, other, answer| {
+                assert!(answer.starts_with("ERROR") || world.ask(other, "SELECT cents FROM orders") == "100");
+            },
+        );
     }
 }

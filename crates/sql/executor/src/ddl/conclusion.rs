@@ -7,7 +7,7 @@ use catalog::{Catalog, Object, Oid, Table, Validity};
 use transaction::Transaction;
 
 use super::drop::remove_part;
-use super::task::{Task, given_up, mark_done, own_catalog, stop_validating};
+use super::task::{Premise, Task, given_up, mark_done, own_catalog, stop_validating};
 use super::{Editor, rewrite};
 use crate::context::Context;
 use crate::failure::{Failure, Outcome};
@@ -23,13 +23,17 @@ enum Found {
 
 impl Task {
     /// Puts to use what [`Self::run_online`] has finished, or removes what it could not.
-    pub async fn conclude(&self, context: &Context, mut done: Outcome<()>) -> Outcome<()> {
-        let Some(part) = self.part() else { return done };
+    pub async fn conclude(&self, context: &Context, scanned: Outcome<Premise>) -> Outcome<()> {
+        let part = self.part().expect("only a part is built online");
         let (services, mut is_in_doubt) = (&context.services, false);
-        if done.is_ok() {
-            let apply = async |transaction: &Transaction| self.apply(context, transaction, part).await;
-            done = services.patiently_noting_doubt(apply, &mut is_in_doubt).await;
-        }
+        let mut done = match scanned {
+            Ok(premise) => {
+                let apply =
+                    async |transaction: &Transaction| self.apply(context, transaction, part, premise).await;
+                services.patiently_noting_doubt(apply, &mut is_in_doubt).await
+            }
+            Err(failure) => Err(failure),
+        };
         if done.is_err() {
             let withdraw = async |transaction: &Transaction| {
                 self.withdraw(context, transaction, part, is_in_doubt).await
@@ -61,7 +65,13 @@ impl Task {
         }
     }
 
-    async fn apply(&self, context: &Context, transaction: &Transaction, part: Oid) -> Outcome<()> {
+    async fn apply(
+        &self,
+        context: &Context,
+        transaction: &Transaction,
+        part: Oid,
+        premise: Premise,
+    ) -> Outcome<()> {
         let catalog = own_catalog(context, transaction).await?;
         context.state.borrow_mut().catalog = catalog.clone();
         // An earlier try may have committed unbeknown to us.
@@ -73,8 +83,8 @@ impl Task {
             return rewrite::finish(&mut editor, part, statement, |after| self.is_applied(after, part)).await;
         }
         let Some(Object::Table(table)) = catalog.get(self.table()) else { return Ok(()) };
-        // It may have been removed since the last batch, and writers have then not upheld it.
-        if !self.is_upheld(&catalog) {
+        // Since the last batch it may have been removed, so that writers have not upheld it, or the rows rewritten.
+        if !self.still_holds(premise, &catalog) {
             return Err(given_up().into());
         }
         let mut table = Table::clone(table);

@@ -414,9 +414,11 @@ impl Editor<'_> {
         tables.retain(|&table| listed.insert(table));
         let unlisted = |tables: &[Oid]| {
             let mut children = tables.iter().flat_map(|&table| self.catalog.references_to(table));
-            children.find(|(child, _)| !tables.contains(&child.oid)).map(|(child, _)| child.clone())
+            children
+                .find(|(child, _)| !tables.contains(&child.oid))
+                .map(|(child, key)| (child.clone(), key.clone()))
         };
-        while let Some(child) = unlisted(&tables) {
+        while let Some((child, key)) = unlisted(&tables) {
             if truncate.behavior() != ast::DropBehavior::DropCascade {
                 let error = Error::new(
                     code::FEATURE_NOT_SUPPORTED,
@@ -426,6 +428,10 @@ impl Editor<'_> {
                     "Truncate table \"{}\" at the same time, or use TRUNCATE ... CASCADE.",
                     child.name
                 )));
+            }
+            // The rows would not come back if the key then failed to be added.
+            if key.is_tentative() {
+                return Err(super::task::unfinished(&key.name));
             }
             tables.push(child.oid);
         }

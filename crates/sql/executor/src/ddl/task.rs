@@ -96,7 +96,7 @@ pub(super) fn stop_validating(table: &mut Table, is_meant: impl Fn(&ForeignKey) 
 
 /// What the finished batches of an online task rely on. If it changes, the scan starts over.
 #[derive(Clone, Copy, PartialEq)]
-struct Premise {
+pub struct Premise {
     /// A rewrite of the table gives the rows new storage, and perhaps new keys.
     storage: Oid,
     /// Of a foreign key. Between two spells of validation, a row may have moved unchecked.
@@ -220,7 +220,7 @@ impl Task {
 
     /// After the change has committed, a transaction for each batch. These need not require the rows
     /// to stay unchanged: a writer checks its own rows, and deletes the entry that it makes wrong.
-    pub async fn run_online(&self, context: &Context) -> Outcome<()> {
+    pub async fn run_online(&self, context: &Context) -> Outcome<Premise> {
         let _shown = self.show(context, true);
         loop {
             let first = self.commit_batch(context, None, &mut 0).await?;
@@ -233,7 +233,7 @@ impl Task {
             let turn = Mutex::default();
             let scans = parts.map(|part| self.scan_part(context, part, &turn));
             if !try_join_all(scans).await?.contains(&false) {
-                return Ok(());
+                return Ok(first.premise);
             }
         }
     }
@@ -325,6 +325,15 @@ impl Task {
     /// Whether writers still do their part of this task.
     pub(super) fn is_upheld(&self, catalog: &Catalog) -> bool {
         self.premise(catalog).is_some()
+    }
+
+    /// Whether what a finished scan has found under `then` is still true of the table in `catalog`.
+    pub(super) fn still_holds(&self, then: Premise, catalog: &Catalog) -> bool {
+        // A rewrite fills every index and validates the keys that it changes, but passes over a check that is unfinished.
+        let outlasts_rewrite = matches!(self, Task::Fill { .. }) || then.validity.is_some();
+        self.premise(catalog).is_some_and(|now| {
+            now.validity == then.validity && (outlasts_rewrite || now.storage == then.storage)
+        })
     }
 
     /// `None` if writers no longer do their part of this task.
