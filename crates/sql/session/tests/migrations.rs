@@ -117,7 +117,7 @@ fn a_foreign_key_that_fails_to_be_added_has_changed_no_row() {
     for (action, deed) in [
         ("ON DELETE CASCADE", "DELETE FROM fans WHERE id = 1"),
         ("ON UPDATE SET NULL", "UPDATE fans SET id = 3 WHERE id = 1"),
-        ("", "TRUNCATE fans CASCADE"),
+        ("", "SET lock_timeout = 100; TRUNCATE fans CASCADE"),
     ] {
         at_every_moment(
             &format!("{SHOP}; INSERT INTO orders VALUES (2, 99)"),
@@ -399,4 +399,25 @@ fn a_check_is_not_called_valid_over_rows_that_were_rewritten_after_its_scan() {
             },
         );
     }
+}
+
+#[test]
+fn nobody_waits_long_for_an_index_whose_builder_is_gone() {
+    let create = "CREATE INDEX IF NOT EXISTS by_fan ON orders (fan)";
+    let mut answers = std::collections::BTreeSet::new();
+    for steps in 0.. {
+        let mut world = World::new();
+        let (mut builder, mut other) = (world.set_up(SHOP), world.connect());
+        let moment = pin!(world.cluster.clock().sleep(Duration::from_micros(700) * steps));
+        if let Either::Left(_) = world.cluster.block_on(select(Box::pin(builder.ask(create)), moment)) {
+            break;
+        }
+        drop(builder);
+        let patience = pin!(world.cluster.clock().sleep(Duration::from_secs(20)));
+        match world.cluster.block_on(select(Box::pin(other.ask(create)), patience)) {
+            Either::Left((answer, _)) => answers.insert(answer),
+            Either::Right(_) => panic!("it still waits, after {steps} steps"),
+        };
+    }
+    assert_eq!(Vec::from_iter(answers), ["CREATE INDEX", "ERROR 40001"]);
 }

@@ -12,13 +12,16 @@ use planner::bind::{check_distinct, collation_named, column_name, nulls_first};
 use planner::plan::Slots;
 use types::{Cast, Coercion, Error, Result, code};
 
-use super::task::{Task, own_catalog};
+use super::task::{Task, own_catalog, unfinished};
 use super::text::draft;
 use super::{Editor, check_storage_options};
 use crate::context::Context;
 use crate::failure::Outcome;
+use crate::services::leases;
+use crate::survey::{Answer, Question};
 
 const LOOK_AT_BUILD_EVERY: Duration = Duration::from_millis(100);
+const WAIT_FOR_ABANDONED_BUILD: Duration = Duration::from_secs(2);
 
 fn places(table: &Table, names: &[ast::Node]) -> Result<Vec<usize>> {
     strings(names)?.into_iter().map(|name| table.place_of(name)).collect()
@@ -28,21 +31,31 @@ fn names<'a>(table: &'a Table, places: impl IntoIterator<Item = &'a usize>) -> V
     places.into_iter().map(|&place| table.columns[place].name.as_str()).collect()
 }
 
-fn is_being_built(catalog: &Catalog, schema: Oid, name: &str) -> bool {
-    let is_it = |index: &Index| index.name == name && !index.ready;
-    matches!(catalog.named(schema, name), Some(Object::Table(table)) if table.indexes.iter().any(is_it))
+/// The oid of the index with this name, if it is not finished.
+fn unfinished_index(catalog: &Catalog, schema: Oid, name: &str) -> Option<Oid> {
+    let Object::Table(table) = catalog.named(schema, name)? else { return None };
+    table.indexes.iter().find(|index| index.name == name && !index.ready).map(|index| index.oid)
 }
 
 /// Waits, before its transaction has taken anything, for the end of a build of the index that `create` is about.
+/// It fails soon if no gateway says that it is building the index, whose lease may then last for minutes.
 pub async fn await_namesake(context: &Context, create: &ast::IndexStmt) -> Outcome<()> {
-    let table = Name::of(required(&create.relation)?);
+    let (table, services) = (Name::of(required(&create.relation)?), &context.services);
+    let mut last_sign_of_life = services.database.now();
     loop {
-        let catalog = context.services.aside(async |errand| own_catalog(context, errand).await).await?;
+        let catalog = services.aside(async |errand| own_catalog(context, errand).await).await?;
         let schema = catalog.find(table, &context.search_path()).map(|table| table.identity().1);
-        if !schema.is_some_and(|schema| is_being_built(&catalog, schema, &create.idxname)) {
+        let Some(index) = schema.and_then(|schema| unfinished_index(&catalog, schema, &create.idxname))
+        else {
             return Ok(());
+        };
+        let survey = services.host.survey(&Question::Lease(leases::key_of(index))).await;
+        if survey.answers.iter().any(|answer| matches!(answer, Answer::Lease { is_held: true })) {
+            last_sign_of_life = services.database.now();
+        } else if services.database.now() - last_sign_of_life > WAIT_FOR_ABANDONED_BUILD {
+            return Err(unfinished(&create.idxname).into());
         }
-        context.services.database.sleep(LOOK_AT_BUILD_EVERY).await;
+        services.database.sleep(LOOK_AT_BUILD_EVERY).await;
     }
 }
 
@@ -98,7 +111,7 @@ impl Editor<'_> {
     /// build needs, so it cannot wait here. A statement that stands alone is made again, after [`await_namesake`].
     pub(super) fn require_namesake_finished(&self, create: &ast::IndexStmt) -> Outcome<()> {
         let schema = self.own_table(required(&create.relation)?)?.schema;
-        if is_being_built(&self.catalog, schema, &create.idxname) {
+        if unfinished_index(&self.catalog, schema, &create.idxname).is_some() {
             return Err(transaction::Error::SchemaChanged.into());
         }
         Ok(())

@@ -75,7 +75,7 @@ pub(super) fn given_up() -> Error {
     Error::new(code::SERIALIZATION_FAILURE, message)
 }
 
-/// For a statement that would rely on a constraint which another has yet to finish.
+/// For a statement that would rely on an index or a constraint which another has yet to finish.
 pub(super) fn unfinished(name: &str) -> Error {
     Error::new(code::SERIALIZATION_FAILURE, format!("another session has not finished adding \"{name}\""))
 }
