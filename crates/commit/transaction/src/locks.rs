@@ -76,7 +76,11 @@ impl Transaction {
     /// As [`Self::lock`], where the turn only spares somebody a failure at commit. The commit does not ask whether it
     /// has lasted. To lock the same keys afterwards costs nothing.
     pub async fn hint(&self, keys: &[Key], mode: LockMode, wait: Wait) -> Result<()> {
-        self.await_keys(keys, mode.claim_mode(), mode == LockMode::Write, wait).await?;
+        match self.await_keys(keys, mode.claim_mode(), mode == LockMode::Write, wait).await {
+            // The checker may be full of those who wait for a transaction that cannot end before this one has.
+            Err(Error::Unavailable("a checker")) => return Ok(()),
+            awaited => awaited?,
+        }
         keys.iter().for_each(|key| self.note_locked(key, mode, Standing::Hint));
         Ok(())
     }

@@ -421,3 +421,21 @@ fn nobody_waits_long_for_an_index_whose_builder_is_gone() {
     }
     assert_eq!(Vec::from_iter(answers), ["CREATE INDEX", "ERROR 40001"]);
 }
+
+#[test]
+fn a_holder_gets_its_oids_and_numbers_although_its_waiters_fill_the_checker() {
+    let mut world =
+        World::on(simulator::Cluster::start_adjusted(|settings| settings.checker.max_pending = 2));
+    world.set_up(&format!("{SHOP}; INSERT INTO fans SELECT generate_series(3, 20)"));
+    let mut holder = world.set_up("BEGIN; SELECT FROM fans FOR UPDATE");
+    let mut waiters: Vec<_> = (1..=20).map(|id| (id, world.connect())).collect();
+    let waiting = waiters
+        .iter_mut()
+        .map(async |(id, waiter)| waiter.ask(&format!("SELECT FROM fans WHERE id = {id} FOR UPDATE")).await);
+    let creating = async {
+        holder.wait(100).await;
+        holder.ask("CREATE TABLE more (id serial); INSERT INTO more DEFAULT VALUES; ROLLBACK").await
+    };
+    let answer = world.cluster.block_on(join(creating, futures_util::future::join_all(waiting))).0;
+    assert_eq!(answer, "CREATE TABLE; INSERT 0 1; ROLLBACK");
+}
