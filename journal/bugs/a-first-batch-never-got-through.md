@@ -14,7 +14,6 @@ The first is too. So is a batch of any other build, once it has lost three times
 
 ## Tests
 
-- `a_rewrite_gets_past_a_writer_of_its_first_rows`, in crates/sql/session/tests/loads.rs
 - tests/bugs/schema/a_rewrite_beside_writers_gets_past_its_first_batch.py
 
 ## Attempts to break it

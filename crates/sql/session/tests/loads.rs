@@ -781,21 +781,3 @@ fn an_update_whose_new_rows_are_too_large_rewrites_its_table() {
     assert!(count_keys(&mut world) >= before + 20, "the rows are staged");
     check(&mut world, &mut loader, &[("COMMIT", "COMMIT"), ("SELECT sum(length(body)) FROM w", "40000")]);
 }
-
-#[test]
-fn a_rewrite_gets_past_a_writer_of_its_first_rows() {
-    let (mut world, mut alterer, mut writer) = start_with_twins("PRIMARY KEY");
-    let has_ended = std::cell::Cell::new(false);
-    let altering = async {
-        let answer = alterer.ask("ALTER TABLE w ALTER n TYPE text").await;
-        has_ended.set(true);
-        answer
-    };
-    let writing = async {
-        for id in (1..=1000).take_while(|_| !has_ended.get()) {
-            writer.ask(&format!("UPDATE w SET n = n WHERE id = {id}")).await;
-        }
-        has_ended.get()
-    };
-    assert_eq!(world.cluster.block_on(join(altering, writing)), ("ALTER TABLE".into(), true));
-}
