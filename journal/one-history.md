@@ -54,6 +54,12 @@ search compares. Greetings, logs, stores and each node's directory carry the who
 One marked machine beside a running cluster therefore founds nothing, and joins. A cluster's first journals are *founding* until they have been seen to work, so
 their machines may come late.
 
+## What testing showed
+
+8,000 fresh storms of one group with twins passed, and 4,000 without. The simulator replaces a machine that hangs and wakes it beside a laggard. It caught a replaced
+replica that is believed at seed 22, one that vouches for a snapshot at seed 758, and a witness that is not compared at seed 1. It has no `init` and no supervisor, so
+foundings and directories are tested only on real processes.
+
 ## What is left
 
 - After an override that lost commits, storage is stopped only on a machine that has the silent replica of the sequencer, and only once that has heard from a peer.
