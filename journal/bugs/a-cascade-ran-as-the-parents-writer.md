@@ -20,7 +20,8 @@ It runs under `Context::act_as_owner_of` the child. Its errors still show a row 
 
 ## Attempts to break it
 
-None yet.
+A second engineer, who did not write the fix, tried it after an import, where [the owner had become the superuser](a-cascade-gave-an-
+imported-trigger-more-rights.md). That is fixed.
 
 ## Cost
 

@@ -20,7 +20,8 @@ stored.
 
 ## Attempts to break it
 
-None yet.
+A second engineer, who did not write the fix, tried the schema's objects in new checks, defaults and views, and as `regclass`. Several were
+allowed: see [the fix](usage-was-asked-for-at-the-wrong-time.md).
 
 ## Cost
 

@@ -19,7 +19,9 @@ name may now stand in one FROM, where the bare name is ambiguous.
 
 ## Attempts to break it
 
-None yet.
+A second engineer, who did not write the fix, tried two tables of one name in joins, subqueries, views, upserts, grouping and `RETURNING`,
+beside aliases, WITH queries and variables. No answer was wrong. A `MERGE` of the two, and a check that gives its own table a wrong schema,
+are run although PostgreSQL rejects them.
 
 ## Cost
 

@@ -20,7 +20,8 @@ change, as with such a function in the ON of an outer join or a MERGE, the state
 
 ## Attempts to break it
 
-None yet.
+A second engineer, who did not write the fix, tried such a function in subqueries, views, WITH queries, `USING`, `MERGE` and the ON of outer
+joins. The answers were PostgreSQL's, but for one that depends on its plan. A function that leaves the table alone was never refused.
 
 ## Cost
 

@@ -20,7 +20,8 @@ Nothing recorded that the session's role was only borrowed.
 
 ## Attempts to break it
 
-None yet.
+A second engineer, who did not write the fix, tried `SET` clauses for the role, `set_config`, errors and handlers within such a function,
+the caller's temporary objects, and cursors and prepared statements across `SET ROLE`. All agreed with PostgreSQL or were refused.
 
 ## Cost
 

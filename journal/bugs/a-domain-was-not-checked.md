@@ -20,7 +20,9 @@ functions that return one of their inputs keep its domain, and a column of `USIN
 
 ## Attempts to break it
 
-None yet.
+A second engineer, who did not write the fix, tried arrays of rows, sets from JSON, fields of variables, loops, results of functions and
+triggers. Only a variable without an initial value escaped a `NOT NULL`, and now does not. The cached test [ignored `EXECUTE`](a-domains-
+function-was-open-to-all.md).
 
 ## Cost
 

@@ -18,7 +18,8 @@ A change of owner moved only the ownership.
 
 ## Attempts to break it
 
-None yet.
+A second engineer, who did not write the fix, tried every statement of `scripts/compare-rights` as a former owner of tables, views,
+sequences and routines. It held.
 
 ## Cost
 

@@ -21,7 +21,8 @@ superuser ask both the snapshot and the present.
 
 ## Attempts to break it
 
-None yet.
+A second engineer, who did not write the fix, tried plans that were made before the `REVOKE` or by another role, which held. [A
+stream](a-stream-outlived-its-right.md) and [a domain's check](a-domains-function-was-open-to-all.md) did not, and are fixed.
 
 ## Cost
 

@@ -20,7 +20,8 @@ enforced, at each level of a cascade. They fire for all of a statement's rows fi
 
 ## Attempts to break it
 
-None yet.
+A second engineer, who did not write the fix, tried a trigger that counts the children of several deleted parents. It still differs, as
+`a_trigger_and_a_cascade_take_turns_row_by_row.py` shows.
 
 ## Cost
 

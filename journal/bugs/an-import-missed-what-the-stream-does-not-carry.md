@@ -18,7 +18,9 @@ In `tests/bugs/import`: `cut_over_notices_a_table_that_was_replaced.py`, `a_new_
 
 ## Attempts to break it
 
-None yet.
+A second engineer, who did not write the fix, tried `--no-compare` after a function had been replaced for a while, which [went wrong](no-
+compare-trusted-generated-columns.md) and is fixed. A renamed table shows old rows until the cut-over: see
+`a_table_that_is_set_aside_shows_no_old_rows.py`.
 
 ## Cost
 

@@ -18,7 +18,9 @@ In `tests/bugs/import`: `an_import_gives_nobody_the_superusers_rights.py`, `an_i
 
 ## Attempts to break it
 
-None yet.
+A second engineer, who did not write the fix, tried a stranger's functions in checks, indexes, domains and generated columns. None can run a
+query, but [a check could change settings](a-check-hijacked-the-importer.md), and [a cascade ran a trigger](a-cascade-gave-an-imported-
+trigger-more-rights.md) as the superuser. Both are fixed.
 
 ## Cost
 

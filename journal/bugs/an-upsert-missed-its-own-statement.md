@@ -18,7 +18,10 @@ It also takes in the rows that the statement's other parts have gathered for the
 
 ## Attempts to break it
 
-None yet.
+A second engineer, who did not write the fix, tried it beside a function that reads the table, and so has the other part's rows written
+early. The upsert then forgot them, and changed a row twice. It now goes through those too, with cases in
+`crates/sql/session/tests/scripts/volatile.sql`. A row that the function itself has inserted may still be updated, where PostgreSQL fails
+with 21000.
 
 ## Cost
 

@@ -19,7 +19,8 @@ As in PostgreSQL, it is waived only for the default of an identity column.
 
 ## Attempts to break it
 
-None yet.
+A second engineer, who did not write the fix, tried `nextval` with the table's oid as a second argument, `LIKE … INCLUDING ALL`, a sequence
+that is owned by another's column, and another session's temporary sequence by its oid. It held.
 
 ## Cost
 

@@ -18,7 +18,8 @@ In `tests/bugs/import`: `a_failed_comparison_is_never_called_finished.py`, `a_cu
 
 ## Attempts to break it
 
-None yet.
+A second engineer, who did not write the fix, tried a kill while the cut-over was called off. `--abandon` then opened the source, but
+[`--cut-over` did not](a-cut-over-that-was-called-off-left-both-sides-closed.md). That is fixed.
 
 ## Cost
 

@@ -29,7 +29,9 @@ conditions.
 
 ## Attempts to break it
 
-None yet.
+A second engineer, who did not write the fix, tried `scripts/compare-rights`, which runs some 280 statements as seven kinds of role,
+directly and within routines and triggers, here and on PostgreSQL. No role gained another's rights. A backup of 0.3 kept its owners while
+its objects were altered, dropped, given away and copied by `TEMPLATE`, and across a restart.
 
 ## Cost
 

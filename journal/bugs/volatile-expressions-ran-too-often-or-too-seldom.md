@@ -19,7 +19,8 @@ read a slot that changes with each row. A subquery keeps its answer for the row 
 does not use. A WITH query that uses no outer column counts as fixed. Equal volatile outputs are told apart, and written values are computed
 in PostgreSQL's order.
 
-Two cases are refused: a volatile argument of an aggregate with grouping sets, and ordering rows by a volatile column other than the last.
+Volatile rows under grouping sets are made once, and kept in memory. Ordering two rows is refused if a column before the last is volatile in
+both, or is volatile and has a collation.
 
 ## Tests
 
@@ -28,7 +29,10 @@ reproductions in `tests/bugs/queries`, such as `a_subquery_that_sets_several_col
 
 ## Attempts to break it
 
-None yet.
+A second engineer, who did not write the fix, tried some ninety more positions. An `ORDER BY` that repeated a volatile aggregate or window
+function computed it again, and so sorted by other values than it showed. The two refusals took away queries that had worked, such as a
+`ROLLUP` of any function that is not marked stable. All three are fixed, with cases in `crates/sql/session/tests/scripts/volatile.sql`,
+which only their author has tried.
 
 ## Cost
 

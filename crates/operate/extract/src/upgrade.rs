@@ -121,6 +121,10 @@ impl BindContext for Schema {
         Ok(())
     }
 
+    fn require_unnamed(&self, _: &Catalog, _: Privileges, _: Oid) -> types::Result<()> {
+        Ok(())
+    }
+
     fn statistics(&self, _: &Layout) -> Option<Rc<Statistics>> {
         None
     }

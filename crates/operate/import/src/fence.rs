@@ -79,6 +79,14 @@ pub async fn close(source: &mut Connection, name: &str, tables: &[&Table]) -> Re
     Ok(sql::value(source, marker).await?.parse()?)
 }
 
+/// Only its owner can close a table, which the user need not be if it is not carried.
+pub async fn can_close(source: &mut Connection, table: &Table) -> Result<bool> {
+    let oids = sql::list(table.partition_oids.iter().chain([&table.oid]).map(u32::to_string));
+    let is_own =
+        format!("(SELECT bool_and(pg_has_role(relowner, 'USAGE')) FROM pg_class WHERE oid IN ({oids}))");
+    sql::is_true(source, &is_own).await
+}
+
 /// Whether all that [`close`] has made for `tables` is still there.
 pub async fn is_closed(source: &mut Connection, tables: &[&Table]) -> Result<bool> {
     let parts = tables.iter().flat_map(|table| table.partitions.iter().chain([&table.name]));

@@ -2,6 +2,7 @@
 //!
 //! Nothing here knows what the target supports. Each statement is tried there, in a transaction that is rolled back.
 
+pub mod cascades;
 pub mod routines;
 
 use std::collections::BTreeMap;
@@ -12,6 +13,7 @@ use pg_query::NodeEnum;
 use pg_query::protobuf::{AlterTableStmt, AlterTableType, ConstrType};
 use xxhash_rust::xxh3::xxh3_64;
 
+use self::cascades::Owners;
 use self::routines::Guarded;
 use crate::source::Table;
 use crate::sql::{identifier, qualified};
@@ -90,7 +92,7 @@ pub async fn dump(
     tables: &[Table],
     snapshot: Option<&str>,
 ) -> Result<Vec<Statement>> {
-    let guarded = routines::guarded(source).await?;
+    let (guarded, owners) = (routines::guarded(source).await?, cascades::owners(source).await?);
     // Its own `SET`s are not carried over, so it must write its constants as the importer's sessions read them.
     let options = SETTINGS.map(|(name, value)| format!("-c {name}={}", value.replace(' ', "\\ "))).join(" ");
     let mut pg_dump = tokio::process::Command::new("pg_dump");
@@ -116,10 +118,10 @@ pub async fn dump(
         .await
         .context("running pg_dump, which must be installed and no older than the source")?;
     ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr).trim());
-    translate(&String::from_utf8(output.stdout)?, &guarded)
+    translate(&String::from_utf8(output.stdout)?, &guarded, &owners)
 }
 
-fn translate(dump: &str, guarded: &[Guarded]) -> Result<Vec<Statement>> {
+fn translate(dump: &str, guarded: &[Guarded], owners: &Owners) -> Result<Vec<Statement>> {
     // These two are for psql.
     let is_sql = |line: &&str| !line.starts_with("\\restrict ") && !line.starts_with("\\unrestrict ");
     let dump: String = dump.split_inclusive('\n').filter(is_sql).collect();
@@ -139,7 +141,7 @@ fn translate(dump: &str, guarded: &[Guarded]) -> Result<Vec<Statement>> {
                 let text = NodeEnum::CreateStmt(create).deparse(Default::default())?;
                 vec![Statement::new(Stage::BeforeCopy, text)]
             }
-            NodeEnum::AlterTableStmt(alter) => translate_alteration(&alter, text),
+            NodeEnum::AlterTableStmt(alter) => translate_alteration(&alter, text, owners),
             NodeEnum::CreateFunctionStmt(create) => match guarded.iter().find(|it| it.is_created_by(text)) {
                 Some(routine) => {
                     vec![Statement::new(Stage::BeforeCopy, format!("{text}; {}", routine.statements()))]
@@ -165,7 +167,7 @@ fn translate(dump: &str, guarded: &[Guarded]) -> Result<Vec<Statement>> {
 }
 
 /// `pg_dump` makes one change with each statement.
-fn translate_alteration(alter: &AlterTableStmt, text: &str) -> Vec<Statement> {
+fn translate_alteration(alter: &AlterTableStmt, text: &str, owners: &Owners) -> Vec<Statement> {
     use AlterTableType::*;
     let one = |stage| vec![Statement::new(stage, text)];
     let (Some(table), Some(NodeEnum::AlterTableCmd(command))) =
@@ -178,15 +180,19 @@ fn translate_alteration(alter: &AlterTableStmt, text: &str) -> Vec<Statement> {
         (AtSetStatistics | AtSetStorage | AtSetOptions | AtClusterOn | AtReplicaIdentity, _) => Vec::new(),
         (AtEnableAlwaysTrig, _) if command.name == fence::TRIGGER => Vec::new(),
         (AtEnableTrig | AtDisableTrig | AtEnableAlwaysTrig | AtEnableReplicaTrig, _) => one(Stage::AtSwitch),
-        (_, Some(NodeEnum::Constraint(constraint))) if constraint.skip_validation => one(Stage::AtSwitch),
         (_, Some(NodeEnum::Constraint(constraint))) if constraint.contype() == ConstrType::ConstrForeign => {
             let (table, name) =
                 (qualified(&table.schemaname, &table.relname), identifier(&constraint.conname));
-            let key = Statement::new(Stage::AtSwitch, format!("{text} NOT VALID"));
+            let change_of_owner = cascades::change_of_owner(owners, &table);
+            if constraint.skip_validation {
+                return vec![Statement::new(Stage::AtSwitch, format!("{text}{change_of_owner}"))];
+            }
+            let key = Statement::new(Stage::AtSwitch, format!("{text} NOT VALID{change_of_owner}"));
             let text = format!("ALTER TABLE {table} VALIDATE CONSTRAINT {name}");
             let validation = Statement { stage: Stage::Afterwards, text, validates: Some(key.text.clone()) };
             vec![key, validation]
         }
+        (_, Some(NodeEnum::Constraint(constraint))) if constraint.skip_validation => one(Stage::AtSwitch),
         _ => one(Stage::BeforeCopy),
     }
 }

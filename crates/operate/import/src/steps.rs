@@ -53,6 +53,7 @@ impl<'a> Import<'a> {
             && !self.memory.has_asked.get()
         {
             if state.phase != Phase::Live && !request.is_some_and(|request| request.is_open()) {
+                self.await_calling_off(&state).await?;
                 self.ask_for_cut_over(&state).await?;
             }
             self.memory.has_asked.set(true);
@@ -209,8 +210,12 @@ impl<'a> Import<'a> {
             if exists { &mut carried } else { &mut skipped }.push(table);
         }
         let obstacles = source::obstacles(source, &carried, arguments.follow).await?;
-        let remarks =
-            [source::remarks(source, target).await?, schema::routines::remarks(source).await?].concat();
+        let remarks = [
+            source::remarks(source, target).await?,
+            schema::routines::remarks(source).await?,
+            schema::cascades::remarks(source).await?,
+        ]
+        .concat();
         report(&carried, &remarks, &refused, &obstacles);
         ensure!(obstacles.is_empty(), "the source is not ready, and nothing has been changed");
         ensure!(

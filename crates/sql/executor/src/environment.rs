@@ -53,7 +53,7 @@ impl Environment for Context {
     }
 
     fn check_domain(&self, domain: Oid, value: &Value) -> Result<()> {
-        planner::bind::Binder::new(self, &self.catalog()).unrestricted().check_domain(domain, value)
+        planner::bind::Binder::new(self, &self.catalog()).check_domain(domain, value)
     }
 
     fn object_name(&self, ty: Type, oid: u32) -> Option<String> {
@@ -84,6 +84,10 @@ impl BindContext for Context {
 
     fn require(&self, catalog: &Catalog, role: Oid, wanted: Privileges, object: Oid) -> Result<()> {
         Context::require(self, catalog, role, wanted, object)
+    }
+
+    fn require_unnamed(&self, catalog: &Catalog, wanted: Privileges, object: Oid) -> Result<()> {
+        Context::require_unnamed(self, catalog, wanted, object)
     }
 
     fn statistics(&self, layout: &Layout) -> Option<Rc<Statistics>> {

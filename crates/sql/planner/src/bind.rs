@@ -76,6 +76,9 @@ pub trait BindContext: Environment {
     /// Fails unless `role` has these privileges on an object of `catalog`, and has not lost them since.
     fn require(&self, catalog: &Catalog, role: Oid, wanted: Privileges, object: Oid) -> Result<()>;
 
+    /// Likewise for the session's role, but without USAGE on the schema, since the object has not been named.
+    fn require_unnamed(&self, catalog: &Catalog, wanted: Privileges, object: Oid) -> Result<()>;
+
     /// What is known of a table, if it has been sampled. A plan lists what it was told among its assumptions.
     fn statistics(&self, layout: &Layout) -> Option<Rc<Statistics>>;
 }
@@ -365,13 +368,20 @@ impl<'a> Binder<'a> {
         self.stored_depth > 0 || self.within.is_some()
     }
 
-    /// Naming a type takes USAGE on its schema. Stored text was named by whoever wrote it.
+    /// Naming an object takes USAGE on its schema. Stored text was named by whoever wrote its draft.
+    fn require_nameable(&self, object: Oid) -> Result<()> {
+        if self.is_noting() {
+            self.context.require(self.catalog, self.context.role(), Privileges::NONE, object)
+        } else if self.is_in_stored_text() {
+            Ok(())
+        } else {
+            self.require(Privileges::NONE, object)
+        }
+    }
+
     fn find_type(&self, name: parser::Name) -> Result<Option<&'a catalog::Object>> {
         let found = self.catalog.find(name, &self.search_path);
-        found
-            .filter(|_| !self.is_in_stored_text())
-            .map(|it| self.require(Privileges::NONE, it.oid()))
-            .transpose()?;
+        found.iter().try_for_each(|it| self.require_nameable(it.oid()))?;
         Ok(found)
     }
 

@@ -335,7 +335,7 @@ pub struct AggregateCall {
     pub slot: Slot,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Window {
     pub partition: Vec<Slot>,
     pub order: Vec<SortKey>,
@@ -346,7 +346,7 @@ pub struct Window {
     pub slot: Slot,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Frame {
     pub unit: FrameUnit,
     pub start: FrameEdge,
@@ -364,7 +364,7 @@ pub enum FrameUnit {
     Groups,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub enum FrameEdge {
     Unbounded,
     Current,
@@ -375,7 +375,7 @@ pub enum FrameEdge {
     },
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub enum WindowFunction {
     RowNumber,
     Rank,

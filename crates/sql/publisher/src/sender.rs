@@ -133,6 +133,9 @@ impl<'a> Sender<'a> {
         let Context { services, database, .. } = self.context;
         let present = async || services.catalog(&services.database.begin_errand(), *database).await;
         let present = self.persist(present).await?;
+        // Roles are part of the catalog, so nothing is sent that was committed after the right was lost.
+        self.context.require_standing_in(&present)?;
+        self.context.require_replication(&present, "go on streaming")?;
         Ok(self.output.adopt(&self.context.catalog(), &present)?)
     }
 

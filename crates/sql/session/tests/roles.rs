@@ -449,6 +449,39 @@ fn a_schema_that_may_not_be_used_hides_nothing_and_lends_no_type() {
 }
 
 #[test]
+fn naming_takes_usage_of_the_schema_and_using_takes_only_the_privilege() {
+    check("
+        manager: CREATE TYPE office.mood AS ENUM ('busy'); CREATE SEQUENCE office.ids => CREATE TYPE; CREATE SEQUENCE
+        manager: CREATE FUNCTION office.same(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1' => CREATE FUNCTION
+        root:    CREATE TABLE days (id int DEFAULT office.same(nextval('office.ids')::int) CHECK (office.same(id) > 0)) => CREATE TABLE
+        root:    GRANT ALL ON days, office.ids TO clerk                 => GRANT
+        clerk:   INSERT INTO days DEFAULT VALUES RETURNING id           => 1
+        clerk:   SELECT nextval('office.ids')                           => denied
+        clerk:   SELECT nextval('office.' || 'ids')                     => denied
+        clerk:   SELECT to_regclass('office.ids')                       => denied
+        clerk:   CREATE TEMP TABLE mine (mood text CHECK (mood::office.mood IS NULL)) => denied
+        clerk:   CREATE TEMP TABLE mine (id int DEFAULT office.same(1)) => denied
+        clerk:   CREATE TEMP TABLE mine (id int DEFAULT nextval('office.ids')) => denied
+        clerk:   DROP TABLE IF EXISTS office.none                       => denied
+    ");
+}
+
+#[test]
+fn a_domains_functions_are_asked_for_whichever_way_a_value_enters_it() {
+    check("
+        root:  CREATE FUNCTION vet(int) RETURNS bool IMMUTABLE LANGUAGE sql AS 'SELECT $1 > 0' => CREATE FUNCTION
+        root:  REVOKE ALL ON FUNCTION vet FROM PUBLIC                   => REVOKE
+        root:  CREATE DOMAIN vetted AS int CHECK (vet(VALUE)); CREATE TABLE cards (n vetted) => CREATE DOMAIN; CREATE TABLE
+        clerk: CREATE TEMP TABLE mine (n int); INSERT INTO mine VALUES (1) => CREATE TABLE; INSERT 0 1
+        root:  SELECT ('(1)'::cards).n                                  => 1
+        clerk: SELECT ('(1)'::cards).n                                  => denied
+        clerk: DO 'DECLARE n cards.n%TYPE := 1; BEGIN END'              => denied
+        clerk: DO 'DECLARE n cards.n%TYPE; BEGIN END'                   => denied
+        clerk: ALTER TABLE mine ALTER n TYPE vetted                     => denied
+    ");
+}
+
+#[test]
 fn the_first_password_does_not_come_back() {
     for removal in ["NULL", "''"] {
         let mut world = World::new();

@@ -127,7 +127,11 @@ impl Import<'_> {
             // The request may have come with other tables.
             let state = State::reload(&mut self.target).await?;
             let (stopped_at, tables) = (Instant::now(), source::tables(&mut self.source).await?);
-            let end = fence::close(&mut self.source, &state.name, &state.carried(&tables)).await?;
+            let mut closed = state.carried(&tables);
+            for table in tables.iter().filter(|table| state.skipped_tables.contains(&table.name)) {
+                closed.extend(fence::can_close(&mut self.source, table).await?.then_some(table));
+            }
+            let end = fence::close(&mut self.source, &state.name, &closed).await?;
             while follower.applied() < end {
                 follower.apply_next(&mut self.target).await?;
             }
@@ -220,7 +224,8 @@ impl Import<'_> {
             carried.is_set_aside || carried.fingerprint != table.fingerprint
         };
         let mut chosen = state.carried(&tables);
-        chosen.retain(|table| compares_all || is_changed(table));
+        // Nor does the stream carry generated columns, whose functions may have been others for a while.
+        chosen.retain(|table| compares_all || is_changed(table) || !table.generated_columns.is_empty());
         let mut differences = self.compare(state, &chosen, &snapshot).await?;
         let verdict =
             format!("{} of {} tables were compared, and are the same", chosen.len(), state.tables.len());
@@ -271,6 +276,17 @@ impl Import<'_> {
             }
             _ => Ok(()),
         }
+    }
+
+    /// Before a new request, which may be refused. The importer that was opening the source again may have been killed.
+    pub(super) async fn await_calling_off(&mut self, state: &State) -> Result<()> {
+        while state::request(&mut self.target).await?.is_some_and(|it| it.step == Step::CallingOff) {
+            match source::try_lock(&mut self.source).await? {
+                true => self.finish_calling_off(state).await?,
+                false => tokio::time::sleep(POLL).await,
+            }
+        }
+        Ok(())
     }
 
     pub(super) async fn finish_calling_off(&mut self, state: &State) -> Result<()> {

@@ -349,7 +349,7 @@ impl Catalog {
         grants.fold(Privileges::NONE, BitOr::bitor)
     }
 
-    /// Using an object also takes USAGE on its schema.
+    /// Using an object by its name also takes USAGE on its schema.
     pub fn require(&self, role: Oid, wanted: Privileges, oid: Oid) -> Result<()> {
         self.require_under(self, role, wanted, oid)
     }
@@ -361,6 +361,18 @@ impl Catalog {
             return self.require_under(roles, role, Privileges::TEMPORARY, self.database);
         }
         self.require_under(roles, role, Privileges::USAGE, object.identity().1)?;
+        self.require_unnamed_under(roles, role, wanted, oid)
+    }
+
+    /// For an object that is reached by its oid, as from stored SQL. Only naming it takes USAGE on its schema.
+    pub fn require_unnamed_under(
+        &self,
+        roles: &Catalog,
+        role: Oid,
+        wanted: Privileges,
+        oid: Oid,
+    ) -> Result<()> {
+        let Some(object) = self.get(oid) else { return Ok(()) };
         let held = roles.privileges(role, oid).contains(wanted);
         held.then_some(()).ok_or_else(|| denied(format!("permission denied for {}", object.description())))
     }

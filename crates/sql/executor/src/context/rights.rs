@@ -106,21 +106,25 @@ impl Context {
     /// Fails if the session could no longer become who it is: its role has been dropped, or it has lost the right by
     /// which it took on another.
     pub fn require_standing(&self) -> Result<()> {
+        self.require_standing_in(&self.catalog())
+    }
+
+    /// Likewise, by the roles of `catalog`.
+    pub fn require_standing_in(&self, catalog: &Catalog) -> Result<()> {
         let (login, Identity { session, current, is_borrowed }) = (self.login, self.settings().identity);
         if [login, session, current] == [FOUNDER; 3] {
             return Ok(());
         }
-        let catalog = self.catalog();
         // The newest catalog knows nothing of a role that this transaction has made.
         let exist = [session, current].iter().all(|&role| catalog.role(role).is_some());
-        if !exist || !self.is_true(&catalog, |roles| roles.role(login).is_some()) {
+        if !exist || !self.is_true(catalog, |roles| roles.role(login).is_some()) {
             return Err(denied("this session's role has been dropped, or is newer than its snapshot"));
         }
         let may_be = |roles: &Catalog| {
             (session == login || roles.is_superuser(login))
                 && (current == session || is_borrowed || roles.acts_as(session, current))
         };
-        if !self.is_true(&catalog, may_be) {
+        if !self.is_true(catalog, may_be) {
             let error = denied("this session may no longer act as the role that it has taken on");
             return Err(error.with_hint("Use RESET SESSION AUTHORIZATION."));
         }
@@ -170,6 +174,17 @@ impl Context {
             // The newest catalog knows nothing of what this transaction has made itself.
             Some(Reduction { at_snapshot, newest }) => {
                 at_snapshot.require_under(newest, role, wanted, object)
+            }
+            None => Ok(()),
+        }
+    }
+
+    /// As [`Self::require`] for the session's role, and for an object that it has not named.
+    pub fn require_unnamed(&self, catalog: &Catalog, wanted: Privileges, object: Oid) -> Result<()> {
+        catalog.require_unnamed_under(catalog, self.role(), wanted, object)?;
+        match &*self.rights.reduced.borrow() {
+            Some(Reduction { at_snapshot, newest }) => {
+                at_snapshot.require_unnamed_under(newest, self.role(), wanted, object)
             }
             None => Ok(()),
         }

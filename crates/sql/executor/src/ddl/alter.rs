@@ -352,6 +352,7 @@ impl Editor<'_> {
             alteration.recomputed.push(place);
         }
         alteration.values.insert(place, value);
+        domain.into_iter().try_for_each(|domain| self.binder().require_routines_of_domain(domain))?;
         if old.is_identity() {
             self.retype_sequences(table, place)?;
         }

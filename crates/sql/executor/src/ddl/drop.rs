@@ -63,6 +63,8 @@ impl Editor<'_> {
     pub(super) fn object(&self, kind: ast::ObjectType, name: Name) -> Result<Option<Object>> {
         use ast::ObjectType::*;
         let found = if kind == ObjectSchema { self.catalog.named(0, name.name) } else { self.find(name) };
+        let schema = name.schema.and_then(|schema| self.catalog.schema_oid(schema).ok());
+        schema.into_iter().try_for_each(|schema| self.require(catalog::Privileges::USAGE, schema))?;
         found.iter().try_for_each(|found| self.require_own(found.oid()))?;
         let is_index = found.is_some_and(|found| found.identity().2 != name.name);
         match (kind, found) {

@@ -47,6 +47,7 @@ impl Editor<'_> {
         let schema = self.schema_for_relation(&relation)?;
         let oid = match self.catalog.named(schema, &relation.relname) {
             Some(Object::View(old)) if create.replace => {
+                self.require_own(old.oid)?;
                 let kept = old.columns.iter().zip(&view.columns).filter(|(old, new)| {
                     old.name == new.name
                         && (old.ty, old.modifier, old.collation) == (new.ty, new.modifier, new.collation)

@@ -154,7 +154,15 @@ impl Editor<'_> {
                 "restart" => restart = Some(number()?),
                 "owned_by" => sequence.owner = self.owner(&object_name(required(&option.arg)?)?)?,
                 "sequence_name" => {
-                    sequence.name = Name::from_parts(&object_name(required(&option.arg)?)?)?.name.into()
+                    let name = Name::from_parts(&object_name(required(&option.arg)?)?)?;
+                    let is_elsewhere = name
+                        .schema
+                        .is_some_and(|it| self.catalog.schema_oid(it).ok() != Some(sequence.schema));
+                    parser::refuse([(
+                        is_elsewhere,
+                        "an identity's sequence in another schema than its table",
+                    )])?;
+                    sequence.name = name.name.into()
                 }
                 "generated" => {}
                 other => return Err(Error::unsupported(format_args!("the sequence option {other}"))),

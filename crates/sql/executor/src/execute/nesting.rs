@@ -36,7 +36,8 @@ pub(super) struct Caller<'a> {
 pub(super) struct Interference {
     /// The tables that are no longer as they were when the statement began.
     written: RefCell<BTreeSet<Oid>>,
-    /// Its own changes that had to be written early. Their foreign keys are checked at its end.
+    /// Its own changes that had to be written early. Their foreign keys are checked at its end, and an upsert in
+    /// another of its parts must know them.
     pub unchecked: RefCell<Vec<Changes>>,
 }
 
@@ -71,7 +72,10 @@ impl<'a> Execution<'a> {
                 let mut unchecked = execution.interference.unchecked.borrow_mut();
                 match unchecked.iter_mut().find(|known| known.layout.table.oid == changes.layout.table.oid) {
                     Some(known) => known.rows.extend(changes.rows),
-                    None => unchecked.extend(changes.layout.is_in_foreign_key().then_some(changes)),
+                    None if changes.layout.is_in_foreign_key() || !execution.program.ctes.is_empty() => {
+                        unchecked.push(changes)
+                    }
+                    None => {}
                 }
             }
             if execution.caller.is_some_and(|caller| !caller.is_volatile) {

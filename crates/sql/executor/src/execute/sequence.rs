@@ -444,7 +444,7 @@ fn authorize(
     arguments: &[Value],
 ) -> types::Result<()> {
     let catalog = context.catalog();
-    let require = |privileges, object| context.require(&catalog, context.role(), privileges, object);
+    let require = |privileges, object| context.require_unnamed(&catalog, privileges, object);
     match effect {
         Effect::SetValue => require(Privileges::UPDATE, sequence.oid),
         Effect::SequenceState => Ok(()),

@@ -339,16 +339,16 @@ impl Execution<'_> {
             }
             let is_last = proposals.len() < batch;
             // The statement's other parts may have written the table too.
-            let is_same_table = |changes: &&Changes| changes.layout.table.oid == layout.table.oid;
-            if let Some(Changes { rows, .. }) =
-                self.changes.borrow().iter().find(is_same_table).filter(|_| !self.program.ctes.is_empty())
-            {
-                for change in rows.get(known_changes..).unwrap_or(rows) {
-                    let Change::Row { new: Some(row), .. } = change else { continue };
+            if !self.program.ctes.is_empty() {
+                let (written, gathered) = (self.interference.unchecked.borrow(), self.changes.borrow());
+                let own =
+                    written.iter().chain(&*gathered).filter(|it| it.layout.table.oid == layout.table.oid);
+                for change in own.flat_map(|changes| &changes.rows).skip(known_changes) {
                     pace(1);
+                    known_changes += 1;
+                    let Change::Row { new: Some(row), .. } = change else { continue };
                     taken.extend(arbiter_keys(row)?.into_iter().map(|(_, key)| key));
                 }
-                known_changes = rows.len();
             }
             let probes: Vec<_> = proposals.iter().flat_map(|(keys, _)| keys).collect();
             let mut found = self.find_conflicts(clause, &probes).await?.into_iter();

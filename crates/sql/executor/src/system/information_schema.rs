@@ -37,7 +37,7 @@ impl Sight<'_> {
         }
     }
 
-    fn owns(&self, object: Oid) -> bool {
+    pub(super) fn owns(&self, object: Oid) -> bool {
         self.catalog.acts_as(self.context.role(), self.owner(object))
     }
 

@@ -129,7 +129,10 @@ impl Sight<'_> {
                 // Unlike in a cast, digits are a name here.
                 Some(_) if arguments[0].text().parse::<Oid>().is_ok() => Value::Null,
                 Some(kind) => match self.object_oid(kind, arguments[0].text()) {
-                    Err(error) if [code::INVALID_NAME, code::SYNTAX_ERROR].contains(&error.code) => {
+                    Err(error)
+                        if [code::INVALID_NAME, code::SYNTAX_ERROR, code::INSUFFICIENT_PRIVILEGE]
+                            .contains(&error.code) =>
+                    {
                         return Err(error);
                     }
                     // NULL would say that a function is missing which is there.
@@ -197,8 +200,7 @@ impl Sight<'_> {
     }
 
     fn serial_sequence(&self, table: &str, column: &str) -> Result<Option<String>> {
-        let Some(Object::Table(table)) = self.catalog.get(relation_oid(&self.catalog, &self.path, table)?)
-        else {
+        let Some(Object::Table(table)) = self.catalog.get(self.relation_named(table)?) else {
             return Ok(None);
         };
         let owner = Some((table.oid, table.place_of(column)?));

@@ -1,6 +1,6 @@
 //! From oids to names and back. A name carries its schema only if the search path would not find it.
 
-use catalog::{Object, Oid};
+use catalog::{Object, Oid, Privileges};
 use parser::{Name, Syntax, parse_expression, required, split_identifiers, syntax_error};
 use planner::bind::Binder;
 use types::{Error, NO_MODIFIER, Result, Type, code, quote_identifier};
@@ -75,6 +75,12 @@ impl Sight<'_> {
         }
     }
 
+    /// Naming a relation takes USAGE on its schema.
+    pub(super) fn relation_named(&self, text: &str) -> Result<Oid> {
+        let oid = relation_oid(&self.catalog, &self.path, text)?;
+        self.context.require(&self.catalog, self.context.role(), Privileges::NONE, oid).map(|()| oid)
+    }
+
     pub fn object_oid(&self, kind: Type, text: &str) -> Result<Oid> {
         let mut parts = split_identifiers(text, '.');
         let name = parts.pop().unwrap_or_default();
@@ -82,7 +88,7 @@ impl Sight<'_> {
             return Err(Error::new(code::INVALID_NAME, "invalid name syntax"));
         }
         let (found, code, what) = match kind {
-            Type::REGCLASS => return relation_oid(&self.catalog, &self.path, text),
+            Type::REGCLASS => return self.relation_named(text),
             Type::REGTYPE => return self.parse_type(text),
             Type::REGNAMESPACE => (
                 self.schemas().find(|schema| schema.1 == name).map(|schema| schema.0),

@@ -112,7 +112,7 @@ impl Sight<'_> {
         row!(rows; specific_catalog: database, specific_schema: schema, routine_catalog: database,
             specific_name: format!("{}_{}", routine.name, routine.oid), routine_schema: schema,
             routine_name: routine.name.as_str(), routine_type: routine.kind().to_uppercase(),
-            data_type: (!routine.is_procedure).then_some(data_type), routine_definition: routine.body.as_str(),
+            data_type: (!routine.is_procedure).then_some(data_type), routine_definition: self.owns(routine.oid).then_some(routine.body.as_str()),
             external_language: routine.language.name().to_uppercase());
     }
 

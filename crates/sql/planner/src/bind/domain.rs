@@ -9,6 +9,13 @@ use types::{Function, Kind, Result, Type};
 use super::Binder;
 use crate::plan::expression::{DomainTest, Expr, Op};
 
+/// What a value must pass to enter a domain. All roles share it.
+struct Entry {
+    /// Over slot 0.
+    test: Expr,
+    routines: Vec<Oid>,
+}
+
 impl Binder<'_> {
     /// A column with the type that a declaration names, which may be a domain.
     pub fn declared_column(&self, name: &str, written: &ast::TypeName) -> Result<Column> {
@@ -40,13 +47,27 @@ impl Binder<'_> {
 
     /// Tests a value that has entered `domain` where no plan could see it: in a variable, or in a row that has been read.
     pub fn check_domain(&self, domain: Oid, value: &types::Value) -> Result<()> {
-        let Some(ty) = self.catalog.user_type(domain) else { return Ok(()) };
-        let test = match self.catalog.derived::<Expr>(domain) {
-            Some(test) => test,
-            None => Rc::new(self.enter_domain(Expr::slot(0, ty.ty()), Some(domain))?),
+        let Some(entry) = self.entry_to(domain)? else { return Ok(()) };
+        entry.test.compute(std::slice::from_ref(value), self.context).map(drop)
+    }
+
+    /// Fails unless the session may call what the checks of `domain` call.
+    pub fn require_routines_of_domain(&self, domain: Oid) -> Result<()> {
+        self.entry_to(domain).map(drop)
+    }
+
+    fn entry_to(&self, domain: Oid) -> Result<Option<Rc<Entry>>> {
+        let Some(ty) = self.catalog.user_type(domain) else { return Ok(None) };
+        let entry = match self.catalog.derived::<Entry>(domain) {
+            Some(entry) => entry,
+            None => {
+                let binder = Binder::new(self.context, self.catalog).unrestricted();
+                let test = binder.enter_domain(Expr::slot(0, ty.ty()), Some(domain))?;
+                Rc::new(Entry { test, routines: binder.callees.take().iter().map(|it| it.oid).collect() })
+            }
         };
-        self.catalog.keep_derived(domain, test.clone());
-        test.compute(std::slice::from_ref(value), self.context).map(drop)
+        self.catalog.keep_derived(domain, entry.clone());
+        self.require_routines(&entry.routines).map(|()| Some(entry))
     }
 
     /// `value`, which has the base type, as a value of `domain`.

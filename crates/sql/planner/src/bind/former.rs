@@ -101,6 +101,10 @@ impl BindContext for Nobody {
         Ok(())
     }
 
+    fn require_unnamed(&self, _: &Catalog, _: Privileges, _: Oid) -> Result<()> {
+        Ok(())
+    }
+
     fn statistics(&self, _: &Layout) -> Option<Rc<Statistics>> {
         None
     }

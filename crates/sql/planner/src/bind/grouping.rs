@@ -57,7 +57,7 @@ impl Binder<'_> {
 
     pub(super) fn group_by_sets(
         &mut self,
-        mut rows: Plan,
+        rows: Plan,
         inputs: &Slots,
         select: &ast::SelectStmt,
         selection: &mut Selection,
@@ -77,20 +77,23 @@ impl Binder<'_> {
             keys.iter_mut().map(|key| self.key_slot(key, &mut projected)).collect::<Result<Vec<_>>>()?;
         // An output must be seen to equal its key, literals and all.
         self.needs_literals = true;
-        let calls = &self.level().aggregates;
-        let has_volatile_input =
-            calls.iter().flat_map(|it| it.arguments.iter().chain(&it.filter)).any(Expr::is_volatile);
         refuse([
-            // The rows are made again for each set.
-            (
-                has_volatile_input || rows.is_volatile() || keys.iter().any(Expr::is_volatile),
-                "grouping sets over a volatile function",
-            ),
+            (keys.iter().any(Expr::is_volatile), "a volatile function in a key of grouping sets"),
             (keys.iter().any(|key| key.as_constant().is_some()), "a constant in grouping sets"),
             (!self.level().whole_rows.is_empty(), "a whole row with grouping sets"),
         ])?;
         projected.push((is_present, Expr::constant(true, Type::BOOL)));
         let list = self.list_sets(&sets, &keys)?;
+        let (mut rows, mut scope) = (self.compute_aggregates_inputs(rows).project(projected), None);
+        // The rows would otherwise be made again for each set.
+        if rows.is_volatile() {
+            let mut wanted: Slots = slots.iter().copied().chain([is_present]).collect();
+            for call in &self.level().aggregates {
+                call.arguments.iter().chain(&call.filter).for_each(|input| input.add_slots_to(&mut wanted));
+            }
+            let (scan, above) = self.made_once(rows, wanted);
+            (rows, scope) = (scan, Some(above));
+        }
 
         let (mut masked, mut replacements) = (Vec::new(), Vec::new());
         for ((key, slot), has_key) in keys.into_iter().zip(slots).zip(list.has_keys) {
@@ -128,9 +131,10 @@ impl Binder<'_> {
             });
         }
         let keys = list.identity.into_iter().chain(masked.iter().map(|key| key.0)).collect();
-        Ok(list
-            .plan
-            .join(JoinKind::Left, rows.project(projected), Vec::new())
+        let joined = list.plan.join(JoinKind::Left, rows, Vec::new());
+        Ok(scope
+            .into_iter()
+            .fold(joined, Plan::then)
             .filter(vec![Expr::test(Op::Or, vec![is_present, Expr::slot(list.is_empty, Type::BOOL)])])
             .project(masked)
             .then(Node::Aggregate { keys, calls })

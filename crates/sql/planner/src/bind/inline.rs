@@ -101,6 +101,10 @@ impl BindContext for Pinned<'_, dyn BindContext + '_> {
         self.session.require(catalog, role, wanted, object)
     }
 
+    fn require_unnamed(&self, catalog: &Catalog, wanted: Privileges, object: Oid) -> Result<()> {
+        self.session.require_unnamed(catalog, wanted, object)
+    }
+
     fn statistics(&self, _: &Layout) -> Option<Rc<Statistics>> {
         None
     }

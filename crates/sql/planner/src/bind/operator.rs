@@ -1,6 +1,6 @@
 //! Operators, and the constructs that are defined by them: IN, BETWEEN, ANY and row comparisons.
 
-use parser::{Name, Syntax, ast, malformed, required, syntax_error, unpack};
+use parser::{Name, Syntax, ast, malformed, refuse, required, syntax_error, unpack};
 use types::{Category, Error, Function, Result, Type, Value, code, common_type};
 
 use super::Binder;
@@ -126,15 +126,33 @@ impl Binder<'_> {
             Comparison::Greater | Comparison::GreaterOrEqual => (">", ">="),
         };
         let (last, leading) = pairs.split_last().ok_or_else(malformed)?;
-        if leading.iter().flatten().any(Expr::is_volatile) {
-            return Err(Error::unsupported(
-                "ordering rows by a volatile function in any column but the last",
-            ));
-        }
         let mut test = self.operator(name, last.clone())?;
-        for pair in leading.iter().rev() {
+        for mut pair in leading.iter().rev().cloned() {
+            // The pair is compared twice, so a volatile value is computed beforehand. Only one can be kept at a time.
+            let volatile = pair.iter().position(Expr::is_volatile);
+            let has_kept =
+                || pairs.iter().flatten().any(|it| it.arguments.iter().any(|it| it.op == Op::Operand));
+            if let Some(side) = volatile {
+                refuse([
+                    (
+                        pair[1 - side].is_volatile() || has_kept(),
+                        "ordering rows that both call volatile functions",
+                    ),
+                    (
+                        self.derive(&pair[side])?.declared().is_some(),
+                        "ordering rows by a volatile, collated value",
+                    ),
+                ])?;
+            }
+            let kept = volatile.map(|side| {
+                let operand = Expr::new(Op::Operand, Vec::new(), pair[side].ty);
+                std::mem::replace(&mut pair[side], operand)
+            });
             let decided = Expr::test(Op::Or, vec![self.operator(strict, pair.clone())?, test]);
-            test = Expr::test(Op::And, vec![self.operator(lenient, pair.clone())?, decided]);
+            test = Expr::test(Op::And, vec![self.operator(lenient, pair)?, decided]);
+            if let Some(kept) = kept {
+                test = Expr::test(Op::Let, vec![kept, test]);
+            }
         }
         Ok(test)
     }

@@ -197,7 +197,9 @@ impl Binder<'_> {
     /// An output's number or name, or else any expression.
     fn key(&mut self, clause: &str, node: &ast::Node, outputs: &mut [Output]) -> Result<Expr> {
         let Some(place) = self.output_named(clause, node, outputs)? else {
+            let known = (self.level().aggregates.len(), self.level().windows.len());
             let key = self.expression(node)?;
+            let key = self.share_with_output(key, known, outputs);
             // An output that is written the same way shares the key's value.
             self.needs_literals |= key.is_volatile();
             return Ok(key);

@@ -71,8 +71,14 @@ impl Binder<'_> {
             self.check_unrivalled(routine, &names, &types_of(&arguments))?;
         }
         // Even within a view, it is the session's role that needs the right.
-        if self.role.is_some() {
-            self.context.require(self.catalog, self.context.role(), Privileges::EXECUTE, routine.oid)?;
+        match self.role {
+            Some(_) if self.is_resolved() => {
+                self.context.require_unnamed(self.catalog, Privileges::EXECUTE, routine.oid)?
+            }
+            Some(_) => {
+                self.context.require(self.catalog, self.context.role(), Privileges::EXECUTE, routine.oid)?
+            }
+            None => self.require_nameable(routine.oid)?,
         }
         let mut given = vec![None; routine.passed().count()];
         places.iter().zip(arguments).for_each(|(&place, argument)| given[place] = Some(argument));

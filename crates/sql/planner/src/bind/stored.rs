@@ -220,6 +220,9 @@ impl Binder<'_> {
 
     pub(super) fn check(&mut self, sql: &Sql) -> Result<Expr> {
         let condition = self.stored_expression("check constraint", sql)?;
+        // Whoever copies the table's rows, as an import does, would go on under a search path of its author's choice.
+        let sets = &mut |part: &Expr| matches!(&part.op, Op::Call(function) if function.name == "set_config");
+        refuse([(condition.any(sets), "set_config in a check constraint")])?;
         self.coerce_argument(condition, Type::BOOL, "CHECK")
     }
 
@@ -234,10 +237,14 @@ impl Binder<'_> {
 
     /// Fails unless the session may call what a table's expressions call.
     pub(super) fn require_routines_of(&self, layout: &Layout) -> Result<()> {
+        self.require_routines(&layout.routines)
+    }
+
+    pub(super) fn require_routines(&self, routines: &[Oid]) -> Result<()> {
         let require = |&routine: &Oid| {
-            self.context.require(self.catalog, self.context.role(), catalog::Privileges::EXECUTE, routine)
+            self.context.require_unnamed(self.catalog, catalog::Privileges::EXECUTE, routine)
         };
-        layout.routines.iter().filter(|_| self.role.is_some()).try_for_each(require)
+        routines.iter().filter(|_| self.role.is_some()).try_for_each(require)
     }
 
     /// As [`Self::row_expression`], for stored SQL.

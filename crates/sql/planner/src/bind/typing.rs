@@ -129,7 +129,8 @@ impl Binder<'_> {
         match (cast.from, value) {
             (_, Value::Null) => Ok(Some(Value::Null)),
             (Type::UNKNOWN, Value::Text(name)) if cast.to == Type::REGCLASS => {
-                Ok(Some(system::relation_oid(self.catalog, &self.search_path, name)?.into()))
+                let oid = system::relation_oid(self.catalog, &self.search_path, name)?;
+                self.require_nameable(oid).map(|()| Some(oid.into()))
             }
             (Type::UNKNOWN, _) if cast.to.element_or_self().is_object_name() && self.is_lenient() => Ok(None),
             (Type::UNKNOWN, Value::Text(text)) => {

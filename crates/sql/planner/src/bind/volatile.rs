@@ -6,9 +6,10 @@
 
 use types::Type;
 
+use super::window::PendingWindow;
 use super::{Binder, Output, Query};
 use crate::plan::expression::{Expr, Op, Slot};
-use crate::plan::{Cte, Node, Plan};
+use crate::plan::{AggregateCall, Cte, Node, Plan, Slots, Window};
 
 impl Binder<'_> {
     /// `plan` as one piece, which joins do not take apart. It counts as reading the slots `reads`, and gives the slot
@@ -52,6 +53,83 @@ impl Binder<'_> {
         }
     }
 
+    /// Each volatile aggregate and each window function is computed on its own, but a `key` that is written like an
+    /// output is that output. The level had so many `aggregates` and `windows` before the key was bound.
+    pub(super) fn share_with_output(
+        &mut self,
+        key: Expr,
+        (aggregates, windows): (usize, usize),
+        outputs: &[Output],
+    ) -> Expr {
+        let (level, mut twins) = (self.level(), Vec::new());
+        let (earlier, added) = level.aggregates.split_at(aggregates);
+        let mut is_volatile = added.iter().any(has_volatile_input);
+        for call in added {
+            let is_twin = |it: &&AggregateCall| **it == AggregateCall { slot: it.slot, ..call.clone() };
+            twins.extend(governor::paced(earlier).find(is_twin).map(|twin| (call.slot, twin.slot)));
+        }
+        let (earlier, added) = level.windows.split_at_mut(windows);
+        for added in added {
+            is_volatile |= added.expressions().any(|expr| expr.is_volatile());
+            let PendingWindow { window, keys } = &*added;
+            let is_twin = |it: &&PendingWindow| {
+                it.keys == *keys && it.window == Window { slot: it.window.slot, ..window.clone() }
+            };
+            twins
+                .extend(governor::paced(&*earlier).find(is_twin).map(|twin| (window.slot, twin.window.slot)));
+        }
+        self.needs_literals |= is_volatile;
+        if twins.is_empty() {
+            return key;
+        }
+        let mut shared = key.clone();
+        shared.rewrite(&mut |part| {
+            if let Some((_, twin)) = governor::paced(&twins).find(|it| part.op == Op::Slot(it.0)) {
+                part.op = Op::Slot(*twin);
+            }
+        });
+        if !outputs.iter().any(|output| output.value.is_same(&shared)) {
+            return key;
+        }
+        self.level().aggregates.truncate(aggregates);
+        self.level().windows.truncate(windows);
+        shared
+    }
+
+    /// Computes the volatile inputs of this level's aggregates as a part of `rows`, which a filter may spare.
+    pub(super) fn compute_aggregates_inputs(&mut self, mut rows: Plan) -> Plan {
+        let mut calls = std::mem::take(&mut self.level().aggregates);
+        for call in calls.iter_mut().filter(|call| has_volatile_input(call)) {
+            if let Some(filter) = &mut call.filter {
+                let slot = self.new_slot("filter");
+                rows = rows.project(vec![(slot, std::mem::replace(filter, Expr::slot(slot, Type::BOOL)))]);
+            }
+            for argument in call.arguments.iter_mut().filter(|argument| argument.is_volatile()) {
+                let (slot, ty) = (self.new_slot("argument"), argument.ty);
+                let mut value = std::mem::replace(argument, Expr::slot(slot, ty));
+                if let Some(filter) = call.filter.clone() {
+                    value = Expr::new(Op::Case, vec![filter, value, Expr::null(ty)], ty);
+                }
+                rows = rows.project(vec![(slot, value)]);
+            }
+        }
+        self.level().aggregates = calls;
+        rows
+    }
+
+    /// For `rows` that are read several times: makes them once, as a WITH query of the slots `wanted`.
+    /// Returns what reads them, and the node that must stand above all readings.
+    pub(super) fn made_once(&mut self, mut rows: Plan, mut wanted: Slots) -> (Plan, Node) {
+        let written = rows.written();
+        wanted.retain(|slot| written.contains(slot));
+        let outputs: Vec<_> = wanted.iter().map(|&slot| Expr::slot(slot, Type::UNKNOWN)).collect();
+        let reads = self.varying_slots(&mut rows, &outputs);
+        let (cte, generation) = (self.ctes.len(), self.new_slot("run"));
+        self.ctes.push(Cte { plan: rows, outputs, references: 1, writes: false, may_inline: false });
+        let scan = Plan::leaf(Node::CteScan { cte, generation, slots: wanted.into_iter().collect() });
+        (scan, Node::With { cte, generation, volatile: !reads.is_empty(), reads })
+    }
+
     /// Computes the volatile outputs from left to right, before whatever uses them.
     pub(super) fn compute_volatile_outputs(&mut self, Query { plan, mut outputs }: Query) -> Query {
         let mut projected = Vec::new();
@@ -61,6 +139,10 @@ impl Binder<'_> {
         }
         Query { plan: plan.project(projected), outputs }
     }
+}
+
+fn has_volatile_input(call: &AggregateCall) -> bool {
+    call.arguments.iter().chain(&call.filter).any(Expr::is_volatile)
 }
 
 /// Makes the volatile subqueries in `expr`, and their copies, share one answer for as long as `slots` keep their values.

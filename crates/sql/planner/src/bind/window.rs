@@ -23,9 +23,9 @@ mod option {
 
 /// A window whose keys have no slots yet, since they are computed after any grouping.
 pub struct PendingWindow {
-    window: Window,
+    pub window: Window,
     /// The partition's keys, then the order's.
-    keys: Vec<Expr>,
+    pub keys: Vec<Expr>,
 }
 
 impl PendingWindow {

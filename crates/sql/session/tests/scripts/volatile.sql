@@ -203,6 +203,53 @@ SELECT calls('INSERT INTO t SELECT id FROM t ON CONFLICT (id) DO UPDATE SET (a, 
 SELECT calls('MERGE INTO t USING t u ON t.id = u.id WHEN MATCHED THEN UPDATE SET (a, b) = (SELECT tick(), u.kind)');
 --> calls:int4
 --> 6
+SELECT calls('SELECT kind, sum(tick()), count(*) FILTER (WHERE tick() > 0) FROM t GROUP BY ROLLUP (kind)');
+--> calls:int4
+--> 12
+SELECT calls('SELECT sum(tick()) FILTER (WHERE id > 4) FROM t GROUP BY CUBE (kind, id)');
+--> calls:int4
+--> 2
+SELECT calls('SELECT kind FROM t WHERE tick() > 0 GROUP BY ROLLUP (kind)');
+--> calls:int4
+--> 6
+SELECT calls('SELECT (SELECT max(s) FROM (SELECT sum(tick() + o.id + t.id) AS s FROM t GROUP BY ROLLUP (kind)) x) FROM t o');
+--> calls:int4
+--> 36
+SELECT kind, sum(id + 0 * tick()), array_agg(id + 0 * tick() ORDER BY id DESC) FROM t GROUP BY ROLLUP (kind) ORDER BY 1;
+--> kind:int4 | sum:int8 | array_agg:int4[]
+--> 0 | 3 | {2,1}
+--> 1 | 12 | {5,4,3}
+--> 2 | 6 | {6}
+--> NULL | 21 | {6,5,4,3,2,1}
+SELECT kind, sum(tick()), count(*) FROM t WHERE id < 0 GROUP BY ROLLUP (kind);
+--> kind:int4 | sum:int8 | count:int8
+--> NULL | NULL | 0
+SELECT calls('SELECT kind, sum(tick() * 2) FROM t GROUP BY kind ORDER BY sum(tick() * 2)');
+--> calls:int4
+--> 6
+SELECT calls('SELECT kind, sum(tick()) FROM t GROUP BY kind ORDER BY sum(tick()) + 1');
+--> calls:int4
+--> 12
+SELECT calls('SELECT DISTINCT sum(tick()) OVER () FROM t ORDER BY sum(tick()) OVER ()');
+--> calls:int4
+--> 6
+SELECT calls('SELECT (tick(), id) < (3, 4) FROM t');
+--> calls:int4
+--> 6
+SELECT id FROM t WHERE (kind, id, id) > (1 + 0 * tick(), 4 + 0 * tick(), 4) ORDER BY id;
+--> id:int4
+--> 5
+--> 6
+
+-- An upsert knows the rows of its statement's other parts, even if a routine has had them written early.
+CREATE TABLE ensured (id int PRIMARY KEY, n bigint);
+--> CREATE TABLE
+CREATE FUNCTION ensured_so_far() RETURNS bigint LANGUAGE plpgsql AS $$ BEGIN RETURN (SELECT count(*) FROM ensured); END $$;
+--> CREATE FUNCTION
+WITH first AS (INSERT INTO ensured VALUES (1) RETURNING id) INSERT INTO ensured SELECT id, ensured_so_far() FROM first ON CONFLICT (id) DO UPDATE SET n = 9;
+--> ERROR 21000
+WITH first AS (INSERT INTO ensured VALUES (1), (2) RETURNING id) INSERT INTO ensured SELECT id, ensured_so_far() FROM first ON CONFLICT DO NOTHING;
+--> INSERT 0 0
 
 -- And in PostgreSQL's order.
 INSERT INTO t (b, a, id) SELECT nextval('counter'), currval('counter'), 7 RETURNING a, b;

@@ -94,7 +94,13 @@ impl<'a> Activation<'a> {
                 };
                 self.push(self.variable_of_type(name, ty)?, Value::Null).not_null = *not_null;
                 let reference = Reference { variable: self.variables.len() - 1, field: None };
-                initial.into_iter().try_for_each(|initial| self.assign(reference, initial))?;
+                match (initial, self.variables[reference.variable].domain) {
+                    (Some(initial), _) => self.assign(reference, initial)?,
+                    (None, Some(domain)) => {
+                        types::Environment::check_domain(self.caller.context, domain, &Value::Null)?
+                    }
+                    (None, None) => {}
+                }
             }
         }
         Ok(())

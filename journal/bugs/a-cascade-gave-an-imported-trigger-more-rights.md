@@ -1,0 +1,26 @@
+# A cascade ran a stranger's imported trigger as the superuser
+
+## How it showed
+
+A role's trigger on her own table changed prices when the application deleted a cart.
+
+## Cause
+
+A foreign key's action now runs as its table's owner, and an import gives every table to the user of `--to`.
+
+## Fix
+
+If an action would run a table's triggers or defaults, the statement that adds the key also gives the table back to its owner. That is not
+done for a superuser, the database's owner or the user of `--from`, whom an import trusts.
+
+## Tests
+
+`tests/bugs/import/an_imported_trigger_gains_no_rights_from_a_cascade.py`.
+
+## Attempts to break it
+
+Only its author has tried it.
+
+## Cost
+
+Such an owner's role must be created in the target first, as for a `SECURITY DEFINER` function.

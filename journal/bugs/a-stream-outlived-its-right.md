@@ -1,0 +1,26 @@
+# A replication stream outlived its role's right
+
+## How it showed
+
+Changes were still sent after `NOREPLICATION`, and after the role had been dropped.
+
+## Cause
+
+The right was asked for only when the stream began.
+
+## Fix
+
+The stream asks again whenever it passes a change of the catalog, by the roles of the present. So nothing is sent that was committed after
+the right was lost.
+
+## Tests
+
+`tests/bugs/access/a_stream_ends_with_its_roles_right.py`.
+
+## Attempts to break it
+
+Only its author has tried it.
+
+## Cost
+
+PostgreSQL lets such a stream go on.
