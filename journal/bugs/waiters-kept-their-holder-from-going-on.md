@@ -11,7 +11,8 @@ reserve oids, and the errand's hint was turned away for as long as they waited.
 
 ## Fix
 
-A hint that gets no answer from its checker in time is done without. It only ever spared a failure at commit.
+An errand whose hint finds no room in time goes on without it, since it only spares a failure at commit. A client's own hint still fails,
+or a crowd that makes the same tables would no longer take turns.
 
 ## Tests
 
@@ -23,4 +24,4 @@ None yet.
 
 ## Cost
 
-While a checker is gone, a change of schema may find that out only at its commit.
+While a checker is gone, an errand may find that out only at its commit.

@@ -215,6 +215,7 @@ impl Database {
     pub fn begin_errand(&self) -> Transaction {
         let transaction = self.begin(Isolation::Snapshot);
         transaction.state().permit = Some(Permit::default());
+        transaction.state().is_errand = true;
         transaction
     }
 

@@ -77,8 +77,8 @@ impl Transaction {
     /// has lasted. To lock the same keys afterwards costs nothing.
     pub async fn hint(&self, keys: &[Key], mode: LockMode, wait: Wait) -> Result<()> {
         match self.await_keys(keys, mode.claim_mode(), mode == LockMode::Write, wait).await {
-            // The checker may be full of those who wait for a transaction that cannot end before this one has.
-            Err(Error::Unavailable("a checker")) => return Ok(()),
+            // The checker may be full of those who wait for the transaction whose errand this is.
+            Err(Error::Unavailable("a checker")) if self.state().is_errand => return Ok(()),
             awaited => awaited?,
         }
         keys.iter().for_each(|key| self.note_locked(key, mode, Standing::Hint));

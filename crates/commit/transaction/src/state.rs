@@ -93,6 +93,8 @@ pub(crate) struct State {
     pub permit: Option<Permit>,
     /// Where it waits for that.
     class: Class,
+    /// It is the gateway's own, and a client's transaction may be waiting for it.
+    pub is_errand: bool,
     pub snapshot: Option<Epoch>,
     pub tentative: Option<Tentative>,
     /// The attempt about which checkers have been asked before COMMIT.
