@@ -7,7 +7,6 @@ the footprint (`Divider::read_range`, crates/commit/transaction/src/commit/footp
 (crates/base/runtime/src/frame.rs), and is sent again and again. 340 queries with 1 MB each and a single bucket do the same.
 Fix: make no filter of a long value, and summarise or refuse a footprint by its bytes.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes gigabytes.
 from rig import *
 

@@ -6,7 +6,6 @@ or account on the way. With 10 MB a gateway that is limited to 2,048 MB passed 4
 
 Fix: cut a bound to the longest key that can be stored, and answer a lookup of a longer key without asking storage.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes gigabytes.
 from rig import *
 from _roles import *

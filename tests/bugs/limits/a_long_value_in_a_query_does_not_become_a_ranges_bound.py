@@ -6,7 +6,6 @@ crates/operate/placement/src/ranges/heat.rs). Every later commit to that range r
 bounds, and RocksDB keeps each version and its index entries. It also swells every topology, report and subscription. A role that may only
 SELECT can do it, and it lasts after that role has gone. Cut the samples to `BOUND_BYTES`, and answer an overlong lookup at the gateway.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes gigabytes, depends on a race.
 from rig import *
 

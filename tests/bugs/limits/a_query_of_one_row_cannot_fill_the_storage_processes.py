@@ -6,7 +6,6 @@ Here the row has 3 MB, to spare the machine. One of 60 MB would need 15 GB in ea
 
 Fix: have the reducer hand back a long row as it is, which it may always do, and count what it copies.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes gigabytes.
 from rig import *
 from _roles import *

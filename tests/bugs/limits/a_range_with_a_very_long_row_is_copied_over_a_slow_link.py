@@ -7,7 +7,6 @@ the patience with each failure, as the row log's reader does, or keep waiting wh
 
 It needs `unshare`, `ip` and `tc`.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 from rig import *
 from _machines import *

@@ -7,7 +7,6 @@ This goes by the thread's processor time, so that a busy machine does not matter
 
 Fix: use sets there, and call `governor::work`. A watchdog that names the code which has run longest without a checkpoint would find the rest.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 from rig import *
 from _roles import *

@@ -121,6 +121,9 @@ pub struct Reducer {
     scratch: Vec<u8>,
 }
 
+/// Each rank or measure may copy a cell, and there may be hundreds. So a longer row is handed back.
+const LONGEST_REDUCED_BYTES: usize = 16 << 10;
+
 type Cells<'a> = SmallVec<[Cell<'a>; 16]>;
 
 #[derive(Clone, Default)]
@@ -168,6 +171,7 @@ impl Reducer {
         let fate = match (reduction.condition.evaluate(&cells), &reduction.goal) {
             (Some(verdict), _) if verdict != TRUE => Some(Fate::Rejected),
             (None, _) | (_, Goal::Rows) => None,
+            _ if row.len() > LONGEST_REDUCED_BYTES => None,
             (_, Goal::Top { order, count }) => {
                 self.rank(order, *count as usize, key, &cells, reduction.columns)
             }

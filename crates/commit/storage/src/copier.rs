@@ -72,10 +72,14 @@ struct Request<E: Engine> {
     file: Option<Gathering<E::File>>,
 }
 
+/// The longest wait for a page, as a multiple of the first.
+const MOST_PATIENCE: u32 = 32;
+
 struct Asked {
     id: u64,
     peer: NodeId,
     sent: Time,
+    patience: Duration,
     delivery: Option<Delivery>,
 }
 
@@ -144,6 +148,8 @@ pub struct Copier<E: Engine> {
     /// What has been copied page by page of each unfinished range, by its first key.
     paged_bytes: HashMap<Key, usize>,
     throttle: TokenBucket,
+    /// How long the next page may take. It doubles whenever one is late, since a page may be a very long row.
+    patience: Duration,
     /// Nothing is asked before this, because nobody could help.
     paused_until: Time,
     /// There was nothing more to ask for, and no request has ended since.
@@ -158,6 +164,7 @@ impl<E: Engine> Copier<E> {
     pub fn new(config: Config) -> Copier<E> {
         Copier {
             throttle: TokenBucket::new(config.copy_bytes_per_second),
+            patience: config.copy_patience,
             config,
             requests: Vec::new(),
             selector: ReplicaSelector::default(),
@@ -206,6 +213,7 @@ impl<E: Engine> Copier<E> {
             self.give_up(|_, asked| asked.id == id, now);
         } else if let Some(asked) = questions.find(|asked| asked.id == id) {
             asked.delivery = delivery;
+            self.patience = self.config.copy_patience.max(2 * (now - asked.sent));
             self.selector.answered(asked.peer, id, now);
         }
     }
@@ -236,10 +244,15 @@ impl<E: Engine> Copier<E> {
     }
 
     pub fn tick(&mut self, store: &mut Store<E>, topology: &Topology, context: &mut Context) -> Result<Time> {
-        let (now, Config { copy_patience: timeout, copy_buffer_bytes, .. }) =
-            (context.now, self.config.clone());
+        let (now, copy_buffer_bytes) = (context.now, self.config.copy_buffer_bytes);
+        for late in
+            self.requests.iter().filter_map(Request::unanswered).filter(|it| now >= it.sent + it.patience)
+        {
+            self.patience =
+                (2 * late.patience).min(MOST_PATIENCE * self.config.copy_patience).max(self.patience);
+        }
         self.give_up(
-            |request, asked| now >= asked.sent + timeout || request.missed_bytes > copy_buffer_bytes,
+            |request, asked| now >= asked.sent + asked.patience || request.missed_bytes > copy_buffer_bytes,
             now,
         );
         for place in 0..self.requests.len() {
@@ -261,7 +274,7 @@ impl<E: Engine> Copier<E> {
             self.ask(store, topology, context);
         }
         let due = |request: &Request<E>| match request.unanswered() {
-            Some(asked) => asked.sent + timeout,
+            Some(asked) => asked.sent + asked.patience,
             None if request.is_ready_to_install() => now,
             None => Time::NEVER,
         };
@@ -376,7 +389,7 @@ impl<E: Engine> Copier<E> {
         self.last_id = Some(id);
         self.selector.sent(peer, id, context.now);
         context.send(peer, request.message(id));
-        request.asked = Some(Asked { id, peer, sent: context.now, delivery: None });
+        request.asked = Some(Asked { id, peer, sent: context.now, patience: self.patience, delivery: None });
     }
 
     /// Returns its place, unless nothing more is wanted.

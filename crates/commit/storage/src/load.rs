@@ -8,11 +8,15 @@ use std::ops::ControlFlow;
 /// The engine's estimate is in whole blocks of files, and so is of no use for less than this.
 const LEAST_ESTIMATED_BYTES: u64 = 4 << 10;
 
-/// The keys that a read is for.
+/// The keys that a read is for, cut short, since placement may make one the bound of a range.
 pub fn span(lookup: &Lookup) -> KeyRange {
+    let cut = |key: &Key| Key::from(&key[..key.len().min(limits::BOUND_BYTES)]);
     match lookup {
-        Lookup::Key(key) => KeyRange::only(key.clone()),
-        Lookup::Scan(Scan { range, .. }) | Lookup::Size(range) => range.clone(),
+        Lookup::Key(key) => KeyRange::only(cut(key)),
+        Lookup::Scan(Scan { range, .. }) | Lookup::Size(range) => {
+            let start = cut(&range.start);
+            KeyRange { end: cut(&range.end).max(start.successor()), start }
+        }
     }
 }
 

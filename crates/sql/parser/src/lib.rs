@@ -34,10 +34,17 @@ const MAX_RESCANNED_BYTES: usize = 500_000_000;
 /// Of a view or a stored expression, whose tree is copied without checkpoints. It is some 300 KB of text.
 const MAX_STORED_TREE_BYTES: usize = 1 << 20;
 
+/// How the library's complaints about its own stack begin.
+const TOO_DEEP: [&str; 2] = ["stack depth limit exceeded", "parse tree is nested too deeply"];
+
 pub fn parse(text: &str) -> Result<Vec<Syntax>> {
     governor::work(text.len());
     if text.len() <= OFFLOADED_BYTES {
-        return parse_here(text);
+        // The library allows itself less stack on a fiber than on a helper's thread.
+        match parse_here(text) {
+            Err(error) if error.code == code::STATEMENT_TOO_COMPLEX => {}
+            parsed => return parsed,
+        }
     }
     let (scanned_bytes, text) = (bytes_to_scan(text)?, Arc::<str>::from(text));
     let scanned = text.clone();
@@ -121,6 +128,9 @@ pub fn without_select_into(mut statement: Syntax) -> Syntax {
 
 fn from_parser(error: pg_query::Error) -> Error {
     match error {
+        pg_query::Error::Parse(message) if TOO_DEEP.iter().any(|start| message.starts_with(start)) => {
+            Error::new(code::STATEMENT_TOO_COMPLEX, "statement is nested too deeply")
+        }
         pg_query::Error::Parse(message) | pg_query::Error::Scan(message) => syntax_error(message),
         other => syntax_error(other.to_string()),
     }

@@ -20,7 +20,7 @@ use protocol::{LockMode, Reading};
 use types::{Collation, Function, Text, Type};
 
 use self::expression::{Comparison, Expr, Slot};
-pub use self::layout::{Entry, IndexLayout, Layout};
+pub use self::layout::{Entry, IndexLayout, Layout, MAX_KEY_BYTES};
 pub use self::pinned::{Pinned, PinnedSettings};
 pub use self::routine::{Callee, Nesting};
 pub use self::statistics::{Assumption, Statistics};

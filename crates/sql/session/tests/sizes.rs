@@ -52,3 +52,18 @@ fn truncate_frees_the_rows_without_writing_each_and_an_older_snapshot_still_has_
     assert!(storage_metric(&world, &writer, "storage_rows_written_total") < written + 1000);
     assert_eq!(world.ask(&mut reader, "SELECT count(*) FROM orders"), "1000");
 }
+
+/// What is looked for is cut to the length of a key, which must change no answer.
+#[test]
+fn values_longer_than_any_key_sort_among_the_longest_keys() {
+    let mut world = World::new();
+    let mut session = world.set_up(
+        "CREATE TABLE names (name text PRIMARY KEY);
+         INSERT INTO names VALUES ('a'), (repeat('x', 8180)), (repeat('x', 8179) || 'y'), ('z')",
+    );
+    for length in [8181, 8186, 8187, 8188, 20_000] {
+        let count = |test| format!("(SELECT count(*) FROM names WHERE name {test} repeat('x', {length}))");
+        let counts = ["<", "<=", "=", ">=", ">"].map(count).join(" || ' ' || ");
+        assert_eq!(world.ask(&mut session, &format!("SELECT {counts}")), "2 2 0 2 2", "with {length}");
+    }
+}

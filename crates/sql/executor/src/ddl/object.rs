@@ -214,6 +214,7 @@ fn check_label_is_new(labels: &[(i64, String)], label: &str) -> Result<()> {
     if label.len() > LONGEST_LABEL_BYTES {
         return Err(Error::new(code::INVALID_NAME, format!("invalid enum label \"{label}\"")));
     }
+    governor::work(labels.len());
     let exists = labels.iter().any(|known| known.1 == label);
     if exists {
         Err(Error::new(code::DUPLICATE_OBJECT, format!("enum label \"{label}\" already exists")))

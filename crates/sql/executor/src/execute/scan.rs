@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use planner::expression::{Comparison, Expr};
-use planner::plan::{IndexLayout, KeyBounds, KeyValues, Layout, Pushed, Scan};
+use planner::plan::{IndexLayout, KeyBounds, KeyValues, Layout, MAX_KEY_BYTES, Pushed, Scan};
 use protocol::reduce::Reduction;
 use protocol::row::{Filter, Test};
 use protocol::{Key, KeyRange};
@@ -16,6 +16,7 @@ use types::Value;
 use super::Execution;
 use super::pace;
 use super::reader::{MOST_CLAIMED_AHEAD, Reader, WIDE_RANGES, claim_beside_read};
+use super::term::LONGEST_CONSTANT_BYTES;
 use crate::failure::Outcome;
 
 /// A range of a first column that holds no more integers than this is read value by value, since
@@ -39,7 +40,10 @@ impl Prefixes<'_> {
             self.scratch.clear();
             self.index.encode(self.columns, value, self.scratch);
             if self.columns == 0 {
-                self.keys.push(Key::new(Key::bucket_for(self.scratch), self.index.storage, self.scratch));
+                self.keys.push(extended(
+                    &Key::new(Key::bucket_for(self.scratch), self.index.storage, &[]),
+                    self.scratch,
+                ));
             }
             self.keys.extend(leading.iter().map(|key| extended(key, self.scratch)));
         }
@@ -47,9 +51,11 @@ impl Prefixes<'_> {
     }
 }
 
+/// The result is cut to one byte more than any stored key has. It then still equals none, and sorts among them as it did.
 fn extended(key: &Key, column: &[u8]) -> Key {
     let mut key = key.clone();
-    key.extend(column);
+    key.extend(&column[..column.len().min((MAX_KEY_BYTES + 1).saturating_sub(key.len()))]);
+    governor::work_on_bytes(key.len());
     key
 }
 
@@ -228,8 +234,9 @@ impl Execution<'_> {
         if unique && prefixes.columns == index.keys.len() {
             reader.points.append(&mut prefixes.keys);
         }
+        let (lower, upper) = encode_bounds(&lower, &upper, prefixes.scratch);
         for prefix in &prefixes.keys {
-            let range = range_within(prefix, &lower, &upper, prefixes.scratch);
+            let range = range_within(prefix, lower, upper);
             reader.ranges.extend((!range.is_empty()).then_some(range));
         }
         drop(prefixes);
@@ -267,22 +274,36 @@ fn few_integers(lower: &Bound<Value>, upper: &Bound<Value>, most: i64) -> Option
     (high.checked_sub(low)? < most).then(|| (low..=high).map(Value::Int).collect())
 }
 
-fn range_within(prefix: &Key, lower: &Bound<Value>, upper: &Bound<Value>, scratch: &mut Vec<u8>) -> KeyRange {
-    let mut at = |value: &Value| {
-        scratch.clear();
-        types::key::encode(value, scratch);
-        extended(prefix, scratch)
+/// The bounds as they follow a prefix. One from below alone leaves out NULL, which sorts last.
+fn encode_bounds<'a>(
+    lower: &Bound<Value>,
+    upper: &Bound<Value>,
+    scratch: &'a mut Vec<u8>,
+) -> (Bound<&'a [u8]>, Bound<&'a [u8]>) {
+    let upper = match (upper, lower) {
+        (Bound::Unbounded, Bound::Included(_) | Bound::Excluded(_)) => Bound::Excluded(&Value::Null),
+        _ => upper.as_ref(),
     };
+    scratch.clear();
+    let mut encode = |value: &Value| {
+        let start = scratch.len();
+        types::key::encode(value, scratch);
+        start..scratch.len()
+    };
+    let (lower, upper) = (lower.as_ref().map(&mut encode), upper.map(&mut encode));
+    (lower.map(|span| &scratch[span]), upper.map(|span| &scratch[span]))
+}
+
+fn range_within(prefix: &Key, lower: Bound<&[u8]>, upper: Bound<&[u8]>) -> KeyRange {
     let start = match lower {
-        Bound::Included(value) => at(value),
-        Bound::Excluded(value) => at(value).prefix_end(),
+        Bound::Included(column) => extended(prefix, column),
+        Bound::Excluded(column) => extended(prefix, column).prefix_end(),
         Bound::Unbounded => prefix.clone(),
     };
-    let end = match (upper, lower) {
-        (Bound::Included(value), _) => at(value).prefix_end(),
-        (Bound::Excluded(value), _) => at(value),
-        (Bound::Unbounded, Bound::Unbounded) => prefix.prefix_end(),
-        (Bound::Unbounded, _) => at(&Value::Null),
+    let end = match upper {
+        Bound::Included(column) => extended(prefix, column).prefix_end(),
+        Bound::Excluded(column) => extended(prefix, column),
+        Bound::Unbounded => prefix.prefix_end(),
     };
     KeyRange { start, end }
 }
@@ -309,7 +330,8 @@ fn remove_overlaps(reader: &mut Reader) {
 
 fn storage_test(comparison: Comparison, value: &Value) -> Option<Test> {
     let number = match (comparison, value) {
-        (Comparison::Equal, Value::Text(text)) => {
+        // It is copied for each bucket, and again for the checkers.
+        (Comparison::Equal, Value::Text(text)) if text.len() <= LONGEST_CONSTANT_BYTES => {
             return Some(Test::Equals(Bytes::copy_from_slice(text.as_bytes())));
         }
         (_, Value::Int(number)) => i128::from(*number),

@@ -14,7 +14,7 @@ use super::Execution;
 /// The most parts in all the terms of one scan, which bounds what a row can cost storage.
 const MOST_PARTS: usize = 256;
 /// A longer constant is not worth sending with every request.
-const LONGEST_CONSTANT_BYTES: usize = 256;
+pub(super) const LONGEST_CONSTANT_BYTES: usize = 256;
 const MICROS_PER_DAY: i128 = 86_400_000_000;
 /// Every number of microseconds that fits this is a finite timestamp.
 const TIMESTAMP_BITS: u8 = 58;

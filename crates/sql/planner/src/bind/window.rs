@@ -89,6 +89,7 @@ impl Binder<'_> {
     /// Fills in what a definition takes from the WINDOW clause.
     fn window_definition(&mut self, written: &ast::WindowDef) -> Result<ast::WindowDef> {
         let named = |binder: &mut Self, name: &str| {
+            governor::work(binder.level().named_windows.len());
             let found = binder.level().named_windows.iter().find(|window| window.name == name).cloned();
             found.ok_or_else(|| {
                 Error::new(code::UNDEFINED_OBJECT, format!("window \"{name}\" does not exist"))
@@ -102,6 +103,7 @@ impl Binder<'_> {
 
     /// Adds a window of the WINDOW clause.
     pub(super) fn define_window(&mut self, written: &ast::WindowDef) -> Result<()> {
+        governor::work(self.level().named_windows.len());
         if self.level().named_windows.iter().any(|known| known.name == written.name) {
             let message = format!("window \"{}\" is already defined", written.name);
             return Err(Error::new(code::WINDOWING_ERROR, message));

@@ -17,7 +17,7 @@ use crate::plan::expression::{Expr, Slot};
 use crate::plan::{Pinned, PinnedSettings};
 
 /// Longer keys would slow every checker that holds them.
-const MAX_KEY_BYTES: usize = 8191;
+pub const MAX_KEY_BYTES: usize = 8191;
 
 /// In these expressions, slot `n` is column `n`.
 #[derive(Debug)]

@@ -1,0 +1,25 @@
+# A reduction copied a long row for each of its parts
+
+## How it showed
+
+Ordering one row of 3 MB by 250 keys took every storage process to 250 times that. Any role could do it.
+
+## Cause
+
+Storage copied a cell for each rank or measure, and counted only the row.
+
+## Fix
+
+A row of over 16 KB is handed back with the wanted columns, as any row may be. The gateway orders it within the statement's limits.
+
+## Tests
+
+`tests/bugs/limits/a_query_of_one_row_cannot_fill_the_storage_processes.py`.
+
+## Attempts to break it
+
+None yet.
+
+## Cost
+
+Such rows are no longer aggregated or ranked at storage.
