@@ -11,7 +11,7 @@ Locks began as hints, which any code could drop. Some were later marked as promi
 ## Fix
 
 Each place has a standing: lock, hint, or provisional until its statement relies on it. A lock goes only at the end, or by a rollback to a savepoint from before its grant.
-A turn that was asked for ahead goes with its place. A checker knows a query's hint as such, and lets `NOWAIT` and `SKIP LOCKED` pass it.
+A shared lock that goes so no longer binds the commit to its row. A turn that was asked for ahead goes with its place. A checker knows a query's hint as such, and lets `NOWAIT` and `SKIP LOCKED` pass it.
 
 ## Tests
 

@@ -31,6 +31,7 @@ pub use state::buffer::Addition;
 pub use state::nesting::Outer;
 pub use state::staged::KnownChanges;
 pub use state::trail::{Following, Found, Step, Trail};
+pub use state::versions::RowVersion;
 pub use state::{Isolation, Savepoint, Transaction, existence_key};
 pub use stream::notifications::{Listener, Notification};
 pub use trace::{Trace, TraceEvent};

@@ -19,7 +19,6 @@ use crate::locks::request::Inquiry;
 use crate::locks::waiting::Waited;
 use crate::{Error, Isolation, LockMode, Result, Transaction};
 use protocol::message::check::{ClaimMode, News, Patience, Question, Reply};
-use protocol::row::Columns;
 use protocol::{Key, Node, Topology};
 use std::time::Duration;
 
@@ -203,7 +202,7 @@ impl Transaction {
         match mode {
             LockMode::Write | LockMode::SharedWrite => {}
             LockMode::Update => self.state().writes.touch(key),
-            LockMode::Share => self.require(key.clone(), Columns::ALL),
+            LockMode::Share => self.require_while_locked(key.clone()),
             LockMode::SharedUpdate => self.state().writes.touch_shared(key),
         }
     }

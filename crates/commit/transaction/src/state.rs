@@ -20,6 +20,7 @@ pub(crate) mod staged;
 mod summary;
 mod tentative;
 pub(crate) mod trail;
+pub(crate) mod versions;
 mod vouching;
 
 use crate::admission::Class;
@@ -431,13 +432,13 @@ impl Transaction {
         // An imported snapshot is older than the one that the transaction began with.
         let first_snapshot = state.snapshot.map(|snapshot| snapshot.min(state.id.began));
         state.schema.catalog_epoch = savepoint.catalog_epoch.max(first_snapshot);
-        let given_back = self.leave_places_since(&mut state, savepoint.locks);
+        self.leave_places_since(&mut state, savepoint.locks);
         if state.isolation == Isolation::ReadCommitted {
             state.reads.forget_since(savepoint.reads);
             state.statements.undo_to(savepoint);
         } else {
             state.statements.undo_to(Savepoint { reads: usize::MAX, ..savepoint });
-            state.reads.stop_requiring(savepoint.reads, |key| given_back.contains(key));
+            state.reads.forget_locks_since(savepoint.reads);
         }
     }
 
@@ -673,6 +674,12 @@ impl Transaction {
     /// The commit fails, at any isolation level, if these columns of this row change first.
     pub fn require(&self, key: Key, columns: Columns) {
         self.state().note(Reading::Required(columns), || Target::Key(key));
+    }
+
+    /// The same, for as long as the shared lock on `key` lasts.
+    pub(crate) fn require_while_locked(&self, key: Key) {
+        let read = Read { is_of_lock: true, ..Read::new(Target::Key(key), Columns::ALL, true) };
+        self.state().reads.push(read);
     }
 
     /// The commit fails, at any isolation level, if any key in this range is written or touched first.

@@ -573,3 +573,21 @@ fn clients_that_retry_their_deadlocks_make_progress() {
     let first = world.cluster.block_on(select(select_all(retry), Box::pin(timer.wait(15_000))));
     assert!(matches!(first, Either::Left(_)), "nobody has committed");
 }
+
+#[test]
+fn a_cursor_that_locks_passes_over_the_rows_that_its_transaction_has_changed_since() {
+    for setting in ["SELECT 1", READ_COMMITTED] {
+        tell(
+            &format!("{SETUP}; INSERT INTO jobs SELECT generate_series(3, 7), 0, ''; {setting}"),
+            "
+            a BEGIN; UPDATE jobs SET note = 'old' WHERE id IN (2, 6)
+            a DECLARE open CURSOR FOR SELECT id FROM jobs ORDER BY id FOR UPDATE
+            a FETCH open        => 1
+            a UPDATE jobs SET note = note WHERE id IN (1, 2); DELETE FROM jobs WHERE id = 3
+            a UPDATE jobs SET n = n + 1 WHERE id = 4
+            a SAVEPOINT s; DELETE FROM jobs WHERE id IN (5, 6); ROLLBACK TO s
+            a FETCH 2 open      => 5; 6
+            a FETCH ALL open    => 7",
+        );
+    }
+}

@@ -10,7 +10,7 @@ use crate::state::buffer::Write;
 use protocol::message::check::{Claim, ClaimMode, Tenure};
 use protocol::{Epoch, Key, NodeId, TableId};
 use smallvec::SmallVec;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 /// The most keys in one message about locks, so that no checker is kept from its other work for long.
 pub(super) const MOST_KEYS_AT_ONCE: usize = 16_384;
@@ -423,16 +423,13 @@ impl Transaction {
     }
 
     /// After a rollback to the savepoint at `mark`: gives back what was first granted since, and a lock that was shared
-    /// then is shared again. The claim that tells others "in progress" stays. Returns the keys that have gone.
-    pub(crate) fn leave_places_since(&self, state: &mut State, mark: u64) -> BTreeSet<Key> {
-        let mut granted: BTreeSet<Key> = state.places.granted_since(mark).collect();
-        let is_upgraded = |hold: Hold| hold.first_grant <= mark && hold.last_grant > mark;
-        self.downgrade_if(state, granted.iter().cloned(), |place| place.hold.is_some_and(is_upgraded));
+    /// then is shared again. The claim that tells others "in progress" stays.
+    pub(crate) fn leave_places_since(&self, state: &mut State, mark: u64) {
         let first = state.places.granted.partition_point(|(number, _)| *number <= mark);
         let newer: Vec<Key> = state.places.granted.drain(first..).map(|(_, key)| key).collect();
+        let is_upgraded = |hold: Hold| hold.first_grant <= mark && hold.last_grant > mark;
+        self.downgrade_if(state, newer.iter().cloned(), |place| place.hold.is_some_and(is_upgraded));
         self.leave_if(state, newer, |key, place| is_row(key) && place.is_first_granted_after(mark));
-        granted.retain(|key| !state.places.places.contains_key(key));
-        granted
     }
 
     /// Puts some locks back in the mode in which they were first held.

@@ -336,13 +336,15 @@ pub struct Read {
     pub required: bool,
     /// The key holds nothing, and stands for the existence of the row beside it.
     pub is_existence: bool,
+    /// It is required on account of a shared lock, and only for as long as that lasts.
+    pub is_of_lock: bool,
     pub selection: Option<Rc<Selection>>,
 }
 
 impl Read {
     /// A read of every row in the target.
     pub fn new(target: Target, columns: Columns, required: bool) -> Read {
-        Read { target, columns, required, is_existence: false, selection: None }
+        Read { target, columns, required, is_existence: false, is_of_lock: false, selection: None }
     }
 }
 
@@ -401,11 +403,9 @@ impl ReadSet {
         self.reads.truncate(mark);
     }
 
-    /// The shared locks that were taken on some keys since `mark` have been given back, so the keys may change.
-    pub fn stop_requiring(&mut self, mark: usize, is_given_back: impl Fn(&Key) -> bool) {
-        for read in self.reads.iter_mut().skip(mark).filter(|read| !read.is_existence) {
-            read.required &= !matches!(&read.target, Target::Key(key) if is_given_back(key));
-        }
+    /// The shared locks that were taken since `mark` have been given back, so their keys may change.
+    pub fn forget_locks_since(&mut self, mark: usize) {
+        self.reads.iter_mut().skip(mark).for_each(|read| read.required &= !read.is_of_lock);
     }
 
     /// Drops the reads that begin at some keys, and keeps each parent of a foreign key only once. It voids all marks.

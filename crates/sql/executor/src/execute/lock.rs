@@ -2,7 +2,7 @@
 
 use planner::plan::{Lock, LockScope, LockWait, Node, Plan};
 use protocol::{Key, TableId};
-use transaction::{Wait, existence_key};
+use transaction::{RowVersion, Wait, existence_key};
 use types::{Error, code};
 
 use super::Execution;
@@ -150,6 +150,16 @@ impl Execution<'_> {
             }
             _ => rows,
         }
+    }
+
+    /// The rows that the query's own locking clause has locked for the row that its cursor is at.
+    pub fn locked_rows(&self) -> Vec<RowVersion> {
+        let mut plan = &self.program.plan;
+        while let Node::Project(_) | Node::Limit(_) | Node::With { .. } = plan.node {
+            plan = &plan.inputs[0];
+        }
+        let Node::Lock(lock) = &plan.node else { return Vec::new() };
+        self.locked_keys(lock).into_iter().map(|key| self.transaction.version_of(key)).collect()
     }
 
     /// A table that an outer join did not match has no row to lock.

@@ -146,7 +146,11 @@ impl Session {
                     let is_query = matches!(statement.syntax, Syntax::SelectStmt(_));
                     // The statement may have committed, so nothing that could fail is left to do.
                     end_part(sink.passed, most, completion, sink.client);
-                    let rest = Rest::made(rows, is_query && self.context.volatile_reads.get() > reads);
+                    let rest = Rest::made(
+                        rows,
+                        std::mem::take(&mut sink.locked),
+                        is_query && self.context.volatile_reads.get() > reads,
+                    );
                     return Ok(Progress::Fetching(rest, completion));
                 }
                 Progress::Fetching(rest, completion) => {
@@ -222,7 +226,8 @@ impl Session {
         (rows.kept, rows.wanted) = (Some(VecDeque::new()), Some(0));
         let reads = self.context.volatile_reads.get();
         let completion = self.query(call, false, &mut rows).await?;
-        let made = rows.kept.map(|kept| Rest::made(kept, self.context.volatile_reads.get() > reads));
+        let made =
+            rows.kept.map(|kept| Rest::made(kept, rows.locked, self.context.volatile_reads.get() > reads));
         Ok((rows.rest.or(made).unwrap_or_default(), completion))
     }
 

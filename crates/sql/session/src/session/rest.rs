@@ -17,7 +17,7 @@ use futures_util::future::LocalBoxFuture;
 use parser::refuse;
 use planner::expression::Expr;
 use planner::plan::Program;
-use transaction::Transaction;
+use transaction::{RowVersion, Transaction};
 use types::{Error, Value, code};
 
 use super::portal::{Portal, Progress};
@@ -31,6 +31,8 @@ const LONGEST_RUN_MICROS: i64 = 180_000_000;
 #[derive(Default)]
 pub struct Rest {
     rows: VecDeque<Vec<Value>>,
+    /// For each of those, if the query locks: the rows that it was made of.
+    locked: VecDeque<Vec<RowVersion>>,
     /// Worked out when it is first wanted, which is only after all have been made.
     stored_bytes: OnceCell<usize>,
     /// What comes after those.
@@ -52,8 +54,12 @@ enum Sequel {
 
 impl Rest {
     /// Of a statement that has run to its end.
-    pub fn made(rows: VecDeque<Vec<Value>>, depends_on_writes: bool) -> Rest {
-        Rest { rows, depends_on_writes, ..Rest::default() }
+    pub fn made(
+        rows: VecDeque<Vec<Value>>,
+        locked: VecDeque<Vec<RowVersion>>,
+        depends_on_writes: bool,
+    ) -> Rest {
+        Rest { rows, locked, depends_on_writes, ..Rest::default() }
     }
 
     /// Of a program that neither writes nor locks rows.
@@ -170,6 +176,7 @@ impl Rest {
         columns: Option<&[OutputColumn]>,
         sink: &mut Sink<'_>,
         context: &Context,
+        transaction: Option<&Transaction>,
     ) -> Outcome<()> {
         self.check_settings(context)?;
         let total = Cell::new(0);
@@ -178,6 +185,11 @@ impl Rest {
         while *count < most {
             let row = if self.rows.is_empty() { self.make_row().await? } else { self.rows.pop_front() };
             let Some(row) = row else { break };
+            // PostgreSQL locks a row as it is fetched, and passes over one that its own transaction has changed.
+            let is_replaced = |it: &RowVersion| transaction.is_some_and(|own| own.has_replaced(it));
+            if self.locked.pop_front().is_some_and(|locked| locked.iter().any(is_replaced)) {
+                continue;
+            }
             *count += 1;
             pace(1);
             let Some(columns) = columns else { continue };
@@ -211,7 +223,7 @@ impl Session {
         self.as_statement(transaction, program, async |_| {
             sink.start_over()?;
             let (mut rest, mut count) = (Rest::of(context, transaction, program, parameters), 0);
-            match rest.take(most, &mut count, program.columns.as_deref(), sink, context).await {
+            match rest.take(most, &mut count, program.columns.as_deref(), sink, context, None).await {
                 // What a row did cannot be done again.
                 Err(failure) if failure.is_rerun() && count > 0 => {
                     return Err(failure.into_error(context).into());
@@ -242,7 +254,8 @@ impl Session {
             if context.statement_time.get() - context.transaction_time.get() > LONGEST_RUN_MICROS {
                 rest.run_ahead(context).await?;
             }
-            rest.take(most, &mut count, columns, sink, context).await
+            let transaction = self.open.as_ref().map(|open| &*open.transaction);
+            rest.take(most, &mut count, columns, sink, context, transaction).await
         });
         let taken = taken.await;
         self.open.iter().for_each(|open| open.transaction.end_statement());

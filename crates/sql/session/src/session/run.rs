@@ -324,6 +324,9 @@ pub(super) async fn stream(
         let Some(columns) = &program.columns else { continue };
         execution.output(&mut row).await?;
         sink.send(&row, columns, context)?;
+        if program.writes && sink.kept.as_ref().is_some_and(|kept| kept.len() > sink.locked.len()) {
+            sink.locked.push_back(execution.locked_rows());
+        }
         if holds_rows {
             memory.add_row(&row)?;
         } else if sink.is_full() {

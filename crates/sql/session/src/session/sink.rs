@@ -6,6 +6,7 @@ use std::hash::{BuildHasher, Hash};
 use bytes::Bytes;
 use executor::context::Context;
 use futures_util::future::LocalBoxFuture;
+use transaction::RowVersion;
 use types::{Environment, Error, Result, Value, code};
 
 use super::rest::Rest;
@@ -18,6 +19,8 @@ pub struct Sink<'a> {
     describes: bool,
     /// If present, rows are put here instead of being sent.
     pub kept: Option<VecDeque<Vec<Value>>>,
+    /// For each of those, if the query locks: the rows that it was made of.
+    pub locked: VecDeque<Vec<RowVersion>>,
     /// But so many go to the client first. They are written out before any commit, since that can fail.
     pub unkept: u64,
     /// How many have gone to the client.
@@ -41,6 +44,7 @@ impl<'a> Sink<'a> {
             formats,
             describes,
             kept: None,
+            locked: VecDeque::new(),
             wanted: None,
             rest: None,
             digest: None,
@@ -111,6 +115,7 @@ impl<'a> Sink<'a> {
     /// Takes back the statement's output, unless the client has seen some.
     pub fn retract(&mut self) -> bool {
         self.kept.iter_mut().for_each(VecDeque::clear);
+        self.locked.clear();
         // A paused query would keep its transaction, and so its locks, from ending.
         (self.digest, self.passed, self.rest) = (self.digest.map(|_| 0), 0, None);
         self.client.rewind(self.start)

@@ -22,6 +22,8 @@ pub struct Conduct {
     /// The rows that it has locked `FOR SHARE`, each with the snapshot under which it did.
     pub shared_rows: Vec<(Key, Epoch)>,
     pub locks: Vec<Told>,
+    /// The places of the reads that are required on account of those in `shared_rows`.
+    pub reads_of_shared_rows: Vec<usize>,
 }
 
 #[derive(Clone, Debug)]

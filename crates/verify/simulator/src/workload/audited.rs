@@ -319,6 +319,10 @@ impl<'a> Audited<'a> {
         let mut conduct = self.conduct.borrow_mut();
         conduct.writes = savepoint.writes;
         conduct.shared_rows.truncate(savepoint.shared_rows);
+        // A row whose lock has been given back is free to change, though the client has still seen it.
+        for place in conduct.reads_of_shared_rows.split_off(savepoint.shared_rows) {
+            conduct.reads[place].required = false;
+        }
         conduct.locks.truncate(savepoint.locks);
         if conduct.read_committed {
             conduct.reads.truncate(savepoint.reads);
@@ -431,6 +435,8 @@ impl<'a> Audited<'a> {
             LockMode::Write | LockMode::SharedWrite => {}
             LockMode::Update => _ = self.conduct.borrow_mut().write_exclusively(key),
             LockMode::Share => {
+                let place = self.conduct.borrow().reads.len();
+                self.conduct.borrow_mut().reads_of_shared_rows.push(place);
                 self.note_read(KeyRange::only(key.clone()), Reading::Required(Columns::ALL));
                 let shared = (key.clone(), self.snapshot());
                 self.conduct.borrow_mut().shared_rows.push(shared);

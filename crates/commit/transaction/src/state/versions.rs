@@ -1,0 +1,30 @@
+//! Telling whether the transaction itself has written a row since some moment, for a cursor that has locked it.
+
+use super::buffer::Write;
+use crate::Transaction;
+use protocol::Key;
+
+/// What the transaction had written to a row at some moment.
+pub struct RowVersion {
+    key: Key,
+    write: Option<Write>,
+}
+
+impl Transaction {
+    pub fn version_of(&self, key: Key) -> RowVersion {
+        RowVersion { write: self.state().writes.get(&key).cloned(), key }
+    }
+
+    /// A write that has been rolled back does not count, and one that leaves the same values does.
+    pub fn has_replaced(&self, version: &RowVersion) -> bool {
+        match (self.state().writes.get(&version.key), &version.write) {
+            (None | Some(Write::Touch | Write::SharedTouch), _) => false,
+            // The version keeps its row alive, so no other can be at that address.
+            (Some(Write::Put(now)), Some(Write::Put(then))) => now.as_ptr() != then.as_ptr(),
+            (Some(Write::Add { counters: now, .. }), Some(Write::Add { counters: then, .. })) => {
+                !now.iter().map(|it| (it.column, it.amount)).eq(then.iter().map(|it| (it.column, it.amount)))
+            }
+            _ => true,
+        }
+    }
+}
