@@ -53,7 +53,7 @@ All 219 scripts of PostgreSQL 15.18, at `f84e417`. The count of different answer
 | Gaps in a sequence, after a statement that failed or in a busy cluster, and its `log_cnt` | 9 |
 | The last bit of `cbrt` | 2 |
 | Whether a table was rewritten, a command's tag, and a `COMMIT` after a statement that only we accept | 3 |
-| **A cursor `FOR UPDATE` shows a row that its own transaction has since updated,** which PostgreSQL skips | 1 |
+| **A cursor `FOR UPDATE` shows a row that its own transaction has since updated,** which PostgreSQL skips. [Since mended](bugs/a-locking-cursor-shows-old-rows.md) | 1 |
 
 The last is left because refusing a fetch after a write would refuse Django's `select_for_update().iterator()`.
 One of the 84, a NULL from `current_schema()` in `temp.sql`, did not come again, and we do not know its cause.

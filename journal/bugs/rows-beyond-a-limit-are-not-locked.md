@@ -23,4 +23,4 @@ None yet.
 
 ## Cost
 
-A large `UPDATE` or `DELETE` takes a round trip for each 16,384 rows, and memory for each lock at its gateway and its checker.
+A large `UPDATE` or `DELETE` takes a round trip for each 16,384 rows, and memory for each lock at its gateway and its checker. In one run on a busy machine, an `UPDATE` of a million rows took 5.4 s, and 3.4 s before.
