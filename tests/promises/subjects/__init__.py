@@ -1,0 +1,12 @@
+"""The kinds of request behind the known bugs. Each module has its clients, the rules that judge them, and breaches to plant.
+
+    SCHEMA   statements, each with the database that it is for
+    FINAL    names of the final state, each with its database and query
+    JOBS     (gateway, function, arguments)
+    ERRORS   for each kind of operation, the SQLSTATEs that it may cause by itself
+    judge    its rules
+    PLANTS   (promise, what, a change of the record)
+"""
+from . import cancels, feed, locks, migrations, pipelines, roles, sequences, temporaries
+
+SUBJECTS = {module.__name__.split(".")[-1]: module for module in (pipelines, cancels, sequences, locks, migrations, roles, temporaries, feed)}

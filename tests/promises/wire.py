@@ -1,0 +1,101 @@
+"""Just enough of PostgreSQL's protocol for what asyncpg cannot send: pipelines, a cancel at another gateway, and replication.
+
+It raises asyncpg's errors, and has those methods of asyncpg's connection that `clients.Client` uses.
+"""
+import asyncio
+import struct
+from urllib.parse import urlsplit
+
+import asyncpg
+
+
+def message(tag, body=b""):
+    return tag + struct.pack(">I", len(body) + 4) + body
+
+
+def columns(body):
+    values, at = [], 2
+    for _ in range(struct.unpack_from(">H", body)[0]):
+        [size] = struct.unpack_from(">i", body, at)
+        values.append(None if size < 0 else body[at + 4:at + 4 + size].decode())
+        at += 4 + max(size, 0)
+    return values
+
+
+class Wire:
+    @classmethod
+    async def connect(cls, url, **parameters):
+        self, parts = cls(), urlsplit(url)
+        self.reader, self._transport = await asyncio.open_connection(parts.hostname, parts.port)
+        parameters = dict(user=parts.username, database=parts.path[1:]) | parameters
+        self.send(message(b"", struct.pack(">I", 3 << 16) + "".join(f"{name}\0{value}\0" for name, value in parameters.items()).encode() + b"\0"))
+        await self.answers([])
+        return self
+
+    def send(self, data):
+        if self.is_closed():
+            raise ConnectionError("the connection is closed")
+        self._transport.write(data)
+
+    async def receive(self):
+        try:
+            tag, size = struct.unpack(">cI", await self.reader.readexactly(5))
+            return tag, await self.reader.readexactly(size - 4)
+        except asyncio.IncompleteReadError:
+            raise ConnectionError("the connection was closed") from None
+
+    def error(self, body):
+        fields = {field[:1].decode(): field[1:].decode() for field in body.split(b"\0") if field}
+        if fields["S"] == "FATAL":
+            self.terminate()
+        return asyncpg.PostgresError.new(fields)
+
+    async def answers(self, answers, flushed=None):
+        """Adds each statement's tag and rows to `answers`, until the server is ready or `flushed` statements are answered."""
+        rows, error = [], None
+        while error or flushed is None or len(answers) < flushed:
+            tag, body = await self.receive()
+            if tag == b"D":
+                rows.append(columns(body))
+            elif tag in b"Cs":
+                answers.append((body[:-1].decode(), rows))
+                rows = []
+            elif tag == b"K":
+                self.key, self.pid = body, int.from_bytes(body[:4], "big")
+            elif tag == b"E":
+                error = self.error(body)
+                if self.is_closed():
+                    break
+                if flushed is not None:
+                    self.send(message(b"S"))
+            elif tag == b"Z":
+                self.status = body.decode()
+                break
+        if error:
+            raise error
+        return answers
+
+    async def pipeline(self, statements, answers, most_rows=0, sync=True):
+        """If a statement fails, `answers` has those of the statements before it."""
+        self.send(b"".join(message(b"P", b"\0" + text.encode() + b"\0\0\0") + message(b"B", bytes(8)) + message(b"E", struct.pack(">xI", most_rows))
+                           for text in statements) + message(b"S" if sync else b"H"))
+        return await self.answers(answers, None if sync else len(answers) + len(statements))
+
+    async def execute(self, text):
+        self.send(message(b"Q", text.encode() + b"\0"))
+        return (await self.answers([]))[-1][0]
+
+    async def cancel(self, url):
+        parts = urlsplit(url)
+        _, writer = await asyncio.open_connection(parts.hostname, parts.port)
+        writer.write(message(b"", struct.pack(">I", 80877102) + self.key))
+        writer.close()
+
+    def is_in_transaction(self):
+        return self.status != "I"
+
+    def is_closed(self):
+        return self._transport.is_closing()
+
+    def terminate(self):
+        self._transport.transport.abort()
