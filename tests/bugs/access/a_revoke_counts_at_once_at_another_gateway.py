@@ -7,7 +7,6 @@ Fix: a later statement of a role that can lose rights asks the sequencer for the
 
 The guest's gateway is paused while the right is taken, so the statement and the news reach it together.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: depends on a race.
 from rig import *
 from _roles import *

@@ -1,7 +1,7 @@
 //! Who a session is, and what it may do.
 //!
-//! Invariant: a statement needs its rights twice: at its transaction's snapshot, and in the newest catalog
-//! that its thread has heard of. So neither an open transaction nor an imported snapshot outlives a REVOKE.
+//! Invariant: a statement needs its rights twice: at its transaction's snapshot, and in a catalog that is
+//! no older than the statement. So neither an open transaction nor an imported snapshot outlives a REVOKE.
 //!
 //! [`Context::role`] says who is acting, and [`Context::require`] whether it may. That role changes in two ways only:
 //! by the session's own [`Context::set_identity`], and for a while by [`Context::act_as_owner_of`].
@@ -23,6 +23,8 @@ use crate::settings::{Identity, NO_ROLE, Settings, is_limit, not_allowed_to_set}
 pub struct Rights {
     /// The schema version up to which this is known.
     known_until: Cell<Epoch>,
+    /// The client may know of a REVOKE that this gateway has not heard of yet.
+    may_be_behind: Cell<bool>,
     /// The committed catalog at the snapshot.
     at_snapshot: RefCell<Option<Rc<Catalog>>>,
     /// Present if some role has lost a right.
@@ -42,8 +44,14 @@ impl Rights {
         self.reduced.take();
     }
 
+    /// Notes whether the next statement may have been sent after the rights were last looked at.
+    pub fn set_behind(&self, may_be_behind: bool) {
+        self.may_be_behind.set(may_be_behind);
+    }
+
     /// The transaction has ended.
     pub fn forget(&self) {
+        self.may_be_behind.set(false);
         self.at_snapshot.take();
         self.reduced.take();
     }
@@ -81,11 +89,12 @@ impl Context {
         self.settings().identity.current
     }
 
-    /// Whether the schema has changed since the rights were last looked at. The founder cannot lose any.
+    /// Whether the schema may have changed since the rights were last looked at. The founder cannot lose any.
     #[inline]
     pub fn has_stale_rights(&self) -> bool {
         (self.login != FOUNDER || self.role() != FOUNDER)
-            && self.services.database.newest_schema_version() > Some(self.rights.known_until.get())
+            && (self.rights.may_be_behind.get()
+                || self.services.database.newest_schema_version() > Some(self.rights.known_until.get()))
     }
 
     /// Compares the roles at the snapshot of `transaction` with those of the present. Due before every statement, a
@@ -96,7 +105,10 @@ impl Context {
             Ok((reader.schema_version().await?, self.services.catalog(reader, self.database).await?))
         };
         let (version, newest) = transaction.delegate(self.services.database.begin_errand(), load).await?;
-        self.rights.known_until.set(version);
+        self.rights.may_be_behind.set(false);
+        if self.rights.known_until.replace(version) == version {
+            return Ok(());
+        }
         self.rights
             .reduced
             .replace(at_snapshot.loses_rights_in(&newest).then_some(Reduction { at_snapshot, newest }));

@@ -35,13 +35,14 @@ impl Session {
         open.has_paused = true;
         open.is_snapshot_spent = true;
         if is_unused {
-            self.rollback();
+            return self.rollback();
         } else if !self.context.has_snapshot.get()
             && open.transaction.has_snapshot()
             && !open.transaction.has_locks()
         {
             open.transaction = Rc::new(self.context.services.database.begin(Isolation::Snapshot));
         }
+        self.context.rights.set_behind(open.transaction.has_snapshot());
     }
 
     /// Lets a first statement that writes or locks begin before its snapshot has come, and returns whether it
@@ -150,6 +151,7 @@ impl Session {
         let open = self.begin();
         open.transaction.renew_snapshot().await?;
         open.is_snapshot_spent = false;
+        self.context.rights.set_behind(false);
         Ok(())
     }
 

@@ -259,6 +259,7 @@ impl Session {
                 let name = literal_text(set.args.first().ok_or_else(malformed)?)?;
                 let snapshot = Box::pin(self.context.exported_snapshot(&name)).await?;
                 self.begin().transaction.clone().import_snapshot(snapshot).await?;
+                self.context.rights.set_behind(true);
                 self.load_catalog().await?;
             }
             _ => return Err(Error::unsupported("SET FROM CURRENT").into()),
