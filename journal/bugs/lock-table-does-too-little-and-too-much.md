@@ -10,11 +10,11 @@ A real lock ran as a change of schema, which fixes the snapshot, and `ACCESS SHA
 
 ## Fix
 
-`LOCK` leaves the snapshot to the first query. `ACCESS SHARE` shares the table's name, which every change of it needs. Whether keys are locked is read from each transaction's catalog.
+`LOCK` leaves the snapshot to the first query. `ACCESS SHARE` shares the table's name, which every change of it needs. Whether keys are locked is read from each transaction's catalog, and making the setting fails those who are writing without locks.
 
 ## Tests
 
-`to_lock_a_table_takes_no_snapshot_and_keeps_the_table` and `a_session_that_is_older_than_the_setting_heeds_the_locks_of_tables` in `crates/sql/session/tests/lock_holders.rs`, and three reproductions in `tests/bugs/locks`.
+`to_lock_a_table_takes_no_snapshot_and_keeps_the_table` and `a_session_that_is_older_than_the_setting_heeds_the_locks_of_tables` in `crates/sql/session/tests/lock_holders.rs`, and four reproductions in `tests/bugs/locks`.
 
 ## Attempts to break it
 

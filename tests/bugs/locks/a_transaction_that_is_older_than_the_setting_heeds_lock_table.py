@@ -3,7 +3,6 @@
 Cause: it wrote the table while nobody took locks on tables, and nothing at its commit asks whether that is still so.
 Fix: have the change of the setting touch the guards of all the database's tables, which fails their writers.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 with server() as s:

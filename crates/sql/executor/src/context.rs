@@ -152,6 +152,12 @@ impl Drop for AheadOfClient<'_> {
     }
 }
 
+/// Whether the database has PostgreSQL's READ COMMITTED.
+pub(crate) fn locks_keys(catalog: &Catalog, database: Oid) -> bool {
+    let mut defaults = catalog.database_by_oid(database).into_iter().flat_map(|it| &it.defaults);
+    defaults.any(|(name, value)| name == settings::READ_COMMITTED && value.eq_ignore_ascii_case("postgresql"))
+}
+
 impl Context {
     pub fn new(
         services: Rc<Services>,
@@ -269,11 +275,7 @@ impl Context {
 
     /// What the database says now, whatever it said when the session connected.
     pub(crate) fn database_locks_keys(&self) -> bool {
-        let state = self.state.borrow();
-        let mut defaults =
-            state.catalog.database_by_oid(self.database).into_iter().flat_map(|it| &it.defaults);
-        defaults
-            .any(|(name, value)| name == settings::READ_COMMITTED && value.eq_ignore_ascii_case("postgresql"))
+        locks_keys(&self.state.borrow().catalog, self.database)
     }
 
     /// False if the transaction has a snapshot to which it will keep. No table vanishes from that.

@@ -308,6 +308,7 @@ impl<'a> Editor<'a> {
     }
 
     async fn save(&mut self, before: &Catalog) -> Outcome<()> {
+        self.fail_unlocked_writers(before).await?;
         let mut difference = std::mem::take(&mut self.elsewhere);
         difference.add(before, &self.catalog);
         difference.add_converted(before, &mut self.catalog);

@@ -476,8 +476,10 @@ fn a_session_that_is_older_than_the_setting_heeds_the_locks_of_tables() {
         &format!(
             "
             a INSERT INTO done VALUES (1)
+            d BEGIN; INSERT INTO done VALUES (2)
             b {READ_COMMITTED}
             c BEGIN; LOCK done
+            d COMMIT                        => ERROR 40001
             a INSERT INTO done VALUES (1)   => …
             c COMMIT
             a …                             => INSERT 0 1"

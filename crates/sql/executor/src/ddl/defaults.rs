@@ -1,11 +1,17 @@
 //! What holds for the sessions and objects that are yet to come: the defaults of settings and of privileges.
 
-use catalog::{Class, DefaultGrant, Defaults, EVERYONE, EVERYWHERE, Object, Privileges, denied};
+use catalog::{
+    Catalog, Class, DefaultGrant, Defaults, EVERYONE, EVERYWHERE, Object, Oid, Privileges, denied,
+};
 use parser::{ast, refuse, required, strings, unpack};
+use protocol::TableId;
 use types::{Error, Result, code};
 
 use super::Editor;
 use super::access::{apply, named_privileges};
+use crate::catalog_store;
+use crate::context::locks_keys;
+use crate::failure::Outcome;
 use crate::settings::{self, MOST_SETTINGS, READ_COMMITTED, Settings};
 
 /// Every gateway thread holds the whole catalog, and any user may give itself defaults.
@@ -38,6 +44,17 @@ impl Editor<'_> {
     /// ALTER DATABASE … SET and RESET.
     pub(super) fn set_database_default(&mut self, alter: &ast::AlterDatabaseSetStmt) -> Result<&'static str> {
         self.edit_database_defaults(&alter.dbname, required(&alter.setstmt)?).map(|()| "ALTER DATABASE")
+    }
+
+    /// Once a database locks keys, `LOCK TABLE` is believed there. Those who have written a table without its lock must not commit.
+    pub(super) async fn fail_unlocked_writers(&self, before: &Catalog) -> Outcome<()> {
+        let has_begun = |oid: &Oid| locks_keys(&self.catalog, *oid) && !locks_keys(before, *oid);
+        let databases = before.objects().filter(|it| matches!(it, Object::Database(_))).map(Object::oid);
+        for database in Vec::from_iter(databases.filter(has_begun)) {
+            let contents = catalog_store::load(self.transaction, database).await?;
+            contents.tables().for_each(|table| self.transaction.change_schema(TableId(table.oid)));
+        }
+        Ok(())
     }
 
     fn edit_database_defaults(&mut self, name: &str, set: &ast::VariableSetStmt) -> Result<()> {
