@@ -8,6 +8,11 @@ A page tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITEC
 - [Version 0.1](version-0.1.md): the textbook rules, beside PostgreSQL
 - [What breaks first](what-breaks-first.md): at the target, at 1,000 machines and at ten times the load
 
+## The fixes since 0.3
+
+- [Bugs](bugs): a page for each, with its cause, its fix and its test
+- [What the fixes cost](what-the-fixes-cost.md): the on-sale before and after
+
 ## The commit path
 
 - [Keys and guards](keys-and-guards.md): where the hash goes, and schema changes as transactions

@@ -20,6 +20,8 @@ A change is refused if it breaks any stored SQL. It conflicts with a new use of 
 - `replacing_a_function_conflicts_with_a_new_index_on_it.py`
 - `dropping_an_extension_conflicts_with_a_new_use_of_it.py`
 
+It also mended `tests/bugs/limits/one_roles_broken_object_does_not_stop_others_changes_of_schema.py`.
+
 ## Attempts to break it
 
 None yet.
