@@ -22,7 +22,9 @@ In `tests/bugs/outcomes`: `a_sequence_gives_no_number_twice_after_setval`, `a_sp
 
 ## Attempts to break it
 
-None yet.
+A second engineer, who did not write the fix, froze a gateway that held a block in an open transaction, shortly and long before `setval`, and ran `scripts/fuzz-outcomes`
+(300,000 numbers in 310 eras). No old number came. By reading: a `setval` that is cancelled between its commit and its recall leaves blocks in use only until
+their gateways hear of that commit, and has not been reported done.
 
 ## Cost
 

@@ -19,7 +19,7 @@ In `tests/bugs/outcomes`: `a_cast_in_a_counters_update_bounds_it`.
 
 ## Attempts to break it
 
-None yet.
+A second engineer, who did not write the fix, raced updates with a narrow cast inside a wide one, with narrow operands, and of a domain. None passed its limit.
 
 ## Cost
 

@@ -19,7 +19,7 @@ In `tests/bugs/outcomes`: `a_deferred_check_is_only_of_rows_that_are_still_there
 
 ## Attempts to break it
 
-None yet.
+A second engineer, who did not write the fix, mended, deleted and nulled the row, and left other rows with either half of a key. All agreed with PostgreSQL.
 
 ## Cost
 

@@ -20,7 +20,7 @@ In `tests/bugs/outcomes`: `deleting_a_parent_leaves_other_index_entries_alone`.
 
 ## Attempts to break it
 
-None yet.
+A second engineer, who did not write the fix, updated keys to and from NULL, and deleted parents with half a composite key, under cascades and deferral. All agreed with PostgreSQL.
 
 ## Cost
 

@@ -21,7 +21,8 @@ In `tests/bugs/outcomes`: `a_replayed_pipeline_loses_no_update`, `a_replayed_pip
 
 ## Attempts to break it
 
-None yet.
+A second engineer, who did not write the fix, told the client a value by a warning's detail, `SHOW`, `EXPLAIN ANALYZE`, rows without columns and `txid_current`,
+and a lock by `FOR KEY SHARE`, a `DO` block and advisory locks of both kinds. Each pipeline failed as it should.
 
 ## Cost
 

@@ -20,10 +20,17 @@ lock makes no deltas.
 In `crates/sql/session/tests/sequences.rs`: `a_statement_that_is_run_again_does_not_set_its_sequence_again`, `a_second_run_sets_its_sequence_by_the_number_that_the_first_drew`, `a_second_run_may_move_a_sequence_on_but_not_back`, `a_second_run_has_the_currval_of_the_first`.
 In `tests/bugs/outcomes`: `a_statement_that_is_run_again_does_not_set_its_sequence_back`, `a_statement_that_is_run_again_sees_the_same_currval`, `an_update_of_counters_has_its_side_effects_once`.
 In `crates/sql/session/tests/outcomes.rs`: `an_update_that_gives_up_on_deltas_has_its_effects_once`.
+For what was found later: `a_replay_does_not_set_a_sequence_back_behind_a_number_that_a_rival_has_drawn_since`, `a_second_run_does_not_draw_from_where_the_first_went_on_to_set_its_sequence_back`, `a_second_run_sets_the_incarnation_that_it_has_made_itself`.
 
 ## Attempts to break it
 
-None yet.
+A second engineer, who did not write the fix, found three ways past it. Only their finder has tried the mends.
+
+- If a rival altered the sequence between the runs, `setval` was done again, and a number came twice. Deeds are now kept by the sequence, unless the run made the incarnation itself.
+- A replay that called `setval` more often than the first run set the sequence back, after the client had been told that the statement was done. It now fails with 40001.
+- A run that drew over 16 numbers and then set the sequence back left the second run to draw from the new place. That fails with 40001 too.
+
+Other arguments, two sequences at once, a rename and a hundred draws after the `setval` held.
 
 ## Cost
 

@@ -23,7 +23,8 @@ In `tests/bugs/outcomes`: `a_restarted_sequence_gives_no_number_twice`, `nextval
 
 ## Attempts to break it
 
-None yet.
+A second engineer, who did not write the fix, dropped and made again a sequence while an open transaction's gateway held a block, ran `scripts/fuzz-outcomes`, and read the
+closing and reopening against the new rules of locks. Nothing came of it, apart from a `setval` that was repeated: see `a-second-run-saw-the-first.md`.
 
 ## Cost
 

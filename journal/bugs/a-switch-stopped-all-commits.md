@@ -20,7 +20,8 @@ The other way was to judge each role by its users' path, and move it. That takes
 
 ## Attempts to break it
 
-None yet.
+A second engineer, who did not write the fix, froze and killed one, two or all four switches at random for 50 s, some for just about the 250 ms, under writers at two gateways.
+All 16,384 commits were acknowledged and there once, and the longest gap was 0.67 s.
 
 ## Cost
 

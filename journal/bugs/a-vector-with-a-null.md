@@ -18,7 +18,8 @@ Both ways in refuse a NULL or a second dimension. Such a value from an old backu
 
 ## Attempts to break it
 
-None yet.
+A second engineer, who did not write the fix, tried array functions, casts, subscripts and JSON. `json_to_record` and its kin still made such a vector, though it no longer
+panicked. They refuse it now: `json_makes_no_vector_with_a_null`.
 
 ## Cost
 

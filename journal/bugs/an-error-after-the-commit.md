@@ -22,7 +22,9 @@ In `tests/bugs/outcomes`: `a_statement_that_has_committed_reports_no_error`, `a_
 
 ## Attempts to break it
 
-None yet.
+A second engineer, who did not write the fix, read all that follows a commit, and ran `scripts/fuzz-outcomes`. Only `pg_terminate_backend` can still come between a command's tag and
+ReadyForQuery, while a client reads slowly. That ends the connection, as in PostgreSQL. A time limit does end a commit whose attempts are void:
+`a_commit_whose_attempts_are_void_heeds_its_time_limit`.
 
 ## Cost
 

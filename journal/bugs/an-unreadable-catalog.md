@@ -21,7 +21,9 @@ Such an object cannot be dropped, and its rows stay. Rights that name a missing 
 
 ## Attempts to break it
 
-None yet.
+A second engineer, who did not write the fix, compared order and cases with release 0.3's under 981 names, of every spelling and with every keyword. They agree, but for
+13 such as `vi-u-co-dict-x-icu`. ICU4X has no rules for those, and the fix had turned their refusal into a panic at the first comparison. They do not exist now:
+`every_collation_that_has_a_name_can_sort`.
 
 ## Cost
 

@@ -21,7 +21,7 @@ In `tests/bugs/outcomes`: `serializable_counts_the_columns_that_checks_and_trigg
 
 ## Attempts to break it
 
-None yet.
+A second engineer, who did not write the fix, tried the skew through an upsert, a counter's update, an index's expression and a unique index. Each commit failed as it should.
 
 ## Cost
 

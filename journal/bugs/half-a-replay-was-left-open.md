@@ -21,7 +21,7 @@ In `tests/bugs/outcomes`: `a_replay_that_is_given_up_leaves_no_half_transaction`
 
 ## Attempts to break it
 
-None yet.
+A second engineer, who did not write the fix, read every way out of a replay, and ran `scripts/fuzz-outcomes` (130,000 steps with savepoints, cancels and timeouts). It found nothing.
 
 ## Cost
 

@@ -20,7 +20,8 @@ Still held in memory are a few hundred bytes for each changed key, and the versi
 
 ## Attempts to break it
 
-None yet.
+A second engineer, who did not write the fix, killed two or all three replicas 30 to 300 ms after each of four deletes of 58 MB beside a slot. The stream then had each
+of the 24,000 deletions once, with its whole old row, in a gateway of 512 MB.
 
 ## Cost
 

@@ -26,7 +26,9 @@ The commit that begins a lap fails every change of schema that is under way, and
 
 ## Attempts to break it
 
-None yet.
+A second engineer, who did not write the fix, read everything that is keyed by an oid or a storage id: caches, samples, storage's gaps, streams, backups, sequences and leases.
+One more holder outlasts its object. A session whose temporary schema had been removed during a fault took over another session's that got the same oid. It now
+compares the name too: `a_session_that_has_lost_its_temporary_schema_does_not_get_the_next_one_with_its_oid`. As in PostgreSQL, `currval` goes by the oid alone.
 
 ## Cost
 

@@ -589,7 +589,9 @@ impl Transaction {
                 continue;
             };
             let (asked, began) = (missing.len(), self.database.now());
-            let is_bulk = missing.iter().any(|(_, lookup)| matches!(lookup, Lookup::Scan(scan) if scan.bulk));
+            let limit =
+                |lookup: &Lookup| if let Lookup::Scan(scan) = lookup { Some(scan.limit) } else { None };
+            let page_rows = missing.iter().filter_map(|(_, lookup)| limit(lookup)).min().unwrap_or(0);
             let pending: SmallVec<[_; 2]> = {
                 let State { nearby, waited, staged, .. } = &mut *self.state();
                 let mut read = |lookup| {
@@ -614,7 +616,7 @@ impl Transaction {
             // A cursor may have been left waiting here while later statements ran.
             let mut state = self.state();
             if asked > 0 {
-                state.count_exchange(began..self.database.now(), &answers, is_bulk);
+                state.count_exchange(began..self.database.now(), &answers, page_rows);
             }
             let source = if asked == 0 { "the gateway" } else { "storage" };
             state.trace.note(format_args!("{source} has answered {} lookups at {snapshot}", items.len()));

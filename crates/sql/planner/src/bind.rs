@@ -104,6 +104,8 @@ pub struct Binder<'a> {
     operators: usize,
     writes: bool,
     changes_rows: bool,
+    has_effects: bool,
+    calls_stable: bool,
     /// It calls `pg_notify`, which writes although a read-only transaction may call it.
     notifies: bool,
     /// The same goes for an advisory lock.
@@ -226,6 +228,8 @@ impl<'a> Binder<'a> {
             operators: 0,
             writes: false,
             changes_rows: false,
+            has_effects: false,
+            calls_stable: false,
             notifies: false,
             takes_advisory_lock: false,
             row_uses: Vec::new(),
@@ -281,6 +285,8 @@ impl<'a> Binder<'a> {
         let (calls_volatile, may_rewrite) = (self.calls_volatile(), self.may_rewrite(&query));
         let nesting = Nesting {
             calls_volatile,
+            calls_stable: self.calls_stable,
+            has_effects: self.has_effects,
             is_interleaved: calls_volatile || self.has_before_triggers,
             changes_row_by_row: false,
             only_routines_write: (calls_volatile || self.notifies)

@@ -10,6 +10,7 @@ mod engine;
 mod limits;
 mod listen;
 mod login;
+mod overtaken;
 mod pacing;
 mod portal;
 mod predict;

@@ -64,6 +64,28 @@ fn a_collations_name_means_the_same_however_many_have_been_used() {
 }
 
 #[test]
+fn every_collation_that_has_a_name_can_sort() {
+    for language in types::Collation::listed().filter_map(|it| Some(it.strip_suffix("-x-icu")?.to_owned())) {
+        for kind in ["compat", "dict", "emoji", "phonebk", "pinyin", "search", "standard", "trad"] {
+            if let Ok(collation) = types::Collation::named(&format!("{language}-u-co-{kind}-x-icu")) {
+                collation.sort_key(&"a".into()).unwrap();
+            }
+        }
+    }
+}
+
+#[test]
+fn json_makes_no_vector_with_a_null() {
+    let mut world = World::new();
+    let mut connection = world.connect();
+    for (elements, answer) in [("[1, 2]", "1 2"), ("[1, null]", "ERROR 22P03"), ("[[1], [2]]", "ERROR 22P03")]
+    {
+        let query = format!("SELECT v FROM json_to_record('{{\"v\": {elements}}}') AS given (v oidvector)");
+        assert_eq!(world.ask(&mut connection, &query), answer);
+    }
+}
+
+#[test]
 fn a_copy_of_a_template_has_its_rows_and_rules_and_then_goes_its_own_way() {
     let mut world = World::new();
     let mut founder = world.set_up("CREATE USER clerk; CREATE USER stranger CREATEDB");

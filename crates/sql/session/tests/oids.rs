@@ -89,3 +89,16 @@ fn an_object_that_cannot_be_read_takes_with_it_only_what_rests_on_it() {
     assert_eq!(world.ask(&mut other, "INSERT INTO child VALUES (1)"), "ERROR 42P01");
     assert_eq!(world.ask(&mut other, "CREATE TABLE more (id int)"), "CREATE TABLE");
 }
+
+#[test]
+fn a_session_that_has_lost_its_temporary_schema_does_not_get_the_next_one_with_its_oid() {
+    let mut world = World::new();
+    let (mut absent, sweeper) = (world.connect(), world.connect());
+    let create = "CREATE TEMP TABLE own (id int); INSERT INTO own VALUES (1); SELECT pg_my_temp_schema()";
+    let first = world.ask(&mut absent, create);
+    world.tidy(&[&sweeper], 1000);
+    use_up_oids(&mut world, &sweeper);
+    let mut other = world.connect();
+    assert_eq!(world.ask(&mut other, create), first);
+    assert_eq!(world.ask(&mut absent, "DELETE FROM own"), "ERROR 55000");
+}

@@ -254,3 +254,81 @@ fn a_portal_does_not_see_what_is_written_after_its_bind() {
         assert_eq!(out.lines, ["200", "SELECT 1", "1", "SELECT 1"], "{write}");
     }
 }
+
+#[test]
+fn a_portal_that_must_wait_for_its_execute_is_refused_only_if_it_would_see_a_later_write() {
+    let setup = format!(
+        "{WALLETS}; CREATE SEQUENCE s;
+        CREATE FUNCTION same(n int) RETURNS int LANGUAGE plpgsql AS $$ BEGIN RETURN n; END $$;
+        CREATE FUNCTION total() RETURNS bigint STABLE LANGUAGE plpgsql AS
+            $$ BEGIN RETURN (SELECT sum(balance) FROM wallets); END $$"
+    );
+    let (elsewhere, delete) = ("INSERT INTO orders VALUES (1)", "DELETE FROM wallets");
+    let mut world = World::new();
+    let mut client = world.set_up(&setup);
+    for (query, write, answer) in [
+        ("SELECT same(id) FROM wallets ORDER BY id", delete, "0A000"),
+        ("SELECT same(id) FROM wallets ORDER BY id", "TRUNCATE wallets", "0A000"),
+        ("SELECT same(id) FROM wallets ORDER BY id", elsewhere, "1; 2; SELECT 2"),
+        ("SELECT id FROM wallets ORDER BY id FOR UPDATE", "INSERT INTO wallets VALUES (3)", "0A000"),
+        ("SELECT id FROM wallets ORDER BY id FOR UPDATE", "SELECT FROM wallets FOR UPDATE", "1; 2; SELECT 2"),
+        ("SELECT nextval('s') FROM wallets", elsewhere, "1; 2; SELECT 2"),
+        ("SELECT * FROM nextval('s')", delete, "3; SELECT 1"),
+        ("SELECT total() + floor(random())", delete, "200; SELECT 1"),
+        ("SELECT total(), nextval('s')", delete, "0A000"),
+        ("WITH gone AS (DELETE FROM wallets RETURNING id) SELECT count(*) FROM gone", delete, "0; SELECT 1"),
+    ] {
+        let mut out = Transcript::default();
+        let done = world.cluster.block_on(async {
+            client.ask("ROLLBACK; BEGIN").await;
+            let session = &mut client.session;
+            session.prepare("", query, &[]).await.unwrap();
+            session.bind("early", "", &[], &Formats::default(), Formats::default()).await.unwrap();
+            pipe(session, &[write], &mut Transcript::default()).await.unwrap();
+            session.execute("early", 0, false, &mut out).await
+        });
+        let given = done.map_or_else(|error| error.code.to_owned(), |()| out.lines.join("; "));
+        assert_eq!(given, answer, "{query}, after {write}");
+    }
+}
+
+#[test]
+fn a_replay_does_not_set_a_sequence_back_behind_a_number_that_a_rival_has_drawn_since() {
+    let (set, set_for_each) = (
+        "SELECT setval('s', 100)",
+        "SELECT count(setval('s', 100)) > 0 FROM wallets WHERE balance > id * 99",
+    );
+    for (statement, meanwhile, outcome) in [
+        (set, "ALTER SEQUENCE s CACHE 2", Ok(())),
+        (set_for_each, "UPDATE wallets SET balance = 1000", Err("40001")),
+    ] {
+        let mut world = World::new();
+        let mut rival = world.set_up(&format!("{WALLETS}; CREATE SEQUENCE s"));
+        let (mut client, mut out) = (world.connect(), Transcript::default());
+        world.cluster.block_on(async {
+            let session = &mut client.session;
+            pipe(session, &["SELECT min(balance) > 0 FROM wallets", statement], &mut out).await.unwrap();
+            assert_eq!(rival.ask("SELECT nextval('s')").await, "101");
+            rival.run(meanwhile).await.unwrap();
+            rival.run("UPDATE wallets SET balance = balance * 2").await.unwrap();
+            assert_eq!(pipe(session, &["DELETE FROM wallets"], &mut out).await, outcome, "{statement}");
+            session.sync(&mut out).await.unwrap();
+            assert_eq!(rival.ask("SELECT nextval('s')").await, "102", "{statement}");
+        });
+    }
+}
+
+#[test]
+fn a_commit_whose_attempts_are_void_heeds_its_time_limit() {
+    let mut world = World::new();
+    let (mut client, clock) = (world.set_up(WALLETS), world.cluster.clock());
+    world.ask(&mut client, "SET statement_timeout = '300ms'");
+    let journals = Vec::from_iter(world.cluster.topology().nodes_in(protocol::Role::Journal));
+    journals.iter().for_each(|&node| world.cluster.world.pause(node, true));
+    let began = clock.now();
+    assert_eq!(world.ask(&mut client, "INSERT INTO orders VALUES (1)"), "ERROR 57014");
+    assert!((clock.now() - began).as_millis() <= 1300, "it took {:?}", clock.now() - began);
+    journals.iter().for_each(|&node| world.cluster.world.pause(node, false));
+    world.cluster.block_on(client.wait(5000));
+    assert_eq!(world.ask(&mut client, "SELECT count(*) FROM orders"), "0");
+}

@@ -116,14 +116,23 @@ fn only_a_short_read_has_one_limit_for_all_of_its_lookups() {
         "(SELECT n FROM t WHERE a = wanted) FROM generate_series(1, 2) wanted WHERE pg_sleep(1) IS NOT NULL";
     let after_a_scan =
         lookups.replace("(1, 2)", "(1, (SELECT count(*) / 1000 FROM many WHERE random() < 2))");
+    let after_a_count = lookups.replace("(1, 2)", "(1, (SELECT count(*) / 2500 FROM most))");
+    // The second page of a scan is asked for as bulk if the first was slow.
+    let short_scans =
+        lookups.replace("n FROM t WHERE a = wanted", "max(n * random()) FROM few WHERE wanted > random()");
     for (query, outcome) in [
         (format!("SELECT {lookups}"), "ERROR 40001"),
+        (format!("SELECT {short_scans}"), "ERROR 40001"),
         (format!("SELECT {after_a_scan}"), "1; 2"),
+        (format!("SELECT {after_a_count}"), "1; 2"),
         (format!("INSERT INTO many SELECT {lookups}"), "INSERT 0 2"),
     ] {
         let mut world = World::new();
-        let mut reader =
-            world.set_up(&format!("{TABLE}; CREATE TABLE many AS SELECT generate_series(1, 2000) n"));
+        let mut reader = world.set_up(&format!(
+            "{TABLE}; CREATE TABLE many AS SELECT generate_series(1, 2000) n;
+            CREATE TABLE few (a int, n int, PRIMARY KEY (a, n)); INSERT INTO few SELECT 1, generate_series(1, 300);
+            CREATE TABLE most (LIKE few INCLUDING ALL); INSERT INTO most SELECT n % 10, n FROM generate_series(1, 5000) n"
+        ));
         let (clock, storage) =
             (world.cluster.clock(), Vec::from_iter(world.cluster.topology().nodes_in(Role::Storage)));
         let mut read = pin!(futures_util::future::maybe_done(reader.ask(&query)));

@@ -254,3 +254,38 @@ fn an_older_transaction_does_not_draw_from_a_sequence_that_was_made_anew() {
     ";
     tell(NUMBERS, story);
 }
+
+#[test]
+fn a_second_run_does_not_draw_from_where_the_first_went_on_to_set_its_sequence_back() {
+    for (numbers, answer, least) in [(10, "DO", 1001), (100, "ERROR 40001", 1)] {
+        let story = format!(
+            "
+            a SELECT setval('s', 1000)
+            b BEGIN
+            b UPDATE t SET n = 1
+            a DO $$ DECLARE m int; begin SELECT min(nextval('s')) INTO m FROM generate_series(1, {numbers}); PERFORM setval('s', 5); UPDATE t SET n = m; end $$ => …
+            b COMMIT
+            a … => {answer}
+            b SELECT n FROM t => {least}
+            "
+        );
+        tell(NUMBERS, &story);
+    }
+}
+
+#[test]
+fn a_second_run_sets_the_incarnation_that_it_has_made_itself() {
+    for change in ["ALTER SEQUENCE s RESTART", "DROP SEQUENCE s; CREATE SEQUENCE s"] {
+        let story = format!(
+            "
+            b BEGIN
+            b UPDATE t SET n = 1
+            a SELECT n FROM t; {change}; SELECT setval('s', 100); UPDATE t SET n = 2 => …
+            b COMMIT
+            a …
+            b SELECT nextval('s') => 101
+            "
+        );
+        tell(NUMBERS, &story);
+    }
+}

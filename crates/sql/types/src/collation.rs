@@ -167,7 +167,7 @@ impl Collation {
         Ok(match value {
             Value::Text(text) | Value::Char(text) => {
                 let text = if matches!(value, Value::Char(_)) { crate::value::unpadded(text) } else { text };
-                let collator = order.collator();
+                let collator = order.collator().expect("an order without rules has no name");
                 if text.len() < crate::large::OFFLOADED_BYTES / 16 {
                     governor::work(text.len());
                     return Ok(weighed(&collator, text).into());
@@ -221,14 +221,16 @@ impl Order {
         let is_plain = locale.id.variants.is_empty()
             && keywords.iter().all(|(key, _)| ["co", "kf", "kn"].contains(&key.as_str()));
         let preferences = CollatorPreferences::from(&locale);
-        (is_known && is_plain).then_some(Order {
+        let order = Order {
             language: locale.id.language,
             script: locale.id.script,
             region: locale.id.region,
             kind: preferences.collation_type,
             case_first: preferences.case_first,
             numeric: preferences.numeric_ordering,
-        })
+        };
+        // A kind of collation can lead ICU4X to rules for which it has no data.
+        (is_known && is_plain && (order.kind.is_none() || order.collator().is_some())).then_some(order)
     }
 
     fn tag(self) -> String {
@@ -245,21 +247,20 @@ impl Order {
         parts.join("-")
     }
 
-    fn collator(self) -> Arc<CollatorBorrowed<'static>> {
+    fn collator(self) -> Option<Arc<CollatorBorrowed<'static>>> {
         COLLATORS.with_borrow_mut(|kept| {
             if let Some((_, collator)) = kept.iter().rfind(|(order, _)| *order == self) {
-                return collator.clone();
+                return Some(collator.clone());
             }
             let locale: Locale = self.tag().parse().expect("its parts come from a locale");
             let mut options = CollatorOptions::default();
             options.strength = Some(Strength::Tertiary);
-            let collator = CollatorBorrowed::try_new(locale.into(), options);
-            let collator = Arc::new(collator.expect("a locale without data falls back to the root's"));
+            let collator = Arc::new(CollatorBorrowed::try_new(locale.into(), options).ok()?);
             if kept.len() == COLLATORS_KEPT {
                 kept.remove(0);
             }
             kept.push((self, collator.clone()));
-            collator
+            Some(collator)
         })
     }
 }

@@ -31,15 +31,18 @@ impl ShortRead {
 
 impl State {
     /// Counts the `wait` for some `answers` against the patience of a short read. Writers have a limit of their own.
-    pub(super) fn count_exchange(&mut self, wait: Range<Time>, answers: &[Option<Answer>], is_bulk: bool) {
+    /// Each scan has asked for at least `page_rows`.
+    pub(super) fn count_exchange(&mut self, wait: Range<Time>, answers: &[Option<Answer>], page_rows: u32) {
         let Some(read) = &mut self.short_read else { return };
-        let rows = |answer: &Answer| {
-            if let Answer::Page(page) = answer { page.rows.len() + page.groups.len() } else { 1 }
+        let rows = |answer: &Answer| match answer {
+            // Storage may have filtered or folded a full page into few rows.
+            Answer::Page(page) if page.rest.is_some() => page.rows.len().max(page_rows as usize),
+            Answer::Page(page) => page.rows.len() + page.groups.len(),
+            _ => 1,
         };
         read.exchanges += 1;
         read.rows += answers.iter().flatten().map(rows).sum::<usize>();
-        // Storage may have folded any number of rows into a few groups.
-        let is_long = is_bulk || read.exchanges > MOST_EXCHANGES || read.rows > MOST_ROWS;
+        let is_long = read.exchanges > MOST_EXCHANGES || read.rows > MOST_ROWS;
         if is_long || self.statement_is_writing || self.reads_patiently {
             self.waited = self.waited.saturating_sub(read.unanswered);
             self.short_read = None;

@@ -5,7 +5,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::rc::Rc;
 
-use catalog::Oid;
+use catalog::{Oid, Sequence};
 use planner::expression::Effect;
 use types::Value;
 
@@ -33,8 +33,21 @@ pub struct Deeds {
     done: Vec<Deed>,
     /// Those of a discarded run that the present one has not come to.
     ahead: VecDeque<Deed>,
-    /// The incarnations of the sequences that have been set.
-    set_sequences: BTreeSet<u64>,
+    /// The sequences that have been set.
+    set_sequences: BTreeSet<Counter>,
+    /// The incarnations that these runs have made themselves.
+    own_incarnations: BTreeSet<u64>,
+    /// See [`Context::note_replay`].
+    is_reported: bool,
+}
+
+/// What counts on from one run to the next.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Counter {
+    /// A sequence, whatever incarnations others give it meanwhile.
+    Shared(Oid),
+    /// An incarnation that goes with the run that made it.
+    Own(u64),
 }
 
 #[derive(PartialEq)]
@@ -45,23 +58,24 @@ enum Deed {
         result: Value,
     },
     Set {
-        incarnation: u64,
-        last: i64,
-        called: bool,
+        counter: Counter,
+        to: Setting,
+        went_back: bool,
     },
     /// If there is a `Set` of its sequence, before or after it, a second run must be given the same number.
     Draw {
-        incarnation: u64,
+        counter: Counter,
         value: i64,
     },
 }
 
-/// What a discarded run did to a sequence that is now to be set.
-#[derive(PartialEq)]
-pub(crate) enum EarlierSet {
-    None,
-    Same,
-    Different,
+/// The last value, and whether it has been handed out.
+type Setting = (i64, bool);
+
+/// What is left to do of a `setval`, after what discarded runs have done.
+pub(crate) enum SetToDo {
+    Nothing { went_back: bool },
+    Set { may_go_back: bool },
 }
 
 impl Context {
@@ -125,9 +139,9 @@ impl Context {
         self.own_settings.replace(own_settings.clone());
         self.sequence_values.replace(sequence_values.clone());
         self.notices.borrow_mut().truncate(*notices);
-        let Deeds { done, ahead, set_sequences } = &mut *self.deeds.borrow_mut();
+        let Deeds { done, ahead, set_sequences, .. } = &mut *self.deeds.borrow_mut();
         for deed in done.drain(done.len().min(*deeds_done)..).rev() {
-            if !matches!(deed, Deed::Draw { incarnation, .. } if !set_sequences.contains(&incarnation)) {
+            if !matches!(deed, Deed::Draw { counter, .. } if !set_sequences.contains(&counter)) {
                 ahead.push_front(deed);
             }
         }
@@ -140,11 +154,16 @@ impl Context {
         self.state.borrow_mut().catalog = catalog;
     }
 
+    /// Says whether the statements that follow are ones whose client has been told that they are done.
+    pub fn note_replay(&self, is_replay: bool) {
+        self.deeds.borrow_mut().is_reported = is_replay;
+    }
+
     /// To be called once nothing that the session has run so far can be run again.
     #[inline]
     pub fn forget_deeds(&self) {
         let mut deeds = self.deeds.borrow_mut();
-        if !deeds.done.is_empty() || !deeds.ahead.is_empty() {
+        if !deeds.done.is_empty() || !deeds.ahead.is_empty() || !deeds.own_incarnations.is_empty() {
             *deeds = Deeds::default();
         }
     }
@@ -164,34 +183,42 @@ impl Deeds {
         self.done.push(Deed::Call { effect, arguments: arguments.to_vec(), result: result.clone() });
     }
 
-    pub(crate) fn earlier_set(&mut self, incarnation: u64, last: i64, called: bool) -> EarlierSet {
+    pub(crate) fn note_own_incarnation(&mut self, sequence: &Sequence) {
+        self.own_incarnations.insert(sequence.incarnation);
+    }
+
+    pub(crate) fn set_to_do(&mut self, sequence: &Sequence, wanted: Setting) -> SetToDo {
         self.drop_leading_draws();
-        let is_of_sequence =
-            |deed: &Deed| matches!(deed, Deed::Set { incarnation: it, .. } if *it == incarnation);
-        let Some(place) = self.ahead.iter().position(is_of_sequence) else { return EarlierSet::None };
-        if self.ahead[place] == (Deed::Set { incarnation, last, called }) {
-            self.ahead.remove(place);
-            return EarlierSet::Same;
+        let counter = self.counter(sequence);
+        match self.first_set_ahead(counter) {
+            Some((place, to, went_back)) if to == wanted => {
+                self.ahead.remove(place);
+                SetToDo::Nothing { went_back }
+            }
+            Some(_) => SetToDo::Set { may_go_back: false },
+            None => SetToDo::Set { may_go_back: !self.is_reported || matches!(counter, Counter::Own(_)) },
         }
-        EarlierSet::Different
     }
 
     /// Once a sequence has been set otherwise than before, what the discarded run drew from it is of no use.
-    pub(crate) fn drop_draws(&mut self, of: u64) {
-        self.ahead.retain(|deed| !matches!(deed, Deed::Draw { incarnation, .. } if *incarnation == of));
+    pub(crate) fn drop_draws(&mut self, sequence: &Sequence) {
+        let of = self.counter(sequence);
+        self.ahead.retain(|deed| !matches!(deed, Deed::Draw { counter, .. } if *counter == of));
     }
 
-    pub(crate) fn note_set(&mut self, incarnation: u64, last: i64, called: bool) {
-        self.set_sequences.insert(incarnation);
-        self.done.push(Deed::Set { incarnation, last, called });
+    pub(crate) fn note_set(&mut self, sequence: &Sequence, to: Setting, went_back: bool) {
+        let counter = self.counter(sequence);
+        self.set_sequences.insert(counter);
+        self.done.push(Deed::Set { counter, to, went_back });
     }
 
     /// The number that a discarded run drew at this point, if it had set the sequence.
     #[inline]
-    pub(crate) fn earlier_draw(&mut self, from: u64) -> Option<i64> {
-        match *self.ahead.front()? {
-            Deed::Draw { incarnation, value } if incarnation == from => self.ahead.pop_front().map(|_| value),
-            Deed::Draw { .. } if self.has_set(from) => {
+    pub(crate) fn earlier_draw(&mut self, sequence: &Sequence) -> Option<i64> {
+        let (next, from) = (self.ahead.front()?, self.counter(sequence));
+        match *next {
+            Deed::Draw { counter, value } if counter == from => self.ahead.pop_front().map(|_| value),
+            Deed::Draw { .. } if self.set_sequences.contains(&from) => {
                 // The runs have parted, and a number that was kept for later would then come out of order.
                 self.drop_leading_draws();
                 None
@@ -200,17 +227,37 @@ impl Deeds {
         }
     }
 
+    /// Whether a discarded run has set the sequence back at a point that the present one has yet to reach.
     #[inline]
-    pub(crate) fn note_draw(&mut self, incarnation: u64, value: i64) {
-        let most =
-            if self.has_set(incarnation) { MOST_REMEMBERED_NUMBERS } else { MOST_NUMBERS_BEFORE_A_SET };
-        if self.done.len() < most {
-            self.done.push(Deed::Draw { incarnation, value });
+    pub(crate) fn is_set_back_too_soon(&self, sequence: &Sequence) -> bool {
+        !self.ahead.is_empty()
+            && self.first_set_ahead(self.counter(sequence)).is_some_and(|(.., went_back)| went_back)
+    }
+
+    #[inline]
+    pub(crate) fn note_draw(&mut self, sequence: &Sequence, value: i64) {
+        let counter = self.counter(sequence);
+        let has_set = self.set_sequences.contains(&counter);
+        if self.done.len() < if has_set { MOST_REMEMBERED_NUMBERS } else { MOST_NUMBERS_BEFORE_A_SET } {
+            self.done.push(Deed::Draw { counter, value });
         }
     }
 
-    fn has_set(&self, incarnation: u64) -> bool {
-        self.set_sequences.contains(&incarnation)
+    fn counter(&self, sequence: &Sequence) -> Counter {
+        if self.own_incarnations.contains(&sequence.incarnation) {
+            Counter::Own(sequence.incarnation)
+        } else {
+            Counter::Shared(sequence.oid)
+        }
+    }
+
+    /// Its place, what it set, and whether that went back.
+    fn first_set_ahead(&self, of: Counter) -> Option<(usize, Setting, bool)> {
+        self.set_sequences.get(&of)?;
+        self.ahead.iter().enumerate().find_map(|(place, deed)| match *deed {
+            Deed::Set { counter, to, went_back } if counter == of => Some((place, to, went_back)),
+            _ => None,
+        })
     }
 
     fn drop_leading_draws(&mut self) {

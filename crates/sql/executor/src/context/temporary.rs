@@ -17,6 +17,8 @@ use crate::services::leases::Lease;
 #[derive(Clone)]
 pub struct TemporarySchema {
     pub(crate) oid: Oid,
+    /// Tells it from another session's that has got its oid since it was removed.
+    name: String,
     _lease: Rc<Lease>,
     /// The tables that do not simply keep their rows.
     pub(crate) on_commit: Vec<(Oid, OnCommit)>,
@@ -32,8 +34,8 @@ pub enum OnCommit {
 }
 
 impl TemporarySchema {
-    pub(crate) fn new(oid: Oid, lease: Rc<Lease>) -> TemporarySchema {
-        TemporarySchema { oid, _lease: lease, on_commit: Vec::new(), copy: RefCell::default() }
+    pub(crate) fn new(oid: Oid, name: String, lease: Rc<Lease>) -> TemporarySchema {
+        TemporarySchema { oid, name, _lease: lease, on_commit: Vec::new(), copy: RefCell::default() }
     }
 }
 
@@ -43,7 +45,7 @@ impl Context {
     #[inline]
     pub fn own_view(&self, shared: Rc<Catalog>) -> Result<Rc<Catalog>> {
         let Some(temporary) = &self.state.borrow().temporary else { return Ok(shared) };
-        if !shared.is_temporary(temporary.oid) {
+        if !shared.is_temporary(temporary.oid) || shared.schema_name(temporary.oid) != temporary.name {
             let message = "this session's temporary schema is not there at this snapshot";
             return Err(Error::new(code::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
                 .with_hint("If it was removed while the gateway was out of touch, use DISCARD TEMP."));

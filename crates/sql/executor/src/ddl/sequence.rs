@@ -80,10 +80,13 @@ impl Editor<'_> {
     /// Closes the incarnations that have been replaced since `before`.
     pub(super) async fn hand_sequences_over(&self, before: &Catalog) -> Outcome<()> {
         for object in self.catalog.objects() {
-            if let Object::Sequence(new) = object
-                && let Some(Object::Sequence(old)) = before.get(new.oid)
-                && old.incarnation != new.incarnation
-            {
+            let Object::Sequence(new) = object else { continue };
+            let old = if let Some(Object::Sequence(old)) = before.get(new.oid) { Some(old) } else { None };
+            if old.is_some_and(|old| old.incarnation == new.incarnation) {
+                continue;
+            }
+            self.context.deeds.borrow_mut().note_own_incarnation(new);
+            if let Some(old) = old {
                 let goes_on = self.continued_sequences.contains(&new.incarnation);
                 Box::pin(hand_sequence_over(self.context, self.transaction, old, new, goes_on)).await?;
             }

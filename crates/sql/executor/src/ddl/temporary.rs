@@ -93,7 +93,8 @@ impl Editor<'_> {
         if before.temporary_schema.is_none() {
             let part = Part { database: before.database, table: oid, oid };
             let lease = self.context.services.lease_part(self.transaction, Purpose::Part(part)).await?;
-            self.context.state.borrow_mut().temporary = Some(Rc::new(TemporarySchema::new(oid, lease)));
+            let schema = TemporarySchema::new(oid, self.catalog.schema_name(oid).into(), lease);
+            self.context.state.borrow_mut().temporary = Some(Rc::new(schema));
         }
         if let Some(temporary) = &mut self.context.state.borrow_mut().temporary {
             let on_commit = &mut Rc::make_mut(temporary).on_commit;

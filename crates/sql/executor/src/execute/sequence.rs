@@ -27,7 +27,7 @@ use self::order::Request;
 use self::position::Position;
 pub use self::position::key;
 pub use self::succession::{hand_over, overruled};
-use crate::context::{Context, EarlierSet};
+use crate::context::{Context, SetToDo};
 use crate::failure::Outcome;
 use crate::services::Services;
 use crate::services::sequence_block::{Block, LIFE_MICROS, Stock};
@@ -75,7 +75,14 @@ pub(super) async fn call(
         Effect::NextValue => {
             context.check_writable("nextval()")?;
             let version = transaction.schema_version().await?;
-            let earlier = context.deeds.borrow_mut().earlier_draw(sequence.incarnation);
+            let earlier = context.deeds.borrow_mut().earlier_draw(&sequence);
+            if earlier.is_none() && context.deeds.borrow().is_set_back_too_soon(&sequence) {
+                let message = format!(
+                    "could not serialize access, since sequence \"{}\" has been set back",
+                    sequence.name
+                );
+                return Err(Error::new(code::SERIALIZATION_FAILURE, message).into());
+            }
             let value = match earlier.or_else(|| draw_at_once(context, version, &sequence)) {
                 Some(value) => value,
                 None => {
@@ -84,22 +91,26 @@ pub(super) async fn call(
                     Box::pin(visit_present(context, transaction, &sequence, visit)).await?
                 }
             };
-            context.deeds.borrow_mut().note_draw(sequence.incarnation, value);
+            context.deeds.borrow_mut().note_draw(&sequence, value);
             remember(value);
             Ok(value.into())
         }
         Effect::SetValue => {
             context.check_writable("setval()")?;
             let (last, called) = (arguments[1].int(), arguments.get(2).is_none_or(Value::bool));
-            let earlier = context.deeds.borrow_mut().earlier_set(sequence.incarnation, last, called);
-            if earlier != EarlierSet::Same {
-                let (wanted, may_go_back) = ((last, called), earlier == EarlierSet::None);
-                let visit =
-                    async |present: &Rc<Sequence>| set(&context.services, present, wanted, may_go_back).await;
-                Box::pin(visit_present(context, transaction, &sequence, visit)).await?;
-                context.deeds.borrow_mut().drop_draws(sequence.incarnation);
-            }
-            context.deeds.borrow_mut().note_set(sequence.incarnation, last, called);
+            let to_do = context.deeds.borrow_mut().set_to_do(&sequence, (last, called));
+            let went_back = match to_do {
+                SetToDo::Nothing { went_back } => went_back,
+                SetToDo::Set { may_go_back } => {
+                    let visit = async |present: &Rc<Sequence>| {
+                        set(&context.services, present, (last, called), may_go_back).await
+                    };
+                    let went_back = Box::pin(visit_present(context, transaction, &sequence, visit)).await?;
+                    context.deeds.borrow_mut().drop_draws(&sequence);
+                    went_back
+                }
+            };
+            context.deeds.borrow_mut().note_set(&sequence, (last, called), went_back);
             called.then(|| remember(last));
             Ok(last.into())
         }
@@ -380,26 +391,27 @@ fn take(sequence: &Sequence, position: Position, size: i64) -> Result<(i64, i64)
     Ok((first, (i128::from(first) + steps * i128::from(increment)) as i64))
 }
 
-/// Unless it `may_go_back`, it fails where numbers would be given again.
+/// Returns whether it went back. Unless it `may_go_back`, it fails where numbers would be given again.
 async fn set(
     services: &Services,
     sequence: &Sequence,
     (last, called): (i64, bool),
     may_go_back: bool,
-) -> Outcome<Visit<()>> {
+) -> Outcome<Visit<bool>> {
     let Sequence { minimum, maximum, name, increment, .. } = sequence;
     if !(*minimum..=*maximum).contains(&last) {
         let message =
             format!("setval: value {last} is out of bounds for sequence \"{name}\" ({minimum}..{maximum})");
         return Err(Error::new(code::NUMERIC_VALUE_OUT_OF_RANGE, message).into());
     }
+    let progress = |last: i64, called: bool| (i128::from(last) * i128::from(increment.signum()), called);
+    let goes_back = |old: Position| progress(last, called) < progress(old.last, old.called);
     let set = services.aside(async |transaction| {
         let old = Position::read_for_update(transaction, sequence).await?;
         if let Some(successor) = old.successor {
             return Ok(Visit::Closed(successor));
         }
-        let progress = |last: i64, called: bool| (i128::from(last) * i128::from(increment.signum()), called);
-        if !may_go_back && progress(last, called) < progress(old.last, old.called) {
+        if !may_go_back && goes_back(old) {
             let message =
                 format!("could not serialize access, since sequence \"{name}\" would be set back twice");
             return Err(Error::new(code::SERIALIZATION_FAILURE, message).into());
@@ -416,7 +428,7 @@ async fn set(
         Visit::Done(old) => {
             services.sequences.recall(sequence.incarnation, old.turn);
             recall_everywhere(services, sequence, old).await;
-            Visit::Done(())
+            Visit::Done(goes_back(old))
         }
         Visit::Closed(successor) => Visit::Closed(successor),
         Visit::Dropped => Visit::Dropped,

@@ -222,6 +222,7 @@ impl Binder<'_> {
             let arguments =
                 arguments.into_iter().zip(parameters).enumerate().map(coerce).collect::<Result<_>>()?;
             let result = result.array().filter(|_| effect == Effect::BlockingPids).unwrap_or(result);
+            self.has_effects = true;
             self.notifies |= effect == Effect::Notify;
             return Ok(Expr::new(Op::Effect(effect), arguments, result));
         }
@@ -229,6 +230,7 @@ impl Binder<'_> {
             let database = arguments.remove(0);
             let is_oid = [Type::OID, Type::INT4, Type::INT8].contains(&database.ty);
             let database = self.pass(database, if is_oid { Type::OID } else { Type::NAME }, name)?;
+            self.has_effects = true;
             return Ok(Expr::new(Op::Effect(Effect::Size(SizeOf::Database)), vec![database], Type::INT8));
         }
         if ["pg_advisory_lock_shared", "pg_try_advisory_lock_shared", "pg_advisory_unlock_shared"]
@@ -243,6 +245,7 @@ impl Binder<'_> {
             let ty = if arguments.len() == 1 { Type::INT8 } else { Type::INT4 };
             let coerce = |argument| self.pass(argument, ty, name);
             let arguments = arguments.into_iter().map(coerce).collect::<Result<_>>()?;
+            self.has_effects = true;
             self.takes_advisory_lock |= matches!(request, Request::Lock { .. } | Request::Share { .. });
             return Ok(Expr::new(Op::Effect(Effect::Advisory(request)), arguments, result));
         }

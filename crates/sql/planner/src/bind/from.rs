@@ -217,6 +217,7 @@ impl<'a> Binder<'a> {
 
     /// A sequence, read as a table of one row.
     fn sequence_row(&mut self, oid: u32) -> Result<Query> {
+        self.has_effects = true;
         let state = Expr::new(
             Op::Effect(crate::plan::expression::Effect::SequenceState),
             vec![Expr::constant(oid, Type::OID)],

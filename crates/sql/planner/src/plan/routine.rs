@@ -21,7 +21,11 @@ pub struct Callee {
 pub struct Nesting {
     /// It calls a volatile routine, which may do anything.
     pub calls_volatile: bool,
-    /// Such a routine or a BEFORE trigger may write while the statement is still reading.
+    /// It calls a stable routine, which may read any table as the statement sees it.
+    pub calls_stable: bool,
+    /// It has an [effect](super::expression::Effect) of its own, such as `nextval`.
+    pub has_effects: bool,
+    /// A volatile routine or a BEFORE trigger may write while the statement is still reading.
     pub is_interleaved: bool,
     /// Such a routine may decide which rows are changed, so each is changed before the next is judged.
     pub changes_row_by_row: bool,

@@ -23,7 +23,7 @@ pub struct Open {
     pub has_paused: bool,
     /// Its first statement has failed at a tentative snapshot, and is being tried again.
     pub has_started_afresh: bool,
-    /// A portal has rows of this transaction that no statement has asked for, and so no replay would compare.
+    /// A bound portal has rows or a mark of this transaction that no statement has asked for, and no replay would renew.
     pub has_started_portals: bool,
     /// Under READ COMMITTED: the snapshot was taken for an earlier statement, or before the client's latest message.
     pub is_snapshot_spent: bool,

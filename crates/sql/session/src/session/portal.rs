@@ -9,6 +9,7 @@ use executor::failure::Outcome;
 use parser::{Syntax, ast, refuse};
 use types::{Error, Result, Text, Value, code};
 
+use super::overtaken::Overtaken;
 use super::rest::Rest;
 use super::sink::Sink;
 use super::{Call, Prepared, Session, check_room};
@@ -19,6 +20,8 @@ pub struct Portal {
     pub prepared: Rc<Prepared>,
     pub formats: Formats,
     pub progress: Progress,
+    /// Its transaction has gone on to write while its query had to wait for its Execute.
+    pub overtaken: Option<Box<Overtaken>>,
     /// It is a cursor WITH HOLD, which outlives its transaction.
     pub held: bool,
     /// The transaction that made it has committed.
@@ -47,6 +50,7 @@ impl Portal {
 
     pub fn is_unstarted_query(&self) -> bool {
         matches!(self.progress, Progress::Bound(_))
+            && self.overtaken.is_none()
             && self.prepared.statement.as_ref().is_some_and(|it| matches!(it.syntax, Syntax::SelectStmt(_)))
     }
 
@@ -89,11 +93,27 @@ impl Session {
         held: bool,
     ) {
         let (name, savepoints) = (name.into(), self.savepoints());
-        self.portals.push(Portal { name, prepared, formats, progress, held, committed: false, savepoints });
+        self.portals.push(Portal {
+            name,
+            prepared,
+            formats,
+            progress,
+            overtaken: None,
+            held,
+            committed: false,
+            savepoints,
+        });
     }
 
     pub fn close_portal(&mut self, name: &str) {
         self.portals.retain(|portal| portal.name != name);
+    }
+
+    fn check_not_overtaken(&self, place: usize) -> Result<()> {
+        match (&self.portals[place].overtaken, &self.open) {
+            (Some(overtaken), Some(open)) => overtaken.check(&self.context, &open.transaction),
+            _ => Ok(()),
+        }
     }
 
     /// Answers an Execute message.
@@ -118,6 +138,7 @@ impl Session {
             let most = if max_rows == 0 { u64::MAX } else { max_rows.into() };
             let (mut rest, completion) = match progress {
                 Progress::Bound(parameters) => {
+                    self.check_not_overtaken(place)?;
                     if max_rows > 0 {
                         (sink.kept, sink.unkept) = (Some(VecDeque::new()), most);
                         sink.wanted = matches!(statement.syntax, Syntax::SelectStmt(_)).then_some(most);
@@ -186,6 +207,7 @@ impl Session {
         let done = async {
             let (mut rest, completion) = match progress {
                 Progress::Bound(parameters) => {
+                    self.check_not_overtaken(place)?;
                     let query =
                         prepared.statement.as_deref().filter(|it| matches!(it.syntax, Syntax::SelectStmt(_)));
                     let statement =

@@ -125,7 +125,10 @@ impl Session {
             self.context.go_back_between_transactions(&history.beginning);
             self.begin();
             self.context.transaction_time.set(time);
-            match self.repeat(&history.steps, client).await {
+            self.context.note_replay(true);
+            let repeated = self.repeat(&history.steps, client).await;
+            self.context.note_replay(false);
+            match repeated {
                 Ok(true) => {
                     self.portals = portals;
                     return Ok(());

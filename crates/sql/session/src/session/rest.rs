@@ -15,11 +15,11 @@ use executor::failure::{Failure, Outcome};
 use executor::settings::Settings;
 use futures_util::future::LocalBoxFuture;
 use parser::refuse;
-use planner::expression::Expr;
 use planner::plan::Program;
 use transaction::{RowVersion, Transaction};
 use types::{Error, Value, code};
 
+use super::overtaken::Overtaken;
 use super::portal::{Portal, Progress};
 use super::sink::Sink;
 use super::{Call, Session};
@@ -294,11 +294,9 @@ impl Session {
             });
             let mut rest = Rest::default();
             match planned {
-                // Its effects must wait for its Execute, and a volatile routine is meant to see all that came before.
-                Ok(program) if program.writes => continue,
-                Ok(program)
-                    if program.nesting.tables.is_empty() && program.outputs.iter().any(Expr::is_volatile) =>
-                {
+                Ok(program) if program.writes || program.nesting.has_effects => {
+                    self.portals[place].overtaken = Overtaken::new(&transaction, program).map(Box::new);
+                    self.begin().has_started_portals |= self.portals[place].overtaken.is_some();
                     continue;
                 }
                 Ok(program) => rest = Rest::of(&self.context, &transaction, &program, parameters),

@@ -228,8 +228,8 @@ fn converted(node: Node, ty: Type, base: &Value, call: &Call) -> Result<Value> {
                 _ => converted(*child, element, &Value::Null, call),
             };
             let items = governor::paced(&children).map(item).collect::<Result<_>>()?;
-            Value::new_array(items)
-                .map_err(|_| Error::new(code::INVALID_TEXT_REPRESENTATION, "malformed JSON array"))
+            let malformed = |_| Error::new(code::INVALID_TEXT_REPRESENTATION, "malformed JSON array");
+            crate::array::check_vector(Value::new_array(items).map_err(malformed)?, ty)
         }
         ("string", _) => parse_text(ty, as_text(Some(node))?.text(), call.environment),
         (_, Some(_)) => Err(not_an_array()),
