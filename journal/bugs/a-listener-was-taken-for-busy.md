@@ -18,7 +18,8 @@ In `tests/bugs/outcomes`: `a_listener_hears_notifications_after_a_failed_copy`.
 
 ## Attempts to break it
 
-None yet.
+A second engineer, who did not write the fix, tried CopyFail, stray COPY data in a pipeline, and other messages without a Sync. Close with Flush still left a listener deaf,
+which is mended: `a_listener_hears_notifications_after_closing_a_statement`. Only its author has tried that.
 
 ## Cost
 

@@ -19,7 +19,7 @@ In `tests/bugs/outcomes`: `a_lone_txid_current_works_at_serializable`.
 
 ## Attempts to break it
 
-None yet.
+A second engineer, who did not write the fix, asked for the id through routines, `EXPLAIN ANALYZE`, `COPY`, `EXECUTE`, a held cursor, a portal and a read-only block. All agreed with PostgreSQL.
 
 ## Cost
 

@@ -18,7 +18,7 @@ The time doubles whenever a page is late, up to 32 s, and goes back when one com
 
 ## Attempts to break it
 
-None yet.
+A second engineer, who did not write the fix, only read it. The wait is shared by all of a node's copies, so another range's quick page can shorten it again, but only until that range is whole.
 
 ## Cost
 

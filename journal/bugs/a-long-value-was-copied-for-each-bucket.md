@@ -18,7 +18,8 @@ A key that is looked for is cut to one byte more than any stored key, which chan
 
 ## Attempts to break it
 
-None yet.
+A second engineer, who did not write the fix, put 2 MB in a `LIKE`, a list, a join, a foreign key, a row comparison, an index's second column and a collated key.
+The answers were right, and no process grew.
 
 ## Cost
 

@@ -18,7 +18,8 @@ A row of over 16 KB is handed back with the wanted columns, as any row may be. T
 
 ## Attempts to break it
 
-None yet.
+A second engineer, who did not write the fix, used rows just under 16 KB and forty measures, which took storage to 530 MB and a gateway of 512 MB to 742. Now any row is
+handed back whose copies would be over 512 bytes and twice its own text: `crates/base/protocol/tests/reductions.rs`. Only its author has tried that.
 
 ## Cost
 

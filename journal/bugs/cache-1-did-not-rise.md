@@ -20,7 +20,8 @@ In `tests/bugs/outcomes`: `a_sequence_with_cache_1_rises_in_time`.
 
 ## Attempts to break it
 
-None yet.
+A second engineer, who did not write the fix, drew in turn at two gateways, in an open transaction and by a cursor: from an identity, after a restart, after a load, and after a busy
+sequence had been altered to `CACHE 1`. The numbers always rose.
 
 ## Cost
 

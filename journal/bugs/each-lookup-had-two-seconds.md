@@ -21,7 +21,7 @@ In `tests/bugs/outcomes`: `a_read_through_an_index_ends_within_two_seconds`.
 ## Attempts to break it
 
 A second engineer, who did not write the fix, found that a stall made a scan "bulk", and so long, however few its rows. Two scans of 300 rows then waited for over 3 s.
-Now only rows count, and a full page that storage has folded counts as the rows that were asked for. The test has both cases. Only its author has tried this mend.
+Now only rows count, or a page at which storage has stopped folding or filtering. The test has both cases. Only its author has tried this mend.
 
 ## Cost
 

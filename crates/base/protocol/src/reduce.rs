@@ -123,6 +123,8 @@ pub struct Reducer {
 
 /// Each rank or measure may copy a cell, and there may be hundreds. So a longer row is handed back.
 const LONGEST_REDUCED_BYTES: usize = 16 << 10;
+/// A row's ranks or measures may always take this much.
+const FREELY_COPIED_BYTES: usize = 512;
 
 type Cells<'a> = SmallVec<[Cell<'a>; 16]>;
 
@@ -195,6 +197,7 @@ impl Reducer {
     ) -> Option<Fate> {
         let ranks =
             order.iter().map(|rank| rank.term.evaluate(cells)).collect::<Option<SmallVec<[_; 4]>>>()?;
+        within_bounds(ranks.iter(), cells)?;
         let mut place = self.top.len();
         while place > 0 && precedes(order, &ranks, &self.top[place - 1].0)? {
             place -= 1;
@@ -219,6 +222,7 @@ impl Reducer {
             let partial = known.map_or(&empty, |first| &self.partials[first + place]);
             steps.push((cell != Cell::Null, partial.next(measure.fold, cell)?));
         }
+        within_bounds(steps.iter().map(|(_, next)| next), cells)?;
         let first = known.unwrap_or(self.partials.len());
         if latest.is_none() {
             let latest = self.latest.get_or_insert_default();
@@ -256,6 +260,14 @@ impl Reducer {
         };
         (self.rows, groups.into_iter().map(group).collect())
     }
+}
+
+/// `None` if the `copies` are much longer than the row that they come from, which is all that a page counts.
+#[inline]
+fn within_bounds<'a>(copies: impl Iterator<Item = &'a Cell<'a>>, row: &[Cell]) -> Option<()> {
+    let length = |cell: &Cell| if let Cell::Bytes(bytes) = cell { bytes.len() } else { 0 };
+    let copied: usize = copies.map(length).sum();
+    (copied <= FREELY_COPIED_BYTES || copied <= 2 * row.iter().map(length).sum::<usize>()).then_some(())
 }
 
 /// The row with only these columns. One that ended early still does, which says that it is older than the rest.

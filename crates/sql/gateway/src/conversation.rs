@@ -138,9 +138,11 @@ impl Conversation<'_> {
                     frontend::FLUSH | frontend::COPY_DATA | frontend::COPY_DONE | frontend::COPY_FAIL
                 )
             {
+                self.socket.flush().await?;
                 continue;
             }
-            self.set_busy(true);
+            // Nor need a Close be, which begins no transaction.
+            self.set_busy(self.is_busy || tag != frontend::CLOSE);
             match tag {
                 frontend::TERMINATE => return Ok(()),
                 frontend::SYNC => skipping = false,

@@ -9,6 +9,7 @@ pub const MAX_MESSAGE_BYTES: usize = protocol::codec::MAX_WRITE_SET_BYTES;
 
 pub const SYNC: u8 = b'S';
 pub const FLUSH: u8 = b'H';
+pub const CLOSE: u8 = b'C';
 pub const QUERY: u8 = b'Q';
 pub const FUNCTION_CALL: u8 = b'F';
 pub const TERMINATE: u8 = b'X';
@@ -74,7 +75,7 @@ impl<'a> Request<'a> {
             }),
             b'D' => Request::Describe(body.target()?),
             b'E' => Request::Execute { portal: body.text()?, max_rows: (body.u32()? as i32).max(0) as u32 },
-            b'C' => Request::Close(body.target()?),
+            CLOSE => Request::Close(body.target()?),
             FLUSH => Request::Flush,
             SYNC => Request::Sync,
             COPY_DATA | COPY_DONE | COPY_FAIL => return Ok(Some(Request::LateCopy)),

@@ -116,7 +116,7 @@ fn only_a_short_read_has_one_limit_for_all_of_its_lookups() {
         "(SELECT n FROM t WHERE a = wanted) FROM generate_series(1, 2) wanted WHERE pg_sleep(1) IS NOT NULL";
     let after_a_scan =
         lookups.replace("(1, 2)", "(1, (SELECT count(*) / 1000 FROM many WHERE random() < 2))");
-    let after_a_count = lookups.replace("(1, 2)", "(1, (SELECT count(*) / 2500 FROM most))");
+    let after_a_count = lookups.replace("(1, 2)", "(1, (SELECT count(*) / 5000 FROM most))");
     // The second page of a scan is asked for as bulk if the first was slow.
     let short_scans =
         lookups.replace("n FROM t WHERE a = wanted", "max(n * random()) FROM few WHERE wanted > random()");
@@ -131,7 +131,7 @@ fn only_a_short_read_has_one_limit_for_all_of_its_lookups() {
         let mut reader = world.set_up(&format!(
             "{TABLE}; CREATE TABLE many AS SELECT generate_series(1, 2000) n;
             CREATE TABLE few (a int, n int, PRIMARY KEY (a, n)); INSERT INTO few SELECT 1, generate_series(1, 300);
-            CREATE TABLE most (LIKE few INCLUDING ALL); INSERT INTO most SELECT n % 10, n FROM generate_series(1, 5000) n"
+            CREATE TABLE most (LIKE few INCLUDING ALL); INSERT INTO most SELECT 1, generate_series(1, 10000)"
         ));
         let (clock, storage) =
             (world.cluster.clock(), Vec::from_iter(world.cluster.topology().nodes_in(Role::Storage)));

@@ -35,9 +35,11 @@ impl State {
     pub(super) fn count_exchange(&mut self, wait: Range<Time>, answers: &[Option<Answer>], page_rows: u32) {
         let Some(read) = &mut self.short_read else { return };
         let rows = |answer: &Answer| match answer {
-            // Storage may have filtered or folded a full page into few rows.
-            Answer::Page(page) if page.rest.is_some() => page.rows.len().max(page_rows as usize),
-            Answer::Page(page) => page.rows.len() + page.groups.len(),
+            Answer::Page(page) => match page.rows.len() + page.groups.len() {
+                // Storage has stopped short, after filtering or folding all that it does for one page.
+                given if page.rest.is_some() && given < page_rows as usize => MOST_ROWS + 1,
+                given => given,
+            },
             _ => 1,
         };
         read.exchanges += 1;
