@@ -12,7 +12,7 @@ A writer relied on its rival's write to fail it, and a rival that only locks wri
 
 Every turn and every grant names a tenure, which ends when the checker takes a place away. An attempt needs a grant from the checker of each lock, under the tenure of its turn.
 If they differ, the checker is asked whether each lock has lasted. A lease does not run out while its transaction has an intent, and a release that a later claim has
-overtaken is ignored. A full checker tells a claim to come back.
+overtaken is ignored. A full checker tells a claim to come back. Whoever asks for an outcome then fails, since to go on without the turn would queue it behind the transaction that it asks about.
 
 So that a busy gateway does not now fail its writers, a lease that has run out costs its locks only once somebody wants one.
 

@@ -60,7 +60,10 @@ fn seeds_that_once_failed_keep_every_promise() {
         Scenario::Loads,
         [2_943_363_980, 3_652_079_042, 671_698_468, 286_173_569, 1_405_615_693, 708_888_716, 963_463_436],
     );
-    check(Scenario::Storm, [6_001_735, 77_004_392, 77_005_965]);
+    check(
+        Scenario::Storm,
+        [6_001_735, 77_004_392, 77_005_965, 78_000_155, 78_000_362, 78_000_434, 78_000_998],
+    );
     check(Scenario::Migrations, [1_337_910_562]);
     check(Scenario::Failover, [3389, 545]);
     check(Scenario::Nonsense, [116, 1253, 1691, 400_040]);
