@@ -144,8 +144,9 @@ def judge(j):
             for promise in ["D26"] + ["D37"] * any(word in ways for word in ("skip", "nowait", "share")) + ["D95"] * ("savepoint" in ways or "handler" in ways):
                 j.require(promise, not rivals, f"two held a door at once ({ways}), and both committed", op, *rivals)
             holders.append(op)
+    for op in j.record["hold"] + j.record["shift"]:
+        j.require("D28", op.get("code") != "40P01", "a deadlock, although each takes one lock", op)
     for op in j.record["hold"]:
-        j.require("D28", op.get("code") != "40P01", "a deadlock, although each locks one row", op)
         if op["database"] == COMMITTED and j.weather(op) == "quiet":
             j.require("D39", op.get("code") != "40001", f"40001 with no fault ({op['way']}): {op.get('message')}", op)
     for database in DATABASES:
