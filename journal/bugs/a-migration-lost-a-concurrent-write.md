@@ -22,10 +22,14 @@ A new foreign key redefines its parent.
 - `a_foreign_key_that_is_new_in_its_transaction_keeps_its_parents`, in crates/sql/session/tests/migrations.rs
 - tests/bugs/schema/a_migration_keeps_a_row_that_was_acknowledged_meanwhile.py
 - tests/bugs/schema/a_foreign_key_added_in_a_transaction_leaves_no_orphan.py
+- `a_migration_still_minds_a_row_whose_lock_it_has_given_back`, in crates/sql/session/tests/migrations.rs
 
 ## Attempts to break it
 
-None yet.
+A second engineer, who did not write the fix, tried 18 ways of reading the table, before and after its change, against an insert and a delta:
+indexes, filters, aggregates, cursors, `COPY`, routines, 9,000 lookups, and reads that a savepoint or an exception undid. Nothing was lost.
+The simulator's `migrations` now moves rows beside a writer, and catches two mutants of this rule. The fuzzer in tests/bugs/_lib has migrations of
+several statements and paused gateways. It finds the lost write on 95cb781.
 
 ## Cost
 

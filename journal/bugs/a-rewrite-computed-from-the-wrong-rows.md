@@ -23,7 +23,8 @@ A statement rewrites its table once, from the old row, and then looks at foreign
 
 ## Attempts to break it
 
-None yet.
+A second engineer, who did not write the fix, ran 551 random statements of up to three commands, over tables with indexes, checks and keys, here and on
+PostgreSQL. The only difference is harmless: a generated column may use one that a later command adds.
 
 ## Cost
 

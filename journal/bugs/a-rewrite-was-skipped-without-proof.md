@@ -24,7 +24,8 @@ It now needs proof that each cell, each index's keys, order and predicate, and e
 
 ## Attempts to break it
 
-None yet.
+A second engineer, who did not write the fix, made 684 changes between pairs of types, with and without a key, and compared values, order, lookups and
+duplicates with PostgreSQL's. They differed only where a type or a cast is refused.
 
 ## Cost
 

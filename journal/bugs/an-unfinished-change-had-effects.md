@@ -27,7 +27,7 @@ A write that would set off the action of a foreign key that is still tentative f
 
 ## Attempts to break it
 
-None yet.
+A second engineer, who did not write the fix, found that `LIKE` and `TEMPLATE` [copied an unfinished check](an-unfinished-check-was-copied.md).
 
 ## Cost
 

@@ -21,10 +21,14 @@ which depend on more than rows. A checker merges its floors by table.
 - tests/bugs/schema/a_large_transaction_outlasts_a_move_of_the_checkers_seats.py
 - tests/bugs/schema/churn_of_other_tables_does_not_make_a_transaction_too_old.py
 - `the_floors_of_many_tables_leave_an_idle_one_its_past`, in crates/commit/checker/src/history.rs
+- `a_migration_of_any_kind_outlasts_its_checkers` and the two tests after it, in crates/sql/session/tests/migrations.rs
 
 ## Attempts to break it
 
-None yet.
+A second engineer, who did not write the fix, killed the checkers before and after each of 14 rivals: new children, deleted parents, duplicates,
+overdrafts and changes of schema. No wrong commit got through. But without any rival, a migration still failed if it made, dropped or granted anything,
+since a role's rights counted as a change of the role, and also if it had sent a notification or asked for its id. These now commit.
+One that has updated or deleted a row still gets 40001 if that row's checker is killed, because its lock is lost.
 
 ## Cost
 

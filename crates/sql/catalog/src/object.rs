@@ -238,6 +238,8 @@ pub struct Check {
     pub expression: Sql,
     /// Rows older than the constraint are known to satisfy it.
     pub validated: bool,
+    /// The statement that adds it is still checking the old rows, and may yet fail and take it away.
+    pub is_tentative: bool,
     /// Present if it is the table's copy of a domain's constraint, which no statement can name.
     pub copied: Option<DomainConstraint>,
 }

@@ -342,6 +342,7 @@ impl From<Check> for crate::Check {
             name: old.name,
             expression: Sql::draft(&old.expression),
             validated: old.validated,
+            is_tentative: false,
             copied: old.copied,
         }
     }

@@ -495,10 +495,15 @@ impl<'a> Editor<'a> {
             let wait = if lock.nowait { Wait::No } else { self.context.lock_wait() };
             // Whoever drops a table or changes it needs its name.
             let name = Vec::from_iter(difference::key_of_name(&self.catalog, object.oid()));
+            let lock_name = async |mode| {
+                let turn = Vec::from_iter(name.iter().map(difference::turn_key));
+                self.transaction.hint(&turn, mode, wait).await?;
+                self.transaction.lock(&name, mode, wait).await
+            };
             if mode == Mode::AccessShareLock {
                 self.require(Privileges::SELECT, object.oid())?;
                 if self.context.must_lock_to_keep_tables() {
-                    self.transaction.lock(&name, LockMode::Share, wait).await?;
+                    lock_name(LockMode::Share).await?;
                     self.transaction.note_lock_is_asked_for();
                 }
                 continue;
@@ -511,7 +516,7 @@ impl<'a> Editor<'a> {
             }
             table_locks::lock(self.context, self.transaction, object.oid(), mode, wait).await?;
             if mode == Mode::AccessExclusiveLock {
-                self.transaction.lock(&name, LockMode::Write, wait).await?;
+                lock_name(LockMode::Write).await?;
             }
             self.transaction.note_lock_is_asked_for();
         }

@@ -95,6 +95,54 @@ fn a_migration_minds_neither_what_it_has_not_read_nor_a_change_that_it_has_undon
 }
 
 #[test]
+fn a_migration_still_minds_a_row_whose_lock_it_has_given_back() {
+    tell(
+        SHOP,
+        "a BEGIN; ALTER TABLE orders ADD note text
+        a SAVEPOINT s; SELECT cents FROM orders WHERE id = 1 FOR SHARE; ROLLBACK TO s
+        a CREATE TABLE copy AS SELECT 100 AS cents; DROP TABLE orders
+        b UPDATE orders SET cents = 200 WHERE id = 1 => UPDATE 1
+        a COMMIT => ERROR 40001",
+    );
+}
+
+#[test]
+fn a_change_that_has_lost_its_turn_is_not_held_up_by_the_next_in_line() {
+    for change in ["CREATE TABLE gifts (id int)", "ALTER TABLE orders ADD note text"] {
+        let mut world = World::new();
+        world.set_up(SHOP);
+        let mut first = world.set_up(&format!("BEGIN; {change}"));
+        lose_checkers(&mut world);
+        let mut second = world.set_up(&format!("BEGIN; {change}"));
+        assert_eq!(world.ask(&mut first, "COMMIT"), "COMMIT", "{change}");
+        assert_eq!(world.ask(&mut second, "COMMIT"), "ERROR 40001", "{change}");
+    }
+}
+
+#[test]
+fn a_check_that_fails_to_be_added_is_in_no_copy_of_its_table() {
+    let setup = format!("{SHOP}; INSERT INTO orders VALUES (2)");
+    for change in ["ADD CHECK (cents IS NOT NULL)", "ALTER cents SET NOT NULL"] {
+        at_every_moment(
+            &setup,
+            &format!("ALTER TABLE orders {change}"),
+            |world, other| {
+                world.ask(other, "CREATE TABLE copy (LIKE orders INCLUDING CONSTRAINTS)");
+                world.ask(other, "CREATE DATABASE twin TEMPLATE ledgerline");
+            },
+            |world, other, answer| {
+                assert!(answer.starts_with("ERROR 23"), "{answer}");
+                assert_eq!(world.ask(other, "INSERT INTO copy VALUES (1)"), "INSERT 0 1");
+                if world.ask(other, "SELECT count(*) FROM pg_database WHERE datname = 'twin'") == "1" {
+                    let mut twin = world.connect_to("twin", "ledgerline").unwrap();
+                    assert_eq!(world.ask(&mut twin, "INSERT INTO orders VALUES (3)"), "INSERT 0 1");
+                }
+            },
+        );
+    }
+}
+
+#[test]
 fn a_foreign_key_that_is_new_in_its_transaction_keeps_its_parents() {
     for migration in [
         "ALTER TABLE orders ADD FOREIGN KEY (fan) REFERENCES fans",
@@ -367,6 +415,58 @@ fn a_migration_outlasts_its_checkers_unless_it_has_a_rival() {
         lose_checkers(&mut world);
         assert_eq!(world.ask(&mut changer, "COMMIT"), outcome);
     }
+}
+
+#[test]
+fn a_migration_of_any_kind_outlasts_its_checkers() {
+    for migration in [
+        "CREATE TABLE gifts (id serial, fan int REFERENCES fans); INSERT INTO gifts (fan) VALUES (1)",
+        "DROP TABLE orders",
+        "GRANT SELECT ON orders TO PUBLIC",
+        "ALTER TABLE orders ADD note text; NOTIFY reload",
+        "ALTER TABLE orders ADD note text; SELECT txid_current()",
+    ] {
+        let mut world = World::new();
+        world.set_up(SHOP);
+        let mut changer = world.set_up(&format!("BEGIN; {migration}"));
+        lose_checkers(&mut world);
+        assert_eq!(world.ask(&mut changer, "COMMIT"), "COMMIT", "{migration}");
+    }
+}
+
+#[test]
+fn a_migration_that_outlasts_its_checkers_still_minds_what_it_has_built_on() {
+    for (migration, deed) in [
+        ("GRANT SELECT ON orders TO clerk", "DROP ROLE clerk"),
+        ("ALTER TABLE orders OWNER TO clerk", "DROP ROLE clerk"),
+        ("GRANT SELECT ON orders TO clerk", "GRANT INSERT ON orders TO clerk"),
+        ("GRANT SELECT ON orders TO clerk", "DROP TABLE orders"),
+        ("DROP TABLE orders", "GRANT SELECT ON orders TO clerk"),
+        ("DROP TABLE fans", "CREATE VIEW crowd AS TABLE fans"),
+        ("CREATE VIEW crowd AS TABLE fans", "DROP TABLE fans"),
+        ("CREATE TABLE gifts ()", "CREATE VIEW gifts AS SELECT 1"),
+        ("CREATE TABLE annex.gifts ()", "DROP SCHEMA annex"),
+        ("DROP SCHEMA annex", "CREATE TABLE annex.gifts ()"),
+    ] {
+        let mut world = World::new();
+        world.set_up(&format!("{SHOP}; CREATE ROLE clerk; CREATE SCHEMA annex"));
+        let mut changer = world.set_up(&format!("BEGIN; {migration}"));
+        lose_checkers(&mut world);
+        world.set_up(deed);
+        lose_checkers(&mut world);
+        assert_eq!(world.ask(&mut changer, "COMMIT"), "ERROR 40001", "{migration} beside {deed}");
+    }
+}
+
+#[test]
+fn a_migration_that_outlasts_its_checkers_stays_aborted_once_it_is_called_so() {
+    let mut world = World::new();
+    let (mut other, mut changer) = (world.set_up(SHOP), world.set_up("BEGIN; DROP TABLE orders"));
+    let id = world.ask(&mut changer, "SELECT txid_current()");
+    lose_checkers(&mut world);
+    assert_eq!(world.ask(&mut other, &format!("SELECT txid_status({id})")), "aborted");
+    lose_checkers(&mut world);
+    assert_eq!(world.ask(&mut changer, "COMMIT"), "ERROR 40001");
 }
 
 #[test]

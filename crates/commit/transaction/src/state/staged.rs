@@ -183,7 +183,10 @@ impl Transaction {
     pub async fn catch_up(&self, to: Epoch, mut known: KnownChanges) -> Result<()> {
         let (from, config) = (self.snapshot().await?, self.database.config());
         self.check_guards(from, to)?;
-        known.tables.extend(self.state().staged.adopted.keys().chain([&TableId::SCHEMA]));
+        // A notification's key is named after its transaction.
+        known
+            .tables
+            .extend(self.state().staged.adopted.keys().chain([&TableId::SCHEMA, &TableId::NOTIFICATIONS]));
         let (mut validation, give_up) =
             (self.state().validation(), self.database.now() + config.commit_patience);
         loop {

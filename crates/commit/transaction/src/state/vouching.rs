@@ -65,12 +65,13 @@ impl Transaction {
         Ok(())
     }
 
-    /// The keys of the system's own tables may conflict without holding anything.
+    /// The keys of the system's own tables may conflict without holding anything, but for outcomes, which are written once.
     fn is_only_about_rows(&self, footprint: &Footprint) -> bool {
         let state = self.state();
         let is_users = |key: &Key| key.table().is_some_and(|table| table >= TableId::FIRST_FOR_USERS);
+        let is_outcome = |key: &Key| key.table() == Some(TableId::OUTCOMES);
         let is_lock = |key: &Key| matches!(state.writes.get(key), Some(Write::Touch | Write::SharedTouch));
-        footprint.keys.iter().all(|(key, _)| is_users(key) && !is_lock(key))
+        footprint.keys.iter().all(|(key, _)| (is_users(key) || is_outcome(key)) && !is_lock(key))
             && footprint.ranges.iter().all(|read| is_users(&read.range.start))
     }
 

@@ -181,7 +181,9 @@ impl Editor<'_> {
                     return Err(super::wrong_kind(Name::bare(&command.name), "check or foreign key"));
                 }
                 // Its own statement may yet fail, and would then take it away again.
-                if table.foreign_keys.iter().any(|key| key.oid == constraint && key.is_tentative()) {
+                if table.foreign_keys.iter().any(|key| key.oid == constraint && key.is_tentative())
+                    || table.checks.iter().any(|check| check.oid == constraint && check.is_tentative)
+                {
                     return Err(super::task::unfinished(&command.name));
                 }
                 if !self.online {
@@ -281,7 +283,10 @@ impl Editor<'_> {
                 let expression = catalog::Sql::around("", catalog::Meaning::Column(place), " IS NOT NULL");
                 let oid = self.catalog.allocate_oid();
                 let name = self.invent_name(table, &[&command.name], "not_null");
-                add_check(table, Check { oid, name, expression, validated: false, copied: None });
+                add_check(
+                    table,
+                    Check { oid, name, expression, validated: false, is_tentative: true, copied: None },
+                );
                 self.tasks.push(Task::NotNull { table: table.oid, column: place, stand_in: Some(oid) });
             }
             AtSetNotNull => {

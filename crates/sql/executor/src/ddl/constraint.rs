@@ -165,7 +165,8 @@ impl Editor<'_> {
                     .stored_expression("check constraint", &expression)?
                     .add_slots_to(&mut read);
                 let name = name(self, &names(table, read.iter().filter(|_| read.len() == 1)), "check");
-                add_check(table, Check { oid, name, expression, validated, copied: None });
+                let is_tentative = validates && self.online;
+                add_check(table, Check { oid, name, expression, validated, is_tentative, copied: None });
             }
             ConstrForeign => {
                 let key = self.foreign_key(table, constraint)?;

@@ -4,7 +4,7 @@
 //! through a *name*: both create it, or one drops, renames or reshapes what it stands for while the other
 //! builds on that. So a change *alters* some names and *relies on* others.
 //!
-//! | | locks the name | touches | requires unchanged |
+//! | | locks the name's turn | touches | requires unchanged |
 //! |---|---|---|---|
 //! | to alter a name | exclusively | the name's key | every key under it |
 //! | to rely on a name | shared | a key of its own under the name's | the name's key |
@@ -241,19 +241,13 @@ impl Difference {
         let is_open =
             |key: &&Key| key.columns().first_chunk().is_none_or(|oid| !is_own(Oid::from_be_bytes(*oid)));
         let role_rows = self.role_rows.iter().filter(|_| is_superuser);
-        let exclusive: Vec<_> = self
-            .altered
-            .iter()
-            .chain(&self.contested_rows)
-            .chain(role_rows)
-            .filter(is_open)
-            .cloned()
-            .collect();
-        let shared: Vec<_> = self.relied_on.difference(&self.altered).filter(is_open).cloned().collect();
+        let rows = self.contested_rows.iter().chain(role_rows).filter(is_open).cloned();
+        let exclusive: Vec<_> = self.altered.iter().filter(is_open).map(turn_key).chain(rows).collect();
+        let shared: Vec<_> = self.relied_on.difference(&self.altered).filter(is_open).map(turn_key).collect();
         let held = transaction.locks_held();
         transaction.hint(&exclusive, LockMode::Write, wait).await?;
         transaction.hint(&shared, LockMode::Share, wait).await?;
-        // A change that only relied on one of our names has left its key alone, so the lock did not tell of it.
+        // No change writes the key of a turn, so the lock did not tell of those that we have waited for.
         // The next run asks for the same locks, none being named after a new oid, and so gets past here.
         if transaction.locks_held() > held {
             transaction.catch_up_with_schema().await?;
@@ -300,6 +294,14 @@ impl Difference {
 fn name_key(scope: Oid, name: &str) -> Key {
     let columns = [&scope.to_be_bytes(), name.as_bytes(), &[0]].concat();
     Key::new(Key::bucket_for(&columns), NAMES, &columns)
+}
+
+/// Where changes queue for a name. No commit writes it, so a change whose turn has lapsed can still commit. Were it held
+/// up by the next in line, whose turn may lapse as well, a queue of long changes could go on with none ever finishing.
+pub(super) fn turn_key(name: &Key) -> Key {
+    let mut key = name.clone();
+    key.extend(b"turn");
+    key
 }
 
 /// No schema can have a name that starts so.

@@ -83,7 +83,9 @@ pub(super) fn unfinished(name: &str) -> Error {
 /// Says of an index or a constraint that it covers the old rows too.
 pub fn mark_done(table: &mut Table, oid: Oid) {
     table.indexes.iter_mut().for_each(|index| index.ready |= index.oid == oid);
-    table.checks.iter_mut().for_each(|check| check.validated |= check.oid == oid);
+    for check in table.checks.iter_mut().filter(|check| check.oid == oid) {
+        (check.validated, check.is_tentative) = (true, false);
+    }
     table.foreign_keys.iter_mut().filter(|key| key.oid == oid).for_each(|key| key.validity = Validity::Valid);
 }
 

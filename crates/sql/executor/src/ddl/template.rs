@@ -97,8 +97,10 @@ fn check_copyable(object: &Object) -> Result<()> {
         Object::Table(table) => {
             let is_validating =
                 table.foreign_keys.iter().any(|key| matches!(key.validity, Validity::Validating(_)));
-            let is_building =
-                is_validating || table.successor.is_some() || table.indexes.iter().any(|index| !index.ready);
+            let is_building = is_validating
+                || table.successor.is_some()
+                || table.checks.iter().any(|check| check.is_tentative)
+                || table.indexes.iter().any(|index| !index.ready);
             refuse([(is_building, "a template with an index or a constraint that is being built")])?;
             (&table.columns[..], false)
         }

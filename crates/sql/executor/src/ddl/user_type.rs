@@ -114,7 +114,14 @@ impl Editor<'_> {
         let expression = draft(required(&constraint.raw_expr)?)?;
         add_check(
             &mut table,
-            Check { oid: self.catalog.allocate_oid(), name, expression, validated: true, copied: None },
+            Check {
+                oid: self.catalog.allocate_oid(),
+                name,
+                expression,
+                validated: true,
+                is_tentative: false,
+                copied: None,
+            },
         );
         domain.checks = table.checks;
         Ok(())
@@ -176,7 +183,7 @@ impl Editor<'_> {
                 false => Task::Validate { table: table.oid, constraint: oid, is_new: true },
             }));
             let copied = Some(DomainConstraint { column: place, is_not_null: name.is_empty() });
-            add_check(table, Check { oid, name, expression, validated: true, copied });
+            add_check(table, Check { oid, name, expression, validated: true, is_tentative: false, copied });
         }
         Ok(())
     }

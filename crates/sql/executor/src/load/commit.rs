@@ -7,13 +7,13 @@
 
 use std::time::Duration;
 
-use catalog::{CATALOG, Catalog, LEASES, NAMES, Object, RETIRED, SEQUENCES, TABLE_LOCKS};
+use catalog::{CATALOG, Catalog, LEASES, NAMES, RETIRED, SEQUENCES, TABLE_LOCKS};
 use protocol::row::Columns;
 use protocol::{HashSet, TableId};
 use transaction::{Error, KnownChanges, Reading, Transaction};
 
 use super::{Spill, first_key};
-use crate::catalog_store::retire;
+use crate::catalog_store::{encode, retire};
 use crate::context::Context;
 use crate::ddl;
 use crate::execute::overruled_sequences;
@@ -47,12 +47,13 @@ pub fn may_catch_up(
     before: &Catalog,
     failure: &Failure,
 ) -> bool {
-    let catalog = context.catalog();
-    // What goes on in other databases does not show in this one's catalog.
-    let is_shared = |object: &&Object| object.is_shared();
+    // What goes on in other databases does not show in this one's catalog. A role's rights are stored with their
+    // objects, so it has not changed by coming to own a table.
+    let shared =
+        |catalog: &Catalog| Vec::from_iter(catalog.objects().filter(|it| it.is_shared()).map(encode));
     matches!(failure, Failure::Transaction(error) if **error == Error::SnapshotTooOld)
         && (transaction.has_changed_schema() || Spill::may_rescue(context, transaction))
-        && before.objects().filter(is_shared).eq(catalog.objects().filter(is_shared))
+        && shared(before) == shared(&context.catalog())
 }
 
 /// Keeps long work that has lost to a writer from being run again unasked.
