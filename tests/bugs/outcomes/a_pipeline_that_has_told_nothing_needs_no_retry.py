@@ -5,7 +5,6 @@ docs/isolation.md adds "if each earlier statement gives the same answer again". 
 Cause: `Session::replay` (crates/sql/session/src/session/replay.rs) compares the second run with the first, even if the first's answers
 are all still in the gateway's buffer. Fix: take back the answers that have not been sent, and give the second run's in their place.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 from _sessions import *
 

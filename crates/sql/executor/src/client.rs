@@ -135,6 +135,14 @@ pub trait Client {
 
     /// Takes back all that was written after `position`. False, with no effect, if some has been sent.
     fn rewind(&mut self, position: u64) -> bool;
+    /// As [`Self::rewind`], and returns what it took back. A client need not be able to.
+    fn take_back(&mut self, _position: u64) -> Option<Vec<u8>> {
+        None
+    }
+    /// Writes again some whole messages that were [taken back](Self::take_back).
+    fn put_back(&mut self, _messages: &[u8]) {
+        unreachable!("nothing has been taken back")
+    }
 
     /// Whether so much is buffered that the session should flush before it writes more.
     fn is_full(&self) -> bool;

@@ -255,6 +255,14 @@ impl Client for Socket {
         Socket::rewind(self, position)
     }
 
+    fn take_back(&mut self, position: u64) -> Option<Vec<u8>> {
+        Socket::take_back(self, position)
+    }
+
+    fn put_back(&mut self, messages: &[u8]) {
+        self.output.extend_from_slice(messages);
+    }
+
     fn is_full(&self) -> bool {
         Socket::is_full(self)
     }

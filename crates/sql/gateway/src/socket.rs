@@ -255,6 +255,11 @@ impl Socket {
         self.retired + self.sent as u64
     }
 
+    /// As [`Self::rewind`], and returns what it took back.
+    pub fn take_back(&mut self, position: u64) -> Option<Vec<u8>> {
+        (position >= self.sent_position()).then(|| self.output.split_off((position - self.retired) as usize))
+    }
+
     /// Takes back what was written after `position`, unless some of it has been sent.
     pub fn rewind(&mut self, position: u64) -> bool {
         let possible = position >= self.sent_position();

@@ -407,6 +407,7 @@ impl Session {
             let message = format!("prepared statement \"{name}\" already exists");
             return Err(Error::new(code::DUPLICATE_PREPARED_STATEMENT, message).into());
         }
+        self.history.iter_mut().for_each(|history| history.note_statement(name));
         self.prepared.insert(name.into(), prepared);
         Ok(())
     }
@@ -584,6 +585,7 @@ impl Session {
     }
 
     pub fn close_statement(&mut self, name: &str) {
+        self.history.iter_mut().for_each(|history| history.note_statement(name));
         self.prepared.remove(name);
     }
 

@@ -92,6 +92,7 @@ impl Session {
         progress: Progress,
         held: bool,
     ) {
+        self.history.iter_mut().for_each(|history| history.note_name(name));
         let (name, savepoints) = (name.into(), self.savepoints());
         self.portals.push(Portal {
             name,
@@ -106,6 +107,7 @@ impl Session {
     }
 
     pub fn close_portal(&mut self, name: &str) {
+        self.history.iter_mut().for_each(|history| history.note_name(name));
         self.portals.retain(|portal| portal.name != name);
     }
 
@@ -159,6 +161,9 @@ impl Session {
                         } else {
                             sink.client.complete(completion)
                         }
+                        self.history
+                            .iter_mut()
+                            .for_each(|history| history.end_answer(sink.client.position()));
                         return Ok(match prepared.columns {
                             Some(_) => Progress::Fetching(rest, completion),
                             None => Progress::Spent,
@@ -175,6 +180,7 @@ impl Session {
                     return Ok(Progress::Fetching(rest, completion));
                 }
                 Progress::Fetching(rest, completion) => {
+                    self.history.iter_mut().for_each(|history| history.note_name(name));
                     self.context.statement_time.set(self.context.services.host.now_micros());
                     (rest, completion)
                 }

@@ -14,7 +14,7 @@ use crate::{Client, Completion, Formats, OutputColumn};
 
 pub struct Sink<'a> {
     pub client: &'a mut dyn Client,
-    formats: &'a Formats,
+    pub formats: &'a Formats,
     /// The client has not been told the columns.
     describes: bool,
     /// If present, rows are put here instead of being sent.
@@ -33,7 +33,8 @@ pub struct Sink<'a> {
     pub digest: Option<u64>,
     /// Nothing goes to the client, which has had it all from an earlier run.
     is_mute: bool,
-    start: u64,
+    /// Where the statement's output begins.
+    pub start: u64,
 }
 
 impl<'a> Sink<'a> {
