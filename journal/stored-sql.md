@@ -35,7 +35,7 @@ every new kind of expression. Here PostgreSQL's own parser and deparser do both,
 
 The body of a function is bound when it is called, as in PostgreSQL. But a table's expressions are bound once for all sessions,
 with the bodies that they call. So the record also keeps the author's search path, time zone and order of dates. Those bodies are read under them,
-and index entries are computed under them, whoever writes the row.
+and index entries are computed under them, whoever writes the row. A query from a session that would compute them differently does without the index.
 
 The fields of a table's row type, as in `(t).name`, go by name too.
 
@@ -45,7 +45,8 @@ bound form differs. Should an expression be broken all the same, it fails only w
 ## Earlier releases
 
 Their text is resolved when the catalog is read, along the path that they used (`bind/former.rs`). The first change of schema in a database stores
-all of its objects in the new form, before any name can come to mean something else.
+all of its objects in the new form, before any name can come to mean something else. They kept no author's settings, so the bodies of their functions
+and their ranges of times are still read under those of each session.
 
 ## What remains
 

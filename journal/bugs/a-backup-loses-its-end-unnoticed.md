@@ -18,7 +18,8 @@ A file beside the manifest says how far the stream has been written. If less is 
 
 ## Attempts to break it
 
-None yet.
+A second engineer, who did not write the fix, restored a full and a continuous backup of commit 95cb781, which have no record of their reach. The latter had loads, a rewrite and renames in its stream,
+and was restored to its end, to a moment, and as one table. All were right.
 
 ## Cost
 

@@ -21,7 +21,7 @@ One function, `drop_uses`, drops the least part that holds the SQL, and takes ea
 
 ## Attempts to break it
 
-None yet.
+A second engineer, who did not write the fix, dropped a function, a type and a sequence from under defaults, checks, indexes, a generated column, a parameter and views. What was left was as in PostgreSQL.
 
 ## Cost
 

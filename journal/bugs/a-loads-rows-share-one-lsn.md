@@ -19,7 +19,7 @@ For a load without a trail, the count is bounded by how long it took.
 
 ## Attempts to break it
 
-None yet.
+A second engineer, who did not write the fix, streamed a load of 4.4 million rows between two small transactions. All rows came, no two neighbours shared an LSN, and the commits were in order.
 
 ## Cost
 

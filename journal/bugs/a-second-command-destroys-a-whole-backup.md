@@ -19,7 +19,7 @@ are deleted, only by whoever has won that. The first beginning is written in the
 
 ## Attempts to break it
 
-None yet.
+A second engineer, who did not write the fix, started three `backup` commands at once at one path, in six mixes with and without `--follow`. Each time the backup was whole afterwards.
 
 ## Cost
 

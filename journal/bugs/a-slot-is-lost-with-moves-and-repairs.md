@@ -28,7 +28,8 @@ node that has that part, and merges into its own entries. A damaged log is fetch
 
 ## Attempts to break it
 
-None yet.
+A second engineer, who did not write the fix, emptied two storage disks and damaged the files of the third, in turn. Each time another replica was paused, and the repairing process was killed once more.
+The slot kept every change. Trimming during a repair was only read.
 
 ## Cost
 

@@ -22,7 +22,7 @@ Every change of schema binds again the indexes that it could affect, and refills
 
 ## Attempts to break it
 
-None yet.
+A second engineer, who did not write the fix, wrote and read such indexes from other time zones, also after a restore. That found [two wrong answers](an-index-was-read-in-the-wrong-time-zone.md).
 
 ## Cost
 

@@ -23,7 +23,8 @@ Only plain dates and times were pinned, by a search of the text, and labels were
 
 ## Attempts to break it
 
-None yet.
+A second engineer, who did not write the fix, tried literals of times, labels and names in some 30 places. The ranges of a restored backup [changed their meaning](an-index-was-read-in-the-wrong-time-zone.md).
+Still open, in tests/bugs/stored: `a_view_may_read_one_literal_as_a_date_and_as_text` and `a_restored_view_follows_a_renamed_type`.
 
 ## Cost
 

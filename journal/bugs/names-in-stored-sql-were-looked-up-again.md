@@ -30,7 +30,9 @@ Stored SQL was bare text. It was bound again at each use, along another search p
 
 ## Attempts to break it
 
-None yet.
+A second engineer, who did not write the fix, ran some 55 schemas with renames, rivals to built-in functions and types, overloads and cascades, here, on commit 95cb781 and on PostgreSQL. Each was also
+dumped, and restored from a backup of that commit. No name was captured. Some changes that used to work are now refused, and have marked tests in tests/bugs/stored:
+`a_table_can_change_while_a_view_uses_its_row_type` and `a_function_behind_a_check_can_be_dropped_and_made_again`.
 
 ## Cost
 

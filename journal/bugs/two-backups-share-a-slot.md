@@ -19,7 +19,7 @@ If the backup is gone, it takes the only slot of that path, or asks which.
 
 ## Attempts to break it
 
-None yet.
+A second engineer, who did not write the fix, raced three `backup` commands at one path, six times. After `--stop`, `status` named no backup.
 
 ## Cost
 

@@ -23,7 +23,7 @@ use transaction::{LogQuery, Tables, Transaction};
 use types::{Error, Lsn, Result, code};
 
 pub use self::past::{OpenLoad, Past};
-pub use self::trail::Remark;
+pub use self::trail::{Definition, Remark};
 use crate::context::Context;
 use crate::failure::Outcome;
 use crate::services::Services;

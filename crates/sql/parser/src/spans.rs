@@ -62,9 +62,9 @@ impl<'a> Tokens<'a> {
         Ok(start..self.end(if with_columns { self.last_of_list(last) } else { last })?)
     }
 
-    /// Where the alias would go for the call in FROM that starts here.
-    pub fn end_of_source(&self, start: usize) -> Result<usize> {
-        let last = self.last_of_list(self.last_of_name(self.place(start)?));
+    /// Where the alias would go for the call in FROM that starts here. A parenthesis follows if it `is_listed` in ROWS FROM.
+    pub fn end_of_source(&self, start: usize, is_listed: bool) -> Result<usize> {
+        let last = self.last_of_list(self.last_of_name(self.place(start)?)) + usize::from(is_listed);
         self.end(if self.is(last + 2, Token::Ordinality) { last + 2 } else { last })
     }
 

@@ -279,6 +279,7 @@ impl<'a> Binder<'a> {
     }
 
     pub fn finish(mut self, mut query: Query, tag: &'static str) -> Result<Program> {
+        let reads_times = self.tables.iter().flat_map(|it| &it.indexes).any(|index| index.reads_times);
         self.settle_outputs(&mut query)?;
 
         parser::refuse([(self.unsettled_arrays > 0, "this use of TG_ARGV, which counts from 0,")])?;
@@ -316,6 +317,9 @@ impl<'a> Binder<'a> {
             nesting,
             assumptions: Vec::new(),
         };
+        if reads_times {
+            optimize::rule_out_indexes(&mut program, self.context);
+        }
         optimize::program_with(&mut program, &|layout| self.context.statistics(layout));
         Ok(program)
     }

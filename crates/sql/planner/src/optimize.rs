@@ -52,6 +52,16 @@ pub fn program(program: &mut Program) {
     liveness::annotate(program);
 }
 
+/// Keeps the program off the indexes that do not suit its session.
+pub fn rule_out_indexes(program: &mut Program, session: &dyn types::Environment) {
+    each_operator(program, &mut |plan| {
+        if let Node::Scan(scan) = &mut plan.node {
+            let indexes = &scan.layout.indexes;
+            scan.unsuited = (0..indexes.len()).filter(|&index| !indexes[index].suits(session)).collect();
+        }
+    });
+}
+
 /// Optimizes by cost if the plan calls for it, and if there are `statistics` for all of its tables.
 pub fn program_with(program: &mut Program, statistics: &dyn Fn(&Layout) -> Option<Rc<Statistics>>) {
     liveness::prune(program);

@@ -244,6 +244,8 @@ pub struct Scan {
     pub repeats: bool,
     /// The rows that pass are locked next.
     pub locks: Option<LockMode>,
+    /// The indexes that do not [suit](IndexLayout::suits) the session.
+    pub unsuited: Vec<usize>,
     /// Present if the statement is planned by cost.
     pub statistics: Option<Rc<Statistics>>,
 }
@@ -553,6 +555,7 @@ impl Plan {
             pushed,
             repeats,
             locks,
+            unsuited: Vec::new(),
             statistics: None,
         };
         Plan::leaf(Node::Scan(Box::new(scan)))

@@ -7,7 +7,8 @@
 //! the net effect is known. That is so if the table is in no publication, and the write was very large.
 //!
 //! A change of schema and a write to the same table by another transaction never share an epoch, since the checkers
-//! grant neither while the other is pending. So all of an epoch's rows are read under the catalog that it leaves.
+//! grant neither while the other is pending. So an epoch's rows are read under the catalog that it leaves, unless their
+//! own transaction has gone on to change their table.
 
 mod order;
 mod retrace;
@@ -17,7 +18,7 @@ use std::rc::Rc;
 
 use catalog::{CATALOG, Catalog, LEASES, Object, Oid, Table};
 use executor::context::Context;
-use executor::replication::{LSN_BITS_WITHIN_EPOCH, OpenLoad, Past};
+use executor::replication::{Definition, LSN_BITS_WITHIN_EPOCH, OpenLoad, Past};
 use planner::plan::Layout;
 use protocol::{AttemptId, Epoch, HashMap, HashSet, Key, TableId};
 use types::{Lsn, Result};
@@ -47,6 +48,8 @@ pub struct Commit {
     pub lsn: Lsn,
     /// In an order that breaks no unique index on the way.
     pub events: Vec<Event>,
+    /// Those of its events' tables that it has gone on to change.
+    pub former: Vec<Definition>,
 }
 
 impl Commit {
@@ -67,6 +70,13 @@ pub enum Event {
 }
 
 impl Event {
+    pub fn tables(&self) -> &[Rc<Table>] {
+        match self {
+            Event::Truncate(tables) => tables,
+            Event::Load { table, .. } | Event::Row(Change { table, .. }) => std::slice::from_ref(table),
+        }
+    }
+
     /// How many LSNs it takes.
     pub fn width(&self) -> u64 {
         if let Event::Load { rows, .. } = self { (*rows).max(1) } else { 1 }
@@ -75,7 +85,7 @@ impl Event {
 
 /// An insert, an update or a delete, with rows as they are stored.
 pub struct Change {
-    /// As it was defined while it had the storage of these rows.
+    /// As it was defined at the change.
     pub table: Rc<Table>,
     pub before: Option<Image>,
     pub after: Option<Image>,
@@ -149,7 +159,8 @@ impl<'a> Decoder<'a> {
         }
         let mut deeds = BTreeMap::<AttemptId, Deeds>::new();
         for (attempt, trail) in trails {
-            deeds.entry(attempt).or_default().trail = Some(Retracing::new(&trail, &self.context.catalog())?);
+            deeds.entry(attempt).or_default().trail =
+                Some(Retracing::new(&trail, [&before, &self.context.catalog()])?);
         }
         for change in changes.iter().filter(|change| change.key.bucket() == 0) {
             if let Some(table) = self.replaced_by(change, &before, &changes) {
@@ -195,12 +206,13 @@ impl<'a> Decoder<'a> {
             }
         }
         let time = trail.as_ref().map(|trail| trail.time);
+        let former = trail.as_ref().map(|trail| trail.former.clone()).unwrap_or_default();
         if let Some(trail) = trail {
             let followed = changes.extract_if(.., |change| trail.has_row_at(&change.key)).collect();
             events.append(&mut trail.events(followed, &staged, before)?);
         }
         events.extend(self.net_effect(changes)?.into_iter().map(Event::Row));
-        Ok(Commit { time, events, ..Commit::default() })
+        Ok(Commit { time, events, former, ..Commit::default() })
     }
 
     fn contents(&self, key: &Key) -> Option<&Contents> {

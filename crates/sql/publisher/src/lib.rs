@@ -15,6 +15,7 @@
 mod command;
 mod decoder;
 mod image;
+mod lens;
 mod link;
 mod output;
 mod sender;

@@ -15,6 +15,7 @@ use types::{Lsn, Result, Value, calendar};
 use crate::command::Start;
 use crate::decoder::{Change, Commit, Decoder, Event};
 use crate::image::{Hold, Image};
+use crate::lens::Lens;
 use crate::link::{Duplex, Link, Stop};
 use crate::output::{self, Output, Row, has_full_identity};
 
@@ -118,7 +119,7 @@ impl<'a> Sender<'a> {
                         self.link.send_notices();
                     }
                     for commit in commits.iter().filter(|commit| commit.lsn >= start) {
-                        self.send(commit, &catalog).await?;
+                        self.send(commit).await?;
                     }
                 }
                 self.note_loads(&decoder, batch.through)?;
@@ -151,14 +152,15 @@ impl<'a> Sender<'a> {
         }
     }
 
-    /// `earlier` is the catalog that the commit's epoch found.
-    async fn send(&mut self, commit: &Commit, earlier: &Rc<Catalog>) -> Result<(), Stop> {
+    async fn send(&mut self, commit: &Commit) -> Result<(), Stop> {
+        let mut lens = Lens::new(self.context, commit);
         let reckoned = || self.present.1 - self.present.0.since(commit.epoch).as_micros() as i64;
         let time = commit.time.map_or_else(reckoned, |time| time + calendar::UNIX_EPOCH);
         let (mut next, mut has_begun) = (commit.first_lsn.0 + 1, false);
         for event in governor::paced(&commit.events) {
             let lsns = next..next + event.width();
             next = lsns.end;
+            lens.show(event);
             let wants = |table: &Table, action| self.output.wants(table, action);
             let mut truncated = Vec::new();
             let is_wanted = match event {
@@ -178,10 +180,8 @@ impl<'a> Sender<'a> {
             }
             match event {
                 Event::Truncate(_) => self.output.truncate(&truncated, Lsn(lsns.start), &mut self.link)?,
-                Event::Load { table, began, .. } => {
-                    self.send_load(table, *began, lsns, commit, earlier).await?
-                }
-                Event::Row(change) => self.send_row(change, Lsn(lsns.start), earlier)?,
+                Event::Load { table, began, .. } => self.send_load(table, *began, lsns, commit).await?,
+                Event::Row(change) => self.send_row(change, Lsn(lsns.start))?,
             }
             self.link.make_room().await?;
         }
@@ -200,7 +200,6 @@ impl<'a> Sender<'a> {
         began: Epoch,
         mut lsns: Range<u64>,
         commit: &Commit,
-        earlier: &Rc<Catalog>,
     ) -> Result<(), Stop> {
         // The slot may have passed `began` before the load's lease was committed, and so before any of its rows were.
         let slot = self.slot.slot.clone();
@@ -217,32 +216,21 @@ impl<'a> Sender<'a> {
             for RowChange { before, after, .. } in changes.filter(|change| change.before != change.after) {
                 let (before, after) = (before.map(Image::Held), after.map(Image::Held));
                 let lsn = Lsn(lsns.next().unwrap_or(lsns.end - 1));
-                self.send_row(
-                    &Change { table: table.clone(), before, after, is_moved: false },
-                    lsn,
-                    earlier,
-                )?;
+                self.send_row(&Change { table: table.clone(), before, after, is_moved: false }, lsn)?;
                 self.link.make_room().await?;
             }
         }
         Ok(())
     }
 
-    fn send_row(&mut self, change: &Change, lsn: Lsn, earlier: &Rc<Catalog>) -> Result<()> {
+    fn send_row(&mut self, change: &Change, lsn: Lsn) -> Result<()> {
         let Change { table, before, after, is_moved } = change;
         governor::work(table.columns.len());
         let shows_old = after.is_none() || *is_moved || has_full_identity(table);
         let old = before.as_ref().filter(|_| shows_old).map(|row| values(table, &row.read()?)).transpose()?;
         let new = after.as_ref().map(|row| values(table, &row.read()?)).transpose()?;
-        // A transaction may write a row, give its column another type, and drop the first.
-        let catalog = self.context.catalog();
-        if table.visible().flat_map(|(_, column)| column.ty.user_id()).any(|ty| catalog.get(ty).is_none()) {
-            self.context.state.borrow_mut().catalog = earlier.clone();
-        }
         let row = Row { table, lsn, old: old.as_deref(), new: new.as_deref(), action: action(before, after) };
-        let sent = self.output.row(row, &mut self.link);
-        self.context.state.borrow_mut().catalog = catalog;
-        sent
+        self.output.row(row, &mut self.link)
     }
 
     /// The loads that `decoder` knows of were under way until `epoch`, at least.

@@ -163,6 +163,35 @@ fn a_transaction_that_is_older_than_the_publication_and_the_slot_is_sent_as_it_w
 }
 
 #[test]
+fn a_change_is_sent_as_its_table_was_defined_then() {
+    let mut world = World::new();
+    let mut writer = world.set_up("CREATE TABLE t (id int PRIMARY KEY); CREATE PUBLICATION p FOR TABLE t");
+    run_all(
+        &mut world,
+        &mut writer,
+        &["CREATE TYPE old AS ENUM ('a')", "ALTER TABLE t ADD o old", CREATE_SLOT],
+    );
+    let story = [
+        (
+            "BEGIN; INSERT INTO t VALUES (1, 'a'); ALTER TYPE old RENAME VALUE 'a' TO 'b'; UPDATE t SET id = 1; COMMIT",
+            "INSERT: id:1 o[old]:'a', UPDATE: id:1 o[old]:'b'",
+        ),
+        (
+            "BEGIN; CREATE TYPE new AS ENUM ('c'); ALTER TABLE t ADD n new; UPDATE t SET n = 'c'; \
+             ALTER TABLE t ALTER o TYPE text, DROP n; DROP TYPE old, new; COMMIT",
+            "UPDATE: id:1 o[old]:'b' n[new]:'c'",
+        ),
+        (
+            "BEGIN; INSERT INTO t VALUES (2, 'x'); ALTER TABLE t DROP o; ALTER TABLE t RENAME TO u; \
+             INSERT INTO u VALUES (3); COMMIT",
+            "INSERT: id:2 o[text]:'x', u: INSERT: id:3",
+        ),
+        ("BEGIN; DELETE FROM u WHERE id = 1; DROP TABLE u; COMMIT", "u: DELETE: id:1"),
+    ];
+    check(&mut world, &mut writer, &story);
+}
+
+#[test]
 fn a_rewrite_sends_only_the_changes_around_it() {
     let (mut world, mut writer, _) = loading_world();
     run_all(

@@ -104,6 +104,10 @@ impl Recording {
         self.tables.iter().find(|known| known.0 == table).map(|known| known.1)
     }
 
+    fn followed(&self) -> Vec<TableId> {
+        self.tables.iter().filter(|it| it.1 != Following::No).map(|it| it.0).collect()
+    }
+
     fn give_up(&mut self, table: TableId) {
         self.tables.retain(|known| known.0 != table);
         self.tables.push((table, Following::No));
@@ -140,7 +144,7 @@ impl Recording {
 
     /// The keys and the rows in which it travels, in order. None if no table is followed.
     pub fn pieces(&self, bucket: u8, attempt: AttemptId, now: Time, piece_bytes: usize) -> Vec<(Key, Bytes)> {
-        let followed: Vec<_> = self.tables.iter().filter(|it| it.1 != Following::No).map(|it| it.0).collect();
+        let followed = self.followed();
         let Some(clock) = self.clock.filter(|_| !followed.is_empty()) else { return Vec::new() };
         let (time, mut whole) = (clock.0 + (now - clock.1).as_micros() as i64, Vec::new());
         put_bytes(&mut whole, &codec::encode(&(time, followed)));
@@ -174,6 +178,11 @@ impl Transaction {
             following
         });
         following != Following::No
+    }
+
+    /// The tables that have been changed and are followed.
+    pub fn followed_tables(&self) -> Vec<TableId> {
+        self.state().writes.trail.followed()
     }
 
     /// For a table that is about to change in a way that the trail cannot tell.

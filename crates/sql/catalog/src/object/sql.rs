@@ -83,6 +83,13 @@ pub struct Source {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Conditions {
     pub search_path: Vec<Oid>,
+    /// `None` in the SQL of an earlier release, which kept no settings. Its indexes hold entries that each writer has
+    /// computed under its own, so it must go on that way.
+    pub settings: Option<AuthorSettings>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct AuthorSettings {
     pub time_zone: String,
     #[serde(with = "StoredDateOrder")]
     pub date_order: DateOrder,

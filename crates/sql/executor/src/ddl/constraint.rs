@@ -160,7 +160,8 @@ impl Editor<'_> {
             ConstrCheck => {
                 let (test, mut read) = (required(&constraint.raw_expr)?, Slots::new());
                 let expression = draft(test)?;
-                self.binder()
+                self.resolver()?
+                    .preview()
                     .over_table(table)
                     .stored_expression("check constraint", &expression)?
                     .add_slots_to(&mut read);

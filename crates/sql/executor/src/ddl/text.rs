@@ -10,7 +10,7 @@
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
-use catalog::{Catalog, Conditions, Holder, Index, IndexMethod, Object, Oid, Sql, Table};
+use catalog::{AuthorSettings, Catalog, Conditions, Holder, Index, IndexMethod, Object, Oid, Sql, Table};
 use parser::{Syntax, ast, expression_text, parse_expression, refuse};
 use planner::bind::{Binder, Resolver, Subject};
 use planner::expression::{Expr, Op};
@@ -31,9 +31,11 @@ impl Editor<'_> {
         let schemas = path.iter().filter_map(|schema| self.catalog.schema_oid(schema).ok());
         Ok(self.binder().resolver(Conditions {
             search_path: schemas.filter(|&schema| !self.catalog.is_temporary(schema)).collect(),
-            time_zone: settings.get("timezone")?.to_owned(),
-            date_order: settings.styles.date_order,
-            time: self.context.transaction_time(),
+            settings: Some(AuthorSettings {
+                time_zone: settings.get("timezone")?.to_owned(),
+                date_order: settings.styles.date_order,
+                time: self.context.transaction_time(),
+            }),
         }))
     }
 
@@ -187,6 +189,7 @@ fn affected(before: &Catalog, after: &Catalog) -> BTreeSet<Oid> {
 fn are_alike(old: &IndexLayout, new: &IndexLayout, is_relabelled: &dyn Fn(Oid) -> bool) -> bool {
     new.predicate.iter().any(|it| matches!(it.op, Op::Broken(_)))
         || old.collations == new.collations
+            && (!new.reads_times || old.calendar() == new.calendar())
             && compute_alike(&old.keys, &new.keys, is_relabelled)
             && compute_alike(&old.predicate, &new.predicate, is_relabelled)
 }

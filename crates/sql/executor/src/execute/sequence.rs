@@ -240,6 +240,7 @@ pub(super) fn foresee_keys(context: &Context, version: Epoch, layout: &Layout, r
             values.push(value);
         }
         let index = IndexLayout {
+            reads_times: false,
             storage,
             keys: Vec::new(),
             collations: Vec::new(),

@@ -3,9 +3,10 @@
 //! Invariant: after each step, the rows of a published table satisfy its unique indexes. A subscriber checks them
 //! row by row, whereas a statement here is checked at its end.
 
+use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use catalog::{Catalog, Generated, Object, Oid, Table};
+use catalog::{Catalog, Column, Generated, Object, Oid, Publication, Table};
 use planner::plan::Layout;
 use protocol::{HashMap, Key, TableId, codec};
 use serde::{Deserialize, Serialize};
@@ -21,14 +22,46 @@ const MOST_UNPUBLISHED_ROWS: usize = 1 << 18;
 /// What happened to a table as a whole.
 #[derive(Serialize, Deserialize)]
 pub enum Remark {
-    /// It has new storage. This was its definition, by which the rows of the earlier steps are read.
-    Replaced(Box<Table>),
+    /// It has been changed or dropped, or has new storage. The earlier steps are told by this definition.
+    Redefined(Box<Definition>),
     Truncated,
     /// So many new rows have been put into this storage, which was empty.
     Loaded {
         storage: Oid,
         rows: u64,
     },
+}
+
+/// All that a consumer's view of a table depends on.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Definition {
+    pub table: Rc<Table>,
+    /// The types of its columns, the schemas of all these, and the publications that have it, without their other tables.
+    pub surroundings: Vec<Object>,
+}
+
+impl Definition {
+    fn of(catalog: &Catalog, table: Oid) -> Option<Definition> {
+        let Object::Table(table) = catalog.get(table)? else { return None };
+        let narrowed = |it: &Publication| {
+            let tables = it.tables.get(&table.oid).copied().into_iter().collect();
+            (it.oid, Object::from(Publication { tables, ..it.clone() }))
+        };
+        let types = table.visible().flat_map(|(_, column)| column.user_types());
+        let mut waiting: Vec<_> = types.chain([table.schema]).collect();
+        let mut found: BTreeMap<_, _> =
+            catalog.publications().filter(|it| it.includes(table)).map(narrowed).collect();
+        while let Some(oid) = waiting.pop() {
+            if let Some(object) = catalog.get(oid)
+                && found.insert(oid, object.clone()).is_none()
+                && let Object::Type(ty) = object
+            {
+                waiting.extend(object.fields().into_iter().flatten().flat_map(Column::user_types));
+                waiting.push(ty.schema);
+            }
+        }
+        Some(Definition { table: table.clone(), surroundings: found.into_values().collect() })
+    }
 }
 
 /// The oids of a catalog's published tables.
@@ -80,11 +113,23 @@ pub(crate) fn note_schema_change(
     [before, after]: [&Catalog; 2],
     truncated: &[Oid],
 ) {
-    for (old, _) in replaced(before, after).filter(|(old, _)| follows(context, transaction, old)) {
-        remark(transaction, old.oid, &Remark::Replaced(Box::new(old.clone())));
-        if truncated.contains(&old.oid) {
-            remark(transaction, old.oid, &Remark::Truncated);
+    let replaced: Vec<_> = replaced(before, after).filter(|it| follows(context, transaction, it.0)).collect();
+    let is_around = |it: &&Object| matches!(it, Object::Schema(_) | Object::Type(_) | Object::Publication(_));
+    let reaches_all = !before.objects().filter(is_around).eq(after.objects().filter(is_around));
+    for TableId(table) in transaction.followed_tables() {
+        if reaches_all || before.get(table) != after.get(table) {
+            note_redefinition(transaction, [before, after], table);
         }
+    }
+    for (old, _) in replaced.into_iter().filter(|it| truncated.contains(&it.0.oid)) {
+        remark(transaction, old.oid, &Remark::Truncated);
+    }
+}
+
+fn note_redefinition(transaction: &Transaction, catalogs: [&Catalog; 2], table: Oid) {
+    let [old, new] = catalogs.map(|catalog| Definition::of(catalog, table));
+    if let Some(old) = old.filter(|old| Some(old) != new.as_ref()) {
+        remark(transaction, table, &Remark::Redefined(Box::new(old)));
     }
 }
 
@@ -94,7 +139,7 @@ pub(crate) fn note_new_storage(context: &Context, transaction: &Transaction, aft
         if new.loaded_over != Some(old.indexes[0].storage) {
             transaction.stop_following(TableId(old.oid));
         } else if follows(context, transaction, old) {
-            remark(transaction, old.oid, &Remark::Replaced(Box::new(old.clone())));
+            note_redefinition(transaction, [&context.catalog(), after], old.oid);
         }
     }
 }

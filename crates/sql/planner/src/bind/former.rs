@@ -33,16 +33,11 @@ pub fn resolve_former_sql(catalog: &mut Catalog) -> Result<()> {
 }
 
 fn resolve(catalog: &Catalog, object: &mut Object) -> Result<()> {
-    let defaults = catalog.database_by_oid(catalog.database).into_iter().flat_map(|it| &it.defaults);
-    let time_zone = defaults.into_iter().find(|(name, _)| name.eq_ignore_ascii_case("timezone"));
-    let time_zone = time_zone.filter(|(_, value)| types::calendar::time_zone(value).is_ok());
     let conditions = Conditions {
         search_path: [object.identity().1].into_iter().chain(catalog.schema_oid("public")).collect(),
-        time_zone: time_zone.map_or("UTC", |(_, value)| value).to_owned(),
-        date_order: Default::default(),
-        time: 0,
+        settings: None,
     };
-    let (session, settings): (&dyn BindContext, _) = (&Nobody, &PinnedSettings::of(&conditions)?);
+    let (session, settings): (&dyn BindContext, _) = (&Nobody, &PinnedSettings::of_session(&Nobody));
     let context = Pinned { session, settings, catalog: Some(catalog) };
     let path = catalog.path_of(conditions.search_path.iter().copied());
     let resolver = Binder::new(&context, catalog).unrestricted().along(path).resolver(conditions).lenient();

@@ -249,12 +249,12 @@ impl<'a> Binder<'a> {
         let alias = source.alias.as_ref().filter(|_| named.len() == 1).map(|alias| alias.aliasname.as_str());
         let mut relation = Relation { name: named[0].0.into(), is_constant: true, ..Relation::default() };
         // Without an alias, it and its column would be renamed with the function.
-        if let ([(name, call)], None, false) = (&named[..], &source.alias, source.is_rowsfrom)
+        if let ([(name, call)], None) = (&named[..], &source.alias)
             && matches!(call.op, Op::Routine(_) | Op::Inline(_))
             && let Some(Ok(written)) =
                 unpack!(source.functions[0], List)?.items.first().map(|it| unpack!(it, FuncCall))
         {
-            self.note_edit(written.location, || Edit::NameSource((*name).into()));
+            self.note_edit(written.location, || Edit::NameSource((*name).into(), source.is_rowsfrom));
         }
         let mut calls = Vec::new();
         for (name, call) in named {

@@ -31,7 +31,10 @@ impl Binder<'_> {
         let Some(conditions) = &self.conditions else {
             return self.inline_under(self.context, self.search_path.clone(), routine, collation);
         };
-        let settings = &PinnedSettings::of(conditions).ok()?;
+        let settings = &match &conditions.settings {
+            Some(author) => PinnedSettings::of(author).ok()?,
+            None => PinnedSettings::of_session(self.context),
+        };
         let context = &Pinned { session: self.context, settings, catalog: Some(self.catalog) };
         let along = |more: &[Oid]| {
             let path = self.catalog.path_of(conditions.search_path.iter().chain(more).copied());

@@ -268,6 +268,11 @@ impl Binder<'_> {
     pub(super) fn note_literal(&self, literal: &Expr, value: &Value, ty: Type) {
         let Some(location) = literal.arguments.first().and_then(Expr::as_constant) else { return };
         let element = ty.element_or_self();
+        // An earlier release gave a plain time its one value itself. Within anything else it was read by each session,
+        // and nobody knows in which zone. An index may hold what came of that.
+        if self.is_lenient() && self.has_moment(ty) && element.category() != Category::DateTime {
+            return;
+        }
         if self.has_moment(ty) || element.is_object_name() || element.user_id().is_some() {
             self.note(location.int() as i32, || Meaning::literal(value, ty));
         }

@@ -41,8 +41,8 @@ pub(super) enum Edit {
     Replace(String),
     /// Give an alias to the output that starts here.
     NameOutput(String),
-    /// Likewise to a call in FROM.
-    NameSource(String),
+    /// Likewise to a call in FROM, which may be the only one of a ROWS FROM.
+    NameSource(String, bool),
     /// Make an output for each of these fields, of the `(record).*` that starts here.
     SpreadFields(Vec<String>),
 }
@@ -93,6 +93,11 @@ impl Resolver<'_> {
     /// For SQL that an earlier release has accepted. A literal that cannot be given one value stays text.
     pub(super) fn lenient(self) -> Self {
         Resolver { is_lenient: true, ..self }
+    }
+
+    /// Binds drafts as they will be bound when they are resolved, but leaves them drafts.
+    pub fn preview(&self) -> Binder<'_> {
+        self.binder_for(&self.pass(std::iter::empty()))
     }
 
     /// Resolves every draft that `object` has.
@@ -179,7 +184,7 @@ impl Resolver<'_> {
                     return Ok((span, fields.join(", ")));
                 }
                 Edit::NameOutput(name) => (tokens.end_of_output(*start)?, " AS ", name),
-                Edit::NameSource(name) => (tokens.end_of_source(*start)?, " ", name),
+                Edit::NameSource(name, is_listed) => (tokens.end_of_source(*start, *is_listed)?, " ", name),
             };
             Ok((end..end, format!("{word}{}", quote_identifier(name))))
         };

@@ -79,7 +79,7 @@ impl Binder<'_> {
             (Object::View(view), _) => {
                 let outputs = unrestricted().view(view)?.outputs;
                 let is_alike = outputs.iter().map(|it| it.value.ty).eq(view.columns.iter().map(|it| it.ty));
-                refuse([(!is_alike, "changing the columns that a view shows")])
+                refuse([(!is_alike && !self.is_lenient(), "changing the columns that a view shows")])
             }
             (Object::Type(ty), _) if let Some(domain) = ty.domain() => {
                 let table = super::domain::as_table(ty, domain);
@@ -143,7 +143,14 @@ impl Binder<'_> {
                 };
                 let (storage, keys) = (TableId(index.storage), index.keys.iter().map(key).collect());
                 let is_computed = !predicate.is_empty();
-                let layout = IndexLayout { storage, keys, collations: Vec::new(), predicate, settings: None };
+                let layout = IndexLayout {
+                    storage,
+                    keys,
+                    collations: Vec::new(),
+                    predicate,
+                    settings: None,
+                    reads_times: false,
+                };
                 is_computed.then_some(layout).ok_or(error)
             })?);
         }
@@ -209,13 +216,33 @@ impl Binder<'_> {
         if index.method == catalog::IndexMethod::Gin {
             predicate.insert(0, Expr::constant(false, Type::BOOL));
         }
-        let settings = index.sql().find_map(Sql::conditions).map(|it| PinnedSettings::of(it)).transpose()?;
+        let settings = index.sql().find_map(|sql| sql.conditions()?.settings.as_ref());
+        let settings = settings.map(PinnedSettings::of).transpose()?;
+        let reads_times = keys.iter().chain(&predicate).any(|part| self.reads_times(part));
         if let Some(settings) = settings.as_ref().filter(|_| self.is_checking) {
             let pinned = Pinned { session: self.context, settings, catalog: Some(self.catalog) };
             let asks = keys.iter().chain(&predicate).any(|part| asks_about_session(part, &pinned));
             refuse([(asks, "an index whose function asks about the session")])?;
         }
-        Ok(IndexLayout { storage: TableId(index.storage), keys, collations, predicate, settings })
+        Ok(IndexLayout {
+            storage: TableId(index.storage),
+            keys,
+            collations,
+            predicate,
+            settings,
+            reads_times,
+        })
+    }
+
+    /// Whether its value may depend on the time zone or the order of dates.
+    fn reads_times(&self, expr: &Expr) -> bool {
+        expr.any(&mut |part| match &part.op {
+            Op::Inline(inline) => self.reads_times(&inline.body),
+            op => {
+                op.volatility() != Volatility::Immutable
+                    && part.arguments.iter().chain([part]).any(|it| self.has_moment(it.ty))
+            }
+        })
     }
 
     pub(super) fn check(&mut self, sql: &Sql) -> Result<Expr> {

@@ -61,7 +61,9 @@ pub fn choose(scan: &Scan, conjuncts: &[Expr], wish: &Wish) -> Choice {
     let usable = (0..scan.layout.indexes.len()).filter(|&index| {
         let implied =
             |needed: &Expr| conjuncts.iter().any(|conjunct| implies(conjunct, &needed.shifted(scan.first)));
-        scan.layout.table.indexes[index].ready && scan.layout.indexes[index].predicate.iter().all(implied)
+        scan.layout.table.indexes[index].ready
+            && !scan.unsuited.contains(&index)
+            && scan.layout.indexes[index].predicate.iter().all(implied)
     });
     let choices = usable.map(|index| through(scan, index, conjuncts, wish));
     choices.min_by(|left, right| left.cost.total_cmp(&right.cost)).expect("the table itself is always usable")

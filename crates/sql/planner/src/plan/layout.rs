@@ -49,6 +49,8 @@ pub struct IndexLayout {
     pub predicate: Vec<Expr>,
     /// Present if it calls a function that claims to be immutable. An entry must be the same whoever computes it.
     pub settings: Option<PinnedSettings>,
+    /// That function's value may depend on the time zone or the order of dates.
+    pub reads_times: bool,
 }
 
 /// What a row puts in one index.
@@ -60,6 +62,17 @@ pub struct Entry {
 }
 
 impl IndexLayout {
+    /// That by which its entries are computed, unless it is the writer's.
+    pub fn calendar(&self) -> Option<(types::TimeZone, types::DateOrder)> {
+        self.settings.as_ref().map(PinnedSettings::calendar)
+    }
+
+    /// Whether this session would compute the same entries. If not, they cannot answer its queries.
+    pub fn suits(&self, session: &dyn Environment) -> bool {
+        !self.reads_times
+            || self.calendar().is_none_or(|own| own == PinnedSettings::of_session(session).calendar())
+    }
+
     /// The key, or the start of the keys, with these leading values. There must be at least one.
     pub fn key<'a>(&self, values: impl IntoIterator<Item = &'a Value>, scratch: &mut Vec<u8>) -> Key {
         scratch.clear();

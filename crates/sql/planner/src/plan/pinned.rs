@@ -2,10 +2,10 @@
 
 use std::rc::Rc;
 
-use catalog::{Catalog, Column, Conditions};
-use types::{Attribute, Enumeration, Environment, Result, Styles, TimeZone, Type};
+use catalog::{AuthorSettings, Catalog, Column};
+use types::{Attribute, DateOrder, Enumeration, Environment, Result, Styles, TimeZone, Type};
 
-/// [`Conditions`] made ready for use.
+/// [`AuthorSettings`] made ready for use.
 #[derive(Clone, Debug)]
 pub struct PinnedSettings {
     time_zone: TimeZone,
@@ -22,12 +22,25 @@ pub struct Pinned<'a, E: ?Sized> {
 }
 
 impl PinnedSettings {
-    pub fn of(conditions: &Conditions) -> Result<PinnedSettings> {
+    pub fn of(author: &AuthorSettings) -> Result<PinnedSettings> {
         Ok(PinnedSettings {
-            time_zone: types::calendar::time_zone(&conditions.time_zone)?,
-            styles: Styles { date_order: conditions.date_order, ..Styles::default() },
-            time: conditions.time,
+            time_zone: types::calendar::time_zone(&author.time_zone)?,
+            styles: Styles { date_order: author.date_order, ..Styles::default() },
+            time: author.time,
         })
+    }
+
+    pub fn of_session(session: &dyn Environment) -> PinnedSettings {
+        PinnedSettings {
+            time_zone: session.time_zone(),
+            styles: session.styles(),
+            time: session.transaction_time(),
+        }
+    }
+
+    /// All that decides which day and hour a moment or a text is.
+    pub fn calendar(&self) -> (TimeZone, DateOrder) {
+        (self.time_zone.clone(), self.styles.date_order)
     }
 }
 

@@ -5,18 +5,21 @@
 use std::rc::Rc;
 
 use catalog::{Catalog, Object, Oid, Table, corrupt};
-use executor::replication::Remark;
-use protocol::{Epoch, HashMap, Key, TableId, codec, row};
+use executor::replication::{Definition, Remark};
+use protocol::{Epoch, HashMap, HashSet, Key, TableId, codec, row};
 use transaction::{Found, Step, Trail};
 use types::Result;
 
 use super::{Change, Event};
 use crate::image::{Image, RowChange};
 
-/// One transaction's trail, under the catalog that its epoch leaves.
+/// One transaction's trail.
 pub struct Retracing {
     pub time: i64,
+    /// The definitions that the transaction has replaced, in order.
+    pub former: Vec<Definition>,
     steps: Vec<Step>,
+    /// Each by its last definition.
     followed: HashMap<Oid, Rc<Table>>,
     /// Each storage that a followed table had at some point, with the definition by which its rows are read.
     storages: HashMap<TableId, Rc<Table>>,
@@ -33,26 +36,30 @@ fn unreadable<T>(_: T) -> types::Error {
 }
 
 impl Retracing {
-    /// Tables that the transaction has dropped, and those of other databases, are left out.
-    pub fn new(trail: &[u8], catalog: &Catalog) -> Result<Retracing> {
+    /// The catalogs are those that its epoch found and leaves. A table that is in neither is left out.
+    pub fn new(trail: &[u8], [earlier, catalog]: [&Catalog; 2]) -> Result<Retracing> {
         let Trail { time, followed, steps } =
             Trail::decode(trail, || governor::work(1)).map_err(unreadable)?;
         let table = |id: TableId| match catalog.get(id.0)? {
-            Object::Table(table) => Some((id.0, table.clone())),
+            Object::Table(table) => Some(table.clone()),
             _ => None,
         };
-        let followed: HashMap<_, _> = followed.into_iter().filter_map(table).collect();
-        let mut tables: Vec<_> = followed.values().cloned().collect();
+        let is_known = |id: &TableId| catalog.get(id.0).or(earlier.get(id.0)).is_some();
+        let (known, mut former): (HashSet<_>, _) =
+            (followed.into_iter().filter(is_known).collect(), Vec::new());
         for step in governor::paced(&steps) {
             if let Step::Remark(table, remark) = step
-                && followed.contains_key(&table.0)
-                && let Remark::Replaced(old) = codec::decode(remark).map_err(unreadable)?
+                && known.contains(table)
+                && let Remark::Redefined(old) = codec::decode(remark).map_err(unreadable)?
             {
-                tables.push(old.into());
+                former.push(*old);
             }
         }
+        let last = known.into_iter().filter_map(table);
+        let tables: Vec<_> = former.iter().map(|it| it.table.clone()).chain(last).collect();
+        let followed = tables.iter().map(|table| (table.oid, table.clone())).collect();
         let storages = tables.into_iter().map(|table| (TableId(table.indexes[0].storage), table)).collect();
-        Ok(Retracing { time, steps, followed, storages })
+        Ok(Retracing { time, former, steps, followed, storages })
     }
 
     pub fn follows(&self, table: &Table) -> bool {
@@ -71,7 +78,10 @@ impl Retracing {
         staged: &[(Oid, Epoch)],
         earlier: &Catalog,
     ) -> Result<Vec<Event>> {
-        let Retracing { steps, followed, storages, .. } = self;
+        let Retracing { mut former, steps, mut followed, mut storages, .. } = self;
+        // Should some write have left no step, the consumer still gets its effect. Only a rewrite's rows are not news.
+        let is_original = |table: &&Rc<Table>| matches!(earlier.get(table.oid), Some(Object::Table(it)) if it.indexes[0].storage == table.indexes[0].storage);
+        let mut originals: Vec<_> = storages.values().filter(is_original).cloned().collect();
         let versions = |it: RowChange| (it.key, Versions { committed: it.before, present: it.after });
         let mut rows: HashMap<Key, Versions> = governor::paced(changes).map(versions).collect();
         let mut events = Vec::with_capacity(steps.len());
@@ -84,7 +94,11 @@ impl Retracing {
                 Step::Remark(table, remark) => {
                     let Some(table) = followed.get(&table.0) else { continue };
                     match codec::decode(&remark).map_err(unreadable)? {
-                        Remark::Replaced(_) => {}
+                        Remark::Redefined(_) => {
+                            let old = former.pop().expect("each has been listed").table;
+                            storages.insert(TableId(old.indexes[0].storage), old.clone());
+                            followed.insert(old.oid, old);
+                        }
                         // Tables that refer to each other can only be truncated together.
                         Remark::Truncated => match events.last_mut() {
                             Some(Event::Truncate(tables)) if tables.iter().any(|it| it.oid == table.oid) => {}
@@ -112,12 +126,9 @@ impl Retracing {
                 events.push(Event::Row(Change { table, before, after, is_moved }));
             }
         }
-        // Should some write have left no step, the consumer still gets its effect. Only a rewrite's rows are not news.
-        let is_original = |table: &&Rc<Table>| matches!(earlier.get(table.oid), Some(Object::Table(it)) if it.indexes[0].storage == table.indexes[0].storage);
         rows.retain(|_, versions| versions.present != versions.committed);
-        let mut originals: Vec<_> = storages.values().filter(is_original).collect();
         originals.sort_by_key(|table| table.oid);
-        originals.into_iter().for_each(|table| events.extend(take_back_to_committed(&mut rows, table)));
+        originals.iter().for_each(|table| events.extend(take_back_to_committed(&mut rows, table)));
         events.reverse();
         Ok(events)
     }

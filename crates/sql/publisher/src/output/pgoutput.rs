@@ -115,8 +115,12 @@ impl Output for PgOutput<'_> {
         Ok(())
     }
 
+    /// A publication may have had the table at the change, and lost it before the commit.
     fn wants(&self, table: &Table, action: PublishedAction) -> bool {
-        self.publications.iter().any(|it| it.actions.contains(&action) && it.includes(table))
+        let catalog = self.context.catalog();
+        let has = |it: &Publication| it.actions.contains(&action) && it.includes(table);
+        let had = |oid| matches!(catalog.get(oid), Some(Object::Publication(it)) if has(it));
+        self.publications.iter().any(|it| has(it) || had(it.oid))
     }
 
     fn begin(&mut self, commit: &Commit, time: i64, link: &mut Link) -> Result<()> {

@@ -9,6 +9,10 @@ INSERT INTO closings VALUES (1, '2024-01-01 20:00+00'), (2, '2024-01-02 10:00+00
 --> INSERT 0 2
 SET timezone = 'Asia/Tokyo';
 --> SET
+SELECT id FROM closings WHERE day_of(at) = '2024-01-02' ORDER BY id;
+--> id:int4
+--> 1
+--> 2
 DELETE FROM closings WHERE id = 1;
 --> DELETE 1
 RESET timezone;
@@ -55,6 +59,20 @@ CREATE FUNCTION outside(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT insid
 --> CREATE FUNCTION
 CREATE TABLE checked (n int CHECK (outside(n) > 0));
 --> CREATE TABLE
+-- As in a dump.
+SET search_path = '';
+--> SET
+CREATE TABLE public.restored (n int CHECK (public.outside(n) > 0));
+--> CREATE TABLE
+RESET search_path;
+--> RESET
+CREATE VIEW listed AS SELECT outside FROM ROWS FROM (outside(1));
+--> CREATE VIEW
+ALTER FUNCTION outside RENAME TO wrapper;
+--> ALTER FUNCTION
+SELECT pg_get_viewdef('listed') LIKE '%) outside%' AS is_named;
+--> is_named:bool
+--> t
 DROP FUNCTION inside;
 --> ERROR 0A000
 ALTER FUNCTION inside RENAME TO another;

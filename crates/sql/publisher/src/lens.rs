@@ -1,0 +1,49 @@
+//! Lets each change be sent with the names, labels and publications of its moment, although its own transaction went on
+//! to change or drop them.
+
+use std::rc::Rc;
+
+use catalog::{Catalog, Table};
+use executor::context::Context;
+use executor::replication::Definition;
+use protocol::HashMap;
+
+use crate::decoder::{Commit, Event};
+
+/// Stands between a stream and its catalog while one commit is sent.
+pub struct Lens<'a> {
+    context: &'a Context,
+    /// The one that the commit's epoch leaves.
+    catalog: Rc<Catalog>,
+    former: &'a [Definition],
+    /// An event shares its table with the definition.
+    places: HashMap<*const Table, usize>,
+    /// The places in `former` of those that the context shows.
+    shown: Vec<usize>,
+}
+
+impl<'a> Lens<'a> {
+    pub fn new(context: &'a Context, commit: &'a Commit) -> Lens<'a> {
+        let places = commit.former.iter().map(|it| Rc::as_ptr(&it.table)).zip(0..).collect();
+        Lens { context, catalog: context.catalog(), former: &commit.former, places, shown: Vec::new() }
+    }
+
+    pub fn show(&mut self, event: &Event) {
+        let place = |table| self.places.get(&Rc::as_ptr(table)).copied();
+        let places: Vec<_> = event.tables().iter().filter_map(place).collect();
+        if places == self.shown {
+            return;
+        }
+        let mut catalog = self.catalog.clone();
+        for object in places.iter().flat_map(|&place| &self.former[place].surroundings) {
+            Rc::make_mut(&mut catalog).put(object.clone());
+        }
+        (self.context.state.borrow_mut().catalog, self.shown) = (catalog, places);
+    }
+}
+
+impl Drop for Lens<'_> {
+    fn drop(&mut self) {
+        self.context.state.borrow_mut().catalog = self.catalog.clone();
+    }
+}

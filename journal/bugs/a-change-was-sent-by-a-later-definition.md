@@ -1,0 +1,27 @@
+# A change was sent by a later definition of its table
+
+## How it showed
+
+A migration wrote rows, and then replaced two enums, or made and dropped one. The stream stopped there for good, with "type with OID … does not exist".
+Rows that were written before a rename came under the later names and labels. Those before a `DROP TABLE`, or before their table left the publication, did not come.
+
+## Cause
+
+The trail kept a table's definition only if the table got new storage, and never its types. All else came from the catalog before or after the epoch.
+
+## Fix
+
+Whenever a change of schema alters a table that the transaction has written, or that table's types, schema or publications, the trail records them all as they were.
+The earlier steps are sent by that record. A table that one transaction both creates and drops is still not sent.
+
+## Tests
+
+`a_change_is_sent_as_its_table_was_defined_then` in the session's `replication`.
+
+## Attempts to break it
+
+Only its author has tried it.
+
+## Cost
+
+Such a change of schema adds the table's definition to the trail, whose stored form has changed. As beside PostgreSQL, a subscriber needs the table as it was when the row was written.

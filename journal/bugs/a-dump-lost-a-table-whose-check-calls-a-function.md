@@ -1,0 +1,25 @@
+# A dump lost a table whose check calls a function
+
+## How it showed
+
+If the body of a check's function named another function or a type without its schema, the dump's `CREATE TABLE` failed. So did a view of `ROWS FROM (f())` after `f` was renamed.
+
+## Cause
+
+To name a check, `CREATE TABLE` bound it once ahead of time, along the dump's empty search path alone. A lone call in `ROWS FROM` got no alias.
+
+## Fix
+
+That first binding goes as the later one does, and the call gets its alias.
+
+## Tests
+
+`own_stored_sql.sql`.
+
+## Attempts to break it
+
+Only its author has tried it.
+
+## Cost
+
+None.
