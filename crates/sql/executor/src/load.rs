@@ -35,6 +35,8 @@ use crate::stage::Stage;
 const BATCH_ROWS: usize = 8192;
 /// The rows that are held back may take one part in this many of the memory that the statement has left.
 const HELD_SHARE_OF_MEMORY: usize = 3;
+/// The memory that an ordinary write takes for each key, however narrow its row is.
+const MEMORY_PER_KEY: usize = 384;
 
 /// When a load that is not staged makes its writes.
 #[derive(Clone, Copy)]
@@ -73,6 +75,8 @@ struct Replacement<'a> {
     catalog: Catalog,
     /// The stage holds back its rows until they take this much.
     held_bytes: usize,
+    /// Or until they are so many.
+    held_rows: u64,
     /// `None` while it holds them back.
     old_rows: Option<OldRows>,
 }
@@ -107,7 +111,8 @@ impl<'a> Load<'a> {
         self.count += 1;
         if let Route::Replacing(replacement) = &mut self.route {
             replacement.stage.push(&row).await?;
-            if replacement.old_rows.is_none() && replacement.stage.unsent_bytes() >= replacement.held_bytes {
+            let Replacement { stage, held_bytes, held_rows, old_rows, .. } = &**replacement;
+            if old_rows.is_none() && (stage.unsent_bytes() >= *held_bytes || self.count >= *held_rows) {
                 Box::pin(self.stop_holding_back()).await?;
             }
             return Ok(());
@@ -219,6 +224,7 @@ impl<'a> Load<'a> {
         } else {
             context.services.bulk.shared_table_bytes.min(governor::memory_left() / HELD_SHARE_OF_MEMORY)
         };
+        let held_rows = (governor::memory_left() / MEMORY_PER_KEY / layout.indexes.len()) as u64;
         let indexes = 0..layout.indexes.len();
         let mut stage = Stage::new(context, transaction, layout, indexes);
         stage.is_holding_back = true;
@@ -227,7 +233,7 @@ impl<'a> Load<'a> {
         }
         self.memory.clear();
         let held_bytes = held_bytes.max(context.services.bulk.stride.batch_bytes);
-        Ok(Route::Replacing(Box::new(Replacement { stage, catalog, held_bytes, old_rows: None })))
+        Ok(Route::Replacing(Box::new(Replacement { stage, catalog, held_bytes, held_rows, old_rows: None })))
     }
 
     async fn replace_storage(&self, replacement: Replacement<'_>) -> Outcome<()> {

@@ -1,0 +1,25 @@
+# Narrow rows were too many for a load
+
+## How it showed
+
+`COPY` of 4.4 million integers into an empty table failed with 53200, although a load may be of any size.
+
+## Cause
+
+A load stays an ordinary write while its rows have few bytes. But an ordinary write takes some 300 bytes of memory for each key, however narrow its row is.
+
+## Fix
+
+A load is also staged once its keys are too many for the statement's memory.
+
+## Tests
+
+`a_copy_of_narrow_rows_may_be_of_any_size` in tests/bugs/limits.
+
+## Attempts to break it
+
+Only its author has tried it.
+
+## Cost
+
+A load of just over 2.8 million keys, which may have fitted, now replaces its table, and so conflicts with other writers.
