@@ -16,7 +16,7 @@ The earlier steps are sent by that record. A table that one transaction both cre
 
 ## Tests
 
-`a_change_is_sent_as_its_table_was_defined_then` in the session's `replication`.
+`a_change_is_sent_as_its_table_was_defined_then` in the session's `replication`, and `a_row_is_sent_although_its_table_then_leaves_the_publication` in tests/bugs/feed.
 
 ## Attempts to break it
 
