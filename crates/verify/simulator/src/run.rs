@@ -347,8 +347,17 @@ impl Run {
             return;
         }
         // As after any restart, it takes on the present ranges. One that was split off later needs no old digest.
-        let (topology, disk) = (self.cluster.topology(), self.cluster.disks[&id].copy());
-        let keys = keys.intersection(&topology.ranges.get(&keys.start).0).expect("they share a first key");
+        let (mut topology, disk) = (self.cluster.topology(), self.cluster.disks[&id].copy());
+        let present = topology.ranges.get(&keys.start).0.clone();
+        let keys = if keys.start == present.start && present.end <= keys.end {
+            present
+        } else {
+            // It has yet to hear that its range was merged with keys that it never claimed to have. So the disk must
+            // have all that it did claim, with the ranges that it has there, which an older topology leaves alone.
+            let ranges = Topology::empty(topology.cluster).ranges;
+            topology = Arc::new(Topology { version: 0, ranges, ..Topology::clone(&topology) });
+            keys
+        };
         let engine = disk.rows().expect("it is a storage node").open();
         let mut node =
             storage::Storage::new(id, topology, engine, self.cluster.plan.settings.storage.clone());
