@@ -92,7 +92,9 @@ impl Supervisor {
         let mut terminations = signal(SignalKind::terminate())?;
         let mut deaths = signal(SignalKind::child())?;
         loop {
-            if self.children.values().any(|child| child.is_replaced) {
+            // On loopback the others are on pretend machines of their own. Such a replica only goes on failing there.
+            let is_one_machine = matches!(self.running.site.place, Place::Machine { .. });
+            if is_one_machine && self.children.values().any(|child| child.is_replaced) {
                 // The other processes are as outdated. They would disturb their successors, or answer with lost rows.
                 self.children.clear();
                 self.directory.set_mark(Mark::Replaced)?;

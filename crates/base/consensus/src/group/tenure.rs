@@ -89,10 +89,13 @@ impl Group {
     /// For a replica that is forced to rejoin without `silent` voters: fences them, and returns the term to go on in.
     /// No earlier history can have used that, even if our disk is an old one.
     pub(super) fn give_up_on(&mut self, silent: &[NodeId], term: u64, context: &mut Context) -> u64 {
-        let given_up_at = Some(self.last());
+        let end = self.last();
         for &voter in silent {
-            let tenure = Tenure { given_up_at, ..self.tenure_of(voter).next(u32::MAX) };
-            self.raft.mut_store().raise_tenure(voter, tenure);
+            // One that has not been back since an earlier override must be measured against the log of that time.
+            let tenure = self.tenure_of(voter);
+            if !tenure.is_given_up() {
+                self.raft.mut_store().raise_tenure(voter, tenure.given_up(end));
+            }
             self.forget(voter, context);
         }
         far_beyond(term)

@@ -160,3 +160,44 @@ fn one_that_was_given_up_at_no_loss_comes_back() {
     world.run_until(|world| world.is_ready(0));
     assert!(world.complaints.is_empty());
 }
+
+#[test]
+fn a_second_override_does_not_hide_what_the_first_lost() {
+    let mut world = forced(true);
+    world.restart_on(1, world.disks[1].clone());
+    world.run(100);
+    world.group(1).stop_waiting_for_peers();
+    world.commit("later still");
+    world.restart_on(0, world.disks[0].clone());
+    world.run(5000);
+    assert_eq!(world.complaints, [FORKED]);
+}
+
+#[test]
+fn nor_does_a_successor_that_has_come_and_gone() {
+    let mut world = forced(true);
+    let forked = world.disks[0].copy();
+    world.restart_on(0, MemoryDisk::default());
+    world.run_until(|world| world.is_ready(0));
+    world.restart_on(0, forked);
+    world.run(5000);
+    assert_eq!(world.complaints, [FORKED]);
+}
+
+#[test]
+fn one_that_came_back_and_is_given_up_again_is_judged_by_the_second_override() {
+    let mut world = forced(false);
+    world.restart_on(0, world.disks[0].clone());
+    world.run_until(|world| world.is_ready(0));
+    world.commit("with all three");
+    world.run(100);
+    world.kill(0);
+    world.commit("without it");
+    world.restart_on(1, world.disks[1].clone());
+    world.run(100);
+    world.group(1).stop_waiting_for_peers();
+    world.commit("later still");
+    world.start(0);
+    world.run_until(|world| world.is_ready(0));
+    assert!(world.complaints.is_empty());
+}

@@ -21,14 +21,31 @@ pub struct Replication {
 pub struct Tenure {
     /// The upper half counts. The lower tells apart two lives that claim at once.
     pub number: u64,
-    /// Set in a tenure that no life holds, but that an operator's override has put over a silent voter: where the
-    /// group's log ended then.
+    /// Where the group's log ended when an operator's override last gave this replica up. Later tenures keep it,
+    /// because the disk that was silent then may come back at any time.
     pub given_up_at: Option<Position>,
 }
 
 impl Tenure {
+    /// The lot of a tenure that no life holds. It beats any claim that was made at the same time.
+    const GIVEN_UP: u32 = u32::MAX;
+
+    /// The one that a life claims.
     pub fn next(self, lot: u32) -> Tenure {
-        Tenure { number: ((self.number >> 32) + 1) << 32 | u64::from(lot), given_up_at: None }
+        self.next_with(lot.min(Tenure::GIVEN_UP - 1))
+    }
+
+    /// The one that an override puts over a silent voter, when the group's log ends at `end`.
+    pub fn given_up(self, end: Position) -> Tenure {
+        Tenure { given_up_at: Some(end), ..self.next_with(Tenure::GIVEN_UP) }
+    }
+
+    pub fn is_given_up(self) -> bool {
+        self.number as u32 == Tenure::GIVEN_UP
+    }
+
+    fn next_with(self, lot: u32) -> Tenure {
+        Tenure { number: ((self.number >> 32) + 1) << 32 | u64::from(lot), ..self }
     }
 }
 
