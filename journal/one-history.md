@@ -44,6 +44,7 @@ a witness: a process that has applied a later epoch than the sequencer's logs ha
 
 So a forced replica goes on in a term far above any used, and puts a tenure over each silent voter that says where the log ended. That voter is fenced like one
 that was replaced. If its log goes beyond that point it may have another history, and so may the storage beside it. Its whole machine stops, and nothing is overwritten.
+Later tenures [keep that point](bugs/a-later-tenure-hides-an-override.md).
 
 ## Foundings
 
@@ -64,5 +65,7 @@ foundings and directories are tested only on real processes.
 
 - After an override that lost commits, storage is stopped only on a machine that has the silent replica of the sequencer, and only once that has heard from a peer.
   A store does not itself prove its history. That would take an era in the topology, with a leap of its version, and in every read.
-- A machine that is cloned with its memory has the same life twice, and nothing tells the two apart.
+- A machine that is cloned or put back with its memory has the same life twice, and no protocol can tell. Let it commit with one peer, put it back, and let that peer die.
+  It and the third replica are then bit for bit as they would be had it only been paused while the peer died, and in that case they must go on. Only word from the
+  hypervisor could help, and only once it has arrived.
 - A replaced machine that has no journal and no sequencer is not told to stop. It changes no answer, but takes its successor's connections.

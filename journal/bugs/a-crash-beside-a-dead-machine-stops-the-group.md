@@ -18,7 +18,7 @@ A process leaves a witness of its synced log with its supervisor. A successor wh
 
 ## Attempts to break it
 
-None yet.
+A second engineer, who did not write the fix, swapped old logs in under a running supervisor, and killed most logs' processes at once, under load. Nothing was lost. Only a witness that is put back together with its disk gets past it: see "What is left" in [one history](../one-history.md).
 
 ## Cost
 

@@ -18,7 +18,7 @@ The tests in `joining.rs`, and `tests/bugs/cluster/a_disk_from_an_earlier_cluste
 
 ## Attempts to break it
 
-None yet.
+A second engineer, who did not write the fix, founded 14 clusters with the machines started in any order and killed meanwhile. All became healthy. The chart and the scripts already run `init` on every machine.
 
 ## Cost
 

@@ -18,7 +18,7 @@ The command refuses if anything that answers is ahead of the logs. A forced repl
 
 ## Attempts to break it
 
-None yet.
+A second engineer, who did not write the fix, tried a second override, and a successor that comes and goes. Each hid the lost commits: see [that bug](a-later-tenure-hides-an-override.md). Under `up`, a replica that was given up stopped the whole cluster, which is mended there too.
 
 ## Cost
 

@@ -18,7 +18,7 @@ The sequencer moves a proposal past changes that touched only slots, and the top
 
 ## Attempts to break it
 
-None yet.
+A second engineer, who did not write the fix, read how proposals pass changes of slots, and looked for a plan that a new slot makes unsafe. A new slot begins after any word that the plan rests on, so none was found. Nothing was run.
 
 ## Cost
 

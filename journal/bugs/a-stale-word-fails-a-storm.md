@@ -1,0 +1,26 @@
+# A storm accused a node that had not heard of a merge
+
+## How it showed
+
+About one storm in 3,000 failed with "not durable: n17 calls its copy of [96]..[128] safe". Storm 78000598 does so at commit 7dcd663.
+
+## Cause
+
+The check was wrong. The node had been cut off, and truly had [96]..[144] as of an old epoch. That range had since been merged, split again, and partly given back to it.
+The check opened its disk with the present ranges, and so asked for all of [64]..[128]. Placement never counts such a word: it wants the very keys, and an epoch since the ranges last changed.
+
+## Fix
+
+If the present range has keys that the word does not claim, the disk is opened with the ranges that it has itself, and must have all that was claimed. Other words are checked as before.
+
+## Tests
+
+That storm passes with the change.
+
+## Attempts to break it
+
+None yet.
+
+## Cost
+
+None.
