@@ -19,7 +19,8 @@ done for a superuser, the database's owner or the user of `--from`, whom an impo
 
 ## Attempts to break it
 
-Only its author has tried it.
+A second engineer, who did not write the fix, tried a statement's trigger under `SET NULL`, a cascade of two steps, and a trigger on one
+partition. None changed what its owner could not.
 
 ## Cost
 

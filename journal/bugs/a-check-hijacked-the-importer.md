@@ -19,7 +19,9 @@ A check is evaluated in the session of whoever writes the row, and could change 
 
 ## Attempts to break it
 
-Only its author has tried it.
+A second engineer, who did not write the fix, tried `set_config` within SQL and PL/pgSQL functions in checks, indexes and generated columns,
+and `setval`, `pg_notify`, advisory locks, signals, a cast and a materialized view. None was carried over, and none ran as the importer on
+either side.
 
 ## Cost
 

@@ -23,6 +23,8 @@ A second engineer, who did not write the fix, tried two tables of one name in jo
 beside aliases, WITH queries and variables. No answer was wrong. A `MERGE` of the two, and a check that gives its own table a wrong schema,
 are run although PostgreSQL rejects them.
 
+`names_that_postgresql_rejects_are_rejected.py` shows both.
+
 ## Cost
 
 None.

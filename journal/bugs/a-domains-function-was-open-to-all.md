@@ -19,7 +19,8 @@ It is kept with the routines that it calls, and those are asked for at each use.
 
 ## Attempts to break it
 
-Only its author has tried it.
+A second engineer, who did not write the fix, tried a domain over the domain, rows from text and JSON, and a field of a variable. Each was
+denied. Variables, parameters and results of a domain's type are refused anyway.
 
 ## Cost
 

@@ -19,7 +19,8 @@ It reads them as the parser does, and cuts the text short at a nested comment.
 
 ## Attempts to break it
 
-None yet.
+A second engineer, who did not write the fix, tried twenty more texts, with dollar quotes, escapes, continued strings, nested comments, odd
+spaces and exponents. No literal was shown.
 
 ## Cost
 

@@ -18,7 +18,8 @@ That session takes no default privileges, and no default role.
 
 ## Attempts to break it
 
-None yet.
+A second engineer, who did not write the fix, tried default privileges for `PUBLIC`, on a table with a serial column. The copy stayed
+closed.
 
 ## Cost
 

@@ -19,7 +19,9 @@ the present, and has its rights compared with that. The statements within a rout
 
 ## Attempts to break it
 
-Only its author has tried it.
+A second engineer, who did not write the fix, tried pipelines, bound portals, prepared statements, cursors, COPY, routines, savepoints, `SET
+ROLE` and READ COMMITTED, with the gateway paused. A statement that came [with the end of a COPY's data](a-revoke-was-late-behind-a-copy.md)
+still went by old rights, which is fixed. An open cursor stays readable, as documented.
 
 ## Cost
 

@@ -25,6 +25,8 @@ still made first, so a loop's body sees the writes of later rows too.
 A second engineer, who did not write the fix, tried loops over queries that read, write, draw numbers and take locks. What remains is shown
 by `a_loops_rows_are_made_as_it_comes_to_them.py`. The refusal also hits a query that sorts, whose rows PostgreSQL makes first too.
 
+`a_loop_over_a_sorted_query_may_end_early.py` shows that refusal.
+
 ## Cost
 
 None.

@@ -25,7 +25,8 @@ given away: it fails with 40001.
 
 ## Attempts to break it
 
-None yet.
+A second engineer, who did not write the fix, tried names that were cut short, lengthened or zeroed, names whose transaction had ended,
+failed or been chained, and finding a name in `pg_stat_activity` and `pg_stat_statements`. None worked.
 
 ## Cost
 

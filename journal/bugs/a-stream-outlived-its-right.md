@@ -19,7 +19,8 @@ the right was lost.
 
 ## Attempts to break it
 
-Only its author has tried it.
+A second engineer, who did not write the fix, tried `NOSUPERUSER`, a change made from another database and gateway, a role that was dropped
+and made again, and a row in the transaction that took the right. Each stream ended in time.
 
 ## Cost
 

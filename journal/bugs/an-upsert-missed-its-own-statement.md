@@ -23,6 +23,8 @@ early. The upsert then forgot them, and changed a row twice. It now goes through
 `crates/sql/session/tests/scripts/volatile.sql`. A row that the function itself has inserted may still be updated, where PostgreSQL fails
 with 21000.
 
+`an_upsert_does_not_update_what_its_function_inserted.py` shows that.
+
 ## Cost
 
 None.

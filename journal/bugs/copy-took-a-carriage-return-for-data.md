@@ -19,7 +19,9 @@ As in PostgreSQL, the first line decides whether lines end in a bare carriage re
 
 ## Attempts to break it
 
-None yet.
+A second engineer, who did not write the fix, tried 22 files as text and CSV, whole and byte by byte, against PostgreSQL. Those with one
+kind of ending agree. Some with mixed endings are loaded and not rejected, one with an extra empty row:
+`tests/bugs/queries/copy_rejects_lines_with_mixed_endings.py` shows that.
 
 ## Cost
 

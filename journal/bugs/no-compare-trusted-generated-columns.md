@@ -18,7 +18,7 @@ A table that has one is always compared at the cut-over.
 
 ## Attempts to break it
 
-Only its author has tried it.
+A second engineer, who did not write the fix, tried a partitioned table with such a column. The cut-over was called off.
 
 ## Cost
 

@@ -18,7 +18,8 @@ They count it. Other such loops have not been searched for.
 
 ## Attempts to break it
 
-None yet.
+A second engineer, who did not write the fix, tried 60,000 sort keys, WITH queries, constraints, parameters, variables and fields. Each
+statement ended within its limit.
 
 ## Cost
 

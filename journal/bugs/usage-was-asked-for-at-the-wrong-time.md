@@ -22,7 +22,9 @@ is refused.
 
 ## Attempts to break it
 
-Only its author has tried it.
+A second engineer, who did not write the fix, tried `LIKE`, foreign keys, views, defaults of domains and parameters, `USING`, `%TYPE` and
+`%ROWTYPE`. The last was allowed, since it looked its name up on its own. It now asks too, with a case in the same test, which only its
+author has tried.
 
 ## Cost
 

@@ -389,7 +389,8 @@ impl<'a> Binder<'a> {
         }
     }
 
-    fn find_type(&self, name: parser::Name) -> Result<Option<&'a catalog::Object>> {
+    /// The type or relation of this name, if the session may name it.
+    pub fn find_type(&self, name: parser::Name) -> Result<Option<&'a catalog::Object>> {
         let found = self.catalog.find(name, &self.search_path);
         found.iter().try_for_each(|it| self.require_nameable(it.oid()))?;
         Ok(found)

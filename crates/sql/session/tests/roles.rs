@@ -463,6 +463,8 @@ fn naming_takes_usage_of_the_schema_and_using_takes_only_the_privilege() {
         clerk:   CREATE TEMP TABLE mine (id int DEFAULT office.same(1)) => denied
         clerk:   CREATE TEMP TABLE mine (id int DEFAULT nextval('office.ids')) => denied
         clerk:   DROP TABLE IF EXISTS office.none                       => denied
+        manager: CREATE TABLE office.desks (n int)                      => CREATE TABLE
+        clerk:   DO 'DECLARE desk office.desks%ROWTYPE; BEGIN END'      => denied
     ");
 }
 
@@ -738,4 +740,22 @@ fn an_owner_is_told_that_it_cannot_give_up_a_privilege() {
         ledgerline: REVOKE ALL ON ALL TABLES IN SCHEMA office FROM clerk, manager => ERROR 0A000
         ledgerline: REVOKE ALL ON wallets FROM ledgerline, manager => REVOKE",
     );
+}
+
+/// The session never pauses here, as when a statement arrives together with the end of a COPY's data.
+#[test]
+fn a_revoke_during_a_copy_counts_for_the_statement_behind_it() {
+    let mut world = World::new();
+    let mut admin =
+        world.set_up(&format!("{SETUP}; CREATE TABLE notes (n int); GRANT ALL ON notes TO clerk"));
+    let mut clerk = world.connect_as("clerk");
+    for _ in 0..20 {
+        assert_eq!(world.ask(&mut admin, "GRANT SELECT ON wallets TO clerk"), "GRANT");
+        assert_eq!(world.ask(&mut clerk, "BEGIN"), "BEGIN");
+        assert_eq!(world.ask(&mut clerk, "SELECT balance FROM wallets WHERE id = 100"), "5");
+        assert_eq!(world.ask(&mut clerk, "COPY notes FROM STDIN"), "COPY 0");
+        assert_eq!(world.ask(&mut admin, "REVOKE SELECT ON wallets FROM clerk"), "REVOKE");
+        assert_eq!(world.ask(&mut clerk, "SELECT balance FROM wallets WHERE id = 100"), "ERROR 42501");
+        assert_eq!(world.ask(&mut clerk, "ROLLBACK"), "ROLLBACK");
+    }
 }

@@ -127,9 +127,12 @@ impl Session {
                     .await?;
                 }
                 let transaction = self.load_catalog().await?;
-                let rows =
-                    self.interruptible(copy::run(&self.context, &transaction, statement, sink)).await?;
-                return Ok(Completion { tag: "COPY", rows: Some(rows) });
+                let rows = self.interruptible(copy::run(&self.context, &transaction, statement, sink)).await;
+                if statement.is_from {
+                    // It has waited for the client, whose next statement may have come with the last of the data.
+                    self.context.rights.set_behind(true);
+                }
+                return Ok(Completion { tag: "COPY", rows: Some(rows?) });
             }
             Syntax::CreateTableAsStmt(create) => {
                 self.run_portals_ahead().await?;

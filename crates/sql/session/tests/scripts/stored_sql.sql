@@ -288,9 +288,9 @@ ALTER TABLE numbered ALTER id TYPE bigint;
 INSERT INTO numbered DEFAULT VALUES RETURNING id;
 --> id:int8
 --> 1
-SELECT nextval('numbered_id_seq') > 0 AS is_drawn, public.nextval('numbered_id_seq'), pg_try_advisory_lock(1);
---> is_drawn:bool | nextval:int8 | pg_try_advisory_lock:bool
---> t | -1 | t
+SELECT nextval('numbered_id_seq'), public.nextval('numbered_id_seq'), pg_try_advisory_lock(1);
+--> nextval:int8 | nextval:int8 | pg_try_advisory_lock:bool
+--> 2 | -1 | t
 -- One literal may be read as two types.
 CREATE TABLE spans (first date, last timestamptz);
 --> CREATE TABLE

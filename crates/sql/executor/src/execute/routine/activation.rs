@@ -113,7 +113,7 @@ impl<'a> Activation<'a> {
     /// A variable of the type that a declaration names.
     pub fn variable_of_type(&self, name: &str, declared: &DeclaredType) -> Result<Variable> {
         let (context, plain) = (self.caller.context, Variable::new(name, &self.label, Type::RECORD));
-        let (catalog, path) = (context.catalog(), context.search_path());
+        let catalog = context.catalog();
         let binder = Binder::new(context, &catalog);
         let OutputColumn { ty, modifier, collation, domain, .. } = match declared {
             DeclaredType::Named(written) => match binder.relation_as_type(written)?.and_then(row_type) {
@@ -125,7 +125,7 @@ impl<'a> Activation<'a> {
             },
             DeclaredType::RowOf(parts) => {
                 let name = Name::from_parts(&parts.iter().map(String::as_str).collect::<Vec<_>>())?;
-                let relation: Option<&Object> = catalog.find(name, &path);
+                let relation: Option<&Object> = binder.find_type(name)?;
                 let fields = Some(relation.and_then(row_type).ok_or_else(|| undefined_relation(name))?);
                 return Ok(Variable { fields, has_fixed_fields: true, ..plain });
             }
