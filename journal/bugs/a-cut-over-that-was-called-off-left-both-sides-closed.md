@@ -19,7 +19,8 @@ It first waits until the old request has been called off, and does that itself i
 
 ## Attempts to break it
 
-Only its author has tried it.
+A second engineer, who did not write the fix, tried `--follow` after the kill, `--cut-over` with no obstacle, and both at once. Each time
+the source was opened and the target stayed closed.
 
 ## Cost
 

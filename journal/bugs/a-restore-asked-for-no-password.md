@@ -18,7 +18,8 @@ It makes keys and a password for the occasion, readable by their owner alone, an
 
 ## Attempts to break it
 
-None yet.
+A second engineer, who did not write the fix, tried killing a restore and logging in throughout its second run, with no password and with
+the old cluster's first. Nobody was let in, and the keys that the killed run left were readable by their owner alone.
 
 ## Cost
 

@@ -22,7 +22,8 @@ A removed password is stored as a verifier that nothing satisfies. The console c
 
 ## Attempts to break it
 
-None yet.
+A second engineer, who did not write the fix, tried an empty password, `CURRENT_USER`, other changes of the role, a restart and a restore.
+The first password opened neither SQL nor the console.
 
 ## Cost
 
