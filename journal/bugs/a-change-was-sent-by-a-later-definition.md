@@ -20,7 +20,9 @@ The earlier steps are sent by that record. A table that one transaction both cre
 
 ## Attempts to break it
 
-Only its author has tried it.
+A second engineer, who did not write the fix, compared some twenty migrations with PostgreSQL's stream: drops, renames, rewrites, savepoints and changes of publications.
+A row was still lost if its transaction then gave the publication's name to a new one. The earlier definition is now also looked for by name, which only its author has tried
+(`a_row_is_sent_although_its_publication_is_then_replaced`). Still open, in tests/bugs/feed: `a_change_is_not_sent_while_its_publication_leaves_it_out` and `a_table_that_lives_for_one_transaction_is_sent`.
 
 ## Cost
 

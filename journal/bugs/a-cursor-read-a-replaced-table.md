@@ -19,7 +19,7 @@ In `tests/bugs/outcomes`: `an_open_cursor_does_not_read_a_replaced_table_as_empt
 
 ## Attempts to break it
 
-None yet.
+A second engineer, who did not write the fix, read the table through a view and through a stable function, at each isolation level, with locks taken in between. Each gave the right count or 40001.
 
 ## Cost
 

@@ -18,7 +18,7 @@ That first binding goes as the later one does, and the call gets its alias.
 
 ## Attempts to break it
 
-Only its author has tried it.
+A second engineer, who did not write the fix, put such a function in checks of columns and tables, a `NOT VALID` check, a default, a generated column, indexes and a view. The dump restored.
 
 ## Cost
 

@@ -19,7 +19,8 @@ So nothing is lost between a drop and a new publication of that name either, and
 
 ## Attempts to break it
 
-None yet.
+A second engineer, who did not write the fix, renamed a publication twice and back, and dropped and made it again: for one table, for all, and empty at first.
+A stream that started afterwards got every row that was published, or stopped with an error if a name was missing.
 
 ## Cost
 

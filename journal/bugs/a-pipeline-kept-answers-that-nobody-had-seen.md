@@ -20,7 +20,8 @@ In `tests/bugs/outcomes`: `a_pipeline_that_has_told_nothing_needs_no_retry`, `a_
 
 ## Attempts to break it
 
-Only its author has tried, with `scripts/fuzz-outcomes` and `scripts/compare-protocol`.
+A second engineer, who did not write the fix, compared the messages of over thirty pipelines with PostgreSQL's: answers that outgrow the buffer, binary rows, Describe, notices, `COPY TO`,
+sequences, and errors and timeouts in the second run. No answer was wrong. 40001 remains after a row limit, `PREPARE`, `DECLARE`, an advisory lock, or a `setval` that would now go back. Cancel requests were not tried.
 
 ## Cost
 

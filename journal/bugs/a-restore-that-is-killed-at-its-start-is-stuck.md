@@ -18,7 +18,7 @@ If the mark of an unfinished restore is there and the topology is not, it delete
 
 ## Attempts to break it
 
-None yet.
+A second engineer, who did not write the fix, killed a restore twice in a row after 10, 50, 150, 400 and 1,000 ms. The third run finished each time.
 
 ## Cost
 

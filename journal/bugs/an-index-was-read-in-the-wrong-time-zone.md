@@ -21,7 +21,8 @@ Converted SQL has no author's settings, and its ranges of times stay text, so it
 
 ## Attempts to break it
 
-Only its author has tried it.
+A second engineer, who did not write the fix, tried queries, a `DELETE` and a function with its own zone, which held, as did 50 rounds of `scripts/fuzz-stored-sql`.
+A statement that was prepared before `SET timezone` still uses the index: `a_prepared_query_leaves_an_index_of_another_time_zone` is open. Backups of 0.3 were not tried.
 
 ## Cost
 

@@ -18,7 +18,8 @@ A load is also staged once its keys are too many for the statement's memory.
 
 ## Attempts to break it
 
-Only its author has tried it.
+A second engineer, who did not write the fix, loaded 400,000 rows with 64 MB into tables with no key, with two, with a row already, and in a publication,
+and by `INSERT … SELECT` and `CREATE TABLE AS`. All arrived.
 
 ## Cost
 

@@ -18,7 +18,7 @@ A `bpchar` or a `bit` without a length is declared by that name. An export names
 
 ## Attempts to break it
 
-None yet.
+A second engineer, who did not write the fix, restored and exported eighteen neighbouring types, among them arrays of these and six `reg` types. No value changed. Binary subscribers were not tried.
 
 ## Cost
 

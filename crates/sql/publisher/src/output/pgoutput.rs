@@ -115,12 +115,14 @@ impl Output for PgOutput<'_> {
         Ok(())
     }
 
-    /// A publication may have had the table at the change, and lost it before the commit.
+    /// A publication may have had the table at the change, and lost it before the commit, or its name to another.
     fn wants(&self, table: &Table, action: PublishedAction) -> bool {
         let catalog = self.context.catalog();
         let has = |it: &Publication| it.actions.contains(&action) && it.includes(table);
         let had = |oid| matches!(catalog.get(oid), Some(Object::Publication(it)) if has(it));
-        self.publications.iter().any(|it| has(it) || had(it.oid))
+        self.publications
+            .iter()
+            .any(|it| has(it) || had(it.oid) || catalog.publication(&it.name).is_ok_and(has))
     }
 
     fn begin(&mut self, commit: &Commit, time: i64, link: &mut Link) -> Result<()> {
