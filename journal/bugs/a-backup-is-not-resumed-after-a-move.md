@@ -18,7 +18,8 @@ If all the replicas that it knows have declined, and it has not seen the topolog
 
 ## Attempts to break it
 
-None yet.
+A second engineer, who did not write the fix, deleted half the rows, moved the ranges twice and killed a storage node.
+The backup resumed at once, and restored to the rows of its snapshot.
 
 ## Cost
 

@@ -18,7 +18,8 @@ In `tests/bugs/outcomes`: `a_commit_in_doubt_is_whole_in_its_own_session`.
 
 ## Attempts to break it
 
-None yet.
+A second engineer, who did not write the fix, put ten commits in doubt. `SET ROLE`, `SET SESSION AUTHORIZATION`, `set_config`, `UNLISTEN`, a held cursor, and a temporary table that was
+made or dropped each ended the connection. After a plain write, `SET LOCAL` or a temporary row it went on, with the right state.
 
 ## Cost
 
