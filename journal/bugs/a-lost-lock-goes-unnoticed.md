@@ -22,7 +22,8 @@ So that a busy gateway does not now fail its writers, a lease that has run out c
 
 ## Attempts to break it
 
-None yet.
+A second engineer, who did not write the fix, had 20 clients take rows, tables and advisory locks at two gateways through 21 changes of the number of checkers, one straight after another, and through 21 more while checkers were killed or paused.
+Among 3,336 commits, no two holders overlapped.
 
 ## Cost
 

@@ -19,7 +19,8 @@ wait. Its waiters queue for that key, so the ordinary search for deadlocks passe
 
 ## Attempts to break it
 
-None yet.
+A second engineer, who did not write the fix, had 20 clients take rows, tables and advisory locks at two gateways through 21 changes of the number of checkers, one straight after another, and through 21 more while checkers were killed or paused.
+Among 3,336 commits, no two holders overlapped. But a failed checker [made a deadlock of one lock](a-half-taken-advisory-lock-makes-a-deadlock.md).
 
 ## Cost
 

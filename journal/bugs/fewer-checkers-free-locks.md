@@ -19,7 +19,8 @@ A checker that finds that it has missed a generation drops all of its locks.
 
 ## Attempts to break it
 
-None yet.
+A second engineer, who did not write the fix, had 20 clients take rows, tables and advisory locks at two gateways through 21 changes of the number of checkers, one straight after another, and through 21 more while checkers were killed or paused.
+Among 3,336 commits, no two holders overlapped. With no fault no lock was lost, and two commits got "snapshot too old".
 
 ## Cost
 

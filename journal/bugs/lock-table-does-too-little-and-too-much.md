@@ -18,7 +18,7 @@ A real lock ran as a change of schema, which fixes the snapshot, and `ACCESS SHA
 
 ## Attempts to break it
 
-None yet.
+A second engineer, who did not write the fix, tried `LOCK` before savepoints, a change of level, a change of schema and an imported snapshot, and [found two bugs](a-snapshot-imported-after-a-lock-is-ignored.md).
 
 ## Cost
 

@@ -18,7 +18,8 @@ A consumer that may stop early says so to the operators below it. A `WITH` query
 
 ## Attempts to break it
 
-None yet.
+A second engineer, who did not write the fix, ran about 500 random transactions of locking statements, savepoints and exception blocks beside PostgreSQL 15, and compared after each statement what a rival could lock.
+`EXISTS` and a condition outside a subquery [still locked too much](a-subquery-locks-rows-that-are-not-wanted.md). The `WITH` query that is read twice now has a reproduction, which is open.
 
 ## Cost
 

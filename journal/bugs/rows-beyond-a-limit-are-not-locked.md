@@ -19,7 +19,8 @@ back over several turns. To escalate to the table was the other choice, and woul
 
 ## Attempts to break it
 
-None yet.
+A second engineer, who did not write the fix, compared large writes with the release before. The last row of 400,000 was locked. But [the locks used up the statement's memory](a-write-fails-for-its-locks.md).
+A rewrite locks no rows: see `an_update_that_rewrites_its_table_locks_its_rows.py` in `tests/bugs/locks`, which is open.
 
 ## Cost
 

@@ -4,7 +4,6 @@ Seen on 6e6b0ce by tests/promises. There is no cycle, and programs that take one
 It shows at about the first kill, and not without one. The search for deadlocks passes through a holder's presence (crates/commit/transaction/src/locks/turns.rs),
 so perhaps sessions go on waiting for the presence of one that no longer holds the lock.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long, depends on a race.
 from rig import *
 

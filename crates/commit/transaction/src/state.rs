@@ -313,8 +313,12 @@ impl Transaction {
         Ok(snapshot)
     }
 
-    /// Only before the first read.
+    /// Only before the first read. It may have locked tables.
     pub async fn import_snapshot(&self, snapshot: Epoch) -> Result<()> {
+        if self.has_locks() {
+            // The export may be newer than the locks.
+            Box::pin(self.renew_first_snapshot()).await?;
+        }
         if snapshot > self.export_snapshot().await? {
             return Err(Error::InTheFuture("the snapshot"));
         }

@@ -282,6 +282,10 @@ fn push_below(node: &Node, own: &Slots, input: usize, conjunct: &Expr) -> Option
     match node {
         _ if conjunct.is_volatile() => None,
         Node::With { .. } => Some(conjunct.clone()),
+        // A row that the condition rejects is not locked. One of a join stays above, or it would set the order of the locks.
+        Node::Lock(_) if !conjunct.waits() && !conjunct.reads(|slot| !own.contains(&slot)) => {
+            Some(conjunct.clone())
+        }
         Node::Aggregate { keys, .. } | Node::Distinct(keys) if reads_only(keys) => Some(conjunct.clone()),
         Node::Project(values) => {
             substitute(conjunct, |slot| values.iter().find(|value| value.0 == slot).map(|value| &value.1))

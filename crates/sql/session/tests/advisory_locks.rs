@@ -2,7 +2,9 @@
 
 mod support;
 
-use futures_util::future::join;
+use futures_util::future::{join, join_all, select};
+use protocol::Role;
+use std::time::Duration;
 use support::World;
 use support::story::{tell, tell_at};
 
@@ -139,4 +141,23 @@ fn a_wait_for_a_sessions_lock_heeds_its_timeout() {
         a SELECT pg_advisory_unlock(1)
         c SELECT pg_try_advisory_lock(1)                        => t",
     );
+}
+
+#[test]
+fn a_checker_that_fails_as_a_lock_is_taken_makes_no_deadlock() {
+    for micros in (0..8_000).step_by(125) {
+        let mut world = World::new();
+        let mut sessions = [world.set_up(SETUP), world.connect(), world.connect()];
+        sessions.iter_mut().for_each(|session| _ = world.ask(session, "TABLE jobs"));
+        let mut turns = Box::pin(join_all(sessions.iter_mut().map(async |session| {
+            let answer = session.ask("SELECT pg_advisory_lock(1)").await;
+            session.ask("SELECT pg_advisory_unlock_all()").await;
+            answer
+        })));
+        let clock = world.cluster.clock();
+        world.cluster.block_on(select(turns.as_mut(), Box::pin(clock.sleep(Duration::from_micros(micros)))));
+        world.cluster.restart(Role::Checker);
+        let answers = world.cluster.block_on(turns);
+        assert_eq!(answers, [""; 3], "after {micros} microseconds");
+    }
 }

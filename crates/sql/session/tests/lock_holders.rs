@@ -510,6 +510,69 @@ fn to_lock_a_table_takes_no_snapshot_and_keeps_the_table() {
 }
 
 #[test]
+fn a_snapshot_can_be_imported_after_a_table_is_locked() {
+    let (begin, export) = ("BEGIN ISOLATION LEVEL REPEATABLE READ", "SELECT pg_export_snapshot()");
+    for (setting, mode) in [("SELECT 1", "ACCESS SHARE"), (READ_COMMITTED, "SHARE")] {
+        for (is_exported_first, last) in [
+            (true, "SELECT 1"),
+            (false, "SELECT 1"),
+            (true, "UPDATE jobs SET n = 1"),
+            (false, "DELETE FROM jobs"),
+        ] {
+            let mut world = World::new();
+            world.set_up(&format!("{SETUP}; {setting}"));
+            let [mut exporter, mut importer, mut writer] = [(); 3].map(|()| world.connect());
+            world.ask(&mut exporter, begin);
+            let early = is_exported_first.then(|| world.ask(&mut exporter, export));
+            world.ask(&mut writer, "INSERT INTO done VALUES (1)");
+            world.ask(&mut importer, &format!("{begin}; LOCK jobs IN {mode} MODE"));
+            world.ask(&mut writer, "INSERT INTO done VALUES (2)");
+            let name = early.unwrap_or_else(|| world.ask(&mut exporter, export));
+            world.ask(&mut writer, "INSERT INTO done VALUES (3)");
+            assert_eq!(world.ask(&mut importer, &format!("SET TRANSACTION SNAPSHOT '{name}'")), "SET");
+            let count = world.ask(&mut importer, "SELECT count(*) FROM done");
+            assert_eq!(count, if is_exported_first { "0" } else { "2" }, "{mode}");
+            world.ask(&mut importer, last);
+            assert_eq!(world.ask(&mut importer, "COMMIT"), "COMMIT", "{mode}: {last}");
+        }
+    }
+}
+
+#[test]
+fn a_savepoint_from_before_the_snapshot_gives_back_all_later_locks() {
+    at_read_committed(
+        "SELECT 1",
+        &format!(
+            "
+            a BEGIN; SAVEPOINT first; LOCK jobs; ROLLBACK TO first; SAVEPOINT second
+            a {TRY}                 => 1
+            a ROLLBACK TO second
+            b {TRY}                 => 1"
+        ),
+    );
+}
+
+#[test]
+fn a_subquery_locks_only_the_rows_that_are_wanted_of_it() {
+    for take in [
+        "SELECT id FROM (SELECT * FROM jobs FOR UPDATE) all_jobs WHERE id = 1",
+        "SELECT id FROM locked_jobs WHERE id + n = 1",
+        "SELECT EXISTS (SELECT FROM jobs ORDER BY id FOR UPDATE)::int",
+        "SELECT 1 WHERE EXISTS (SELECT FROM jobs ORDER BY id FOR SHARE SKIP LOCKED)",
+    ] {
+        tell(
+            &format!("{SETUP}; CREATE VIEW locked_jobs AS SELECT * FROM jobs FOR UPDATE"),
+            &format!(
+                "
+                a BEGIN
+                a {take}    => 1
+                b {FREE}    => 2"
+            ),
+        );
+    }
+}
+
+#[test]
 fn a_statement_that_has_waited_keeps_to_the_rows_that_it_found() {
     let cases = [
         ("UPDATE jobs SET note = 'a' WHERE id = 1; INSERT INTO jobs VALUES (3)", "DELETE 2"),

@@ -207,8 +207,12 @@ impl Transaction {
         self.take_snapshot_for_statement().await
     }
 
-    /// For a transaction at any level that has locked tables and read nothing: it has yet to see its snapshot.
+    /// For a transaction at any level that has locked tables and read nothing: it has yet to see its snapshot. One that
+    /// it has imported stays.
     pub async fn renew_first_snapshot(&self) -> Result<()> {
+        if self.state().pinned {
+            return Ok(());
+        }
         let locks = self.state().places.mark();
         let (fresh, _) = self.database.fresh_epoch(Duration::ZERO).await?;
         self.check_guards(self.snapshot().await?, fresh)?;

@@ -14,6 +14,7 @@ use protocol::{HashSet, Key, TableId};
 use transaction::{Addition, LockMode, Reading, Transaction, Wait, existence_key};
 use types::{Error, Result, Value, code};
 
+use super::lock::lock_rows;
 use super::mirror::mirror;
 use super::{Execution, foreign, pace, sequence};
 use crate::context::Context;
@@ -235,7 +236,7 @@ pub async fn write(
         if !vacated.is_empty() {
             // The reads travel beside the locks.
             probed.iter().take(MOST_QUEUED_FOR).for_each(|key| transaction.read_ahead(key.clone()));
-            Box::pin(transaction.lock(&vacated, LockMode::Update, wait)).await?;
+            Box::pin(lock_rows(transaction, &vacated, LockMode::Update, wait)).await?;
         }
     }
     // Two people do pick the same name at once. Queueing for it gives the second 23505 rather than 40001.

@@ -22,6 +22,7 @@ use types::{Error, Type, Value, code};
 
 use super::Execution;
 use super::apply::{Change, Changes, MOST_PREFETCHED, complete_update, write};
+use super::lock::lock_rows;
 use crate::context::{Context, Obligation, Side};
 use crate::failure::{Failure, Outcome, show};
 use crate::table_locks;
@@ -147,7 +148,7 @@ async fn keep_out_children(
         return Ok(());
     }
     let locks: Vec<Key> = parent_keys(context, key, &removed)?.iter().map(existence_key).collect();
-    transaction.lock(&locks, LockMode::Write, wait).await?;
+    lock_rows(transaction, &locks, LockMode::Write, wait).await?;
     if !statement.may_have_missed_sharers(&locks) {
         return Ok(());
     }
@@ -347,7 +348,7 @@ async fn hold_parents(transaction: &Transaction, parents: &[Key], wait: Wait) ->
     // Nobody can remove a key that this transaction has locked.
     let exposed = parents.iter().filter(|parent| !transaction.holds_exclusively(parent));
     let locks: Vec<Key> = exposed.map(existence_key).collect();
-    Ok(transaction.lock(&locks, LockMode::Share, wait).await?)
+    Ok(lock_rows(transaction, &locks, LockMode::Share, wait).await?)
 }
 
 /// Where the parents with these values would be, in the index that the foreign key refers to.
@@ -407,7 +408,7 @@ async fn act(
     }
     if let Some(wait) = wait {
         let keys: Vec<Key> = found.iter().map(|row| layout.row_key(row, &mut Vec::new())).collect();
-        transaction.lock(&keys, LockMode::Write, wait).await?;
+        lock_rows(transaction, &keys, LockMode::Write, wait).await?;
     }
     let owner = context.act_as_owner_of(child.oid)?;
     if !child.triggers.is_empty() {

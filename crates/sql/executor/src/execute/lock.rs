@@ -1,8 +1,11 @@
 //! FOR UPDATE and FOR SHARE: finds the rows, locks them, and only then hands them on.
 
+use std::future::poll_fn;
+use std::pin::{Pin, pin};
+
 use planner::plan::{Lock, LockScope, LockWait, Node, Plan};
 use protocol::{Key, TableId};
-use transaction::{RowVersion, Wait, existence_key};
+use transaction::{LockMode, RowVersion, Transaction, Wait, existence_key};
 use types::{Error, code};
 
 use super::Execution;
@@ -15,6 +18,31 @@ const MOST_INSERTED_KEYS: usize = 1 << 14;
 /// `FOR UPDATE` and `FOR SHARE` fail where a transaction would hold more keys than this. The locks that go with writes are
 /// bounded by the size of those.
 const MOST_LOCKS: usize = 1 << 21;
+
+/// Fewer locks than this are not worth leaving out of a statement's account.
+const FEWEST_UNCHARGED: usize = 1024;
+
+/// As [`Transaction::lock`], for any number of rows.
+pub(super) async fn lock_rows(
+    transaction: &Transaction,
+    keys: &[Key],
+    mode: LockMode,
+    wait: Wait,
+) -> transaction::Result<()> {
+    uncharged_if_many(keys, pin!(transaction.lock(keys, mode, wait))).await
+}
+
+/// The places in the queues of `keys` do not count against the statement's memory: its rows do, and bound them.
+/// Otherwise a write that fits would fail for its locks alone.
+pub(super) fn uncharged_if_many<F: Future>(
+    keys: &[Key],
+    mut queueing: Pin<&mut F>,
+) -> impl Future<Output = F::Output> {
+    poll_fn(move |task| {
+        let mut poll = || queueing.as_mut().poll(task);
+        if keys.len() < FEWEST_UNCHARGED { poll() } else { governor::uncharged(poll) }
+    })
+}
 
 impl Execution<'_> {
     /// Says that no more than so many `rows` of `plan` may be fetched. No row is locked before it is.
@@ -88,7 +116,7 @@ impl Execution<'_> {
             LockWait::Skip => self.transaction.lock_free_rows(rows, wanted, lock.mode).await?,
             wait => {
                 let wait = if wait == LockWait::Fail { Wait::No } else { self.context.lock_wait() };
-                self.transaction.lock(&first.concat(), lock.mode, wait).await?;
+                lock_rows(self.transaction, &first.concat(), lock.mode, wait).await?;
                 (0..first.len()).collect()
             }
         };

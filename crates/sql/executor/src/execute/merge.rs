@@ -9,6 +9,7 @@ use transaction::LockMode;
 use types::{Error, code};
 
 use super::apply::Change;
+use super::lock::lock_rows;
 use super::memory::{Reservation, Spool};
 use super::trigger::Operation;
 use super::{Execution, pace};
@@ -127,7 +128,7 @@ impl Execution<'_> {
             [(self.in_scope(whole, LockScope::Both), LockMode::Update), (contents, LockMode::Write)]
         {
             if !keys.is_empty() {
-                self.transaction.lock(&keys, mode, self.context.lock_wait()).await?;
+                lock_rows(self.transaction, &keys, mode, self.context.lock_wait()).await?;
             }
         }
         Ok(())

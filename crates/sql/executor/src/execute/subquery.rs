@@ -81,6 +81,9 @@ impl Execution<'_> {
     }
 
     async fn subquery(&self, subquery: &Subquery, outer: Vec<Value>) -> Outcome<Value> {
+        if subquery.kind == SubqueryKind::Exists && self.program.writes {
+            self.expect_at_most(&subquery.plan, 1);
+        }
         let (mut cursor, mut values, mut memory) =
             (self.open(&subquery.plan), Vec::new(), self.reservation());
         while cursor.next().await? {

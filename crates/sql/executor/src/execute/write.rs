@@ -1,6 +1,7 @@
 //! INSERT, UPDATE and DELETE: works out what changes, and leaves it for [`super::apply`].
 
 use std::ops::RangeInclusive;
+use std::pin::pin;
 use std::rc::Rc;
 
 use catalog::{Column, Event, corrupt};
@@ -13,6 +14,7 @@ use transaction::{Addition, Isolation, LockMode, existence_key};
 use types::{Error, Type, Value, code};
 
 use super::apply::{Change, Changes, complete_row, complete_update};
+use super::lock::{lock_rows, uncharged_if_many};
 use super::memory::Spool;
 use super::trigger::Operation;
 use super::{Execution, pace};
@@ -138,7 +140,8 @@ impl Execution<'_> {
         }
         let snapshot = self.transaction.working_snapshot().await?;
         let is_read_committed = self.transaction.isolation() == Isolation::ReadCommitted;
-        let found = (keeps_to_rows && (is_read_committed || keys.len() > 1)).then(|| keys.clone());
+        let found = (keeps_to_rows && (is_read_committed || keys.len() > 1))
+            .then(|| governor::uncharged(|| keys.clone()));
         let changed = self.change_found(write, operation.as_ref(), update, &rows, keys).await;
         if let Some(found) = found.filter(|_| changed.as_ref().is_err_and(Failure::is_rerun)) {
             self.transaction.note_found_rows(found, snapshot);
@@ -175,9 +178,9 @@ impl Execution<'_> {
         if update.is_none() && self.context.locks_keys() && !keys.is_empty() {
             // Asked for at once, a row is given back if whoever shares its key turns out to wait for it.
             let keys = self.in_scope(keys.clone(), LockScope::Both);
-            Box::pin(self.transaction.lock(&keys, LockMode::Update, wait)).await?;
+            Box::pin(lock_rows(self.transaction, &keys, LockMode::Update, wait)).await?;
         } else if !keys.is_empty() && update.is_none_or(|update| update.counters.is_empty()) {
-            self.transaction.lock(&keys, LockMode::Write, wait).await?;
+            lock_rows(self.transaction, &keys, LockMode::Write, wait).await?;
         }
         let mut new_rows = self.reservation();
         for (place, key) in keys.into_iter().enumerate() {
@@ -434,16 +437,18 @@ impl Execution<'_> {
         if self.context.locks_keys() && !locks_rows {
             // A key is known to be taken only once whoever may be removing it has ended.
             let present: Vec<Key> = found.iter().flatten().map(|row| existence_key(&row.0)).collect();
-            self.transaction.take_turn(&present, LockMode::Share, self.context.lock_wait()).await?;
+            let wait = self.context.lock_wait();
+            uncharged_if_many(&present, pin!(self.transaction.take_turn(&present, LockMode::Share, wait)))
+                .await?;
         }
         if !to_lock.is_empty() {
             let wait = self.context.lock_wait();
-            self.transaction.hint(&to_lock, LockMode::Write, wait).await?;
+            uncharged_if_many(&to_lock, pin!(self.transaction.hint(&to_lock, LockMode::Write, wait))).await?;
             // Unless keys are locked, the turn at one that is absent only spares a rival its failure.
             if !self.context.locks_keys() {
                 to_lock = found.iter().flatten().filter(|_| locks_rows).map(|row| row.0.clone()).collect();
             }
-            self.transaction.lock(&to_lock, LockMode::Write, wait).await?;
+            lock_rows(self.transaction, &to_lock, LockMode::Write, wait).await?;
         }
         Ok(found)
     }

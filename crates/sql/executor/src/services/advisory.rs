@@ -214,9 +214,17 @@ async fn acquire(
     let keys = [row_key(key), key.clone()];
     if kind == Kind::Session {
         transaction.catch_up_if_changed(&keys, free_at).await?;
-        locks.take(services, key).await?;
-        // Otherwise a transaction may have found the lock free before the row was there.
-        transaction.confirm_turn(key).await?;
+        let taken = async {
+            locks.take(services, key).await?;
+            // Otherwise a transaction may have found the lock free before the row was there.
+            Ok(transaction.confirm_turn(key).await?)
+        };
+        if let Err(failure) = taken.await {
+            // Whoever has the turn now would wait for the row, and our next try would queue behind that one.
+            locks.change_ours(services, &keys[1..], async |transaction, key| remove(transaction, key)).await;
+            locks.entries.borrow_mut().remove(key);
+            return Err(failure);
+        }
         locks.edit(key, |entry| entry.is_taken = true);
         transaction.give_turn_back(key);
         transaction.set_presence(locks.presence());

@@ -41,6 +41,8 @@ impl Session {
             && !open.transaction.has_locks()
         {
             open.transaction = Rc::new(self.context.services.database.begin(Isolation::Snapshot));
+            // Their marks were the old transaction's, which may have locked tables and given them back.
+            open.savepoints.iter_mut().for_each(|savepoint| savepoint.1 = open.transaction.savepoint());
         }
         self.context.rights.set_behind(open.transaction.has_snapshot());
     }

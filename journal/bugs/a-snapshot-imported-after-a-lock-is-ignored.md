@@ -1,0 +1,26 @@
+# A snapshot that was imported after LOCK TABLE was ignored
+
+## How it showed
+
+`SET TRANSACTION SNAPSHOT` succeeded, and the queries saw the present. And if a table had been locked and given back before the first query, `ROLLBACK TO` a later savepoint kept rows locked.
+
+## Cause
+
+Both came with [leaving the snapshot to the first query](lock-table-does-too-little-and-too-much.md). A transaction with locks renews its snapshot at that query, and did so with an imported one too.
+One without locks is replaced, and its savepoints kept the marks of the old one.
+
+## Fix
+
+The snapshot is renewed before an import, and never after. Savepoints are made anew with their transaction.
+
+## Tests
+
+`a_snapshot_can_be_imported_after_a_table_is_locked` and `a_savepoint_from_before_the_snapshot_gives_back_all_later_locks` in `crates/sql/session/tests/lock_holders.rs`.
+
+## Attempts to break it
+
+Only its author has tried it.
+
+## Cost
+
+None.

@@ -1,0 +1,25 @@
+# A large write failed for the memory of its locks
+
+## How it showed
+
+Once [every row was locked](rows-beyond-a-limit-are-not-locked.md), an `UPDATE` or a `DELETE` got 53200 at about half as many rows as before. One was a `DELETE` of 2.6 million rows, at the default limit.
+
+## Cause
+
+Each lock takes about 350 bytes at its gateway, which counted against `statement_memory_limit`.
+
+## Fix
+
+The locks of many rows are left out of the statement's account. The rows still count, and bound the locks.
+
+## Tests
+
+`tests/bugs/locks/a_write_that_fits_does_not_fail_for_its_locks.py`.
+
+## Attempts to break it
+
+Only its author has tried it.
+
+## Cost
+
+A large write can take two or three times `statement_memory_limit`. The gateway's own limit counts all of it, so a gateway with little memory may still refuse a write that it once ran.
