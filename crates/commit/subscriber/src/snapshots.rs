@@ -128,9 +128,18 @@ impl Snapshots {
         }
     }
 
-    /// Each router is tried before any is tried again, for a whole machine of them may be out of reach.
+    /// Each router is tried before any is tried again, and each machine too, for a whole one may be out of reach.
     fn hedge(&mut self, routers: &Routers, context: &mut Context) {
-        let last_tried = |router: &NodeId| self.in_flight.iter().rposition(|it| it.router == *router);
+        let machine = |node: NodeId| routers.topology.nodes.get(&node).map(|spec| &spec.machine);
+        let last_tried = |router: &NodeId| {
+            // A proxy that is silent says nothing against the routers beside it.
+            let is_beside =
+                |it: &Request| Some(it.router) != self.proxy && machine(it.router) == machine(*router);
+            (
+                self.in_flight.iter().rposition(|it| it.router == *router),
+                self.in_flight.iter().rposition(is_beside),
+            )
+        };
         let mut candidates = by_preference(None, routers, context.me);
         let longest_ago = candidates.iter().map(last_tried).min();
         candidates.retain(|router| Some(last_tried(router)) == longest_ago);
