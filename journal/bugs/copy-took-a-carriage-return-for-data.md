@@ -20,8 +20,9 @@ As in PostgreSQL, the first line decides whether lines end in a bare carriage re
 ## Attempts to break it
 
 A second engineer, who did not write the fix, tried 22 files as text and CSV, whole and byte by byte, against PostgreSQL. Those with one
-kind of ending agree. Some with mixed endings are loaded and not rejected, one with an extra empty row:
-`tests/bugs/queries/copy_rejects_lines_with_mixed_endings.py` shows that.
+kind of ending agree. Some with mixed endings were loaded and not rejected, one with an extra empty row:
+`tests/bugs/queries/copy_rejects_lines_with_mixed_endings.py` shows that. The decoder now tells all three kinds apart, and knows which newline it has added itself.
+Only its author has tried that.
 
 ## Cost
 

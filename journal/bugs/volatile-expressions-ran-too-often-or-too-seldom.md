@@ -34,8 +34,8 @@ function computed it again, and so sorted by other values than it showed. The tw
 `ROLLUP` of any function that is not marked stable. All three are fixed, with cases in `crates/sql/session/tests/scripts/volatile.sql`,
 which only their author has tried.
 
-A third tried the grouping sets in twenty more queries. In a subquery they may be made too seldom, which
-`grouping_sets_in_a_subquery_run_again_for_each_outer_row.py` shows. Also open are
+A third tried the grouping sets in twenty more queries. In a subquery they were made too seldom, which
+`grouping_sets_in_a_subquery_run_again_for_each_outer_row.py` shows. They are now made again at each run of their query, which only its author has tried. Still open are
 `a_window_function_computes_its_argument_when_it_needs_it.py` and `a_null_test_that_a_constant_decides_calls_nothing.py`.
 
 ## Cost

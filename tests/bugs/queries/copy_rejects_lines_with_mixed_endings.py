@@ -5,7 +5,6 @@ and takes any newline at the end of what has arrived for the one that `Decoder::
 
 Fix: remember which of the three the first line had, and whether a newline was added.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 with server() as s:

@@ -4,7 +4,6 @@ Observed at fe4cc4d. `Binder::made_once` (crates/sql/planner/src/bind/volatile.r
 
 Fix: make them again at each run of the query that they belong to.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 SUBTOTALS = "SELECT sum(draw()) + o.n AS total FROM seats GROUP BY ROLLUP (side)"

@@ -1,7 +1,6 @@
 //! COPY's three formats: text, CSV and binary.
 
 use std::cell::Cell;
-
 use std::collections::BTreeSet;
 
 use catalog::Column;
@@ -193,7 +192,7 @@ impl Format {
         &self,
         input: &mut &[u8],
         field: &mut Vec<u8>,
-        ends_in_return: &Cell<Option<bool>>,
+        endings: &Endings,
     ) -> Option<Result<(bool, bool)>> {
         let (start, mut quoted) = (*input, false);
         field.clear();
@@ -210,15 +209,9 @@ impl Format {
                 _ if self.style == Style::Csv && byte == self.quote => quoted = !quoted,
                 _ if quoted => field.push(byte),
                 b'\r' | b'\n' => {
-                    let known = ends_in_return.get();
-                    let is_return = byte == b'\r' && (known == Some(true) || *input.first()? != b'\n');
-                    // The newline at the very end may be our own.
-                    if known.is_some_and(|known| known != is_return) && !(byte == b'\n' && input.is_empty()) {
-                        let what = if is_return { "carriage return" } else { "newline" };
-                        return Some(Err(bad_data(format!("literal {what} found in data"))));
+                    if let Err(mixed) = endings.take(byte, input)? {
+                        return Some(Err(mixed));
                     }
-                    ends_in_return.set(known.or(Some(is_return)));
-                    *input = &input[usize::from(byte == b'\r' && !is_return)..];
                     return Some(Ok((raw == self.null, true)));
                 }
                 _ if byte == self.delimiter => return Some(Ok((raw == self.null, false))),
@@ -240,6 +233,36 @@ fn take_escape(input: &mut &[u8]) -> Option<u8> {
     })
 }
 
+/// How lines end. The first decides for all.
+#[derive(Default)]
+struct Endings {
+    first: Cell<Option<&'static str>>,
+    /// The data did not end in a newline, so one has been added.
+    has_own_newline: bool,
+}
+
+impl Endings {
+    fn is_own(&self, rest: &[u8]) -> bool {
+        self.has_own_newline && rest == b"\n"
+    }
+
+    /// Takes the rest of an ending that begins with `byte` off `input`. `None` if that is cut short.
+    fn take(&self, byte: u8, input: &mut &[u8]) -> Option<Result<()>> {
+        let ending = match byte {
+            b'\n' if self.has_own_newline && input.is_empty() => return Some(Ok(())),
+            b'\n' => "\n",
+            _ if self.first.get() == Some("\r") || *input.first()? != b'\n' || self.is_own(input) => "\r",
+            _ => "\r\n",
+        };
+        if self.first.replace(Some(ending)).is_some_and(|first| first != ending) {
+            let what = if byte == b'\r' { "carriage return" } else { "newline" };
+            return Some(Err(bad_data(format!("literal {what} found in data"))));
+        }
+        *input = &input[ending.len() - 1..];
+        Some(Ok(()))
+    }
+}
+
 /// Makes rows of data that arrives in pieces of any size.
 pub struct Decoder<'a> {
     format: &'a Format,
@@ -252,8 +275,7 @@ pub struct Decoder<'a> {
     expects_header: bool,
     is_complete: bool,
     saw_end: bool,
-    /// Whether lines end in a bare carriage return. The first line decides for all.
-    ends_in_return: Cell<Option<bool>>,
+    endings: Endings,
 }
 
 fn bad_data(message: impl Into<String>) -> Error {
@@ -272,7 +294,7 @@ impl<'a> Decoder<'a> {
             expects_header,
             is_complete: false,
             saw_end: false,
-            ends_in_return: Cell::new(None),
+            endings: Endings::default(),
         }
     }
 
@@ -287,7 +309,8 @@ impl<'a> Decoder<'a> {
             _ if self.saw_end => {}
             Some(data) => self.buffer.extend_from_slice(data),
             None if !self.format.is_binary() && self.buffer.last().is_some_and(|&last| last != b'\n') => {
-                self.buffer.push(b'\n')
+                self.buffer.push(b'\n');
+                self.endings.has_own_newline = true;
             }
             None => {}
         }
@@ -303,8 +326,7 @@ impl<'a> Decoder<'a> {
             let mut input = &self.buffer[self.used..];
             let endings: &[&[u8]] =
                 if self.format.is_binary() { &[b"\xff\xff"] } else { &[b"\\.\n", b"\\.\r"] };
-            let is_own_newline =
-                self.is_complete && self.ends_in_return.get() == Some(true) && input == b"\n";
+            let is_own_newline = self.endings.is_own(input);
             self.saw_end = is_own_newline || endings.iter().any(|ending| input.starts_with(ending));
             row.clear();
             let is_whole = match self.format.style {
@@ -333,7 +355,7 @@ impl<'a> Decoder<'a> {
         let mut field = Vec::with_capacity(USUAL_FIELD_BYTES);
         loop {
             let Some((is_null, ends_line)) =
-                self.format.take_field(input, &mut field, &self.ends_in_return).transpose()?
+                self.format.take_field(input, &mut field, &self.endings).transpose()?
             else {
                 return Ok(false);
             };

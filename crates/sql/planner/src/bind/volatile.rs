@@ -47,10 +47,14 @@ impl Binder<'_> {
     pub(super) fn once_for_each_run(&mut self, subquery: &mut Expr) {
         let first_slot = self.level().first_slot;
         if subquery.is_volatile() && !subquery.reads(|slot| slot >= first_slot) {
-            let run = self.level().run.unwrap_or_else(|| self.new_slot("run"));
-            self.level().run = Some(run);
-            once_for_each(subquery, &[run]);
+            once_for_each(subquery, &[self.run_of_level()]);
         }
+    }
+
+    /// The slot that has a new value each time that this level's query runs.
+    fn run_of_level(&mut self) -> Slot {
+        let run = self.level().run.unwrap_or_else(|| self.new_slot("run"));
+        *self.level().run.insert(run)
     }
 
     /// Each volatile aggregate and each window function is computed on its own, but a `key` that is written like an
@@ -117,17 +121,18 @@ impl Binder<'_> {
         rows
     }
 
-    /// For `rows` that are read several times: makes them once, as a WITH query of the slots `wanted`.
+    /// For `rows` that are read several times: makes them once for each run of their query, as a WITH query of the slots `wanted`.
     /// Returns what reads them, and the node that must stand above all readings.
     pub(super) fn made_once(&mut self, mut rows: Plan, mut wanted: Slots) -> (Plan, Node) {
         let written = rows.written();
         wanted.retain(|slot| written.contains(slot));
         let outputs: Vec<_> = wanted.iter().map(|&slot| Expr::slot(slot, Type::UNKNOWN)).collect();
-        let reads = self.varying_slots(&mut rows, &outputs);
+        let mut reads = self.varying_slots(&mut rows, &outputs);
+        reads.push(self.run_of_level());
         let (cte, generation) = (self.ctes.len(), self.new_slot("run"));
         self.ctes.push(Cte { plan: rows, outputs, references: 1, writes: false, may_inline: false });
         let scan = Plan::leaf(Node::CteScan { cte, generation, slots: wanted.into_iter().collect() });
-        (scan, Node::With { cte, generation, volatile: !reads.is_empty(), reads })
+        (scan, Node::With { cte, generation, volatile: true, reads })
     }
 
     /// Computes the volatile outputs from left to right, before whatever uses them.
