@@ -19,7 +19,7 @@ That storm passes with the change.
 
 ## Attempts to break it
 
-None yet.
+A second engineer read the change, and found it as strict. Where the present range lies within the word, nothing has changed. Otherwise the disk must now have all that was claimed, which includes the part that was asked for before.
 
 ## Cost
 
