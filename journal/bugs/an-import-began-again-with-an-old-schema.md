@@ -18,7 +18,7 @@ In `tests/bugs/import`: `an_import_that_starts_again_has_every_table.py`.
 
 ## Attempts to break it
 
-None yet.
+A second engineer, who did not write the fix, tried losing the snapshot and then replacing a table by one alike, adding a partition and using a sequence: all arrived. With a new column the import refused.
 
 ## Cost
 

@@ -18,7 +18,7 @@ In `tests/bugs/import`: `import_fires_no_cascade_or_trigger_of_the_target.py`, `
 
 ## Attempts to break it
 
-None yet.
+A second engineer, who did not write the fix, tried a `SET NULL` key, a cascade of a table to itself and a trigger that changes its row, all made in the target while it followed. None acted on the stream's rows, and the trigger and the key to the other table worked after the cut-over. A key that only one partition has is left out, as the check says. `--accept-schema-changes` was not tried.
 
 ## Cost
 

@@ -18,7 +18,7 @@ In `tests/bugs/import`: `import_compares_generated_columns.py`.
 
 ## Attempts to break it
 
-None yet.
+A second engineer, who did not write the fix, tried a generated column whose function was replaced and put back within one transaction of the stream, so that the schema looked unchanged. The cut-over was called off.
 
 ## Cost
 

@@ -18,7 +18,7 @@ In `tests/bugs/import`: `an_import_publishes_only_the_tables_that_it_carries.py`
 
 ## Attempts to break it
 
-None yet.
+A second engineer, who did not write the fix, tried two carried parents, each with a skipped child without a key, and an update through the second. It held.
 
 ## Cost
 

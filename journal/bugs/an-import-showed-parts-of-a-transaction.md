@@ -18,7 +18,7 @@ In `tests/bugs/import`: `an_import_shows_only_whole_transactions.py`.
 
 ## Attempts to break it
 
-None yet.
+A second engineer, who did not write the fix, tried a transaction of 19 MB that truncates a table in its first and last parts, and in the last changes and deletes rows of the first. The result was right. No reader watched meanwhile.
 
 ## Cost
 

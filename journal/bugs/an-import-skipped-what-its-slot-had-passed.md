@@ -18,7 +18,7 @@ In `tests/bugs/import`: `an_import_notices_that_its_slot_is_ahead_of_the_target.
 
 ## Attempts to break it
 
-None yet.
+A second engineer, who did not write the fix, tried advancing the slot by hand under a stopped importer, and then `--cut-over --no-compare` with no importer running. The cut-over was called off, and said why.
 
 ## Cost
 

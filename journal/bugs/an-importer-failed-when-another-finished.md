@@ -18,7 +18,7 @@ In `tests/bugs/import`: `an_importer_whose_cut_over_another_made_ends_well.py`.
 
 ## Attempts to break it
 
-None yet.
+A second engineer, who did not write the fix, tried three `--cut-over` commands at once beside the importer, in one run without faults. All four ended well.
 
 ## Cost
 

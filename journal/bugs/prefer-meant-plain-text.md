@@ -18,7 +18,7 @@ In `tests/bugs/import`: `an_import_uses_tls_when_asked_to_prefer_it.py`.
 
 ## Attempts to break it
 
-None yet.
+A second engineer, who did not write the fix, tried no mode, `prefer`, `require` and `verify-full` in the URL, and `PGSSLMODE` as `disable`, `require` and nonsense, against a source that declines TLS. Only `disable` did not ask for TLS, the strict modes sent nothing more, and nonsense was refused. The target's side and `pg_dump` were not tried.
 
 ## Cost
 
