@@ -20,7 +20,8 @@ A batch pins its snapshot. If the checkers cannot judge it from there, it is mad
 
 ## Attempts to break it
 
-None yet.
+A second engineer, who did not write the fix, tried 25 rewrites and 25 index builds beside 2,600 deletes, while a checker was killed 15 times. No row
+came back. It was one short run, which did not force the race.
 
 ## Cost
 

@@ -19,7 +19,8 @@ They use the session's view of it.
 
 ## Attempts to break it
 
-None yet.
+A second engineer, who did not write the fix, tried a temporary sequence and function behind indexes, checks, keys, rewrites and `REINDEX`. All
+behaved as on PostgreSQL 15.
 
 ## Cost
 

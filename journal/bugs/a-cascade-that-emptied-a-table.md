@@ -20,7 +20,8 @@ A table that loses its key gets new storage. Only `ALTER TABLE` knew to copy the
 
 ## Attempts to break it
 
-None yet.
+A second engineer, who did not write the fix, tried the drop of a type and of a schema, a composite key, a temporary table, a table with children, a
+drop in `DO`, and one after a rollback to a savepoint. All behaved as on PostgreSQL 15.
 
 ## Cost
 

@@ -21,7 +21,8 @@ A default is shown in parentheses unless it is closed in itself, as a constant, 
 
 ## Attempts to break it
 
-None yet.
+A second engineer, who did not write the fix, tried 18 defaults, with `IN`, `NOT`, `AND`, `BETWEEN`, `LIKE`, `COLLATE`, `ANY` and subscripts. What
+`pg_get_expr` gave for each could be used in a new table.
 
 ## Cost
 

@@ -18,7 +18,8 @@ They take part now, and hide a user's function that has the same parameters.
 
 ## Attempts to break it
 
-None yet.
+A second engineer, who did not write the fix, tried `setval`, `currval`, `lastval`, three advisory functions, `nextval(text)`, and serial columns with
+`pg_catalog` last in the path. All behaved as on PostgreSQL 15.
 
 ## Cost
 

@@ -19,7 +19,8 @@ The table is put in the catalog first, and the name is looked up like any other.
 
 ## Attempts to break it
 
-None yet.
+A second engineer, who did not write the fix, tried a table outside the search path, a temporary table, keys to both namesakes, and a key that comes
+before its unique constraint. All behaved as on PostgreSQL 15.
 
 ## Cost
 

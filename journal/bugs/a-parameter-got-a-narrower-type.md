@@ -19,7 +19,8 @@ Clauses are bound in PostgreSQL's order, and a row's values are coerced once all
 
 ## Attempts to break it
 
-None yet.
+A second engineer, who did not write the fix, tried 22 statements that use a parameter twice, in joins, `HAVING`, `LIMIT`, `FILTER`, `RETURNING`, `ON
+CONFLICT`, unions and subqueries. All behaved as on PostgreSQL 15.
 
 ## Cost
 

@@ -18,7 +18,8 @@ A statement with grouping sets keeps its literals.
 
 ## Attempts to break it
 
-None yet.
+A second engineer, who did not write the fix, tried grouping sets in subqueries, `WITH`, unions and `INSERT`, with `HAVING`, and by alias and
+position. All behaved as on PostgreSQL 15.
 
 ## Cost
 

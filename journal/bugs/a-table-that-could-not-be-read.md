@@ -24,7 +24,8 @@ It also mended `tests/bugs/limits/one_roles_broken_object_does_not_stop_others_c
 
 ## Attempts to break it
 
-None yet.
+A second engineer, who did not write the fix, tried to rename and to drop a function that a check reaches through another. Both were refused, and the
+table could be read and its check dropped. No races were tried.
 
 ## Cost
 

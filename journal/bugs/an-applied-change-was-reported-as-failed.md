@@ -20,7 +20,8 @@ commit, and otherwise gets 40003 (`ddl/conclusion.rs`).
 
 ## Attempts to break it
 
-None yet.
+A second engineer, who did not write the fix, tried 199 rewrites that add one to a column, and as many index builds, across five pauses of the
+sequencer. Each was applied once. None reported an error, so the answer 40003 was not reached.
 
 ## Cost
 

@@ -19,7 +19,8 @@ A template remembers the types that its literals were read as. If a later plan w
 
 ## Attempts to break it
 
-None yet.
+A second engineer, who did not write the fix, tried `UPDATE`, `ON CONFLICT`, several rows, unquoted numbers and a literal that the new type rejects,
+each waiting for a change of type. All behaved as on PostgreSQL 15.
 
 ## Cost
 

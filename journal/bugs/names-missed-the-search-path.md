@@ -21,7 +21,8 @@ CONSTRAINTS` takes the schema that it names, or the first of the path that has t
 
 ## Attempts to break it
 
-None yet.
+A second engineer, who did not write the fix, tried views, checks, indexes and generated columns while a user's function hides the built-in, and `SET
+CONSTRAINTS` with a wrong or missing schema. All behaved as on PostgreSQL 15. Long names were not tried.
 
 ## Cost
 

@@ -23,7 +23,9 @@ only those that it adds, and tests only what is validated. So the last commit of
 
 ## Attempts to break it
 
-None yet.
+A second engineer, who did not write the fix, tried `ON CONFLICT`, `MERGE`, a changed key, cascades, triggers, and rewrites beside a `NOT VALID`
+check. The rule held. PostgreSQL 15 differs in three cases, once the function has been replaced: it computes the column again in any `ON CONFLICT` or
+`MERGE` update, and did not for `SET … = DEFAULT`.
 
 ## Cost
 
