@@ -18,7 +18,7 @@ Between two attempts nothing is in doubt, so there the commit heeds all three.
 
 ## Attempts to break it
 
-None yet.
+A second engineer, who did not write the fix, tried `statement_timeout` on a delta alone, in `DO`, in a block and in an upsert, under PostgreSQL's READ COMMITTED. Each ended in time with 57014, and committed nothing afterwards.
 
 ## Cost
 

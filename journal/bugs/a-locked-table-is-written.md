@@ -18,7 +18,7 @@ The writers' lock was taken only for the tables in the plan of the client's own 
 
 ## Attempts to break it
 
-None yet.
+A second engineer, who did not write the fix, tried 27 roads to a locked table, with PostgreSQL as the judge: views, `MERGE`, `WITH`, `COPY`, `CALL`, `EXECUTE` in a routine, a column's default, a statement's trigger, four actions of foreign keys, `TRUNCATE … CASCADE` and changes of schema. Four were repeated at the stronger levels, and some with the writer first or after a rollback to a savepoint. Each waited, or is not supported at all. No faults were tried.
 
 ## Cost
 

@@ -18,7 +18,7 @@ Each row is kept with what the transaction had written to it then, and a fetch p
 
 ## Attempts to break it
 
-None yet.
+A second engineer, who did not write the fix, tried subqueries, joins, `FOR KEY SHARE`, updates that change nothing, and savepoints, which all agreed with PostgreSQL. With `LIMIT`, a row that is passed over still counts, so too few are returned. That is open: `tests/bugs/locks/a_cursor_for_update_fills_its_limit.py`.
 
 ## Cost
 

@@ -18,7 +18,7 @@ There are two copies of the topology, and the supervisor writes them again if ei
 
 ## Attempts to break it
 
-None yet.
+A second engineer, who did not write the fix, tried a flipped bit in both copies of the topology, an empty `CURRENT` with an empty `machine.json`, no `CURRENT`, and no manifest with no topology. Each time the cluster was healthy again within 25 s. A full disk and former sequencers were not tried.
 
 ## Cost
 

@@ -18,7 +18,7 @@ A replica knows that it has forgotten if its log is empty, or if its peers know 
 
 ## Attempts to break it
 
-None yet.
+A second engineer, who did not write the fix, tried restarting the empty machine once more, and then naming each replica singly. The empty ones were refused. The sound but stale ones were forced, and all 50 commits were there when the third machine came back.
 
 ## Cost
 

@@ -18,7 +18,7 @@ A topology that passes its checksum and has another format is refused. Each node
 
 ## Attempts to break it
 
-None yet.
+A second engineer, who did not write the fix, tried the directory of another cluster's machine, whole and then without its topology, its record of the host and its labels, and that of an `up` cluster with and without its topology. All six were refused, and no file had changed.
 
 ## Cost
 
