@@ -18,7 +18,7 @@ The names are kept in the directory. Between nodes, the date is never taken to b
 
 ## Attempts to break it
 
-A second engineer, who did not write the fix, tried a name that no certificate can hold. It is remembered, and later renewals then revoke a key and issue none, until the file `names` is edited. The fix brought this, and it is open: `tests/bugs/operate/a_name_that_is_refused_is_not_remembered.py`. Clocks were not tried.
+A second engineer, who did not write the fix, tried a name that no certificate can hold. It was remembered, and later renewals then revoked a key and issued none. The fix had brought this. Names are now checked before anything is written, which only its author has tried: `tests/bugs/operate/a_name_that_is_refused_is_not_remembered.py`. Clocks were not tried.
 
 ## Cost
 

@@ -5,7 +5,6 @@ The way out is to edit the file `names` by hand, and the error does not mention 
 Cause: `credentials::run` (crates/operate/ledgerline/src/credentials.rs) writes the names before anything has checked them.
 Fix: check the names first, before anything is written or revoked.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 with scratch() as folder:

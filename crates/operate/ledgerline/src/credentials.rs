@@ -238,6 +238,8 @@ pub fn run(Arguments { out, file, names, renew, revoke }: Arguments) -> Result<(
     for host in &revoke {
         ensure!(!listed.contains(host), "{host} is still in the cluster file; --renew gives it a new key");
     }
+    // Names are remembered, so one that no certificate can hold would fail every later run.
+    CertificateParams::new(names.clone()).context("a --name is not a valid host name")?;
 
     let authority = out.authority()?;
     let earlier = out.read_if_there(NAMES)?.unwrap_or_default();
