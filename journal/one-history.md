@@ -25,8 +25,10 @@ names the voters of the last change in the log, committed or not. Each majority 
 | Commit the claim in the log | When all restart there is no leader to commit it |
 | Never let an earlier disk back | An old image must come back with no operator, and differs from a replaced machine only in that its successor is gone |
 
-So an earlier disk listens for two seconds. If a peer hears the successor meanwhile, which the stamps prove without a clock, the whole old machine stops, and
-marks its directory. If not, it catches up and claims like any other, and it is the successor that would be stopped. Either way there is one history.
+So an earlier disk listens until it has heard all its peers for two seconds. If one of them hears the successor meanwhile, which the stamps prove without a clock, it stops.
+If not, it catches up and claims like any other, and it is the successor that would be stopped. Either way there is one history.
+
+Which whole machine stays is decided by [its name](bugs/a-replaced-machine-stops-its-successor.md), and by the replicas only where the name leads each to itself.
 
 ## A process that restarts alone
 
@@ -68,4 +70,3 @@ foundings and directories are tested only on real processes.
 - A machine that is cloned or put back with its memory has the same life twice, and no protocol can tell. Let it commit with one peer, put it back, and let that peer die.
   It and the third replica are then bit for bit as they would be had it only been paused while the peer died, and in that case they must go on. Only word from the
   hypervisor could help, and only once it has arrived.
-- A replaced machine that has no journal and no sequencer is not told to stop. It changes no answer, but takes its successor's connections.

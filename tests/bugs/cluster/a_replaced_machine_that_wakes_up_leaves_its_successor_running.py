@@ -4,7 +4,6 @@ Seen on 72f3768f by tests/promises. The old replica learns of a later life and s
 successor, so it seems to claim a higher tenure from the peer on its own side (crates/base/consensus/src/group/tenure.rs). At the heal the successor hears
 of that, stops, restarts, finds the old one running, and marks its own directory as replaced. In the run that showed it, both machines stopped.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long, depends on a race.
 from rig import *
 from _twins import *

@@ -3,7 +3,6 @@
 Only a replica of a log has a tenure, and so learns that it has a successor. The old storage, checkers and routers take their
 successors' connections whenever they dial. See "What is left" in journal/one-history.md. It was seen at commit 7dcd663.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 from rig import *
 from _twins import *

@@ -13,7 +13,7 @@ mod recovery;
 mod tally;
 mod tenure;
 
-pub use tenure::{FORKED, REPLACED};
+pub use tenure::{FORKED, REPLACED, SUPERSEDED};
 
 use crate::log::{Ballot, Log};
 use crate::{Config, Disk};

@@ -129,6 +129,7 @@ async fn try_drive(node: impl Node, endpoint: Endpoint) -> Result<Infallible, Fa
         siblings: endpoint.siblings,
         outgoing_metrics: endpoint.outgoing_metrics,
         incoming_metrics: endpoint.incoming_metrics,
+        life: rand::random(),
         started: Instant::now(),
         due: Time::NEVER,
         recovered: Time::ZERO,
@@ -153,6 +154,7 @@ struct Driver<N> {
     siblings: HashMap<NodeId, Arc<Mailbox>>,
     outgoing_metrics: Option<SharedMetrics>,
     incoming_metrics: SharedMetrics,
+    life: u64,
     started: Instant,
     /// When the node wants its next turn.
     due: Time,
@@ -206,6 +208,9 @@ impl<N: Node> Driver<N> {
                 }
                 Event::Received(from, Message::Admin(Admin::Ping(ping))) => {
                     context.send(from, Admin::Pong(ping))
+                }
+                Event::Received(from, Message::Admin(Admin::GetLife)) => {
+                    context.send(from, Admin::Life { cluster: node.topology().cluster, life: self.life })
                 }
                 Event::Received(from, Message::Admin(Admin::GetUpdate { known })) => {
                     context.send(from, Admin::Update(node.topology().update_from(known)));

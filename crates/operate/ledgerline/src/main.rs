@@ -9,6 +9,7 @@ mod directory;
 mod joining;
 mod machine;
 mod maintenance;
+mod name;
 mod node;
 mod plan;
 mod ports;

@@ -29,8 +29,7 @@ pub fn run(Arguments { role, node, supervisor, directory }: Arguments) -> Result
     let fatal = serve(me, &directory).with_context(|| format!("{role} {me} cannot start"))?;
     // Other threads may be stuck on the same broken disk, so nothing is unwound.
     tracing::error!("stopping: {fatal}");
-    let is_replaced = [consensus::REPLACED, consensus::FORKED].contains(&&*fatal.0);
-    std::process::exit(if is_replaced { crate::supervisor::REPLACED } else { 1 })
+    std::process::exit(crate::supervisor::exit_code(&fatal))
 }
 
 /// A gateway that ran out of file descriptors could let no superuser in, whatever it had reserved.

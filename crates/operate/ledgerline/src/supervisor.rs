@@ -4,17 +4,19 @@
 //! killing is also how a child is stopped.
 
 use crate::directory::{Directory, Mark, Place, Running, Site};
+use crate::name::Name;
 use crate::{machine, ports, restart};
 use anyhow::{Context, Result, bail, ensure};
 use console::Monitor;
 use futures_util::future::join_all;
-use protocol::{Node, NodeId, Role, Topology};
+use protocol::{Fatal, Node, NodeId, Role, Topology, timing};
 use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::process::{Pid, Signal};
 use std::collections::BTreeMap;
 use std::net::TcpListener;
 use std::os::fd::OwnedFd;
 use std::os::unix::process::ExitStatusExt;
+use std::pin::pin;
 use std::process::{Command, Stdio};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -25,8 +27,12 @@ const REVIEW_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_BACK_OFF: Duration = Duration::from_secs(5);
 /// A child that has lived this long is restarted at once.
 const STABLE_TIME: Duration = Duration::from_secs(3);
-/// The exit code of a replica that has found another machine running in its name, or its cluster in another history.
-pub const REPLACED: i32 = 3;
+/// The exit code of a replica that has found its cluster in another history.
+const FORKED: i32 = 3;
+/// That of one which has heard of a later life, which may be over.
+const SUPERSEDED: i32 = 4;
+/// That of one which has found another machine running in its place.
+const REPLACED: i32 = 5;
 
 pub struct Supervisor {
     directory: Directory,
@@ -45,7 +51,8 @@ struct Child {
     /// When it was last started, or is next to be.
     start: Instant,
     back_off: Duration,
-    is_replaced: bool,
+    /// The codes with which its last two processes ended, the latest first.
+    exits: [Option<i32>; 2],
     /// A gateway's port stays open while it restarts, so that clients wait and are not refused.
     /// A journal or a sequencer is given memory instead, for the [`consensus::Witness`] that it leaves its next life.
     inheritance: Option<OwnedFd>,
@@ -91,15 +98,9 @@ impl Supervisor {
         let mut interrupts = signal(SignalKind::interrupt())?;
         let mut terminations = signal(SignalKind::terminate())?;
         let mut deaths = signal(SignalKind::child())?;
+        let name = Name::of(&self.running.site)?;
+        let mut rival = pin!(name.await_rival(monitor));
         loop {
-            // On loopback the others are on pretend machines of their own. Such a replica only goes on failing there.
-            let is_one_machine = matches!(self.running.site.place, Place::Machine { .. });
-            if is_one_machine && self.children.values().any(|child| child.is_replaced) {
-                // The other processes are as outdated. They would disturb their successors, or answer with lost rows.
-                self.children.clear();
-                self.directory.set_mark(Mark::Replaced)?;
-                bail!("the cluster has gone on without this {}, so it stops", self.running.site.host());
-            }
             // A full disk or a taken port must not bring down the children that are well.
             if let Err(error) = self.review(monitor.topology()) {
                 tracing::error!("{error:#}");
@@ -110,7 +111,9 @@ impl Supervisor {
                 biased;
                 _ = interrupts.recv() => break,
                 _ = terminations.recv() => break,
-                _ = deaths.recv() => self.children.iter_mut().for_each(|(node, child)| child.reap(*node)),
+                _ = deaths.recv() => self.reap(&name).await?,
+                // A new machine may start before its name has moved, and should be able to try again.
+                () = &mut rival => return self.give_way(name.has_led_here()),
                 () = tokio::time::sleep(REVIEW_INTERVAL) => {}
             }
         }
@@ -124,6 +127,34 @@ impl Supervisor {
         }
         self.running.pids.clear();
         self.directory.save_running(&self.running)
+    }
+
+    /// Fails if the way in which a child has ended shows that the whole machine is outdated.
+    async fn reap(&mut self, name: &Name) -> Result<()> {
+        let ended =
+            self.children.iter_mut().filter_map(|(node, child)| child.reap(*node).then_some(child.exits));
+        for exits in Vec::from_iter(ended) {
+            let is_outdated = match exits {
+                // On loopback the others are on pretend machines of their own. Such a replica only goes on failing there.
+                _ if matches!(self.running.site.place, Place::Loopback(_)) => false,
+                [Some(FORKED), _] | [Some(REPLACED), Some(REPLACED)] => true,
+                [Some(SUPERSEDED | REPLACED), _] => name.is_lost(&self.topology).await,
+                _ => false,
+            };
+            if is_outdated {
+                return self.give_way(true);
+            }
+        }
+        Ok(())
+    }
+
+    /// Stops all processes, which would disturb their successors, or answer with lost rows.
+    fn give_way(&mut self, is_for_good: bool) -> Result<()> {
+        self.children.clear();
+        let host = self.running.site.host();
+        ensure!(is_for_good, "the name {host} leads to another machine of this cluster, so this one stops");
+        self.directory.set_mark(Mark::Replaced)?;
+        bail!("the cluster has gone on without this {host}, so it stops")
     }
 
     fn review(&mut self, newest: Arc<Topology>) -> Result<()> {
@@ -156,14 +187,7 @@ impl Supervisor {
                 let (start, back_off) = (Instant::now(), Duration::ZERO);
                 self.children.insert(
                     node,
-                    Child {
-                        role: spec.role,
-                        process: None,
-                        start,
-                        back_off,
-                        is_replaced: false,
-                        inheritance,
-                    },
+                    Child { role: spec.role, process: None, start, back_off, exits: [None; 2], inheritance },
                 );
             }
         }
@@ -232,14 +256,22 @@ impl Child {
         Ok(self.process.insert(process).id())
     }
 
-    fn reap(&mut self, node: NodeId) {
-        let Some(Ok(Some(exit))) = self.process.as_mut().map(std::process::Child::try_wait) else { return };
-        self.is_replaced = exit.code() == Some(REPLACED);
+    /// Returns whether its process has ended.
+    fn reap(&mut self, node: NodeId) -> bool {
+        let Some(Ok(Some(exit))) = self.process.as_mut().map(std::process::Child::try_wait) else {
+            return false;
+        };
+        let has_lasted = self.start.elapsed() > timing::IDLE_TIMEOUT;
+        self.exits = [exit.code(), self.exits[0].filter(|_| !has_lasted)];
         // A child that exits by itself is failing. One that was killed may be perfectly well.
         let was_stopped = exit.signal() == Some(Signal::TERM.as_raw());
         if self.start.elapsed() >= STABLE_TIME || was_stopped || exit.signal() == Some(Signal::KILL.as_raw())
         {
             self.back_off = Duration::ZERO;
+        }
+        if exit.code() == Some(REPLACED) {
+            // Its rival may be about to stop, for its name or for another group. Both must not.
+            self.back_off = MAX_BACK_OFF.mul_f64(rand::random_range(1.0..1.5));
         }
         if !was_stopped {
             tracing::warn!(%node, role = %self.role, %exit, "restarting a process in {:?}", self.back_off);
@@ -247,6 +279,17 @@ impl Child {
         self.process = None;
         self.start = Instant::now() + self.back_off;
         self.back_off = (self.back_off * 2).clamp(REVIEW_INTERVAL, MAX_BACK_OFF);
+        true
+    }
+}
+
+/// How a child tells why it has stopped.
+pub fn exit_code(fatal: &Fatal) -> i32 {
+    match &*fatal.0 {
+        consensus::FORKED => FORKED,
+        consensus::SUPERSEDED => SUPERSEDED,
+        consensus::REPLACED => REPLACED,
+        _ => 1,
     }
 }
 

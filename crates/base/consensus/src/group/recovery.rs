@@ -24,15 +24,16 @@ use std::collections::{BTreeMap, BTreeSet};
 
 /// A source that leaves this many rounds of probes unanswered is left for another.
 const SOURCE_PATIENCE: u64 = 4;
-/// For this many election timeouts, a disk that has had a successor listens for word that this one still runs.
+/// For this many rounds of probes, a disk that has had a successor listens for word that this one still runs. A round
+/// counts only if all the voters answer, since the successor may be with one that does not.
 const SUCCESSOR_PATIENCE: u32 = 8;
 
 #[derive(Default)]
 pub struct Recovery {
     /// The tenure that this life has claimed. From then on, only the answers that grant it count.
     claim: Option<Tenure>,
-    /// Until then, an earlier disk leaves the place to its successor.
-    yield_until: Option<Time>,
+    /// For how many rounds an earlier disk has left the place to its successor.
+    rounds_yielded: u32,
     /// Its successor has been heard since this life began.
     pub is_replaced: bool,
     answers: BTreeMap<NodeId, Status>,
@@ -199,10 +200,9 @@ impl Group {
         let (is_superseded, is_earlier) = (self.is_superseded(), self.is_earlier_disk());
         let Some(recovery) = &mut self.recovery else { return };
         if is_superseded && recovery.claim.take().is_some() {
-            recovery.yield_until = None;
+            recovery.rounds_yielded = 0;
         }
-        let patience = self.config.timing.election * SUCCESSOR_PATIENCE;
-        let yields = is_earlier && context.now < *recovery.yield_until.get_or_insert(context.now + patience);
+        let yields = is_earlier && recovery.rounds_yielded < SUCCESSOR_PATIENCE;
         let own = status_of(self.raft.store());
         let has_heard_enough = recovery.has_heard_enough(me, &own, has_forgotten) && !yields;
         let best = recovery.best(&own).clone();
@@ -233,6 +233,10 @@ impl Group {
             let timing = self.config.timing;
             recovery.ask_at = context.now + if yields { timing.election } else { timing.heartbeat };
             recovery.round += 1;
+            if yields && recovery.has_heard_enough(me, &own, has_forgotten) {
+                recovery.rounds_yielded += 1;
+                recovery.answers.clear();
+            }
         }
         let copies = has_heard_enough && is_behind && !disk_is_behind && (is_due || recovery.wants_piece);
         let copy_after = recovery.copied.max(own.commit);

@@ -12,6 +12,8 @@ use super::recovery::recency;
 use protocol::message::replication::{Roll, Tenure};
 use protocol::{Context, Fatal, NodeId};
 
+/// Why a replica stops that has been taking part, and hears of a successor. That one may be gone by now.
+pub const SUPERSEDED: &str = "a later life of this replica has joined its group";
 /// Why a replica stops whose successor is running. Starting it again can only disturb that one.
 pub const REPLACED: &str = "another machine has taken this replica's place, and is running";
 /// Why a replica stops that has entries which its group went on without. The stores beside it may have them too.
@@ -113,9 +115,7 @@ impl Group {
     pub(super) fn stop_if_superseded(&self) -> Result<(), Fatal> {
         match &self.recovery {
             _ if self.has_another_history() => Err(Fatal(FORKED.into())),
-            None if self.is_superseded() => {
-                Err(Fatal("a later life of this replica has joined its group".into()))
-            }
+            None if self.is_superseded() => Err(Fatal(SUPERSEDED.into())),
             Some(recovery) if recovery.is_replaced => Err(Fatal(REPLACED.into())),
             _ => Ok(()),
         }

@@ -3,7 +3,7 @@
 use crate::reader::Reader;
 use crate::running;
 use crate::world::{World, ids};
-use consensus::{FORKED, MemoryDisk, REPLACED};
+use consensus::{FORKED, MemoryDisk, REPLACED, SUPERSEDED};
 
 /// Replica 2 is given to another machine, on `disk`, while the first runs on.
 fn replaced(disk: impl FnOnce(&World) -> MemoryDisk) -> World {
@@ -84,6 +84,22 @@ fn an_earlier_disk_does_not_take_the_place_of_a_successor_that_runs() {
         world.run(110);
     }
     assert_eq!(world.complaints, [REPLACED]);
+    assert_eq!(world.group(0).tenure_of(ids(&[2])[0]), tenure);
+}
+
+#[test]
+fn nor_after_it_has_long_been_alone_with_a_peer_that_cannot_hear_the_successor() {
+    let mut world = replaced(|_| MemoryDisk::default());
+    let tenure = world.group(2).tenure_of(ids(&[2])[0]);
+    split(&mut world, 1);
+    world.as_twin(|world, node| world.start(node));
+    world.run(5000);
+    world.cut.clear();
+    for round in 0..20 {
+        world.twin.as_mut().unwrap().side = if round % 2 == 0 { [0, 1].into() } else { [].into() };
+        world.run(330);
+    }
+    assert_eq!(world.complaints, [SUPERSEDED, REPLACED]);
     assert_eq!(world.group(0).tenure_of(ids(&[2])[0]), tenure);
 }
 

@@ -33,6 +33,12 @@ pub enum Admin {
     /// From a journal that is running out of room. For the next [`FLUSH_REQUEST_INTERVAL`], storage is to make
     /// whatever it applies durable soon.
     Flush,
+    /// Tells apart two processes that stand for one node. The driver answers with a number that it has drawn.
+    GetLife,
+    Life {
+        cluster: u64,
+        life: u64,
+    },
 }
 
 /// How often a journal that is short of room repeats [`Admin::Flush`].
