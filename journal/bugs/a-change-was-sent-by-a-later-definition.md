@@ -12,7 +12,7 @@ The trail kept a table's definition only if the table got new storage, and never
 ## Fix
 
 Whenever a change of schema alters a table that the transaction has written, or that table's types, schema or publications, the trail records them all as they were.
-The earlier steps are sent by that record. A table that one transaction both creates and drops is still not sent.
+The earlier steps are sent by that record.
 
 ## Tests
 
@@ -22,7 +22,7 @@ The earlier steps are sent by that record. A table that one transaction both cre
 
 A second engineer, who did not write the fix, compared some twenty migrations with PostgreSQL's stream: drops, renames, rewrites, savepoints and changes of publications.
 A row was still lost if its transaction then gave the publication's name to a new one. The earlier definition is now also looked for by name, which only its author has tried
-(`a_row_is_sent_although_its_publication_is_then_replaced`). Still open, in tests/bugs/feed: `a_change_is_not_sent_while_its_publication_leaves_it_out` and `a_table_that_lives_for_one_transaction_is_sent`.
+(`a_row_is_sent_although_its_publication_is_then_replaced`). Two more findings have pages of their own: [a change that was left out](a-change-was-sent-although-it-was-left-out.md) and [a brief table](a-brief-table-was-not-sent.md).
 
 ## Cost
 

@@ -29,7 +29,7 @@ and `subscribers_end_equal_to_those_of_postgresql`, which is random and has all 
 
 A second engineer, who did not write the fix, compared the stream with PostgreSQL's for some 30 transactions, with and without a publication: savepoints, exceptions in PL/pgSQL,
 failed statements, truncations, loads before and after rewrites, MERGE and rows of megabytes. One [stopped the stream for good](a-change-was-sent-by-a-later-definition.md).
-What is left for tables that are not published has three marked tests in tests/bugs/feed: two named `test_decoding_…`, and `a_large_transaction_that_is_older_than_its_publication_comes_as_it_was`.
+Large writes to tables that were not published [came as their net effect](a-large-write-came-as-its-net-effect.md).
 
 ## Cost
 

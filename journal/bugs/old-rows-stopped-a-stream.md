@@ -12,7 +12,7 @@ An epoch is put in order as a whole, and the reader held all of its rows for tha
 
 The reader works out each row's versions as its page arrives, and keeps only what its caller makes of them. A stream holds 32 MB of rows, and the rest wait in a temporary file until they are sent. A backup drops the old rows at once.
 
-Still held in memory are a few hundred bytes for each changed key, and the versions that a transaction overwrote itself. Those grow with the write set, which is bounded, and no longer with the table.
+What it held for each changed key [was bounded later](many-keys-stopped-a-stream.md).
 
 ## Tests
 

@@ -3,7 +3,6 @@
 Seen on 877ea62. The same goes for a table that leaves the publication and comes back. `PgOutput::wants` in crates/sql/publisher/src/output/pgoutput.rs
 sends a change if the publication had it either then or at the commit. A fix: where the trail has the definition of that moment, go by that alone.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 from _stream import Stream
 

@@ -5,7 +5,6 @@ and neither the publication nor the slot waits for the transaction. PostgreSQL's
 
 A fix: fail the commit of a transaction that has given up a table which is published by then.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 from _stream import changes
 

@@ -3,7 +3,6 @@
 Seen on 877ea62. `Retracing::new` in crates/sql/publisher/src/decoder/retrace.rs leaves out a table that is in the catalog neither before
 nor after its epoch, since it cannot tell that from a table of another database. A fix: name the database in the trail.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 from _stream import Stream
 

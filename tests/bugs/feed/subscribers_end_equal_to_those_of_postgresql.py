@@ -1,7 +1,8 @@
 """S1: after the same random writes, loads and rewrites, a subscriber of Ledgerline differs from one of PostgreSQL.
 
 There is a pair of stock subscribers for each set of `publish` options. Each has a column of its own, which notes the key that a row was
-inserted with, and counts the changes that it applies. Meanwhile ranges move and processes are killed. SEED repeats a run's statements.
+inserted with, and counts the changes that it applies. Meanwhile ranges move and processes are killed. SEED repeats a run's statements,
+and TURNS says how many transactions it has.
 """
 # Slow set: takes long.
 import itertools
@@ -22,6 +23,7 @@ SUBSCRIBER = """CREATE TABLE fans (id int PRIMARY KEY, code int UNIQUE, credit n
     CREATE TRIGGER own BEFORE INSERT OR UPDATE ON fans FOR EACH ROW EXECUTE FUNCTION own(); ALTER TABLE fans ENABLE ALWAYS TRIGGER own"""
 seed = int(os.environ.get("SEED", random.randrange(1 << 30)))
 dice, fresh = random.Random(seed), itertools.count(100_000, 100_000)
+TURNS = int(os.environ.get("TURNS", 150))
 print("seed", seed)
 
 
@@ -51,6 +53,10 @@ def statement():
         ("ALTER TABLE notes ALTER body TYPE text USING body || ''", 2),
         ("TRUNCATE fans CASCADE", 1),
         (f"TRUNCATE notes; INSERT INTO notes SELECT i, rpad('load', 99) FROM generate_series({new}, {new + 12000}) i", 0.3),
+        (f"INSERT INTO notes SELECT i, rpad('load', 99) FROM generate_series({new}, {new + 9000}) i", 0.2),
+        ("ALTER TABLE orders ADD spare uuid DEFAULT gen_random_uuid(); ALTER TABLE orders DROP spare", 1),
+        (f"""ALTER PUBLICATION copy_{(place := dice.randrange(len(OPTIONS)))} DROP TABLE notes; DELETE FROM notes WHERE {some} AND body NOT LIKE 'load%';
+             ALTER PUBLICATION copy_{place} ADD TABLE notes""", 2),
     ))[0]
 
 
@@ -67,6 +73,22 @@ def commit(url, number, statements):
         time.sleep(0.1)
 
 
+def keep_moving(ours, stop):
+    """Adds and removes storage processes in turn. Returns how often that was done."""
+    for done, count in enumerate(itertools.cycle([6, 4])):
+        while not stop.is_set() and ours.do("scale", f"--subscribers={count}").returncode:
+            time.sleep(1)
+        if stop.is_set():
+            return done
+
+
+def keep_killing(ours, stop):
+    """At any moment, and so also in the middle of a commit or a move."""
+    while not stop.wait(random.uniform(2, 10)):
+        with contextlib.suppress(ValueError, IndexError):
+            send(signal.SIGKILL, random.choice([pid for pid in ours.pids() if pid]))
+
+
 with cluster(gateways=1, journals=1, checkers=1) as ours, postgres() as theirs, postgres() as copies:
     for server in theirs, copies:
         Session(server.url).must(*(f"ALTER SYSTEM SET {name} = 60" for name in
@@ -80,18 +102,21 @@ with cluster(gateways=1, journals=1, checkers=1) as ours, postgres() as theirs, 
         Session(url).must(SCHEMA, "CREATE TABLE turns (id int PRIMARY KEY)", "CREATE TABLE done (id int)", "CREATE PUBLICATION done FOR TABLE done")
         for place, options in enumerate(OPTIONS):
             name = f"copy_{side}_{place}"
-            Session(url).must(f"CREATE PUBLICATION {name} FOR TABLE fans, orders, notes WITH (publish = '{options}')")
+            Session(url).must(f"CREATE PUBLICATION copy_{place} FOR TABLE fans, orders, notes WITH (publish = '{options}')")
             Session(copies.url).must(f"CREATE DATABASE {name}")
             pairs[place].append(Session(copies.url.removesuffix("postgres") + name))
-            pairs[place][side].must(SUBSCRIBER, f"CREATE SUBSCRIPTION {name} CONNECTION '{url}' PUBLICATION {name}, done WITH (copy_data = false)")
-    for number in range(150):
+            pairs[place][side].must(SUBSCRIBER, f"CREATE SUBSCRIPTION {name} CONNECTION '{url}' PUBLICATION copy_{place}, done WITH (copy_data = false)")
+    stop = threading.Event()
+    for number in range(TURNS):
         if number == 40:
-            scaling = meanwhile(ours.do, "scale", "--subscribers=6")
+            moving, killing = (meanwhile(fault, ours, stop) for fault in (keep_moving, keep_killing))
         if number % 25 == 24:
             send(signal.SIGKILL, random.choice([pid for pid in ours.pids(random.choice(["storage", "storage", "gateway", "router"])) if pid]))
         statements = [statement() for _ in range(dice.randint(1, 6))]
         for url in theirs.url, ours.url:
             commit(url, number, statements)
+    stop.set()
+    killing.result()
     for url in theirs.url, ours.url:
         commit(url, -1, ["INSERT INTO done VALUES (1)"])
     for options, pair in zip(OPTIONS, pairs):
@@ -100,3 +125,4 @@ with cluster(gateways=1, journals=1, checkers=1) as ours, postgres() as theirs, 
         for table in "fans", "orders", "notes":
             found, wanted = (copy.rows(f"SELECT * FROM {table} ORDER BY 1, 2") for copy in pair)
             expect(sorted(set(found) ^ set(wanted), key=repr)[:6] + [len(found) - len(wanted)], [0], what=f"how {table} differs with '{options}'")
+    print(f"{TURNS} transactions, during which storage was resized {moving.result()} times")

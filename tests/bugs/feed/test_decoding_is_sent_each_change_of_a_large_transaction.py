@@ -4,7 +4,6 @@ This describes commit ca84a6f. Such a table's trail is given up at `MOST_OPTIONA
 
 A fix: let a trail spill to staged storage, as rows do.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 from _stream import changes
 

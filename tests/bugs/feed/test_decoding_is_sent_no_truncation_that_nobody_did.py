@@ -5,7 +5,6 @@ Publish the table to avoid it.
 
 A fix: treat every table as published while a slot of `test_decoding` exists.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 from _stream import changes
 

@@ -5,7 +5,6 @@ Keeping everybody from connecting would stop both, but libpq then does not go on
 
 Fix: for sequences, lower each one's limit to its position and keep the old limit for `--abandon`. For tables, have a superuser close the source.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 from _import import Import
 

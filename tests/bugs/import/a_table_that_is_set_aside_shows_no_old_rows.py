@@ -4,7 +4,6 @@ Observed at 776396c. The importer says so, and copies the table again at the cut
 
 Fix: copy everything again at once, or keep the table from being read.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 from _import import Import
 

@@ -5,7 +5,6 @@ by filtering all lines of the dump, also those inside quotes. The import reports
 
 A fix: pass pg_dump a --restrict-key, or read the key from the first such line, and remove only the lines that have it.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 TEXT = "first\n\\restrict second\nthird"

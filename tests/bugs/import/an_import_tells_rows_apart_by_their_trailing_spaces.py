@@ -6,7 +6,6 @@ Only `bpchar` without a length is affected.
 
 A fix: compare the values' output, as `format('%L', column)` gives it.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 from _import import Import
 

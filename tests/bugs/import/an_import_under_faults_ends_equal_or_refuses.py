@@ -36,6 +36,7 @@ CHANGES = [
     ("TRUNCATE visits_0", False),
     ("TRUNCATE notes", False),
     ("VACUUM FULL orders", False),
+    ("ALTER TABLE prices RENAME TO costs; UPDATE costs SET cents = cents + 1; ALTER TABLE costs RENAME TO prices", False),
 ]
 
 

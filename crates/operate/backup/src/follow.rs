@@ -14,7 +14,7 @@ use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::time::Duration;
-use transaction::{Arrival, Database, Error, LogQuery, Tables};
+use transaction::{Arrival, Database, Error, Gather, LogQuery, RowChange, Tables};
 
 /// How finely a restore can tell times apart.
 const MARK_INTERVAL: Duration = Duration::from_millis(10);
@@ -66,9 +66,24 @@ pub fn stop_following(cluster: &Cluster, archive: &Archive) -> Result<bool> {
     })
 }
 
-/// A backup has no use for the rows that were deleted or replaced, and they may be of any size.
-fn without_old_rows(Arrival { row, is_old, .. }: Arrival) -> Bytes {
-    if is_old { Bytes::new() } else { Bytes::copy_from_slice(&row) }
+/// The changes of one epoch. A backup has no use for the rows that were deleted or replaced, which may be of any size.
+#[derive(Default)]
+struct WithoutOldRows(Vec<RowChange>);
+
+impl Gather for WithoutOldRows {
+    type Row = Bytes;
+
+    fn keep(&mut self, Arrival { row, is_old, .. }: Arrival) -> Bytes {
+        if is_old { Bytes::new() } else { Bytes::copy_from_slice(&row) }
+    }
+
+    fn add(&mut self, change: RowChange) {
+        self.0.push(change);
+    }
+
+    fn finish(&mut self) {
+        self.0.finish();
+    }
 }
 
 struct Follower<'a> {
@@ -115,9 +130,9 @@ impl Follower<'_> {
             let (mut through, mut changes, mut bytes) = (stored, Vec::new(), 0);
             while through < goal && bytes < SEGMENT_BYTES {
                 let batch =
-                    persist(database, async || reader.next_keeping(goal, without_old_rows).await).await?;
+                    persist(database, async || reader.next_into(goal, WithoutOldRows::default).await).await?;
                 through = batch.through;
-                for (epoch, rows) in batch.epochs {
+                for (epoch, WithoutOldRows(rows)) in batch.epochs {
                     let first = changes.len();
                     let rows = rows.into_iter().filter(|row| row.key.table() != Some(TableId::TRAILS));
                     changes.extend(rows.map(|row| (epoch, row.key, row.after)));

@@ -3,6 +3,7 @@
 //! Invariant: once [`close`] has returned, nobody commits a change of a carried table, whatever their role or session.
 //! A default of read-only cannot ensure that, since any client may say `BEGIN READ WRITE`, so triggers do. The default
 //! is for `target_session_attrs`. Nobody is kept from connecting, because libpq tries no other host after a refusal.
+//! No trigger fires for `nextval`, and only a superuser may make one for changes of schema. So those rights are revoked.
 
 use std::time::{Duration, Instant};
 
@@ -11,7 +12,7 @@ use client::Connection;
 use client::replication::Lsn;
 
 use crate::source::{self, Table};
-use crate::sql::{self, literal};
+use crate::sql::{self, IS_USERS, literal};
 
 /// Of every trigger that closes the source. They all go with the schema `ledgerline_import` there.
 pub const TRIGGER: &str = "ledgerline_import_closed";
@@ -21,6 +22,8 @@ const END_LIMIT: Duration = Duration::from_secs(10);
 /// Writers that connect anew may keep the triggers from their locks.
 const MOST_TRIES: u32 = 5;
 
+/// Gives back the rights that closing has revoked. It exists from the commit that revokes them.
+const GRANT_AGAIN: &str = "ledgerline_import.grant_again()";
 const REFUSE: &str =
     "RAISE read_only_sql_transaction USING MESSAGE = 'this database has moved, and takes no writes'";
 /// Only these columns of another role's session are shown to a user who is no superuser. Autovacuum has no role.
@@ -60,6 +63,9 @@ pub async fn close(source: &mut Connection, name: &str, tables: &[&Table]) -> Re
              ALTER TABLE {part} ENABLE ALWAYS TRIGGER {TRIGGER}"
         );
     }
+    if !has_revoked(source).await? {
+        triggers += &revocations(source).await?;
+    }
     for tries in 1.. {
         let remaining = end_sessions(source).await?;
         ensure!(remaining.is_empty(), "these sessions of the source do not end: {remaining}");
@@ -77,6 +83,37 @@ pub async fn close(source: &mut Connection, name: &str, tables: &[&Table]) -> Re
     let marker =
         "SET synchronous_commit = local; SELECT pg_logical_emit_message(true, 'ledgerline import', '')";
     Ok(sql::value(source, marker).await?.parse()?)
+}
+
+async fn has_revoked(source: &mut Connection) -> Result<bool> {
+    sql::is_true(source, &format!("to_regprocedure('{GRANT_AGAIN}') IS NOT NULL")).await
+}
+
+/// The statements, each after a semicolon, that keep all but superusers from drawing numbers and from creating anything.
+async fn revocations(source: &mut Connection) -> Result<String> {
+    let query = format!(
+        "SELECT format('%s ON %s', privilege_type, object),
+                CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END,
+                CASE WHEN is_grantable THEN ' WITH GRANT OPTION' END
+           FROM (SELECT format('SEQUENCE %I.%I', nspname, relname), 's', relowner, relacl, '{{USAGE,UPDATE}}'::text[]
+                   FROM pg_class JOIN pg_namespace n ON n.oid = relnamespace WHERE relkind = 'S' AND {IS_USERS}
+                 UNION ALL SELECT format('SCHEMA %I', nspname), 'n', nspowner, nspacl, '{{CREATE}}'
+                   FROM pg_namespace n WHERE {IS_USERS}
+                 UNION ALL SELECT format('DATABASE %I', datname), 'd', datdba, datacl, '{{CREATE}}'
+                   FROM pg_database WHERE datname = current_database()) o (object, kind, owner, acl, rights),
+                aclexplode(coalesce(acl, acldefault(kind::\"char\", owner)))
+          WHERE privilege_type = ANY (rights) AND pg_has_role(owner, 'USAGE')"
+    );
+    let (mut revokes, mut grants) = (String::new(), String::new());
+    for [right, role, option] in sql::rows(source, &query).await? {
+        revokes += &format!("; REVOKE {right} FROM {role} CASCADE");
+        grants += &format!(
+            "BEGIN GRANT {right} TO {role}{option};
+             EXCEPTION WHEN undefined_table OR undefined_object OR invalid_schema_name OR invalid_catalog_name THEN END;"
+        );
+    }
+    let body = literal(&format!("BEGIN {grants} END"));
+    Ok(format!("; CREATE FUNCTION {GRANT_AGAIN} RETURNS void LANGUAGE plpgsql AS {body}{revokes}"))
 }
 
 /// Only its owner can close a table, which the user need not be if it is not carried.
@@ -107,6 +144,9 @@ pub async fn open(source: &mut Connection, name: &str) -> Result<()> {
     // Readers would hold up the dropping of the triggers, and their sessions would stay read-only.
     let writable = source::read_only_statement(source, false).await?;
     source.run(&writable).await?;
+    if has_revoked(source).await? {
+        source.run(&format!("SELECT {GRANT_AGAIN}")).await?;
+    }
     signal(source, "true").await?;
     source.run("DROP SCHEMA ledgerline_import CASCADE").await?;
     Ok(())
@@ -115,7 +155,9 @@ pub async fn open(source: &mut Connection, name: &str) -> Result<()> {
 /// What the operator runs in the source to open it by hand.
 pub async fn how_to_open(source: &mut Connection) -> Result<String> {
     let writable = source::read_only_statement(source, false).await?;
-    Ok(format!("BEGIN READ WRITE; DROP SCHEMA ledgerline_import CASCADE; {writable}; COMMIT"))
+    Ok(format!(
+        "BEGIN READ WRITE; SELECT {GRANT_AGAIN}; DROP SCHEMA ledgerline_import CASCADE; {writable}; COMMIT"
+    ))
 }
 
 /// Why [`close`] would not stop every writer, as the end of a sentence.

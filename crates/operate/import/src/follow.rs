@@ -2,7 +2,8 @@
 //!
 //! Invariant: each commit in the target holds whole transactions of the source, and the position after them. All that
 //! arrived during one commit goes into the next, so the importer keeps up with a source that commits far more often.
-//! A table whose changes cannot be followed is set aside by the same commit, and copied again at the cut-over.
+//! A change that cannot be followed stops it before that commit. Its table is then *set aside*: from there on the stream
+//! is applied only for the cut-over, which copies that table again.
 
 mod batch;
 
@@ -18,7 +19,7 @@ use tokio::sync::mpsc;
 
 use self::batch::{Batch, Shape, Unfollowable};
 use crate::source::Table;
-use crate::sql::qualified;
+use crate::sql::{self, literal, qualified};
 use crate::state::{self, State};
 use crate::target;
 
@@ -40,6 +41,21 @@ impl std::fmt::Display for TooLarge {
         formatter.write_str("a transaction of the source is too large for the target")
     }
 }
+
+/// The stream does not say what became of a table's rows.
+#[derive(Debug)]
+pub struct Unfollowed {
+    pub table: String,
+    pub reason: Unfollowable,
+}
+
+impl std::fmt::Display for Unfollowed {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(formatter, "{} can no longer be followed, since {}", self.table, self.reason)
+    }
+}
+
+impl std::error::Error for Unfollowed {}
 
 /// The context of an error that has to do with one table's changes.
 #[derive(Debug)]
@@ -78,7 +94,7 @@ pub struct Follower<'a> {
     /// The names of the carried tables, by their oids in the source.
     carried: HashMap<u32, &'a String>,
     set_aside: HashSet<String>,
-    /// By relation. There is none for one that is no carried table under the name that it had. The source also
+    /// By relation. There is none for one that is not carried, or has taken the name of another that is. The source also
     /// describes each partition, but sends its changes under its table.
     shapes: HashMap<u32, Option<Rc<Shape>>>,
     /// The next change is to a partition that is new, and may be dropped again before anyone looks.
@@ -134,20 +150,27 @@ impl Follower<'_> {
     }
 
     /// Waits for the source's next word, and commits all whole transactions that have come by then.
-    pub async fn apply_next(&mut self, target: &mut Connection) -> Result<()> {
+    pub async fn apply_next(&mut self, source: &mut Connection, target: &mut Connection) -> Result<()> {
         const LIMIT_EXCEEDED: &str = "54000";
         let batch = self.next_batch().await?;
         if self.taken == self.applied() && batch.is_empty() {
             return Ok(());
         }
         let is_large = self.is_in_transaction;
-        self.commit(batch, target).await.map_err(|error| match error.downcast_ref::<client::Error>() {
-            Some(cause) if is_large && cause.code() == LIMIT_EXCEEDED => error.context(TooLarge),
-            _ => error,
+        self.commit(batch, source, target).await.map_err(|error| {
+            match error.downcast_ref::<client::Error>() {
+                Some(cause) if is_large && cause.code() == LIMIT_EXCEEDED => error.context(TooLarge),
+                _ => error,
+            }
         })
     }
 
-    async fn commit(&mut self, mut batch: Batch, target: &mut Connection) -> Result<()> {
+    async fn commit(
+        &mut self,
+        mut batch: Batch,
+        source: &mut Connection,
+        target: &mut Connection,
+    ) -> Result<()> {
         const BEGIN: &str = "BEGIN ISOLATION LEVEL REPEATABLE READ";
         target.run(BEGIN).await?;
         while !batch.is_empty() && target::drop_early_objects(target).await? {
@@ -163,9 +186,25 @@ impl Follower<'_> {
             }
             batch = self.next_batch().await?;
         }
+        self.require_same_tables(source).await?;
         target.run("COMMIT").await?;
         self.applied.set(noted);
         Ok(())
+    }
+
+    /// A new table under a carried one's name is not published, so the stream lacks its part of each transaction.
+    async fn require_same_tables(&self, source: &mut Connection) -> Result<()> {
+        let followed = self.carried.iter().filter(|(_, name)| !self.set_aside.contains(**name));
+        let rows = sql::list(followed.map(|(oid, name)| format!("({}, {oid}::oid)", literal(name))));
+        if rows.is_empty() {
+            return Ok(());
+        }
+        let query =
+            format!("SELECT name FROM (VALUES {rows}) c (name, oid) WHERE to_regclass(name)::oid <> oid");
+        match sql::rows(source, &query).await?.pop() {
+            Some([table]) => Err(Unfollowed { table, reason: "another table has taken its name" }.into()),
+            None => Ok(()),
+        }
     }
 
     /// It ends within a transaction only if that is large.
@@ -197,12 +236,12 @@ impl Follower<'_> {
                 let name = qualified(&relation.schema, &relation.name);
                 self.is_partition_new = !self.carried.contains_key(&relation.id)
                     && self.tables.iter().all(|table| !table.partition_oids.contains(&relation.id));
-                let is_carried = self.carried.get(&relation.id) == Some(&&name);
-                let table = self
-                    .tables
-                    .iter()
-                    .find(|table| is_carried && table.oid == relation.id && table.name == name);
-                self.shapes.insert(relation.id, table.map(|table| Rc::new(Shape::new(table, &relation))));
+                let is_anothers = self.carried.iter().any(|(oid, it)| *oid != relation.id && **it == name);
+                let now = self.tables.iter().find(|table| table.oid == relation.id);
+                let shape =
+                    |carried: &&String| Shape::new(carried, now.map_or(&[], |it| &it.primary_key), &relation);
+                let shape = self.carried.get(&relation.id).filter(|_| !is_anothers).map(shape);
+                self.shapes.insert(relation.id, shape.map(Rc::new));
             }
             Message::Row { relation, action: Action::Insert, new: Some(new), .. } => {
                 self.change(relation, batch, |batch, shape| batch.insert(shape, new))?
@@ -222,7 +261,7 @@ impl Follower<'_> {
         Ok(())
     }
 
-    /// Has `add` put a change of `relation` into the batch, unless its table is set aside or must be so now.
+    /// Has `add` put a change of `relation` into the batch, unless its table is set aside.
     fn change(
         &mut self,
         relation: u32,
@@ -237,18 +276,12 @@ impl Follower<'_> {
         let Some(&name) = self.carried.get(&relation).filter(|name| !self.set_aside.contains(**name)) else {
             return Ok(());
         };
-        if std::mem::take(&mut self.is_partition_new) {
-            batch.altered.push(name.clone());
+        let unfollowed = |reason| Unfollowed { table: name.clone(), reason };
+        let shape = shape.as_ref().ok_or_else(|| unfollowed("it has taken the name of another table"))?;
+        if std::mem::take(&mut self.is_partition_new) || shape.new_name.is_some() {
+            batch.altered.insert(name.clone());
         }
-        let added = shape.as_ref().map_or(Err("it has been renamed or dropped"), |shape| add(batch, shape));
-        if let Err(reason) = added {
-            eprintln!(
-                "{name} is no longer followed, since {reason}. It will be copied again at the cut-over."
-            );
-            self.set_aside.insert(name.clone());
-            batch.set_aside(name);
-        }
-        Ok(())
+        Ok(add(batch, shape).map_err(unfollowed)?)
     }
 }
 

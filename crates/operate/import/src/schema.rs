@@ -121,10 +121,16 @@ pub async fn dump(
     translate(&String::from_utf8(output.stdout)?, &guarded, &owners)
 }
 
+/// Takes out the two commands for psql, which a recent `pg_dump` puts around its statements. Both have a random key, so
+/// no line of a constant is taken for one.
+fn without_restriction(dump: &str) -> String {
+    let first = dump.lines().find(|line| !line.is_empty() && !line.starts_with("--"));
+    let Some(key) = first.and_then(|line| line.strip_prefix("\\restrict ")) else { return dump.into() };
+    dump.replace(&format!("\\restrict {key}\n"), "").replace(&format!("\\unrestrict {key}\n"), "")
+}
+
 fn translate(dump: &str, guarded: &[Guarded], owners: &Owners) -> Result<Vec<Statement>> {
-    // These two are for psql.
-    let is_sql = |line: &&str| !line.starts_with("\\restrict ") && !line.starts_with("\\unrestrict ");
-    let dump: String = dump.split_inclusive('\n').filter(is_sql).collect();
+    let dump = without_restriction(dump);
     let mut statements = Vec::new();
     for raw in pg_query::parse(&dump, 0).context("reading pg_dump's output")?.protobuf.stmts {
         let mut text = dump[raw.stmt_location as usize..][..raw.stmt_len as usize].trim_start();

@@ -170,7 +170,7 @@ impl<'a> Load<'a> {
         }
         // The foreign keys are checked for all rows of the new storage, which old rows need not pass.
         let may_copy = table.foreign_keys.iter().all(|key| key.validity == Validity::Valid)
-            && !self.context.catalog().is_published(table)
+            && !trail::is_watched(self.context, self.transaction, table)
             && rewrite::is_worth_copying(self.transaction, storage).await?;
         Ok(if may_copy { OldRows::ToBeCopied } else { OldRows::NotToBeCopied })
     }

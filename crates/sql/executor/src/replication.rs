@@ -23,7 +23,7 @@ use transaction::{LogQuery, Tables, Transaction};
 use types::{Error, Lsn, Result, code};
 
 pub use self::past::{OpenLoad, Past};
-pub use self::trail::{Definition, Remark};
+pub use self::trail::{Definition, Remark, require_trail};
 use crate::context::Context;
 use crate::failure::Outcome;
 use crate::services::Services;
@@ -33,7 +33,9 @@ use crate::survey::{Answer, Question, SlotUse};
 pub const LSN_BITS_WITHIN_EPOCH: u32 = 22;
 /// Every node is sent all slots with each change of topology.
 pub const MOST_SLOTS: usize = 64;
-pub const PLUGINS: [&str; 2] = ["pgoutput", "test_decoding"];
+pub const PLUGINS: [&str; 2] = ["pgoutput", TEST_DECODING];
+/// The plugin that is sent every table, whether it is published or not.
+const TEST_DECODING: &str = "test_decoding";
 
 /// Sets logical slots apart from the topology's others.
 const PREFIX: &str = transaction::LOGICAL_SLOT_PREFIX;
@@ -56,6 +58,7 @@ pub fn epoch_before(lsn: Lsn) -> Epoch {
 /// What a logical slot keeps in [`Slot::state`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SlotState {
+    // `has_slot_for_all_tables` reads these two by their places.
     pub database: Oid,
     pub plugin: String,
     /// It goes when no session uses it. Every slot is so until it is ready, so none is left half made.
@@ -234,6 +237,15 @@ impl Context {
             roles.role(self.role()).is_some_and(|it| it.superuser || it.replication)
         });
         may.then_some(()).ok_or_else(|| denied(format!("must be superuser or replication role to {action}")))
+    }
+
+    /// As far as this gateway has heard. Every transaction that writes asks this, so it copies nothing.
+    fn has_slot_for_all_tables(&self) -> bool {
+        let is_for_all = |(name, slot): (&String, &Slot)| {
+            let head = || postcard::from_bytes::<(Oid, &str)>(&slot.state);
+            name.starts_with(PREFIX) && head() == Ok((self.database, TEST_DECODING))
+        };
+        self.services.database.topology().slots.iter().any(is_for_all)
     }
 
     pub fn uses_slots(&self) -> bool {

@@ -3,13 +3,20 @@
 //! Invariant: the result, LSNs included, depends on nothing but the epoch's changes and the catalog. Which tables are
 //! published plays no part here.
 //!
+//! An epoch may be larger than memory. So its changes are [sorted](crate::sorter) by transaction and key, turned into
+//! events there, and sorted once more into the order in which they are sent. Memory holds only a little for each
+//! transaction, and the changes of schema.
+//!
 //! A transaction's [trail](transaction::Trail) says what it did to the tables that it follows. Of any other table only
-//! the net effect is known. That is so if the table is in no publication, and the write was very large.
+//! the net effect is known. That is so if the write was very large, and no consumer was to be sent the table.
 //!
 //! A change of schema and a write to the same table by another transaction never share an epoch, since the checkers
 //! grant neither while the other is pending. So an epoch's rows are read under the catalog that it leaves, unless their
 //! own transaction has gone on to change their table.
 
+mod events;
+mod gathered;
+mod net;
 mod order;
 mod retrace;
 
@@ -19,12 +26,17 @@ use std::rc::Rc;
 use catalog::{CATALOG, Catalog, LEASES, Object, Oid, Table};
 use executor::context::Context;
 use executor::replication::{Definition, LSN_BITS_WITHIN_EPOCH, OpenLoad, Past};
-use planner::plan::Layout;
 use protocol::{AttemptId, Epoch, HashMap, HashSet, Key, TableId};
+use transaction::RowChange;
 use types::{Lsn, Result};
 
+pub use self::events::Events;
+use self::events::{Arranging, Phase};
+pub use self::gathered::Gathered;
+use self::gathered::{Fact, Facts};
+use self::net::NetEffect;
 use self::retrace::Retracing;
-use crate::image::{self, Image, RowChange};
+use crate::overflow::Image;
 
 /// A transaction's id has the low bits of its epoch, and this many for its place in that.
 const ID_BITS_WITHIN_EPOCH: u32 = 10;
@@ -46,8 +58,10 @@ pub struct Commit {
     pub first_lsn: Lsn,
     /// A stream that starts here or earlier has this transaction. The next number is its end.
     pub lsn: Lsn,
-    /// In an order that breaks no unique index on the way.
-    pub events: Vec<Event>,
+    /// Its place among the transactions of its epoch, by which its [events](Events) are found.
+    rank: usize,
+    /// How many LSNs they take at most.
+    width: u64,
     /// Those of its events' tables that it has gone on to change.
     pub former: Vec<Definition>,
 }
@@ -96,6 +110,7 @@ pub struct Change {
 /// What a transaction did, besides changing rows.
 #[derive(Default)]
 struct Deeds {
+    rank: usize,
     trail: Option<Retracing>,
     /// The tables that have lost their rows with their storage.
     replaced: Vec<Rc<Table>>,
@@ -103,10 +118,17 @@ struct Deeds {
     staged: Vec<(Oid, Epoch)>,
 }
 
+impl Deeds {
+    /// Whether all that is sent of `table` comes from the trail.
+    fn is_told_by_trail(&self, table: &Table) -> bool {
+        self.trail.as_ref().is_some_and(|trail| trail.speaks_for(table))
+    }
+}
+
 /// What some storage holds. Other indexes are of no interest.
 enum Contents {
     Rows(Rc<Table>),
-    UniqueIndex,
+    UniqueIndex(Rc<Table>),
 }
 
 pub struct Decoder<'a> {
@@ -128,7 +150,8 @@ impl<'a> Decoder<'a> {
         self.storages.clear();
         for table in catalog.tables().filter(|table| !catalog.is_temporary(table.schema)) {
             let unique = table.indexes.iter().skip(1).filter(|index| index.is_unique());
-            self.storages.extend(unique.map(|index| (TableId(index.storage), Contents::UniqueIndex)));
+            self.storages
+                .extend(unique.map(|index| (TableId(index.storage), Contents::UniqueIndex(table.clone()))));
             self.storages.insert(TableId(table.indexes[0].storage), Contents::Rows(table.clone()));
         }
         self.context.state.borrow_mut().catalog = catalog;
@@ -140,79 +163,90 @@ impl<'a> Decoder<'a> {
         self.past.loads(self.context.database)
     }
 
-    /// The transactions of the next epoch that has any changes, in order.
-    pub fn decode(&mut self, epoch: Epoch, mut changes: Vec<RowChange>) -> Result<Vec<Commit>> {
+    /// The transactions of the next epoch that has any changes, in order, and what they did.
+    pub fn decode<'b>(&mut self, epoch: Epoch, gathered: Gathered<'b>) -> Result<(Vec<Commit>, Events<'b>)> {
+        let Gathered { overflow, schema, trails, mut facts, order, had_rows, .. } = gathered;
         let before = self.context.catalog();
-        for change in governor::paced(&changes).filter(|it| matches!(it.key.table(), Some(CATALOG | LEASES)))
-        {
-            self.past.apply(&image::read(change)?);
-        }
-        if changes.iter().any(|change| change.key.table() == Some(CATALOG)) {
+        governor::paced(&schema).for_each(|change| self.past.apply(change));
+        if schema.iter().any(|change| change.key.table() == Some(CATALOG)) {
             self.load_catalog()?;
         }
-        let mut trails = BTreeMap::<AttemptId, Vec<u8>>::new();
-        for piece in changes.extract_if(.., |change| change.key.table() == Some(TableId::TRAILS)) {
-            trails
-                .entry(piece.attempt)
-                .or_default()
-                .extend_from_slice(&image::read(&piece)?.after.unwrap_or_default());
+        let ranked = |(rank, attempt)| (attempt, Deeds { rank, ..Deeds::default() });
+        let mut deeds: BTreeMap<_, _> = order.finish().into_iter().enumerate().map(ranked).collect();
+        for (attempt, pieces) in trails {
+            let trail = Retracing::new(attempt, pieces, &self.context.catalog(), &overflow, &mut facts)?;
+            deeds.get_mut(&attempt).expect("each is in the order").trail = Some(trail);
         }
-        let mut deeds = BTreeMap::<AttemptId, Deeds>::new();
-        for (attempt, trail) in trails {
-            deeds.entry(attempt).or_default().trail =
-                Some(Retracing::new(&trail, [&before, &self.context.catalog()])?);
+        for change in schema.iter().filter(|change| change.key.bucket() == 0) {
+            let own = deeds.get_mut(&change.attempt).expect("each is in the order");
+            own.replaced.extend(self.replaced_by(change, &before, &had_rows));
+            own.staged.extend(self.loads_ended_by(change)?);
         }
-        for change in changes.iter().filter(|change| change.key.bucket() == 0) {
-            if let Some(table) = self.replaced_by(change, &before, &changes) {
-                deeds.entry(change.attempt).or_default().replaced.push(table);
-            }
-            for staged in self.loads_ended_by(change)? {
-                deeds.entry(change.attempt).or_default().staged.push(staged);
-            }
+        let mut events = Arranging::new(&overflow, deeds.len());
+        for own in deeds.values() {
+            self.add_whole_tables(epoch, own, &mut events)?;
         }
-        let is_followed = |it: &RowChange| {
-            deeds
-                .get(&it.attempt)
-                .and_then(|it| it.trail.as_ref())
-                .is_some_and(|trail| trail.has_row_at(&it.key))
-        };
-        changes.retain(|change| self.contents(&change.key).is_some() || is_followed(change));
-        let mut decoded = Vec::new();
-        for (attempt, own) in order::by_transaction(changes, deeds.keys().copied()) {
-            decoded.push(self.commit(epoch, deeds.remove(&attempt).unwrap_or_default(), own, &before)?);
-        }
-        number(epoch, &mut decoded);
-        Ok(decoded)
+        self.add_rows(facts, &deeds, &before, &mut events)?;
+        let mut commits: Vec<_> = deeds.into_values().filter_map(|own| commit(own, &events)).collect();
+        commits.sort_by_key(|commit| commit.rank);
+        number(epoch, &mut commits);
+        Ok((commits, events.finish()?))
     }
 
-    /// What its trail tells comes between the loads of the other tables and their changes.
-    fn commit(
-        &self,
-        epoch: Epoch,
-        deeds: Deeds,
-        mut changes: Vec<RowChange>,
-        before: &Catalog,
-    ) -> Result<Commit> {
-        let Deeds { trail, mut replaced, staged } = deeds;
-        let is_followed = |table: &Table| trail.as_ref().is_some_and(|trail| trail.follows(table));
-        replaced.retain(|table| !is_followed(table));
-        let mut events = Vec::from_iter((!replaced.is_empty()).then_some(Event::Truncate(replaced)));
-        for &(storage, began) in &staged {
+    /// Adds a transaction's truncations and loads.
+    fn add_whole_tables(&self, epoch: Epoch, deeds: &Deeds, events: &mut Arranging) -> Result<()> {
+        let replaced = deeds.replaced.iter().filter(|table| !deeds.is_told_by_trail(table));
+        for table in replaced {
+            let place = (Phase::Replaced, table.oid.into());
+            events.add_whole(deeds.rank, place, Event::Truncate(vec![table.clone()]));
+        }
+        for &(storage, began) in &deeds.staged {
             if let Some(Contents::Rows(table)) = self.storages.get(&TableId(storage))
-                && !is_followed(table)
+                && !deeds.is_told_by_trail(table)
             {
                 let rows = epoch.0.saturating_sub(began.0) * MOST_ROWS_PER_EPOCH;
-                events.push(Event::Load { table: table.clone(), began, rows });
+                let load = Event::Load { table: table.clone(), began, rows };
+                events.add_whole(deeds.rank, (Phase::Loaded, table.oid.into()), load);
             }
         }
-        let time = trail.as_ref().map(|trail| trail.time);
-        let former = trail.as_ref().map(|trail| trail.former.clone()).unwrap_or_default();
-        if let Some(trail) = trail {
-            let followed = changes.extract_if(.., |change| trail.has_row_at(&change.key)).collect();
-            events.append(&mut trail.events(followed, &staged, before)?);
+        deeds.trail.as_ref().map_or(Ok(()), |trail| trail.add_remarks(deeds, events))
+    }
+
+    /// Adds what each transaction did to each key. `before` is the catalog that the epoch found.
+    fn add_rows(
+        &self,
+        facts: Facts,
+        deeds: &BTreeMap<AttemptId, Deeds>,
+        before: &Catalog,
+        events: &mut Arranging,
+    ) -> Result<()> {
+        let (mut facts, mut net) = (facts.finish()?, NetEffect::new(events.overflow()));
+        while let Some((attempt, key, _)) = facts.peek().cloned() {
+            let own = &deeds[&attempt];
+            let mut of_key =
+                std::iter::from_fn(|| facts.next_if(|it| it.0 == attempt && it.1 == key).transpose());
+            if let Some(trail) = own.trail.as_ref().filter(|trail| trail.has_row_at(&key)) {
+                trail.add_steps(own, &key, of_key, before, events)?;
+                continue;
+            }
+            while let Some((_, fact)) = of_key.next().transpose()? {
+                let Fact::Logged { before, after } = fact else { continue };
+                match self.contents(&key) {
+                    Some(Contents::Rows(table)) if !own.is_told_by_trail(table) => {
+                        net.add_row(own.rank, &key, before, after)
+                    }
+                    Some(Contents::UniqueIndex(table)) if !own.is_told_by_trail(table) => {
+                        net.add_entry(own.rank, before, after)?
+                    }
+                    _ => {}
+                }
+            }
         }
-        events.extend(self.net_effect(changes)?.into_iter().map(Event::Row));
-        Ok(Commit { time, events, former, ..Commit::default() })
+        let table_at = |key: &Key| match self.contents(key) {
+            Some(Contents::Rows(table)) => Some(table),
+            _ => None,
+        };
+        net.finish(table_at, events)
     }
 
     fn contents(&self, key: &Key) -> Option<&Contents> {
@@ -221,18 +255,19 @@ impl<'a> Decoder<'a> {
 
     /// Without a trail, nothing tells the rows that were copied to new storage from any others. So the table counts as
     /// truncated and filled again. Only a load finds it empty, unless its own transaction has just deleted the rows.
-    fn replaced_by(&self, change: &RowChange, before: &Catalog, all: &[RowChange]) -> Option<Rc<Table>> {
+    fn replaced_by(
+        &self,
+        change: &RowChange,
+        before: &Catalog,
+        had_rows: &HashSet<TableId>,
+    ) -> Option<Rc<Table>> {
         let (oid, after) = (Past::object_defined_by(&change.key)?, self.context.catalog());
         let (Object::Table(old), Object::Table(new)) = (before.get(oid)?, after.get(oid)?) else {
             return None;
         };
         let storage = old.indexes[0].storage;
-        let had_rows = || {
-            let is_deleted =
-                |other: &RowChange| other.key.table() == Some(TableId(storage)) && other.before.is_some();
-            new.loaded_over != Some(storage) || governor::paced(all).any(is_deleted)
-        };
-        (storage != new.indexes[0].storage && !after.is_temporary(new.schema) && had_rows())
+        let had_rows = new.loaded_over != Some(storage) || had_rows.contains(&TableId(storage));
+        (storage != new.indexes[0].storage && !after.is_temporary(new.schema) && had_rows)
             .then(|| new.clone())
     }
 
@@ -241,44 +276,18 @@ impl<'a> Decoder<'a> {
         let (Some(LEASES), Some(lease), None) = (change.key.table(), &change.before, &change.after) else {
             return Ok(Vec::new());
         };
-        let Some(OpenLoad { began, storages }) = OpenLoad::from_lease(&lease.read()?, self.context.database)?
-        else {
+        let Some(OpenLoad { began, storages }) = OpenLoad::from_lease(lease, self.context.database)? else {
             return Ok(Vec::new());
         };
         Ok(storages.into_iter().map(|storage| (storage, began)).collect())
     }
+}
 
-    /// Without a trail the order of statements is not known. So deletes come first, then updates, then inserts, and an
-    /// update whose unique value another row takes over is a delete and an insert. Parents are mostly created before
-    /// their children, so going by oids also suits most foreign keys.
-    fn net_effect(&self, changes: Vec<RowChange>) -> Result<Vec<Change>> {
-        let mut displaced = HashSet::default();
-        for change in &changes {
-            if let (Some(Contents::UniqueIndex), Some(old), Some(new)) =
-                (self.contents(&change.key), &change.before, &change.after)
-                && old != new
-            {
-                displaced.insert(Layout::decode_entry(&old.read()?)?);
-            }
-        }
-        let mut net = Vec::with_capacity(changes.len());
-        for RowChange { key, mut before, after, .. } in governor::paced(changes) {
-            let Some(Contents::Rows(table)) = self.contents(&key) else { continue };
-            let change = |before, after| Change { table: table.clone(), before, after, is_moved: false };
-            if displaced.contains(&key) {
-                net.push(change(before.take(), None));
-            }
-            if before.is_some() || after.is_some() {
-                net.push(change(before, after));
-            }
-        }
-        net.sort_by_key(|change| match (&change.before, &change.after) {
-            (_, None) => (0, !change.table.oid),
-            (Some(_), Some(_)) => (1, change.table.oid),
-            (None, Some(_)) => (2, change.table.oid),
-        });
-        Ok(net)
-    }
+/// `None` for a transaction without events. It has no numbers yet.
+fn commit(Deeds { rank, trail, .. }: Deeds, events: &Arranging) -> Option<Commit> {
+    let (time, former) = trail.map(|trail| (Some(trail.time), trail.former)).unwrap_or_default();
+    let width = events.width_of(rank);
+    (width > 0).then(|| Commit { time, former, rank, width, ..Commit::default() })
 }
 
 /// Gives each change an LSN of its own. Those of a transaction that has more changes than its epoch has room for
@@ -290,7 +299,7 @@ fn number(epoch: Epoch, commits: &mut [Commit]) {
     let mut spare = spare.unwrap_or_else(|| panic!("{epoch} has {} transactions", commits.len()));
     let mut end = epoch.0 << LSN_BITS_WITHIN_EPOCH;
     for (place, commit) in commits.iter_mut().enumerate() {
-        let width: u64 = commit.events.iter().map(Event::width).sum();
+        let width = commit.width;
         let taken = if width <= spare { width } else { 0 };
         (spare, end) = (spare - taken, end + LSNS_PER_COMMIT + taken);
         let id = ((epoch.0 << ID_BITS_WITHIN_EPOCH) + place as u64) as u32;
@@ -305,9 +314,8 @@ mod tests {
 
     #[test]
     fn a_load_of_any_size_has_an_lsn_for_each_row_and_commits_within_its_epoch() {
-        let load = |rows| Event::Load { table: Rc::default(), began: Epoch(0), rows };
         let sizes = [5, 1 << 30, 7];
-        let mut commits = sizes.map(|rows| Commit { events: vec![load(rows)], ..Commit::default() });
+        let mut commits = sizes.map(|width| Commit { width, ..Commit::default() });
         number(Epoch(9_000), &mut commits);
         assert!(commits.iter().zip(sizes).all(|(it, rows)| it.lsn.0 - it.first_lsn.0 == rows + 1));
         assert!(commits.iter().all(|it| it.end().0 >> LSN_BITS_WITHIN_EPOCH == 9_000));

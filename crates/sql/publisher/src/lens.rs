@@ -28,6 +28,11 @@ impl<'a> Lens<'a> {
         Lens { context, catalog: context.catalog(), former: &commit.former, places, shown: Vec::new() }
     }
 
+    /// The definition that an event's `table` is part of, unless that is the one that the commit leaves.
+    pub fn former(&self, table: &Rc<Table>) -> Option<&'a Definition> {
+        self.places.get(&Rc::as_ptr(table)).map(|&place| &self.former[place])
+    }
+
     pub fn show(&mut self, event: &Event) {
         let place = |table| self.places.get(&Rc::as_ptr(table)).copied();
         let places: Vec<_> = event.tables().iter().filter_map(place).collect();

@@ -14,11 +14,12 @@
 
 mod command;
 mod decoder;
-mod image;
 mod lens;
 mod link;
 mod output;
+mod overflow;
 mod sender;
+mod sorter;
 
 pub use command::{Command, SnapshotAction, Start};
 pub use link::{Duplex, Incoming};

@@ -7,6 +7,7 @@ use std::rc::Rc;
 
 use catalog::{Catalog, IndexKind, PublishedAction, Table};
 use executor::context::Context;
+use executor::replication::Definition;
 use types::{Error, Lsn, Result, Value, code};
 
 use crate::command::Options;
@@ -30,7 +31,8 @@ pub trait Output {
         Ok(())
     }
 
-    fn wants(&self, _table: &Table, _action: PublishedAction) -> bool {
+    /// `former` is the table's definition at the change, if its transaction went on to alter that.
+    fn wants(&self, _table: &Table, _former: Option<&Definition>, _action: PublishedAction) -> bool {
         true
     }
 

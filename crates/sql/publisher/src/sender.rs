@@ -13,11 +13,11 @@ use transaction::{Database, LogQuery, RowChange, Tables};
 use types::{Lsn, Result, Value, calendar};
 
 use crate::command::Start;
-use crate::decoder::{Change, Commit, Decoder, Event};
-use crate::image::{Hold, Image};
+use crate::decoder::{Change, Commit, Decoder, Event, Events, Gathered};
 use crate::lens::Lens;
 use crate::link::{Duplex, Link, Stop};
 use crate::output::{self, Output, Row, has_full_identity};
+use crate::overflow::{Image, Overflow};
 
 /// The pause of a stream that has caught up. Each look costs a snapshot, and a question to some storage nodes.
 const POLL: Duration = Duration::from_millis(20);
@@ -107,19 +107,19 @@ impl<'a> Sender<'a> {
             let present = self.persist(async || Ok(database.begin_errand().snapshot().await?)).await?;
             self.present = (present, self.link.clock());
             while reader.position() < present {
-                let mut hold = Hold::new(&*context.services.host);
-                let next = async || Ok(reader.next_keeping(present, |row| hold.take(row)).await?);
+                let begin = || Gathered::new(&*context.services.host);
+                let next = async || Ok(reader.next_into(present, begin).await?);
                 let batch = self.persist(next).await?;
                 for (epoch, changes) in batch.epochs {
                     self.note_loads(&decoder, epoch)?;
                     let catalog = context.catalog();
-                    let commits = decoder.decode(epoch, changes)?;
+                    let (commits, mut events) = decoder.decode(epoch, changes)?;
                     if !Rc::ptr_eq(&catalog, &context.catalog()) {
                         self.adopt_catalog().await?;
                         self.link.send_notices();
                     }
                     for commit in commits.iter().filter(|commit| commit.lsn >= start) {
-                        self.send(commit).await?;
+                        self.send(commit, &mut events).await?;
                     }
                 }
                 self.note_loads(&decoder, batch.through)?;
@@ -152,16 +152,16 @@ impl<'a> Sender<'a> {
         }
     }
 
-    async fn send(&mut self, commit: &Commit) -> Result<(), Stop> {
+    async fn send(&mut self, commit: &Commit, events: &mut Events<'_>) -> Result<(), Stop> {
         let mut lens = Lens::new(self.context, commit);
         let reckoned = || self.present.1 - self.present.0.since(commit.epoch).as_micros() as i64;
         let time = commit.time.map_or_else(reckoned, |time| time + calendar::UNIX_EPOCH);
         let (mut next, mut has_begun) = (commit.first_lsn.0 + 1, false);
-        for event in governor::paced(&commit.events) {
+        while let Some(event) = &events.next_of(commit)? {
             let lsns = next..next + event.width();
             next = lsns.end;
             lens.show(event);
-            let wants = |table: &Table, action| self.output.wants(table, action);
+            let wants = |table: &Rc<Table>, action| self.output.wants(table, lens.former(table), action);
             let mut truncated = Vec::new();
             let is_wanted = match event {
                 Event::Truncate(tables) => {
@@ -180,8 +180,10 @@ impl<'a> Sender<'a> {
             }
             match event {
                 Event::Truncate(_) => self.output.truncate(&truncated, Lsn(lsns.start), &mut self.link)?,
-                Event::Load { table, began, .. } => self.send_load(table, *began, lsns, commit).await?,
-                Event::Row(change) => self.send_row(change, Lsn(lsns.start))?,
+                Event::Load { table, began, .. } => {
+                    self.send_load(table, *began, lsns, commit, events.overflow()).await?
+                }
+                Event::Row(change) => self.send_row(change, Lsn(lsns.start), events.overflow())?,
             }
             self.link.make_room().await?;
         }
@@ -200,6 +202,7 @@ impl<'a> Sender<'a> {
         began: Epoch,
         mut lsns: Range<u64>,
         commit: &Commit,
+        overflow: &Overflow<'_>,
     ) -> Result<(), Stop> {
         // The slot may have passed `began` before the load's lease was committed, and so before any of its rows were.
         let slot = self.slot.slot.clone();
@@ -216,19 +219,24 @@ impl<'a> Sender<'a> {
             for RowChange { before, after, .. } in changes.filter(|change| change.before != change.after) {
                 let (before, after) = (before.map(Image::Held), after.map(Image::Held));
                 let lsn = Lsn(lsns.next().unwrap_or(lsns.end - 1));
-                self.send_row(&Change { table: table.clone(), before, after, is_moved: false }, lsn)?;
+                self.send_row(
+                    &Change { table: table.clone(), before, after, is_moved: false },
+                    lsn,
+                    overflow,
+                )?;
                 self.link.make_room().await?;
             }
         }
         Ok(())
     }
 
-    fn send_row(&mut self, change: &Change, lsn: Lsn) -> Result<()> {
+    fn send_row(&mut self, change: &Change, lsn: Lsn, overflow: &Overflow) -> Result<()> {
         let Change { table, before, after, is_moved } = change;
         governor::work(table.columns.len());
         let shows_old = after.is_none() || *is_moved || has_full_identity(table);
-        let old = before.as_ref().filter(|_| shows_old).map(|row| values(table, &row.read()?)).transpose()?;
-        let new = after.as_ref().map(|row| values(table, &row.read()?)).transpose()?;
+        let read = |row: &Image| values(table, &overflow.read(row)?);
+        let old = before.as_ref().filter(|_| shows_old).map(read).transpose()?;
+        let new = after.as_ref().map(read).transpose()?;
         let row = Row { table, lsn, old: old.as_deref(), new: new.as_deref(), action: action(before, after) };
         self.output.row(row, &mut self.link)
     }

@@ -97,20 +97,15 @@ fn a_bulk_load_comes_whole_with_its_commit_though_the_consumer_has_confirmed_pas
     assert_eq!((changes[0].as_str(), changes[301..].join(", ")), ("BEGIN", "t: DELETE: id:7, COMMIT".into()));
 
     // This load finds the table empty only because of its own transaction.
-    run_all(&mut world, &mut loader, &["BEGIN", "DELETE FROM t", LOAD, "COMMIT"]);
-    let changes = consume(&mut world).unwrap();
-    assert_eq!((changes[1].as_str(), changes.len()), ("t: TRUNCATE: (no-flags)", 303));
-
-    run_all(
-        &mut world,
-        &mut loader,
-        &["CREATE PUBLICATION p FOR TABLE t", "BEGIN", "DELETE FROM t", LOAD, "COMMIT"],
-    );
-    let changes = consume(&mut world).unwrap();
-    let kinds =
-        ["TRUNCATE", "DELETE", "INSERT"].map(|kind| changes.iter().filter(|it| it.contains(kind)).count());
-    assert_eq!((kinds, changes.len()), ([0, 300, 300], 602));
-    assert!(changes[300].contains("DELETE") && changes[301].contains("INSERT"));
+    for publication in ["SELECT", "CREATE PUBLICATION p FOR TABLE t"] {
+        run_all(&mut world, &mut loader, &[publication, "BEGIN", "DELETE FROM t", LOAD, "COMMIT"]);
+        let changes = consume(&mut world).unwrap();
+        let deleted = if publication == "SELECT" { 299 } else { 300 };
+        let kinds = ["TRUNCATE", "DELETE", "INSERT"]
+            .map(|kind| changes.iter().filter(|it| it.contains(kind)).count());
+        assert_eq!((kinds, changes.len()), ([0, deleted, 300], deleted + 302));
+        assert!(changes[deleted].contains("DELETE") && changes[deleted + 1].contains("INSERT"));
+    }
 }
 
 /// What a consumer is sent for each script, without BEGIN and COMMIT.
@@ -291,8 +286,20 @@ fn a_slot_may_stop_at_any_epoch_around_the_start_of_a_load() {
     assert_eq!(consume(&mut world).map(|changes| changes.len()), Ok(302));
 }
 
+const CREATE_PGOUTPUT_SLOT: &str = "SELECT pg_create_logical_replication_slot('s', 'pgoutput')";
+
+/// Takes all that the slot has for the publication `p`. Returns how many truncations, inserts, updates and deletes came.
+fn count_published(world: &mut World) -> [usize; 4] {
+    let mut consumer = world.connect_for_replication();
+    let end = world.ask(&mut consumer, "SELECT pg_current_wal_lsn()");
+    let mut transcript = Transcript::consuming_until(end.parse().unwrap());
+    let start = "START_REPLICATION SLOT s LOGICAL 0/0 (proto_version '1', publication_names 'p')";
+    world.cluster.block_on(consumer.session.replicate(start, &mut transcript)).unwrap();
+    ['T', 'I', 'U', 'D'].map(|tag| transcript.lines.iter().filter(|line| line.starts_with(tag)).count())
+}
+
 #[test]
-fn a_large_change_is_a_truncation_and_new_rows_unless_its_table_is_in_a_publication() {
+fn a_large_change_comes_row_by_row_whether_or_not_its_table_is_in_a_publication() {
     let (mut world, mut writer, _) = loading_world();
     run_all(&mut world, &mut writer, &[LOAD, CREATE_SLOT]);
     let mut kinds = |world: &mut World, statements| {
@@ -300,10 +307,77 @@ fn a_large_change_is_a_truncation_and_new_rows_unless_its_table_is_in_a_publicat
         let changes = consume(world).unwrap();
         ["TRUNCATE", "INSERT", "UPDATE"].map(|kind| changes.iter().filter(|it| it.contains(kind)).count())
     };
-    assert_eq!(kinds(&mut world, &["UPDATE t SET n = id"]), [1, 300, 0]);
-    assert_eq!(kinds(&mut world, &["INSERT INTO t SELECT generate_series(301, 600)"]), [1, 600, 0]);
+    assert_eq!(kinds(&mut world, &["UPDATE t SET n = id"]), [0, 0, 300]);
+    assert_eq!(kinds(&mut world, &["INSERT INTO t SELECT generate_series(301, 600)"]), [0, 300, 0]);
     assert_eq!(kinds(&mut world, &["CREATE PUBLICATION p FOR TABLE t", "UPDATE t SET n = -id"]), [0, 0, 600]);
     assert_eq!(kinds(&mut world, &["INSERT INTO t SELECT generate_series(601, 900)"]), [0, 300, 0]);
+}
+
+#[test]
+fn a_large_write_fails_if_its_table_is_watched_by_the_time_of_its_commit() {
+    let watchers = [
+        (["SELECT", "SELECT"], "COMMIT"),
+        (["SELECT", "CREATE PUBLICATION p FOR TABLE t"], "COMMIT"),
+        ([CREATE_PGOUTPUT_SLOT, "CREATE PUBLICATION p"], "COMMIT"),
+        ([CREATE_PGOUTPUT_SLOT, "CREATE PUBLICATION p FOR ALL TABLES"], "ERROR 40001"),
+    ];
+    for ([earlier, meanwhile], outcome) in watchers {
+        let (mut world, mut writer, mut admin) = loading_world();
+        run_all(&mut world, &mut writer, &[LOAD, earlier, "BEGIN", "UPDATE t SET n = id"]);
+        run_all(&mut world, &mut admin, &[meanwhile]);
+        assert_eq!(world.ask(&mut writer, "COMMIT"), outcome, "{earlier}; {meanwhile}");
+    }
+}
+
+#[test]
+fn a_large_write_while_a_publication_is_missing_comes_as_its_net_effect() {
+    let (mut world, mut writer, _) = loading_world();
+    let story = [LOAD, CREATE_PGOUTPUT_SLOT, "UPDATE t SET n = id", "CREATE PUBLICATION p FOR TABLE t"];
+    run_all(&mut world, &mut writer, &story);
+    assert_eq!(count_published(&mut world), [1, 300, 0, 0]);
+}
+
+#[test]
+fn a_change_is_sent_by_its_publication_as_that_was_then() {
+    let (mut world, mut writer, _) = loading_world();
+    run_all(&mut world, &mut writer, &[LOAD, "CREATE PUBLICATION p FOR TABLE t", CREATE_PGOUTPUT_SLOT]);
+    let [out, back] = ["ALTER PUBLICATION p DROP TABLE t", "ALTER PUBLICATION p ADD TABLE t"];
+    let [one, all] = ["UPDATE t SET n = n + 1 WHERE id = 1", "UPDATE t SET n = id"];
+    let stories: [(&[&str], usize); 6] = [
+        (&[one, out, one, "ALTER TABLE t ADD m int", one, back, one], 2),
+        (&[out, all, back], 0),
+        (&[one, out, all, back, one], 2),
+        (&[one, "DROP PUBLICATION p", one, "CREATE PUBLICATION p", one, back], 2),
+        (&[one, "SAVEPOINT s", out, "ROLLBACK TO s", one], 2),
+        (
+            &[
+                one,
+                "ALTER PUBLICATION p RENAME TO q",
+                "CREATE PUBLICATION p FOR TABLE t",
+                "DROP PUBLICATION q",
+                one,
+            ],
+            2,
+        ),
+    ];
+    for (story, updates) in stories {
+        run_all(&mut world, &mut writer, &[&["BEGIN"], story, &["COMMIT"]].concat());
+        assert_eq!(count_published(&mut world), [0, 0, updates, 0], "{story:?}");
+    }
+    run_all(&mut world, &mut writer, &["BEGIN", out, all, back, one]);
+    assert_eq!(world.ask(&mut writer, "COMMIT"), "ERROR 54000");
+}
+
+#[test]
+fn a_table_that_lives_for_one_transaction_is_sent_to_the_slots_of_its_own_database() {
+    let (mut world, mut writer, _) = loading_world();
+    run_all(&mut world, &mut writer, &["CREATE DATABASE other", "DROP TABLE t", CREATE_SLOT]);
+    let mut stranger = world.connect_to("other", "ledgerline").unwrap();
+    let story = ["BEGIN", TABLE, LOAD, "UPDATE t SET id = 0 WHERE id = 1", "DROP TABLE t", "COMMIT"];
+    run_all(&mut world, &mut stranger, &story);
+    assert_eq!(consume(&mut world), Ok(Vec::new()));
+    run_all(&mut world, &mut writer, &story);
+    assert_eq!(consume(&mut world).map(|changes| changes.len()), Ok(303));
 }
 
 #[test]
@@ -465,4 +539,21 @@ fn rows_beyond_a_streams_budget_wait_in_a_file_and_come_out_the_same() {
     let held = stream(1 << 20);
     assert_eq!(held.len(), 2 + 19 + 30 + 20);
     assert_eq!(stream(1_000), held);
+}
+
+#[test]
+fn changes_beyond_a_streams_budget_are_sorted_in_a_file_and_come_out_the_same() {
+    let stream = |buffer_bytes| {
+        let mut world = World::new();
+        let mut writer =
+            world.set_up("CREATE TABLE t (id int PRIMARY KEY, n int UNIQUE); CREATE TABLE u (n int)");
+        let changes = "INSERT INTO t SELECT i, i FROM generate_series(1, 200) i; UPDATE t SET n = n + 1; TRUNCATE u;
+                       UPDATE t SET id = -id WHERE id > 150; INSERT INTO u VALUES (1); DELETE FROM t WHERE id % 2 = 0";
+        run_all(&mut world, &mut writer, &[CREATE_SLOT, changes]);
+        world.bulk_sizes.buffer_bytes = buffer_bytes;
+        consume(&mut world).unwrap()
+    };
+    let held = stream(1 << 20);
+    assert_eq!(held.len(), 2 + 200 + 200 + 1 + 50 + 1 + 100);
+    assert_eq!(stream(5_000), held);
 }

@@ -4,8 +4,8 @@
 //! before its position. So an epoch is whole once every cursor has passed it.
 //!
 //! Only the cursors that are furthest behind fetch, so the reader holds about a page for each node, besides the
-//! epoch that it is putting together. Nothing bounds the rows that one epoch deletes, so its caller may say
-//! [what to keep](LogReader::next_keeping) of each. A reader that is not called costs nobody anything.
+//! epoch that it is putting together. An epoch may be larger than memory, so its caller may say
+//! [how to gather](Gather) it. A reader that is not called costs nobody anything.
 
 use crate::{Database, Error, Result};
 use bytes::Bytes;
@@ -44,10 +44,10 @@ pub struct RowChange<Row = Bytes> {
 
 /// Everything from the end of the last batch to the end of epoch `through`.
 #[derive(Debug)]
-pub struct LogBatch<Row = Bytes> {
+pub struct LogBatch<G = Vec<RowChange>> {
     pub through: Epoch,
-    /// Only those with changes, which are in the order of their keys, and for one key in the order of commits.
-    pub epochs: Vec<(Epoch, Vec<RowChange<Row>>)>,
+    /// Only those with changes.
+    pub epochs: Vec<(Epoch, G)>,
 }
 
 /// One version of a row, as it arrives.
@@ -59,6 +59,35 @@ pub struct Arrival<'a> {
     pub is_old: bool,
 }
 
+/// Takes the changes of one epoch. Those of a key come together, in the order of commits, but the keys in any order.
+pub trait Gather {
+    type Row: Clone;
+
+    fn keep(&mut self, arrival: Arrival) -> Self::Row;
+
+    fn add(&mut self, change: RowChange<Self::Row>);
+
+    /// The epoch is whole.
+    fn finish(&mut self) {}
+}
+
+/// All in memory, in the order of their keys, and for one key in the order of commits.
+impl Gather for Vec<RowChange> {
+    type Row = Bytes;
+
+    fn keep(&mut self, arrival: Arrival) -> Bytes {
+        arrival.row
+    }
+
+    fn add(&mut self, change: RowChange) {
+        self.push(change);
+    }
+
+    fn finish(&mut self) {
+        self.sort_by(|left, right| left.key.cmp(&right.key));
+    }
+}
+
 struct Cursor {
     keys: KeySet,
     next: LogPosition,
@@ -67,13 +96,13 @@ struct Cursor {
 }
 
 /// Reads the row log in order. It may be dropped, or a call to it cancelled, at any time.
-pub struct LogReader<Row = Bytes> {
+pub struct LogReader<G = Vec<RowChange>> {
     database: Database,
     tables: Tables,
     yielded: Epoch,
     cursors: Vec<Cursor>,
-    /// What has come of the epochs after `yielded`. A key's changes come together, but the keys in any order.
-    fetched: BTreeMap<Epoch, Vec<RowChange<Row>>>,
+    /// What has come of the epochs after `yielded`.
+    fetched: BTreeMap<Epoch, G>,
     /// How often in a row each node has failed to answer.
     failures: BTreeMap<NodeId, u32>,
     /// A node has said that this epoch is further back than its log may reach.
@@ -84,7 +113,7 @@ pub struct LogReader<Row = Bytes> {
 
 impl Database {
     /// Reads the epochs after `after`, which some slot must be keeping.
-    pub fn read_log<Row>(&self, query: LogQuery, after: Epoch) -> LogReader<Row> {
+    pub fn read_log<G>(&self, query: LogQuery, after: Epoch) -> LogReader<G> {
         let (keys, next) = (KeySet::from_iter([query.keys]), LogPosition::start_of(after.next()));
         LogReader {
             database: self.clone(),
@@ -103,27 +132,23 @@ impl LogReader {
     /// The next whole epochs, up to `through` at most, which must be committed. After [`Error::Unavailable`] it may be
     /// called again. [`Error::HistoryLost`] is final.
     pub async fn next(&mut self, through: Epoch) -> Result<LogBatch> {
-        self.next_keeping(through, |arrival| arrival.row).await
+        self.next_into(through, Vec::new).await
     }
 }
 
-impl<Row: Clone> LogReader<Row> {
+impl<G: Gather> LogReader<G> {
     /// The epoch at which the last batch ended.
     pub fn position(&self) -> Epoch {
         self.yielded
     }
 
-    /// Like [`LogReader::next`], but each row is only held as what `keep` makes of it.
-    pub async fn next_keeping(
-        &mut self,
-        through: Epoch,
-        mut keep: impl FnMut(Arrival) -> Row,
-    ) -> Result<LogBatch<Row>> {
+    /// Like [`LogReader::next`], but each epoch is gathered by what `begin` returns.
+    pub async fn next_into(&mut self, through: Epoch, begin: impl Fn() -> G) -> Result<LogBatch<G>> {
         // Then the topology names every node that may have logged these epochs.
         self.database.reach(through).await?;
         let mut give_up_at = None;
         while self.yielded < through && self.whole_through() == self.yielded {
-            if self.fetch(through, &mut keep).await? {
+            if self.fetch(through, &begin).await? {
                 give_up_at = None;
                 continue;
             }
@@ -135,7 +160,7 @@ impl<Row: Clone> LogReader<Row> {
         }
         self.yielded = self.whole_through().min(through).max(self.yielded);
         let mut epochs: Vec<_> = self.fetched.extract_if(..=self.yielded, |_, _| true).collect();
-        epochs.iter_mut().for_each(|(_, changes)| changes.sort_by(|left, right| left.key.cmp(&right.key)));
+        epochs.iter_mut().for_each(|(_, changes)| changes.finish());
         Ok(LogBatch { through: self.yielded, epochs })
     }
 
@@ -144,7 +169,7 @@ impl<Row: Clone> LogReader<Row> {
     }
 
     /// Asks for a page for each cursor that holds up the next epoch. Returns whether every node answered.
-    async fn fetch(&mut self, through: Epoch, keep: &mut impl FnMut(Arrival) -> Row) -> Result<bool> {
+    async fn fetch(&mut self, through: Epoch, begin: &impl Fn() -> G) -> Result<bool> {
         let topology = self.database.topology();
         // A node that is given a range fetches its log, and the others may then leave.
         if std::mem::replace(&mut self.topology_version, topology.version) != topology.version {
@@ -171,7 +196,7 @@ impl<Row: Clone> LogReader<Row> {
             if let Some(Finding::RowLog(page)) = answer {
                 // Keys whose log the node is fetching stay in their cursor, as if it had been silent.
                 has_answered = page.awaited.is_empty();
-                self.take_page(index, node, &keys.without(&page.awaited), page, keep);
+                self.take_page(index, node, &keys.without(&page.awaited), page, begin);
             }
             if has_answered {
                 self.failures.remove(&node);
@@ -224,7 +249,7 @@ impl<Row: Clone> LogReader<Row> {
         node: NodeId,
         asked: &KeySet,
         page: LogPage,
-        keep: &mut impl FnMut(Arrival) -> Row,
+        begin: &impl Fn() -> G,
     ) {
         let cursor = &mut self.cursors[index];
         if page.is_overrun {
@@ -236,7 +261,7 @@ impl<Row: Clone> LogReader<Row> {
         self.cursors.extend([refused, Cursor { keys: page.keys, next: page.rest, lacking: BTreeSet::new() }]);
         for (epoch, changes) in page.changes {
             assert!(epoch > self.yielded, "{node} sent changes of {epoch}, after {} was whole", self.yielded);
-            resolve(&changes, keep, self.fetched.entry(epoch).or_default());
+            resolve(&changes, self.fetched.entry(epoch).or_insert_with(begin));
         }
     }
 
@@ -254,14 +279,10 @@ impl<Row: Clone> LogReader<Row> {
 }
 
 /// Works out every version of the rows in a part of one epoch, from the rows that it found.
-fn resolve<Row: Clone>(
-    part: &Changes,
-    keep: &mut impl FnMut(Arrival) -> Row,
-    resolved: &mut Vec<RowChange<Row>>,
-) {
+fn resolve<G: Gather>(part: &Changes, resolved: &mut G) {
     let changes: Vec<Change> = part.iter().collect();
     for of_key in changes.chunk_by(|left, right| left.key == right.key) {
-        let (mut row, mut kept): (Option<Bytes>, Option<Row>) = (None, None);
+        let (mut row, mut kept): (Option<Bytes>, Option<G::Row>) = (None, None);
         for of_attempt in of_key.chunk_by(|left, right| left.attempt == right.attempt) {
             let Change { key, attempt, operation } = of_attempt[0];
             row = match operation {
@@ -278,10 +299,10 @@ fn resolve<Row: Clone>(
                 Operation::Delete => None,
                 other => panic!("{other:?} of {:?} does not belong in the row log", Key::from(key)),
             };
-            let after = row.clone().map(|row| keep(Arrival { key, row, is_old: attempt == FOUND }));
+            let after = row.clone().map(|row| resolved.keep(Arrival { key, row, is_old: attempt == FOUND }));
             let before = std::mem::replace(&mut kept, after.clone());
             if attempt != FOUND {
-                resolved.push(RowChange { key: key.into(), attempt, before, after });
+                resolved.add(RowChange { key: key.into(), attempt, before, after });
             }
         }
     }

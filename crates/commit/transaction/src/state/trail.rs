@@ -9,10 +9,11 @@
 //! Invariant: a table is *followed* from the transaction's first change of it, or not at all. So the trail is recorded
 //! even while nobody reads it, since a slot may be made before the commit.
 
+use super::MOST_WRITTEN_BYTES;
 use super::buffer::Write;
 use crate::{LOGICAL_SLOT_PREFIX, Transaction};
 use bytes::Bytes;
-use protocol::codec::{self, Malformed, put_bytes, take_bytes};
+use protocol::codec::{self, Malformed};
 use protocol::{AttemptId, Key, TableId, Time, Topology};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -40,36 +41,81 @@ pub enum Found {
     Own(Bytes),
 }
 
-/// A trail, as a reader gets it.
+/// What a trail says ahead of its steps.
+#[derive(Serialize, Deserialize)]
 pub struct Trail {
     /// Microseconds since 1970, just before the commit.
     pub time: i64,
     /// The steps of any other table are not all there.
     pub followed: Vec<TableId>,
-    pub steps: Vec<Step>,
+    /// These are not followed, and were changed only before the transaction itself published them.
+    pub withheld: Vec<TableId>,
 }
 
-impl Trail {
-    /// `bytes` are the rows of one attempt's keys in [`TableId::TRAILS`], joined in order. It calls `pace` for each step.
-    pub fn decode(mut bytes: &[u8], pace: impl Fn()) -> Result<Trail, Malformed> {
-        let ((time, followed), mut steps) = (codec::decode(take_bytes(&mut bytes)?)?, Vec::new());
-        while let Some((length, rest)) = bytes.split_first_chunk() {
-            pace();
-            let step;
-            (step, bytes) = rest.split_at_checked(u32::from_le_bytes(*length) as usize).ok_or(Malformed)?;
-            steps.push(codec::decode(step)?);
-        }
-        Ok(Trail { time, followed, steps })
+/// Reads a trail piece by piece, and holds no more than a piece and a step.
+#[derive(Default)]
+pub struct TrailReader {
+    buffer: Vec<u8>,
+    /// How much of the buffer has been read.
+    offset: usize,
+    head: Option<Trail>,
+}
+
+impl TrailReader {
+    /// Adds the row of the attempt's next key in [`TableId::TRAILS`].
+    pub fn extend(&mut self, piece: &[u8]) {
+        self.buffer.drain(..std::mem::take(&mut self.offset));
+        self.buffer.extend_from_slice(piece);
     }
+
+    /// `None` if the pieces so far have no further whole step.
+    pub fn next_step(&mut self) -> Result<Option<Step>, Malformed> {
+        if self.head.is_none() {
+            self.head = self.next_frame().map(codec::decode).transpose()?;
+        }
+        self.next_frame().map(codec::decode).transpose()
+    }
+
+    /// To be called after the last step.
+    pub fn finish(self) -> Result<Trail, Malformed> {
+        self.head.filter(|_| self.offset == self.buffer.len()).ok_or(Malformed)
+    }
+
+    fn next_frame(&mut self) -> Option<&[u8]> {
+        let (length, rest) = self.buffer[self.offset..].split_first_chunk()?;
+        let frame = rest.get(..u32::from_le_bytes(*length) as usize)?;
+        self.offset += length.len() + frame.len();
+        Some(frame)
+    }
+}
+
+/// Appends `value` after its length.
+fn put_frame(out: &mut Vec<u8>, value: &impl Serialize) {
+    let start = out.len();
+    out.extend([0; 4]);
+    codec::encode_into(value, out);
+    let length = (out.len() - start - 4) as u32;
+    out[start..start + 4].copy_from_slice(&length.to_le_bytes());
 }
 
 /// Whether a table is followed.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Following {
-    No,
+    /// Nobody can ever be sent its changes.
+    Never,
+    /// It was not cheap, so only the net effect of its changes is known.
+    GivenUp,
+    /// Given up, then published by the transaction itself, and not changed since.
+    Withheld,
     /// Unless that takes much room, or there is no logical slot at the commit.
     IfCheap,
     Always,
+}
+
+impl Following {
+    fn is_followed(self) -> bool {
+        matches!(self, Following::IfCheap | Following::Always)
+    }
 }
 
 /// A trail in the making.
@@ -86,6 +132,7 @@ pub struct Recording {
     clock: Option<(i64, Time)>,
     /// Some table is followed whatever it costs.
     is_required: bool,
+    has_changed_publications: bool,
 }
 
 impl Recording {
@@ -97,36 +144,43 @@ impl Recording {
     /// Whether it goes into an entry that has `spare_bytes` besides those that are counted.
     pub fn is_wanted(&self, topology: &Topology, spare_bytes: usize) -> bool {
         let has_slot = || topology.slots.keys().any(|name| name.starts_with(LOGICAL_SLOT_PREFIX));
-        self.is_required || has_slot() && self.steps.len() <= spare_bytes
+        self.is_required || has_slot() && self.fits(spare_bytes)
+    }
+
+    fn fits(&self, spare_bytes: usize) -> bool {
+        self.is_required || self.steps.len() <= spare_bytes
     }
 
     fn following(&self, table: TableId) -> Option<Following> {
         self.tables.iter().find(|known| known.0 == table).map(|known| known.1)
     }
 
-    fn followed(&self) -> Vec<TableId> {
-        self.tables.iter().filter(|it| it.1 != Following::No).map(|it| it.0).collect()
+    fn tables_where(&self, is_chosen: impl Fn(Following) -> bool) -> Vec<TableId> {
+        self.tables.iter().filter(|it| is_chosen(it.1)).map(|it| it.0).collect()
+    }
+
+    fn set(&mut self, table: TableId, following: Following) {
+        self.tables.retain(|known| known.0 != table);
+        self.tables.push((table, following));
+        self.is_required |= following == Following::Always;
     }
 
     fn give_up(&mut self, table: TableId) {
-        self.tables.retain(|known| known.0 != table);
-        self.tables.push((table, Following::No));
+        if self.following(table).is_some_and(Following::is_followed) {
+            self.set(table, Following::GivenUp);
+        }
     }
 
     fn push(&mut self, table: TableId, step: &Step, mark: usize) {
         match self.following(table) {
             Some(Following::IfCheap) if self.steps.len() > MOST_OPTIONAL_BYTES => return self.give_up(table),
             Some(Following::IfCheap | Following::Always) => {}
-            Some(Following::No) | None => return,
+            _ => return,
         }
         if self.marks.last().is_none_or(|last| last.0 < mark) {
             self.marks.push((mark, self.steps.len()));
         }
-        let start = self.steps.len();
-        self.steps.extend([0; 4]);
-        codec::encode_into(step, &mut self.steps);
-        let length = (self.steps.len() - start - 4) as u32;
-        self.steps[start..start + 4].copy_from_slice(&length.to_le_bytes());
+        put_frame(&mut self.steps, step);
     }
 
     pub fn undo_to(&mut self, mark: usize) {
@@ -142,12 +196,15 @@ impl Recording {
         forgotten.into_iter().for_each(|(_, table)| self.give_up(table));
     }
 
-    /// The keys and the rows in which it travels, in order. None if no table is followed.
+    /// The keys and the rows in which it travels, in order. None if it has nothing to say.
     pub fn pieces(&self, bucket: u8, attempt: AttemptId, now: Time, piece_bytes: usize) -> Vec<(Key, Bytes)> {
-        let followed = self.followed();
-        let Some(clock) = self.clock.filter(|_| !followed.is_empty()) else { return Vec::new() };
+        let followed = self.tables_where(Following::is_followed);
+        let withheld = self.tables_where(|it| it == Following::Withheld);
+        let Some(clock) = self.clock.filter(|_| followed.len() + withheld.len() > 0) else {
+            return Vec::new();
+        };
         let (time, mut whole) = (clock.0 + (now - clock.1).as_micros() as i64, Vec::new());
-        put_bytes(&mut whole, &codec::encode(&(time, followed)));
+        put_frame(&mut whole, &Trail { time, followed, withheld });
         whole.extend_from_slice(&self.steps);
         let whole = Bytes::from(whole);
         let piece = |(number, piece): (u32, &[u8])| {
@@ -172,20 +229,52 @@ impl Transaction {
         let following = known.unwrap_or_else(|| {
             let (following, now) = (decide(), self.database.now());
             let trail = &mut self.state().writes.trail;
-            trail.tables.push((table, following));
+            trail.set(table, following);
             trail.clock.get_or_insert_with(|| (time_of_day(), now));
-            trail.is_required |= following == Following::Always;
             following
         });
-        following != Following::No
+        if following == Following::Withheld {
+            self.state().writes.trail.set(table, Following::GivenUp);
+        }
+        following.is_followed()
     }
 
     /// The tables that have been changed and are followed.
     pub fn followed_tables(&self) -> Vec<TableId> {
-        self.state().writes.trail.followed()
+        self.state().writes.trail.tables_where(Following::is_followed)
     }
 
-    /// For a table that is about to change in a way that the trail cannot tell.
+    /// The tables of which a consumer could be told only the net effect, were the transaction to commit now.
+    #[inline]
+    pub fn given_up_tables(&self) -> Vec<TableId> {
+        let writes = &self.state().writes;
+        let fits = writes.trail.fits(MOST_WRITTEN_BYTES.saturating_sub(writes.bytes()));
+        writes.trail.tables_where(|it| it != Following::Never && !(fits && it.is_followed()))
+    }
+
+    /// `None` before its first change.
+    pub fn following(&self, table: TableId) -> Option<Following> {
+        self.state().writes.trail.following(table)
+    }
+
+    /// For a change of which tables are published. `is_added` says whether a table was in no publication, and now is.
+    pub fn note_change_of_publications(&self, is_added: impl Fn(TableId) -> bool) {
+        let trail = &mut self.state().writes.trail;
+        trail.has_changed_publications = true;
+        for (table, following) in trail.tables.clone().into_iter().filter(|it| is_added(it.0)) {
+            match following {
+                Following::IfCheap => trail.set(table, Following::Always),
+                Following::GivenUp => trail.set(table, Following::Withheld),
+                _ => {}
+            }
+        }
+    }
+
+    pub fn has_changed_publications(&self) -> bool {
+        self.state().writes.trail.has_changed_publications
+    }
+
+    /// For a table that [`Self::follows`] has been asked about, and that changes in a way that the trail cannot tell.
     pub fn stop_following(&self, table: TableId) {
         self.state().writes.trail.give_up(table);
     }
@@ -200,7 +289,7 @@ impl Transaction {
     /// row as it was, if an earlier step has left it otherwise than the write set has it.
     pub fn add_step(&self, table: TableId, old: Option<Key>, new: Option<Key>, found: Option<Bytes>) {
         let writes = &mut self.state().writes;
-        if writes.trail.following(table) == Some(Following::No) {
+        if !writes.trail.following(table).is_some_and(Following::is_followed) {
             return;
         }
         let storage = old.as_ref().or(new.as_ref()).and_then(Key::table).expect("a row has a key");

@@ -3,7 +3,7 @@
 //! Every row that the changes found is deleted, and every row that they left is then copied in. That takes two
 //! statements for a table however many rows changed, and no order of them can break a unique index on the way.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::rc::Rc;
 
 use anyhow::{Context, Result, ensure};
@@ -11,8 +11,7 @@ use client::Connection;
 use client::replication::{Field, Relation};
 
 use super::{Unapplied, size_bytes};
-use crate::source::Table;
-use crate::sql::{self, identifier, literal};
+use crate::sql::{self, identifier, literal, qualified};
 use crate::state;
 
 /// Keeps each statement's text short enough to be parsed at once.
@@ -23,27 +22,44 @@ type Row = Vec<Field>;
 pub type Unfollowable = &'static str;
 
 /// A table, as the source's stream last described it. Names are quoted.
-#[derive(PartialEq)]
+#[derive(Clone, PartialEq)]
 pub struct Shape {
+    /// The name under which it is carried.
     table: String,
+    /// The one that the source has given it since.
+    pub new_name: Option<String>,
     columns: Vec<String>,
     /// The places of the columns that tell its rows apart. Empty if two rows may be alike in all.
     key: Vec<usize>,
 }
 
 impl Shape {
-    pub fn new(table: &Table, relation: &Relation) -> Shape {
+    /// `primary_key` is empty if none is known.
+    pub fn new(table: &str, primary_key: &[String], relation: &Relation) -> Shape {
+        let new_name = Some(qualified(&relation.schema, &relation.name)).filter(|name| name != table);
         let columns: Vec<_> = relation.columns.iter().map(|(name, _)| identifier(name)).collect();
         let is_key = |&place: &usize| match relation.has_full_identity {
-            true => table.primary_key.contains(&columns[place]),
+            true => primary_key.contains(&columns[place]),
             false => relation.columns[place].1,
         };
         let mut key: Vec<_> = (0..columns.len()).filter(is_key).collect();
         // The primary key is that of now, and some of its columns may be younger than these changes.
-        if relation.has_full_identity && key.len() < table.primary_key.len() {
+        if relation.has_full_identity && key.len() < primary_key.len() {
             key.clear();
         }
-        Shape { table: table.name.clone(), key, columns }
+        Shape { table: table.into(), new_name, key, columns }
+    }
+
+    /// With the name that the table has in the target, where the operator may have renamed it too.
+    async fn in_target(self: &Rc<Shape>, target: &mut Connection) -> Result<Rc<Shape>> {
+        match &self.new_name {
+            Some(name)
+                if sql::is_true(target, &format!("to_regclass({}) IS NOT NULL", literal(name))).await? =>
+            {
+                Ok(Rc::new(Shape { table: name.clone(), ..Shape::clone(self) }))
+            }
+            _ => Ok(self.clone()),
+        }
     }
 
     fn key_of(&self, row: &Row) -> Row {
@@ -68,20 +84,14 @@ struct Changes {
 pub struct Batch {
     /// By table. There are several only if its columns change meanwhile.
     tables: BTreeMap<String, Vec<Changes>>,
-    set_aside: Vec<String>,
-    /// The tables that have a new partition.
-    pub altered: Vec<String>,
+    /// The tables that have a new partition, or another name.
+    pub altered: BTreeSet<String>,
     pub bytes: usize,
 }
 
 impl Batch {
     pub fn is_empty(&self) -> bool {
-        self.tables.is_empty() && self.set_aside.is_empty()
-    }
-
-    pub fn set_aside(&mut self, table: &str) {
-        self.tables.remove(table);
-        self.set_aside.push(table.into());
+        self.tables.is_empty()
     }
 
     fn changes_of(&mut self, shape: &Rc<Shape>) -> &mut Changes {
@@ -135,9 +145,6 @@ impl Batch {
     }
 
     pub async fn apply(self, target: &mut Connection) -> Result<()> {
-        for table in &self.set_aside {
-            state::set_aside(target, table).await?;
-        }
         for table in &self.altered {
             state::note_altered(target, table).await?;
         }
@@ -170,6 +177,7 @@ impl Changes {
     }
 
     async fn apply(mut self, target: &mut Connection) -> Result<()> {
+        self.shape = self.shape.in_target(target).await?;
         let Shape { table, columns, .. } = &*self.shape.clone();
         if self.truncates {
             target.run(&format!("TRUNCATE {table}")).await?;
@@ -243,9 +251,10 @@ impl Changes {
     async fn remove_by_value(&mut self, target: &mut Connection, types: &[String]) -> Result<()> {
         let Shape { table, columns, .. } = &*self.shape;
         for (row, count) in self.counts.iter_mut().filter(|(_, count)| **count < 0) {
-            // As text, since some types have no equality, and others hold 1.0 to be 1.00.
+            // By their output, since some types have no equality, and others hold 1.0 to be 1.00. A cast to text would
+            // trim trailing spaces, and a column's collation may ignore case.
             let is_same = |((field, column), ty): ((&Field, &String), &String)| {
-                format!("{column}::text IS NOT DISTINCT FROM {}::{ty}::text", constant(field))
+                format!("format('%L', {column}) COLLATE \"C\" = format('%L', {}::{ty})", constant(field))
             };
             let condition = row.iter().zip(columns).zip(types).map(is_same).collect::<Vec<_>>().join(" AND ");
             *count += target.run(&format!("DELETE FROM {table} WHERE {condition}")).await? as i64;

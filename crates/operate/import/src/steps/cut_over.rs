@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail, ensure};
 
 use super::{Import, POLL};
-use crate::follow::{Follower, Unapplied, follow};
+use crate::follow::{Follower, Unapplied, Unfollowed, follow};
 use crate::schema::{self, Stage};
 use crate::source::{self, Table};
 use crate::sql::{self, literal};
@@ -108,6 +108,7 @@ impl Import<'_> {
 
     /// Applies changes until the cut-over is asked for, and makes that.
     pub(super) async fn follow_and_cut_over(&mut self, state: &mut State) -> Result<()> {
+        self.stand_still_if_set_aside(state).await?;
         let tables = source::tables(&mut self.source).await?;
         for table in state.carried(&tables) {
             if table.fingerprint != state.tables[&table.name].fingerprint {
@@ -133,7 +134,7 @@ impl Import<'_> {
             }
             let end = fence::close(&mut self.source, &state.name, &closed).await?;
             while follower.applied() < end {
-                follower.apply_next(&mut self.target).await?;
+                follower.apply_next(&mut self.source, &mut self.target).await?;
             }
             Ok((request, stopped_at))
         })
@@ -158,9 +159,34 @@ impl Import<'_> {
         Ok(())
     }
 
+    /// To apply the changes of the other tables would show readers a part of each transaction.
+    async fn stand_still_if_set_aside(&mut self, state: &mut State) -> Result<()> {
+        let mut has_told = false;
+        while let Some((name, _)) = state.tables.iter().find(|(_, carried)| carried.is_set_aside)
+            && !state::request(&mut self.target).await?.is_some_and(|request| request.is_open())
+        {
+            if !std::mem::replace(&mut has_told, true) {
+                eprintln!(
+                    "Following is suspended until the cut-over, which copies {name} again. The target stays as it is, \
+                     and the source keeps its log meanwhile, so cut over soon."
+                );
+            }
+            tokio::time::sleep(POLL).await;
+            // With this session goes the lock that keeps other importers out.
+            self.source.run("SELECT").await?;
+            *state = State::reload(&mut self.target).await?;
+        }
+        Ok(())
+    }
+
     /// After an `error` in following: sets its table aside and returns true, if that is the only way on. The changes to a
     /// table that has been altered need not fit the target's rows. A column that the target lacks can still be added.
     pub(super) async fn sets_aside_for(&mut self, error: &anyhow::Error) -> Result<bool> {
+        if let Some(unfollowed @ Unfollowed { table, .. }) = error.downcast_ref() {
+            eprintln!("{unfollowed}. It will be copied again at the cut-over.");
+            self.target.roll_back().await?;
+            return state::set_aside(&mut self.target, table).await.map(|()| true);
+        }
         let Some(Unapplied { table: name }) = error.downcast_ref().filter(|_| !is_passing(error)) else {
             return Ok(false);
         };
@@ -186,7 +212,7 @@ impl Import<'_> {
     async fn follow_until_asked(&mut self, follower: &mut Follower<'_>) -> Result<Request> {
         let (mut looked, mut shown) = (Instant::now(), (Instant::now(), 0));
         loop {
-            follower.apply_next(&mut self.target).await?;
+            follower.apply_next(&mut self.source, &mut self.target).await?;
             if looked.elapsed() >= POLL {
                 looked = Instant::now();
                 if let Some(request) = state::request(&mut self.target).await?.filter(Request::is_open) {
@@ -207,7 +233,7 @@ impl Import<'_> {
     async fn catch_up(&mut self, follower: &mut Follower<'_>) -> Result<Duration> {
         let (began, end) = (Instant::now(), source::end_of_log(&mut self.source).await?);
         while follower.applied() < end {
-            follower.apply_next(&mut self.target).await?;
+            follower.apply_next(&mut self.source, &mut self.target).await?;
         }
         Ok(began.elapsed())
     }

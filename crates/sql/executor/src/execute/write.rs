@@ -19,6 +19,7 @@ use super::memory::Spool;
 use super::trigger::Operation;
 use super::{Execution, pace};
 use crate::failure::{Failure, Outcome};
+use crate::replication::trail;
 use crate::table_locks;
 
 /// Keeps sums of counters and their bounds far from overflow.
@@ -100,6 +101,11 @@ impl Execution<'_> {
         Ok(())
     }
 
+    /// Such a table is never rewritten, so its statement goes on for as long as one commit can hold it.
+    fn is_watched(&self, write: &Write) -> bool {
+        trail::is_watched(self.context, self.transaction, &write.layout.table)
+    }
+
     async fn change_rows(&self, write: &Write, update: Option<&Update>, input: &Plan) -> Outcome<()> {
         let (layout, mut scratch) = (&write.layout, Vec::new());
         let event = if update.is_some() { Event::Update } else { Event::Delete };
@@ -134,7 +140,10 @@ impl Execution<'_> {
                 rows.clear();
                 // A join goes on from the row as it was found.
                 self.set_row(write.first, &found);
-            } else if self.may_rewrite && rows.outgrows(self.context.services.bulk.changed_bytes) {
+            } else if self.may_rewrite
+                && rows.outgrows(self.context.services.bulk.changed_bytes)
+                && !self.is_watched(write)
+            {
                 return Err(Failure::TooManyRows);
             }
         }
@@ -196,7 +205,7 @@ impl Execution<'_> {
             };
             if let (true, Some(Change::Row { new: Some(new), .. })) = (self.may_rewrite, &change) {
                 new_rows.add_row(new)?;
-                if new_rows.outgrows(self.context.services.bulk.changed_bytes) {
+                if new_rows.outgrows(self.context.services.bulk.changed_bytes) && !self.is_watched(write) {
                     return Err(Failure::TooManyRows);
                 }
             }

@@ -17,6 +17,7 @@ use crate::context::Context;
 use crate::ddl;
 use crate::execute::{Execution, complete_update};
 use crate::failure::Outcome;
+use crate::replication::trail::is_watched;
 use crate::stage::Stage;
 use crate::table_locks::{self, Mode};
 
@@ -44,7 +45,9 @@ pub async fn rewrite_table(
         Syntax::DeleteStmt(delete) => delete.where_clause.is_some(),
         _ => unreachable!("the program may be a rewrite"),
     };
-    if has_condition && !is_worth_copying(transaction, old_storage).await? {
+    if is_watched(context, transaction, &write.layout.table)
+        || has_condition && !is_worth_copying(transaction, old_storage).await?
+    {
         return Err(Error::TOO_MANY_WRITES.into());
     }
     // It may have found out only while it wrote its rows.

@@ -20,6 +20,7 @@ use super::{copy_into, is_empty, replace_empty, with_new_storage};
 use crate::context::Context;
 use crate::ddl;
 use crate::failure::Outcome;
+use crate::replication::trail::is_watched;
 use crate::services::leases::Lease;
 use crate::stage::{Stage, store_writes};
 use crate::table_locks::{self, Mode};
@@ -129,8 +130,8 @@ impl Spill {
         }
         let bytes_of = |table: &Table| storages(table).filter_map(|it| written.get(&it)).sum::<usize>();
         // A change feed would show the copy as a truncation.
-        let mut tables: Vec<_> =
-            catalog.tables().filter(|table| bytes_of(table) > 0 && !catalog.is_published(table)).collect();
+        let may_copy = |table: &&Rc<Table>| bytes_of(table) > 0 && !is_watched(context, transaction, table);
+        let mut tables: Vec<_> = catalog.tables().filter(may_copy).collect();
         tables.sort_by_key(|table| Reverse(bytes_of(table)));
         let (mut copies, committed) = (Vec::new(), transaction.without_own_writes());
         committed.expect_writes();
@@ -174,15 +175,15 @@ fn storages(table: &Table) -> impl Iterator<Item = TableId> {
     table.indexes.iter().map(|index| TableId(index.storage))
 }
 
-/// Those of the transaction's leases whose storage has been written since it was staged. A published table is left out,
+/// Those of the transaction's leases whose storage has been written since it was staged. A watched table is left out,
 /// since a change feed would get its changes in an order that might break a unique index.
 fn leases_to_store_under(context: &Context, transaction: &Transaction) -> Vec<Rc<Lease>> {
     let (catalog, written) = (context.catalog(), transaction.written_bytes_by_table());
-    let published = catalog.tables().filter(|table| catalog.is_published(table));
-    let published: Vec<_> = published.map(|table| table.indexes[0].storage).collect();
+    let watched = catalog.tables().filter(|table| is_watched(context, transaction, table));
+    let watched: Vec<_> = watched.map(|table| table.indexes[0].storage).collect();
     let is_wanted = |lease: &&Rc<Lease>| {
         lease.storages.iter().any(|&storage| written.contains_key(&TableId(storage)))
-            && !published.contains(&lease.storages[0])
+            && !watched.contains(&lease.storages[0])
             && !transaction.must_keep_writes_to(TableId(lease.storages[0]))
     };
     context.state.borrow().staged.leases.iter().filter(is_wanted).cloned().collect()

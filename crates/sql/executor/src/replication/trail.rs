@@ -3,7 +3,7 @@
 //! Invariant: after each step, the rows of a published table satisfy its unique indexes. A subscriber checks them
 //! row by row, whereas a statement here is checked at its end.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use catalog::{Catalog, Column, Generated, Object, Oid, Publication, Table};
@@ -11,13 +11,15 @@ use planner::plan::Layout;
 use protocol::{HashMap, Key, TableId, codec};
 use serde::{Deserialize, Serialize};
 use transaction::{Following, Transaction};
-use types::{Error, Result, Value};
+use types::{Error, Result, Value, code};
 
+use super::TEST_DECODING;
 use crate::context::Context;
 use crate::execute::{Change, Changes, complete_row, pace, unique_violation};
+use crate::failure::Outcome;
 
 /// A larger statement is not worth putting in order for a table that probably nobody reads.
-const MOST_UNPUBLISHED_ROWS: usize = 1 << 18;
+const MOST_UNWATCHED_ROWS: usize = 1 << 18;
 
 /// What happened to a table as a whole.
 #[derive(Serialize, Deserialize)]
@@ -35,22 +37,20 @@ pub enum Remark {
 /// All that a consumer's view of a table depends on.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Definition {
+    pub database: Oid,
     pub table: Rc<Table>,
-    /// The types of its columns, the schemas of all these, and the publications that have it, without their other tables.
+    /// The types of its columns, and the schemas of all these.
     pub surroundings: Vec<Object>,
+    /// Only those that its transaction went on to change, without their other tables. `None` if it created one.
+    pub publications: BTreeMap<Oid, Option<Publication>>,
 }
 
 impl Definition {
-    fn of(catalog: &Catalog, table: Oid) -> Option<Definition> {
+    /// As it is in `catalog`, with the publications that differ in `later`.
+    fn of([catalog, later]: [&Catalog; 2], table: Oid) -> Option<Definition> {
         let Object::Table(table) = catalog.get(table)? else { return None };
-        let narrowed = |it: &Publication| {
-            let tables = it.tables.get(&table.oid).copied().into_iter().collect();
-            (it.oid, Object::from(Publication { tables, ..it.clone() }))
-        };
         let types = table.visible().flat_map(|(_, column)| column.user_types());
-        let mut waiting: Vec<_> = types.chain([table.schema]).collect();
-        let mut found: BTreeMap<_, _> =
-            catalog.publications().filter(|it| it.includes(table)).map(narrowed).collect();
+        let (mut waiting, mut found) = (Vec::from_iter(types.chain([table.schema])), BTreeMap::new());
         while let Some(oid) = waiting.pop() {
             if let Some(object) = catalog.get(oid)
                 && found.insert(oid, object.clone()).is_none()
@@ -60,37 +60,88 @@ impl Definition {
                 waiting.push(ty.schema);
             }
         }
-        Some(Definition { table: table.clone(), surroundings: found.into_values().collect() })
+        let narrowed = |catalog: &Catalog, oid| {
+            let Object::Publication(it) = catalog.get(oid)? else { return None };
+            let tables = it.tables.get(&table.oid).copied().into_iter().collect();
+            Some(Publication { tables, ..Publication::clone(it) })
+        };
+        let all = catalog.publications().chain(later.publications());
+        let mut publications: BTreeMap<_, _> = all.map(|it| (it.oid, narrowed(catalog, it.oid))).collect();
+        publications.retain(|&oid, then| *then != narrowed(later, oid));
+        let surroundings = found.into_values().collect();
+        Some(Definition { database: catalog.database, table: table.clone(), surroundings, publications })
     }
 }
 
 /// The oids of a catalog's published tables.
-struct Published(Vec<Oid>);
+struct Published(BTreeSet<Oid>);
 
-fn is_published(catalog: &Catalog, table: Oid) -> bool {
+fn published(catalog: &Catalog) -> Rc<Published> {
     // Every transaction that writes asks this. No table has the database's oid.
-    let published = catalog.derived::<Published>(catalog.database).unwrap_or_else(|| {
+    catalog.derived::<Published>(catalog.database).unwrap_or_else(|| {
         let publications: Vec<_> = catalog.publications().collect();
         let tables = catalog.tables().filter(|table| publications.iter().any(|it| it.includes(table)));
         let published = Rc::new(Published(tables.map(|table| table.oid).collect()));
         catalog.keep_derived(catalog.database, published.clone());
         published
-    });
-    published.0.contains(&table)
+    })
 }
 
-/// A table in no publication is seen by `test_decoding`, and may be added to one before the commit.
+fn is_published(catalog: &Catalog, table: Oid) -> bool {
+    published(catalog).0.contains(&table)
+}
+
+/// A table that nobody watches may be published, or get a slot, before the commit.
+fn decide(context: &Context, table: &Table) -> Following {
+    let catalog = context.catalog();
+    if catalog.is_temporary(table.schema) {
+        Following::Never
+    } else if is_published(&catalog, table.oid) || context.has_slot_for_all_tables() {
+        Following::Always
+    } else {
+        Following::IfCheap
+    }
+}
+
+/// Whether a consumer is owed each change of `table`. Its rows must then not be copied to new storage by a write.
+pub(crate) fn is_watched(context: &Context, transaction: &Transaction, table: &Table) -> bool {
+    transaction.following(TableId(table.oid)) == Some(Following::Always)
+        || decide(context, table) == Following::Always
+}
+
 #[inline]
 fn follows(context: &Context, transaction: &Transaction, table: &Table) -> bool {
-    let decide = || {
-        let catalog = context.catalog();
-        match is_published(&catalog, table.oid) {
-            _ if catalog.is_temporary(table.schema) => Following::No,
-            true => Following::Always,
-            false => Following::IfCheap,
+    transaction.follows(TableId(table.oid), || decide(context, table), || context.services.host.now_micros())
+}
+
+/// Fails a commit that has given up a table which is watched by now, so that no consumer is sent a net effect. `before`
+/// is the committed catalog that the transaction has worked from.
+pub async fn require_trail(context: &Context, transaction: &Transaction, before: &Catalog) -> Outcome<()> {
+    let services = &context.services;
+    let mut slots = services.logical_slots().await?;
+    slots.retain(|slot| slot.state.database == context.database);
+    if slots.is_empty() {
+        return Ok(());
+    }
+    let latest = services.catalog(&services.database.begin_errand(), context.database).await?;
+    let is_own_doing = transaction.has_changed_publications();
+    for table in transaction.given_up_tables() {
+        // The transaction itself may have taken the table out of its publication for a while.
+        let is_newly_published =
+            is_published(&latest, table.0) && !(is_own_doing && is_published(before, table.0));
+        if is_newly_published || slots.iter().any(|slot| slot.state.plugin == TEST_DECODING) {
+            return Err(transaction::Error::SchemaChanged.into());
         }
-    };
-    transaction.follows(TableId(table.oid), decide, || context.services.host.now_micros())
+        if is_published(&context.catalog(), table.0)
+            && transaction.following(table) != Some(Following::Withheld)
+        {
+            let message =
+                "a transaction cannot change a table that it has published after a very large write";
+            let error = Error::new(code::PROGRAM_LIMIT_EXCEEDED, message);
+            return Err(error.with_hint("Publish the table first, or last.").into());
+        }
+    }
+    Ok(())
 }
 
 fn remark(transaction: &Transaction, table: Oid, remark: &Remark) {
@@ -124,10 +175,14 @@ pub(crate) fn note_schema_change(
     for (old, _) in replaced.into_iter().filter(|it| truncated.contains(&it.0.oid)) {
         remark(transaction, old.oid, &Remark::Truncated);
     }
+    let [was, is] = [before, after].map(published);
+    if was.0.symmetric_difference(&is.0).any(|&table| before.get(table).and(after.get(table)).is_some()) {
+        transaction.note_change_of_publications(|TableId(it)| is.0.contains(&it) && !was.0.contains(&it));
+    }
 }
 
-fn note_redefinition(transaction: &Transaction, catalogs: [&Catalog; 2], table: Oid) {
-    let [old, new] = catalogs.map(|catalog| Definition::of(catalog, table));
+fn note_redefinition(transaction: &Transaction, [before, after]: [&Catalog; 2], table: Oid) {
+    let [old, new] = [before, after].map(|catalog| Definition::of([catalog, after], table));
     if let Some(old) = old.filter(|old| Some(old) != new.as_ref()) {
         remark(transaction, table, &Remark::Redefined(Box::new(old)));
     }
@@ -136,9 +191,10 @@ fn note_redefinition(transaction: &Transaction, catalogs: [&Catalog; 2], table: 
 /// For a huge write whose new storage has just been written. If old rows were copied there, nothing tells them from the new.
 pub(crate) fn note_new_storage(context: &Context, transaction: &Transaction, after: &Catalog) {
     for (old, new) in replaced(&context.catalog(), after) {
+        let is_followed = follows(context, transaction, old);
         if new.loaded_over != Some(old.indexes[0].storage) {
             transaction.stop_following(TableId(old.oid));
-        } else if follows(context, transaction, old) {
+        } else if is_followed {
             note_redefinition(transaction, [&context.catalog(), after], old.oid);
         }
     }
@@ -169,7 +225,7 @@ fn add_steps(context: &Context, transaction: &Transaction, Changes { layout, row
     if matches!(context.catalog().get(layout.table.oid), Some(Object::Table(table)) if is_successor(table)) {
         return Ok(());
     }
-    if rows.len() > MOST_UNPUBLISHED_ROWS && !is_published(&context.catalog(), layout.table.oid) {
+    if rows.len() > MOST_UNWATCHED_ROWS && !is_watched(context, transaction, &layout.table) {
         transaction.stop_following(TableId(layout.table.oid));
         return Ok(());
     }

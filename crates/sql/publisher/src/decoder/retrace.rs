@@ -1,34 +1,48 @@
 //! Tells what a transaction did to the tables that its trail follows.
 //!
-//! A step knows the row that it found, and the log knows what the transaction left. So the steps are walked backwards.
+//! A step knows the row that it found, and the log knows what the transaction left. So the steps at each key are walked
+//! backwards.
 
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use catalog::{Catalog, Object, Oid, Table, corrupt};
 use executor::replication::{Definition, Remark};
-use protocol::{Epoch, HashMap, HashSet, Key, TableId, codec, row};
-use transaction::{Found, Step, Trail};
+use protocol::{AttemptId, HashMap, Key, TableId, codec, row};
+use transaction::{Found, Step, Trail, TrailReader};
 use types::Result;
 
-use super::{Change, Event};
-use crate::image::{Image, RowChange};
+use super::events::{Arranging, Phase, Place};
+use super::gathered::{Fact, FactKey, Facts, Finds};
+use super::{Deeds, Event};
+use crate::overflow::{Image, Overflow};
 
-/// One transaction's trail.
+/// The position after every step.
+const END: u64 = u64::MAX;
+
+/// The definitions of a table, each with the position at which it was replaced, in order.
+#[derive(Default)]
+struct History(Vec<(u64, Rc<Table>)>);
+
+impl History {
+    fn at(&self, position: u64) -> &Rc<Table> {
+        &self.0[self.0.partition_point(|it| it.0 < position).min(self.0.len() - 1)].1
+    }
+}
+
+/// One transaction's trail, without the steps that change rows.
+#[derive(Default)]
 pub struct Retracing {
     pub time: i64,
     /// The definitions that the transaction has replaced, in order.
     pub former: Vec<Definition>,
-    steps: Vec<Step>,
-    /// Each by its last definition.
-    followed: HashMap<Oid, Rc<Table>>,
-    /// Each storage that a followed table had at some point, with the definition by which its rows are read.
-    storages: HashMap<TableId, Rc<Table>>,
-}
-
-/// What the transaction found at a key, and what is there at the step that the walk has got back to.
-struct Versions {
-    committed: Option<Image>,
-    present: Option<Image>,
+    /// The truncations and loads, each after its position and table.
+    remarks: Vec<(u64, Oid, Remark)>,
+    followed: HashMap<Oid, History>,
+    withheld: Vec<TableId>,
+    /// Each storage that a followed table had at some point, with the definitions by which its rows are read.
+    storages: HashMap<TableId, History>,
 }
 
 fn unreadable<T>(_: T) -> types::Error {
@@ -36,126 +50,179 @@ fn unreadable<T>(_: T) -> types::Error {
 }
 
 impl Retracing {
-    /// The catalogs are those that its epoch found and leaves. A table that is in neither is left out.
-    pub fn new(trail: &[u8], [earlier, catalog]: [&Catalog; 2]) -> Result<Retracing> {
-        let Trail { time, followed, steps } =
-            Trail::decode(trail, || governor::work(1)).map_err(unreadable)?;
-        let table = |id: TableId| match catalog.get(id.0)? {
-            Object::Table(table) => Some(table.clone()),
-            _ => None,
-        };
-        let is_known = |id: &TableId| catalog.get(id.0).or(earlier.get(id.0)).is_some();
-        let (known, mut former): (HashSet<_>, _) =
-            (followed.into_iter().filter(is_known).collect(), Vec::new());
-        for step in governor::paced(&steps) {
-            if let Step::Remark(table, remark) = step
-                && known.contains(table)
-                && let Remark::Redefined(old) = codec::decode(remark).map_err(unreadable)?
-            {
-                former.push(*old);
+    /// Adds the steps that change rows to `facts`. `catalog` is the one that its epoch leaves.
+    pub fn new(
+        attempt: AttemptId,
+        pieces: BTreeMap<Key, Image>,
+        catalog: &Catalog,
+        overflow: &Overflow,
+        facts: &mut Facts,
+    ) -> Result<Retracing> {
+        let (mut reader, mut remarks, mut position) = (TrailReader::default(), Vec::new(), 0);
+        for piece in pieces.into_values() {
+            reader.extend(&overflow.read(&piece)?);
+            while let Some(step) = reader.next_step().map_err(unreadable)? {
+                governor::work(1);
+                position += 1;
+                let mut add = |key: Key, found: Option<Found>, leaves| {
+                    let (finds, bytes) = found.map(|found| put_away(found, overflow)).unzip();
+                    let bytes = key.len() + bytes.unwrap_or(0);
+                    facts.push((attempt, key, Reverse(position)), Fact::Step { finds, leaves }, bytes);
+                };
+                match step {
+                    Step::Insert(key) => add(key, None, true),
+                    Step::Update(key, found) => add(key, Some(found), true),
+                    Step::Delete(key, found) => add(key, Some(found), false),
+                    Step::Move(old, new, found) => {
+                        add(old, Some(found), false);
+                        add(new, None, true);
+                    }
+                    Step::Remark(table, remark) => {
+                        remarks.push((position, table.0, codec::decode(&remark).map_err(unreadable)?))
+                    }
+                }
             }
         }
-        let last = known.into_iter().filter_map(table);
-        let tables: Vec<_> = former.iter().map(|it| it.table.clone()).chain(last).collect();
-        let followed = tables.iter().map(|table| (table.oid, table.clone())).collect();
-        let storages = tables.into_iter().map(|table| (TableId(table.indexes[0].storage), table)).collect();
-        Ok(Retracing { time, former, steps, followed, storages })
+        Ok(Retracing::from_remarks(reader.finish().map_err(unreadable)?, remarks, catalog))
     }
 
-    pub fn follows(&self, table: &Table) -> bool {
-        self.followed.contains_key(&table.oid)
+    /// The tables of other databases are left out.
+    fn from_remarks(trail: Trail, remarks: Vec<(u64, Oid, Remark)>, catalog: &Catalog) -> Retracing {
+        let Trail { time, followed, withheld } = trail;
+        let mut own = Retracing { time, withheld, ..Retracing::default() };
+        for (position, table, remark) in remarks.into_iter().filter(|it| followed.contains(&TableId(it.1))) {
+            match remark {
+                Remark::Redefined(old) if old.database != catalog.database => {}
+                Remark::Redefined(old) => {
+                    own.define(position, &old.table);
+                    own.former.push(*old);
+                }
+                other => own.remarks.push((position, table, other)),
+            }
+        }
+        for TableId(table) in followed {
+            if let Some(Object::Table(table)) = catalog.get(table) {
+                own.define(END, table);
+            }
+        }
+        // A publication is as the next change of it found it, whichever remark tells of that.
+        let mut later = HashMap::<Oid, BTreeMap<_, _>>::default();
+        for old in own.former.iter_mut().rev() {
+            let publications = later.entry(old.table.oid).or_default();
+            publications.append(&mut old.publications);
+            old.publications = publications.clone();
+        }
+        own
+    }
+
+    fn define(&mut self, until: u64, table: &Rc<Table>) {
+        self.followed.entry(table.oid).or_default().0.push((until, table.clone()));
+        self.storages.entry(TableId(table.indexes[0].storage)).or_default().0.push((until, table.clone()));
+    }
+
+    /// Whether nothing is to be sent of `table` but what this tells.
+    pub fn speaks_for(&self, table: &Table) -> bool {
+        self.followed.contains_key(&table.oid) || self.withheld.contains(&TableId(table.oid))
     }
 
     pub fn has_row_at(&self, key: &Key) -> bool {
         key.table().is_some_and(|storage| self.storages.contains_key(&storage))
     }
 
-    /// `changes` are the transaction's, to the keys at which this [has rows](Self::has_row_at). `staged` is the storage
-    /// that it filled ahead of its commit, and `earlier` the catalog that it found.
-    pub fn events(
-        self,
-        changes: Vec<RowChange>,
-        staged: &[(Oid, Epoch)],
-        earlier: &Catalog,
-    ) -> Result<Vec<Event>> {
-        let Retracing { mut former, steps, mut followed, mut storages, .. } = self;
-        // Should some write have left no step, the consumer still gets its effect. Only a rewrite's rows are not news.
-        let is_original = |table: &&Rc<Table>| matches!(earlier.get(table.oid), Some(Object::Table(it)) if it.indexes[0].storage == table.indexes[0].storage);
-        let mut originals: Vec<_> = storages.values().filter(is_original).cloned().collect();
-        let versions = |it: RowChange| (it.key, Versions { committed: it.before, present: it.after });
-        let mut rows: HashMap<Key, Versions> = governor::paced(changes).map(versions).collect();
-        let mut events = Vec::with_capacity(steps.len());
-        for step in governor::paced(steps.into_iter().rev()) {
-            let (old, new) = match step {
-                Step::Insert(key) => (None, Some(key)),
-                Step::Update(key, found) => (Some((key.clone(), found)), Some(key)),
-                Step::Move(old, new, found) => (Some((old, found)), Some(new)),
-                Step::Delete(key, found) => (Some((key, found)), None),
-                Step::Remark(table, remark) => {
-                    let Some(table) = followed.get(&table.0) else { continue };
-                    match codec::decode(&remark).map_err(unreadable)? {
-                        Remark::Redefined(_) => {
-                            let old = former.pop().expect("each has been listed").table;
-                            storages.insert(TableId(old.indexes[0].storage), old.clone());
-                            followed.insert(old.oid, old);
-                        }
-                        // Tables that refer to each other can only be truncated together.
-                        Remark::Truncated => match events.last_mut() {
-                            Some(Event::Truncate(tables)) if tables.iter().any(|it| it.oid == table.oid) => {}
-                            Some(Event::Truncate(tables)) => tables.insert(0, table.clone()),
-                            _ => events.push(Event::Truncate(vec![table.clone()])),
-                        },
-                        Remark::Loaded { storage, rows: count } => {
-                            let table =
-                                storages.get(&TableId(storage)).ok_or_else(|| unreadable(()))?.clone();
-                            match staged.iter().find(|it| it.0 == storage) {
-                                Some(&(_, began)) => events.push(Event::Load { table, began, rows: count }),
-                                None => events.extend(take_back_to_committed(&mut rows, &table)),
-                            }
-                        }
-                    }
-                    continue;
-                }
+    /// Adds its truncations, and the loads that were staged ahead of its commit.
+    pub fn add_remarks(&self, deeds: &Deeds, events: &mut Arranging) -> Result<()> {
+        for (position, table, remark) in &self.remarks {
+            let Some(history) = self.followed.get(table) else { continue };
+            let event = if let &Remark::Loaded { storage, rows } = remark {
+                let Some(&(_, began)) = deeds.staged.iter().find(|it| it.0 == storage) else { continue };
+                let history = self.storages.get(&TableId(storage)).ok_or_else(|| unreadable(()))?;
+                Event::Load { table: history.at(*position).clone(), began, rows }
+            } else {
+                Event::Truncate(vec![history.at(*position).clone()])
             };
-            let key = old.as_ref().map(|old| &old.0).or(new.as_ref());
-            let Some(table) = key.and_then(|key| storages.get(&key.table()?)).cloned() else { continue };
-            let is_moved = old.as_ref().zip(new.as_ref()).is_some_and(|(old, new)| old.0 != *new);
-            let after = new.and_then(|key| rows.get_mut(&key)?.present.take());
-            let before = old.map(|(key, found)| put_back(rows.get_mut(&key), found)).transpose()?;
-            if before.is_some() || after.is_some() {
-                events.push(Event::Row(Change { table, before, after, is_moved }));
+            events.add_whole(deeds.rank, (Phase::Trail, *position), event);
+        }
+        Ok(())
+    }
+
+    /// Adds the changes at a `key` at which this [has a row](Self::has_row_at). `earlier` is the catalog that it found.
+    pub fn add_steps(
+        &self,
+        deeds: &Deeds,
+        key: &Key,
+        facts: impl Iterator<Item = Result<(FactKey, Fact)>>,
+        earlier: &Catalog,
+        events: &mut Arranging,
+    ) -> Result<()> {
+        let storage = key.table().expect("a row is in a table");
+        let history = &self.storages[&storage];
+        // What the transaction found, and what is there at the step that the walk has got back to.
+        let (mut committed, mut present) = (None, None);
+        for fact in facts {
+            match fact? {
+                (_, Fact::Logged { before, after }) => (committed, present) = (before, after),
+                ((.., Reverse(position)), Fact::Step { finds, leaves }) => {
+                    let after = present.take_if(|_| leaves);
+                    let before = finds.map(|it| found_row(it, &committed, events.overflow())).transpose()?;
+                    present = before.clone().or(present);
+                    let place = (deeds.rank, (Phase::Trail, position), Key::default());
+                    events.add_row(place, history.at(position), [before, after]);
+                }
             }
         }
-        rows.retain(|_, versions| versions.present != versions.committed);
-        originals.sort_by_key(|table| table.oid);
-        originals.iter().for_each(|table| events.extend(take_back_to_committed(&mut rows, table)));
-        events.reverse();
-        Ok(events)
+        if present != committed
+            && let Some((place, table)) = self.place_without_step(deeds, storage, earlier)
+        {
+            events.add_row((deeds.rank, place, key.clone()), table, [committed, present]);
+        }
+        Ok(())
+    }
+
+    /// Where a row of `storage` belongs that no step explains. As a rule it is one of a load that was not staged. Should
+    /// some other write have left no step, the consumer still gets its effect. Only a rewrite's rows are not news.
+    fn place_without_step(
+        &self,
+        deeds: &Deeds,
+        storage: TableId,
+        earlier: &Catalog,
+    ) -> Option<(Place, &Rc<Table>)> {
+        let history = &self.storages[&storage];
+        let is_load =
+            |remark: &Remark| matches!(remark, Remark::Loaded { storage: it, .. } if *it == storage.0);
+        if let Some(&(position, ..)) = self.remarks.iter().find(|it| is_load(&it.2))
+            && deeds.staged.iter().all(|it| it.0 != storage.0)
+        {
+            return Some(((Phase::Trail, position), history.at(position)));
+        }
+        let table = history.at(END);
+        matches!(earlier.get(table.oid), Some(Object::Table(it)) if it.indexes[0].storage == storage.0)
+            .then_some(((Phase::Unexplained, table.oid.into()), table))
     }
 }
 
-/// Returns the row that a step found, which is then the present one.
-fn put_back(versions: Option<&mut Versions>, found: Found) -> Result<Image> {
-    let versions = versions.ok_or_else(|| unreadable(()))?;
-    let row = match (found, &versions.committed) {
-        (Found::Own(row), _) => Image::Held(row),
-        (Found::Committed(amounts), Some(row)) if amounts.is_empty() => row.clone(),
-        (Found::Committed(amounts), Some(row)) => {
-            Image::Held(row::add(&row.read()?, amounts.into_iter()).map_err(unreadable)?.into())
+/// Also returns how much memory that still refers to.
+fn put_away(found: Found, overflow: &Overflow) -> (Finds, usize) {
+    match found {
+        Found::Committed(amounts) => {
+            let bytes = size_of_val(&amounts[..]);
+            (Finds::Committed(amounts), bytes)
         }
-        (Found::Committed(_), None) => return Err(unreadable(())),
-    };
-    Ok(versions.present.insert(row).clone())
+        Found::Own(row) => {
+            let row = overflow.take(row);
+            let bytes = row.held_bytes();
+            (Finds::Own(row), bytes)
+        }
+    }
 }
 
-/// The changes that lead from the committed rows of `table` to the present ones, last first.
-fn take_back_to_committed(rows: &mut HashMap<Key, Versions>, table: &Rc<Table>) -> Vec<Event> {
-    let storage = Some(TableId(table.indexes[0].storage));
-    let mut changed: Vec<_> =
-        rows.extract_if(|key, it| key.table() == storage && it.present != it.committed).collect();
-    changed.sort_by(|left, right| right.0.cmp(&left.0));
-    let event = |(_, Versions { committed: before, present: after })| {
-        Event::Row(Change { table: table.clone(), before, after, is_moved: false })
-    };
-    changed.into_iter().map(event).collect()
+/// The row that a step changed, at a key where its transaction found the `committed` one.
+fn found_row(finds: Finds, committed: &Option<Image>, overflow: &Overflow) -> Result<Image> {
+    match (finds, committed) {
+        (Finds::Own(row), _) => Ok(row),
+        (Finds::Committed(amounts), Some(row)) if amounts.is_empty() => Ok(row.clone()),
+        (Finds::Committed(amounts), Some(row)) => {
+            Ok(overflow.take(row::add(&overflow.read(row)?, amounts.into_iter()).map_err(unreadable)?.into()))
+        }
+        (Finds::Committed(_), None) => Err(unreadable(())),
+    }
 }

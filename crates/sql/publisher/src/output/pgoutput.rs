@@ -6,6 +6,7 @@ use std::rc::Rc;
 use bytes::BufMut;
 use catalog::{Catalog, Column, Generated, Object, Oid, Publication, PublishedAction, Table};
 use executor::context::Context;
+use executor::replication::Definition;
 use parser::split_identifiers;
 use protocol::HashMap;
 use types::{Error, Lsn, Result, Value, code};
@@ -115,14 +116,14 @@ impl Output for PgOutput<'_> {
         Ok(())
     }
 
-    /// A publication may have had the table at the change, and lost it before the commit, or its name to another.
-    fn wants(&self, table: &Table, action: PublishedAction) -> bool {
-        let catalog = self.context.catalog();
-        let has = |it: &Publication| it.actions.contains(&action) && it.includes(table);
-        let had = |oid| matches!(catalog.get(oid), Some(Object::Publication(it)) if has(it));
-        self.publications
-            .iter()
-            .any(|it| has(it) || had(it.oid) || catalog.publication(&it.name).is_ok_and(has))
+    /// A name means the publication that had it at the change, or else what it means at the commit, as that was then.
+    fn wants(&self, table: &Table, former: Option<&Definition>, action: PublishedAction) -> bool {
+        let changed = || former.into_iter().flat_map(|it| it.publications.values().flatten());
+        self.names.iter().zip(&self.publications).any(|(name, last)| {
+            let named = changed().find(|it| it.name == *name);
+            let then = named.or_else(|| changed().find(|it| it.oid == last.oid)).unwrap_or(last);
+            then.actions.contains(&action) && then.includes(table)
+        })
     }
 
     fn begin(&mut self, commit: &Commit, time: i64, link: &mut Link) -> Result<()> {

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use executor::context::{Revocable, Staged};
 use executor::failure::{Failure, Outcome};
 use executor::load;
-use executor::{ddl, execute};
+use executor::{ddl, execute, replication};
 use parser::{Syntax, ast, literal_text, required, unpack};
 use transaction::{Isolation, Savepoint, Transaction};
 use types::{Error, Result, code};
@@ -127,6 +127,10 @@ impl Session {
             if !self.context.locks.are_none() && self.context.has_snapshot.get() {
                 let fence = self.context.locks.fence(&self.context.services, &open.transaction);
                 Box::pin(self.interruptible(fence)).await?;
+            }
+            if !open.transaction.given_up_tables().is_empty() {
+                Box::pin(replication::require_trail(&self.context, &open.transaction, &open.before.catalog))
+                    .await?;
             }
             Ok(())
         };

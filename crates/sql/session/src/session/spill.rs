@@ -6,6 +6,7 @@ use std::cell::Cell;
 
 use executor::failure::{Failure, Outcome};
 use executor::load::{self, Spill};
+use executor::replication;
 
 use transaction::Transaction;
 
@@ -68,6 +69,7 @@ impl Session {
         {
             return Err(failure);
         }
+        replication::require_trail(&self.context, &open.transaction, &open.before.catalog).await?;
         load::commit(&self.context, &open.transaction, &open.before.catalog).await
     }
 }

@@ -1,0 +1,26 @@
+# A change was sent although its publication left it out
+
+## How it showed
+
+A transaction stopped publishing deletes, purged rows and published deletes again. The purge was sent, so a subscriber lost rows that it was to keep.
+
+## Cause
+
+[An earlier fix](a-change-was-sent-by-a-later-definition.md) sent a change if the publication wanted it either then or at the commit.
+
+## Fix
+
+The trail records each publication that its own transaction changes, as it was before. A change is judged by that alone. A publication that the transaction
+left alone counts as it is at the commit, so nothing is lost if somebody else has added the table meanwhile.
+
+## Tests
+
+`a_change_is_not_sent_while_its_publication_leaves_it_out` in tests/bugs/feed, and `a_change_is_sent_by_its_publication_as_that_was_then` in the session's `replication`.
+
+## Attempts to break it
+
+None yet.
+
+## Cost
+
+A table's definition in a trail has another stored form.

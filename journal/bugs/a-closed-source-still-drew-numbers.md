@@ -1,0 +1,26 @@
+# A closed source still drew numbers
+
+## How it showed
+
+After a cut-over, a client that said `BEGIN READ WRITE` drew numbers in the source which the target drew too. If the import's user was no superuser, it could also create tables.
+
+## Cause
+
+No trigger fires for `nextval`, and only a superuser may create one for changes of schema.
+
+## Fix
+
+Closing also revokes the rights to draw numbers and to create objects, from their owners too. A function in the source gives them back, and opening calls it.
+A superuser is bound by no rights, and can still draw numbers.
+
+## Tests
+
+`a_closed_source_changes_no_more` and `a_source_that_is_opened_again_has_its_rights` in tests/bugs/import.
+
+## Attempts to break it
+
+None yet.
+
+## Cost
+
+The command that opens the source by hand has one more statement. A right that somebody other than the owner had granted comes back as the owner's grant.

@@ -1,0 +1,26 @@
+# An import showed old rows beside new ones
+
+## How it showed
+
+After a table of the source had been renamed or replaced, the target kept its old rows until the cut-over, beside the new rows of the others. A reader saw half of a transaction.
+
+## Cause
+
+The importer set such a table aside, or did not notice that it was gone, and went on with the others.
+
+## Fix
+
+A table that is renamed is followed by its oid, under whichever name the target has. Before each commit the importer asks the source whether another table has taken a
+carried one's name. If so, or if a change cannot be followed for another reason, it commits nothing more until the cut-over is asked for. The target stays at a state that the source had.
+
+## Tests
+
+`a_table_that_is_set_aside_shows_no_old_rows` and `a_table_that_is_replaced_shows_no_old_rows` in tests/bugs/import.
+
+## Attempts to break it
+
+None yet.
+
+## Cost
+
+One more query to the source for each commit in the target. While following is suspended, the source keeps its log, and the cut-over must catch up with that before it stops writes.
