@@ -29,6 +29,7 @@ Our transaction has one buffer of writes, with no such numbers.
 
 We took the third, by argument and not by measurement. A statement's changes are written early only when a routine touches their table, so the usual trigger, which sets a column, leaves a bulk insert in one batch.
 A scan reads ahead of the routines, so `SELECT fix(id) FROM t` works although `fix` updates `t`. What is left is a subquery or a join that comes back to a table after a routine has changed it.
+[Since then](bugs/a-portal-saw-later-writes.md) a statement reads the writes as they were when it began, and that refusal is gone.
 If applications turn out to need that, number the writes.
 
 One trap: a handler rolls back to a savepoint. Had the caller's rows been written early within the block, they would be undone with it. So they are written before the savepoint is taken.

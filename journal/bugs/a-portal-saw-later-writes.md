@@ -17,16 +17,19 @@ locks rows or has an effect still starts at its Execute.
 
 In `crates/sql/session/tests/outcomes.rs`: `a_portal_does_not_see_what_is_written_after_its_bind`.
 In `tests/bugs/outcomes`: `a_portal_does_not_see_later_writes`.
-`a_portal_that_must_wait_for_its_execute_is_refused_only_if_it_would_see_a_later_write`, in the first of these.
+`a_portal_that_must_wait_for_its_execute_sees_no_later_write`, in the first of these.
+`a_bound_query_with_locks_or_effects_runs_after_a_write`, in the second, and `crates/sql/session/tests/scripts/overtaken.sql`.
 
 ## Attempts to break it
 
 A second engineer, who did not write the fix, found that a query still saw later writes if it locked rows, notified, took an advisory lock, called a function that was
 not declared stable, or had `random()` beside a stable one. And one with `nextval` was now refused after any write at all.
 
-A query with locks or effects now always waits for its Execute, and is refused only if what it reads has been written since its Bind (`session/overtaken.rs`).
-All others are run ahead. `scripts/compare-protocol` no longer excuses a wrong answer here. Only its author has tried this mend.
+A query with locks or effects now always waits for its Execute. At first it was then refused if what it reads had been written since its Bind, which took away
+what had worked. Now it reads through a `transaction::Past`, which takes from the log of undos what later writes have replaced. A statement whose own
+routines write reads in the same way, where it used to read ahead or be refused. Only its author has tried this mend.
 
 ## Cost
 
-Those rows are held in memory. PostgreSQL runs the queries that are refused here.
+The rows that are run ahead are held in memory, and so are the keys that are written while a query reads through a past. A query with locks or effects is
+still refused after a load, or a change of one of its tables.

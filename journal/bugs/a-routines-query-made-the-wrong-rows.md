@@ -11,22 +11,22 @@ A loop's rows are all made before its first round. `EXECUTE` was treated as a st
 
 ## Fix
 
-`EXECUTE` runs to its end. A bad value in a loop's query is raised only when the loop comes to its row. Leaving early is refused, which
-undoes the writes, if the query's functions have written and it has more rows than the ten that PostgreSQL may fetch ahead. The rows are
-still made first, so a loop's body sees the writes of later rows too.
+`EXECUTE` runs to its end. A loop keeps its query open (`routine/fetch.rs`), and makes as many rows at a time as PostgreSQL: one where the routine
+could commit there, and otherwise ten and then fifty. The query reads the transaction's writes [as they were when it began](a-portal-saw-later-writes.md),
+so it misses the body's, while its volatile functions see them.
 
 ## Tests
 
-`crates/sql/session/tests/scripts/volatile.sql`. `a_loop_that_exits_makes_no_further_rows.py` and
+`crates/sql/session/tests/scripts/volatile.sql` and `overtaken.sql`. `a_loops_rows_are_made_as_it_comes_to_them.py`,
+`a_loop_over_a_sorted_query_may_end_early.py`, `a_loop_that_exits_makes_no_further_rows.py` and
 `execute_into_runs_its_query_to_the_end.py` in `tests/bugs/queries`.
 
 ## Attempts to break it
 
-A second engineer, who did not write the fix, tried loops over queries that read, write, draw numbers and take locks. What remains is shown
-by `a_loops_rows_are_made_as_it_comes_to_them.py`. The refusal also hits a query that sorts, whose rows PostgreSQL makes first too.
-
-`a_loop_over_a_sorted_query_may_end_early.py` shows that refusal.
+A second engineer, who did not write the fix, tried loops over queries that read, write, draw numbers and take locks. The first fix still made
+all rows at once, and refused to leave early if they had written. So it missed locks, and refused a query that sorts. Only its author has tried the present fix.
 
 ## Cost
 
-None.
+A loop that may end early locks its rows one or ten at a time, with a round trip for each. One that cannot takes all its locks at once, since
+each wait for a changed row starts the client's statement again.

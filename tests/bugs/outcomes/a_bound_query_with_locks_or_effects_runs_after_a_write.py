@@ -3,7 +3,6 @@
 Seen on 877ea62. PostgreSQL runs it, and it does not see that write. It can neither be run ahead, since its effects must wait for the Execute, nor read past
 its transaction's later writes (crates/sql/session/src/session/overtaken.rs). A fix: let it read the transaction's writes as of its Bind.
 """
-# Expected to fail until its bug is fixed.
 import struct
 from rig import *
 

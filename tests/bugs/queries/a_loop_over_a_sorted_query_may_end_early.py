@@ -4,7 +4,6 @@ Observed at fe4cc4d. It worked on 95cb781.
 
 Fix: keep the query's cursor open between rounds, or refuse only if the rows that are left over would have been made later.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 with server() as s:

@@ -4,7 +4,6 @@ Observed at 776396c. PostgreSQL makes ten rows ahead. Only a loop that leaves ea
 
 Fix: keep the query's cursor open between rounds.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 with server() as s:

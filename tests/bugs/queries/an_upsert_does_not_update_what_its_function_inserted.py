@@ -2,7 +2,6 @@
 
 Observed at fe4cc4d. The upsert remembers the rows of its statement's own parts, and not those of the routines that it calls.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 with server() as s:

@@ -29,6 +29,7 @@ pub use protocol::{LockMode, Reading};
 pub use slots::{Arrival, Gather, LOGICAL_SLOT_PREFIX, LogBatch, LogQuery, LogReader, RowChange};
 pub use state::buffer::Addition;
 pub use state::nesting::Outer;
+pub use state::past::Past;
 pub use state::staged::KnownChanges;
 pub use state::trail::{Following, Found, Step, Trail, TrailReader};
 pub use state::versions::RowVersion;

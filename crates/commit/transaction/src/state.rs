@@ -8,6 +8,7 @@ pub(crate) mod buffer;
 mod found_rows;
 mod long_holders;
 pub(crate) mod nesting;
+pub(crate) mod past;
 pub(crate) mod precision;
 mod read_committed;
 mod redefined;
@@ -33,6 +34,7 @@ use crate::read::holds::InUse;
 use crate::read::lookups::STORAGE_IS_SLOW;
 use crate::read::prefetch::{self, Nearby};
 use crate::state::buffer::{Addition, Read, ReadSet, Target, Write, Writes};
+use crate::state::past::Past;
 use crate::state::precision::Selection;
 use crate::state::read_committed::Statements;
 use crate::state::redefined::Redefined;
@@ -452,12 +454,23 @@ impl Transaction {
         keys: &[Key],
         reading: impl Into<Reading>,
     ) -> impl Future<Output = Result<Vec<Option<Bytes>>>> {
-        self.get_matching(keys, &[], reading.into())
+        self.get_as_of(None, keys, &[], reading.into())
     }
 
     /// As [`Self::get`], for a caller that treats a row which fails any of the filters as if it were absent.
-    pub async fn get_matching(
+    pub fn get_matching(
         &self,
+        keys: &[Key],
+        filters: &[Filter],
+        reading: Reading,
+    ) -> impl Future<Output = Result<Vec<Option<Bytes>>>> {
+        self.get_as_of(None, keys, filters, reading)
+    }
+
+    /// As [`Self::get_matching`], but without the transaction's writes since `past`.
+    pub async fn get_as_of(
+        &self,
+        past: Option<&Past>,
         keys: &[Key],
         filters: &[Filter],
         reading: Reading,
@@ -470,8 +483,9 @@ impl Transaction {
         let no_match = Selection::of(filters, &[]);
         let mut rows = Vec::with_capacity(keys.len());
         for keys in keys.chunks(LOOKUPS_AT_ONCE) {
-            let lookup =
-                |writes: &Writes, key: &Key| (!writes.overwrites(key)).then(|| Lookup::Key(key.clone()));
+            let lookup = |writes: &Writes, key: &Key| {
+                (!writes.visible(past).overwrites(key)).then(|| Lookup::Key(key.clone()))
+            };
             let answers = self.look_up(keys, lookup).await?;
             let mut state = self.state();
             for (key, answer) in keys.iter().zip(answers) {
@@ -492,7 +506,7 @@ impl Transaction {
                 if let Some(row) = stored.as_ref().filter(|_| state.statement_is_writing) {
                     state.row_sizes.note(key, row);
                 }
-                rows.push(state.writes.over_row(key, stored));
+                rows.push(state.writes.visible(past).over_row(key, stored));
             }
         }
         Ok(rows)
@@ -506,7 +520,9 @@ impl Transaction {
     /// Starts to fetch a row that a later statement may [`Self::get`]. It does not count as a read.
     pub fn read_ahead(&self, key: Key) {
         let mut state = self.state();
-        let is_known = state.nearby.contains(&key) || state.writes.overwrites(&key) || self.is_cached(&key);
+        let is_known = state.nearby.contains(&key)
+            || state.writes.visible(None).overwrites(&key)
+            || self.is_cached(&key);
         if let Some(snapshot) = state.snapshot.filter(|_| !is_known) {
             let lookup = Lookup::Key(key.clone());
             let answer = self.database.read(state.staged.epoch_for(&lookup, snapshot), lookup, state.waited);
@@ -516,11 +532,25 @@ impl Transaction {
 
     /// The first page of each scan, with this transaction's own writes, which may take a page over
     /// its limit. Scan each [`Page::rest`] to go on. The caller must ignore any row that fails a filter.
-    pub async fn scan(&self, scans: &[Scan], reading: impl Into<Reading>) -> Result<Vec<Page>> {
-        let reading = reading.into();
+    pub fn scan(
+        &self,
+        scans: &[Scan],
+        reading: impl Into<Reading>,
+    ) -> impl Future<Output = Result<Vec<Page>>> {
+        self.scan_as_of(None, scans, reading.into())
+    }
+
+    /// As [`Self::scan`], but without the transaction's writes since `past`.
+    pub async fn scan_as_of(
+        &self,
+        past: Option<&Past>,
+        scans: &[Scan],
+        reading: Reading,
+    ) -> Result<Vec<Page>> {
         let mut pages = Vec::with_capacity(scans.len());
         for scans in scans.chunks(LOOKUPS_AT_ONCE) {
             let lookup = |writes: &Writes, scan: &Scan| {
+                let writes = writes.visible(past);
                 let filters = if writes.adds_within(&scan.range) { Vec::new() } else { scan.filters.clone() };
                 // Our own writes can be laid only over whole rows.
                 let reduction = scan.reduction.clone().filter(|_| !writes.any_within(&scan.range));
@@ -540,9 +570,10 @@ impl Transaction {
                     page.rows.iter().for_each(|(key, row)| state.row_sizes.note(key, row));
                 }
                 // Whether a row matches after this transaction's own delta cannot be told from what is stored.
-                let is_selective = !state.tracking_stopped && !state.writes.adds_within(&covered);
+                let is_selective =
+                    !state.tracking_stopped && !state.writes.visible(past).adds_within(&covered);
                 let selection = is_selective.then(|| Selection::of_page(scan, &page)).flatten();
-                state.writes.over_page(scan, &covered, &mut page);
+                state.writes.visible(past).over_page(scan, &covered, &mut page);
                 state.note_filtered(reading, &scan.filters, selection, || Target::Range(covered));
                 pages.push(page);
             }

@@ -83,6 +83,8 @@ pub struct Context {
     pub run_utility: RunUtility,
     /// The running statement would be planned afresh if it had to be run again.
     pub routines_may_change_schema: Cell<bool>,
+    /// The statement whose routines are running is in a transaction block.
+    pub is_in_block: Cell<bool>,
     /// The last change of schema was a rewrite that could also be made beside writers.
     pub could_rewrite_online: Cell<bool>,
 }
@@ -211,6 +213,7 @@ impl Context {
             committed_channels: RefCell::default(),
             run_utility,
             routines_may_change_schema: Cell::new(false),
+            is_in_block: Cell::new(false),
             could_rewrite_online: Cell::new(false),
         })
     }

@@ -45,7 +45,7 @@ use futures_util::future::LocalBoxFuture;
 use planner::expression::{Answers, Expr, Slot};
 use planner::plan::{JoinMethod, Lock, Node, Plan, Program, Scan};
 use protocol::{HashMap, HashSet, Key};
-use transaction::Transaction;
+use transaction::{Past, Transaction};
 use types::Value;
 
 pub use apply::{
@@ -112,6 +112,8 @@ pub struct Execution<'a> {
     /// The keys of the rows that it and its routines have inserted. Nobody can have shared those, and another run
     /// might generate others, so a lock on one is no reason to start again.
     inserted_keys: RefCell<std::collections::BTreeSet<protocol::Key>>,
+    /// When it began, if its transaction may write before it has read all. It sees none of those writes.
+    pub past: Option<Past>,
     /// Present if this is a routine's statement.
     caller: Option<nesting::Caller<'a>>,
     interference: nesting::Interference,
@@ -178,6 +180,7 @@ impl<'a> Execution<'a> {
             can_start_again: true,
             has_missed_sharers: Cell::new(false),
             inserted_keys: RefCell::default(),
+            past: program.nesting.may_be_overtaken().then(|| transaction.past()),
             caller: None,
             interference: Default::default(),
             agenda: Default::default(),

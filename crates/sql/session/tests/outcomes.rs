@@ -256,7 +256,7 @@ fn a_portal_does_not_see_what_is_written_after_its_bind() {
 }
 
 #[test]
-fn a_portal_that_must_wait_for_its_execute_is_refused_only_if_it_would_see_a_later_write() {
+fn a_portal_that_must_wait_for_its_execute_sees_no_later_write() {
     let setup = format!(
         "{WALLETS}; CREATE SEQUENCE s;
         CREATE FUNCTION same(n int) RETURNS int LANGUAGE plpgsql AS $$ BEGIN RETURN n; END $$;
@@ -267,15 +267,25 @@ fn a_portal_that_must_wait_for_its_execute_is_refused_only_if_it_would_see_a_lat
     let mut world = World::new();
     let mut client = world.set_up(&setup);
     for (query, write, answer) in [
-        ("SELECT same(id) FROM wallets ORDER BY id", delete, "0A000"),
+        ("SELECT same(id) FROM wallets ORDER BY id", delete, "1; 2; SELECT 2"),
         ("SELECT same(id) FROM wallets ORDER BY id", "TRUNCATE wallets", "0A000"),
         ("SELECT same(id) FROM wallets ORDER BY id", elsewhere, "1; 2; SELECT 2"),
-        ("SELECT id FROM wallets ORDER BY id FOR UPDATE", "INSERT INTO wallets VALUES (3)", "0A000"),
+        ("SELECT id FROM wallets ORDER BY id FOR UPDATE", "INSERT INTO wallets VALUES (3)", "1; 2; SELECT 2"),
+        (
+            "SELECT id FROM wallets ORDER BY id LIMIT 1 FOR UPDATE",
+            "DELETE FROM wallets WHERE id = 1",
+            "2; SELECT 1",
+        ),
+        (
+            "SELECT same(balance) FROM wallets WHERE id = 1",
+            "UPDATE wallets SET balance = balance - 1",
+            "100; SELECT 1",
+        ),
         ("SELECT id FROM wallets ORDER BY id FOR UPDATE", "SELECT FROM wallets FOR UPDATE", "1; 2; SELECT 2"),
         ("SELECT nextval('s') FROM wallets", elsewhere, "1; 2; SELECT 2"),
         ("SELECT * FROM nextval('s')", delete, "3; SELECT 1"),
         ("SELECT total() + floor(random())", delete, "200; SELECT 1"),
-        ("SELECT total(), nextval('s')", delete, "0A000"),
+        ("SELECT total(), nextval('s') > 0", delete, "200 | t; SELECT 1"),
         ("WITH gone AS (DELETE FROM wallets RETURNING id) SELECT count(*) FROM gone", delete, "0; SELECT 1"),
     ] {
         let mut out = Transcript::default();

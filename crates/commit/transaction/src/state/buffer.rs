@@ -1,17 +1,18 @@
 //! What a transaction has read and written, until it commits.
 
+use super::past::{self, Past, Replaced};
 use super::precision::Selection;
 use super::trail::Recording;
 use bytes::Bytes;
 use protocol::message::check::{Access, Counter};
-use protocol::message::read::{Page, Scan};
 use protocol::row::{self, Columns};
 use protocol::{Epoch, HashSet, Key, KeyRange, TableId};
 use smallvec::SmallVec;
 use std::borrow::Cow;
+use std::cell::RefCell;
 use std::collections::BTreeMap;
-use std::ops::{Bound, Range, RangeInclusive};
-use std::rc::Rc;
+use std::ops::{Range, RangeInclusive};
+use std::rc::{Rc, Weak};
 
 /// A shared lock is judged as a delta is, which passes others of its kind and no exclusive write.
 const SHARED: Access = Access { reads: Columns::NONE, adds: Columns::ALL, exclusive: false };
@@ -57,7 +58,7 @@ impl Write {
         }
     }
 
-    fn over(&self, stored: Option<Bytes>) -> Option<Bytes> {
+    pub(super) fn over(&self, stored: Option<Bytes>) -> Option<Bytes> {
         match self {
             Write::Put(row) => Some(row.clone()),
             Write::Delete => None,
@@ -98,6 +99,8 @@ pub struct Writes {
     forgotten: usize,
     bytes: usize,
     counters: usize,
+    /// Those that have been dropped are removed when the next is added.
+    pasts: Vec<Weak<RefCell<Replaced>>>,
     pub trail: Recording,
 }
 
@@ -207,8 +210,15 @@ impl Writes {
 
     /// Drops the writes of some keys, as if they had never been made. Nothing from before can be undone afterwards.
     pub fn forget(&mut self, is_forgotten: impl Fn(&Key) -> bool) {
-        let (mark, Writes { rows, trail, .. }) = (self.mark(), std::mem::take(self));
-        self.trail = trail;
+        for past in self.pasts.iter().filter_map(Weak::upgrade) {
+            let replaced = &mut *past.borrow_mut();
+            self.note_replaced(replaced);
+            for (key, write) in self.rows.iter().filter(|(key, _)| is_forgotten(key)) {
+                replaced.writes.entry(key.clone()).or_insert_with(|| Some(write.clone()));
+            }
+        }
+        let (mark, Writes { rows, trail, pasts, .. }) = (self.mark(), std::mem::take(self));
+        (self.trail, self.pasts) = (trail, pasts);
         rows.into_iter().filter(|(key, _)| !is_forgotten(key)).for_each(|(key, write)| self.set(key, write));
         self.forgotten = mark - self.undo.len();
     }
@@ -229,6 +239,10 @@ impl Writes {
     /// Undoes all since `mark`. Returns the keys from which a delta was taken back.
     pub fn undo_to(&mut self, mark: usize) -> Vec<Key> {
         self.trail.undo_to(mark);
+        for past in self.pasts.iter().filter_map(Weak::upgrade) {
+            let until = &mut past.borrow_mut().until;
+            *until = mark.min(*until);
+        }
         let mut counted = Vec::new();
         for Undo { key, previous, .. } in self.undo.split_off(self.place_of(mark)).into_iter().rev() {
             if let Some(Write::Add { .. }) = self.replace(key.clone(), previous) {
@@ -255,47 +269,23 @@ impl Writes {
         previous
     }
 
-    /// Whether the row at `key` is known without asking storage.
-    pub fn overwrites(&self, key: &Key) -> bool {
-        matches!(self.rows.get(key), Some(Write::Put(_) | Write::Delete))
+    pub(super) fn within(&self, range: &KeyRange) -> impl Iterator<Item = (&Key, &Write)> {
+        self.rows.range::<Key, _>(past::bounds(range))
     }
 
-    pub fn over_row(&self, key: &Key, stored: Option<Bytes>) -> Option<Bytes> {
-        match self.rows.get(key) {
-            Some(write) => write.over(stored),
-            None => stored,
+    pub(super) fn past(&mut self) -> Past {
+        let replaced = Rc::new(RefCell::new(Replaced { writes: BTreeMap::new(), until: self.mark() }));
+        self.pasts.retain(|past| past.strong_count() > 0);
+        self.pasts.push(Rc::downgrade(&replaced));
+        Past(replaced)
+    }
+
+    /// Brings a past up to date with the writes that have followed it.
+    pub(super) fn note_replaced(&self, replaced: &mut Replaced) {
+        for Undo { key, previous, .. } in &self.undo[self.place_of(replaced.until)..] {
+            replaced.writes.entry(key.clone()).or_insert_with(|| previous.clone());
         }
-    }
-
-    /// Storage cannot filter rows to which this transaction has added.
-    pub fn adds_within(&self, range: &KeyRange) -> bool {
-        self.has_deltas() && self.within(range).any(|(_, write)| matches!(write, Write::Add { .. }))
-    }
-
-    pub fn any_within(&self, range: &KeyRange) -> bool {
-        self.within(range).next().is_some()
-    }
-
-    /// Lays this transaction's writes over a page that storage made of `covered`.
-    pub fn over_page(&self, scan: &Scan, covered: &KeyRange, page: &mut Page) {
-        if !self.any_within(covered) {
-            return;
-        }
-        let mut rows: BTreeMap<Key, Bytes> = page.rows.drain(..).collect();
-        for (key, write) in self.within(covered) {
-            if let Some(row) = write.over(rows.remove(key)) {
-                rows.insert(key.clone(), row);
-            }
-        }
-        page.rows.extend(rows);
-        if scan.reverse {
-            page.rows.reverse();
-        }
-    }
-
-    fn within(&self, range: &KeyRange) -> impl Iterator<Item = (&Key, &Write)> {
-        let end = (&range.end).max(&range.start);
-        self.rows.range::<Key, _>((Bound::Included(&range.start), Bound::Excluded(end)))
+        replaced.until = self.mark();
     }
 }
 

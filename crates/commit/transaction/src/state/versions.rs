@@ -17,14 +17,18 @@ impl Transaction {
 
     /// A write that has been rolled back does not count, and one that leaves the same values does.
     pub fn has_replaced(&self, version: &RowVersion) -> bool {
-        match (self.state().writes.get(&version.key), &version.write) {
-            (None | Some(Write::Touch | Write::SharedTouch), _) => false,
-            // The version keeps its row alive, so no other can be at that address.
-            (Some(Write::Put(now)), Some(Write::Put(then))) => now.as_ptr() != then.as_ptr(),
-            (Some(Write::Add { counters: now, .. }), Some(Write::Add { counters: then, .. })) => {
-                !now.iter().map(|it| (it.column, it.amount)).eq(then.iter().map(|it| (it.column, it.amount)))
-            }
-            _ => true,
+        replaces(self.state().writes.get(&version.key), version.write.as_ref())
+    }
+}
+
+pub(super) fn replaces(now: Option<&Write>, then: Option<&Write>) -> bool {
+    match (now, then) {
+        (None | Some(Write::Touch | Write::SharedTouch), _) => false,
+        // The older write keeps its row alive, so no other can be at that address.
+        (Some(Write::Put(now)), Some(Write::Put(then))) => now.as_ptr() != then.as_ptr(),
+        (Some(Write::Add { counters: now, .. }), Some(Write::Add { counters: then, .. })) => {
+            !now.iter().map(|it| (it.column, it.amount)).eq(then.iter().map(|it| (it.column, it.amount)))
         }
+        _ => true,
     }
 }

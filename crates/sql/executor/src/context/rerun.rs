@@ -102,6 +102,7 @@ impl Context {
             // These follow the transaction, and a statement that has a snapshot cannot change them.
             transaction_time: _,
             statement_time: _,
+            is_in_block: _,
             isolation: _,
             has_snapshot: _,
             committed_channels: _,

@@ -88,8 +88,12 @@ impl Execution<'_> {
                     skipped += reached + 1 - next - taken.len();
                     queues.note_skipped(table, skipped);
                 }
-                wanted -= taken.len();
                 for place in taken {
+                    // As in PostgreSQL, a row that the transaction has changed meanwhile is passed over.
+                    if keys[next + place].iter().any(|key| self.is_overtaken_at(key)) {
+                        continue;
+                    }
+                    wanted -= 1;
                     // A row that is never fetched would be kept from the rivals that it is meant for.
                     if skips {
                         self.context.check_effect()?;

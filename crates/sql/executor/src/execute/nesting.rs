@@ -4,15 +4,14 @@
 //! the outer one has written so far. Here they share one buffer of writes, and two rules give the same answers:
 //!
 //! - Before an inner statement touches a table, the changes that its callers have gathered for it are written.
-//! - An outer statement reads ahead of its routines. If it must read a table that has been written since it
-//!   began, it is refused. So it may fail, but never sees a row that it should not.
+//! - An outer statement, and each stable function that it calls, reads that buffer as it was when the statement began.
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
 
 use catalog::Oid;
-use planner::expression::Expr;
-use planner::plan::{JoinMethod, Layout, Node, Plan, Scan};
+use planner::plan::{JoinMethod, Layout, Node, Plan, Program};
+use protocol::Key;
 use protocol::row::Columns;
 use types::{Error, Result, Value, code};
 
@@ -20,15 +19,14 @@ use super::apply::{self, Changes};
 use super::{Cursor, Execution};
 use crate::failure::Outcome;
 
-/// How far a scan under a LIMIT reads ahead of the routines that its rows are passed to.
-const ROWS_AHEAD_OF_A_LIMIT: usize = 1024;
-
 /// The statement on whose behalf another runs.
 #[derive(Clone, Copy)]
 pub(super) struct Caller<'a> {
     pub execution: &'a Execution<'a>,
     /// The routine between the two is volatile. Any other sees the database as its caller does.
     pub is_volatile: bool,
+    /// In PostgreSQL the routine could commit.
+    pub is_outside_block: bool,
 }
 
 /// What a statement's routines have done to it.
@@ -55,6 +53,32 @@ impl<'a> Execution<'a> {
     /// Whether the volatile routines that this statement calls may write.
     pub(super) fn lets_routines_write(&self) -> bool {
         self.lineage().all(|it| it.caller.map_or(it.program.writes, |caller| caller.is_volatile))
+    }
+
+    /// Begins a statement of one of its routines. If that `pauses`, the routine goes on before it has ended.
+    pub(super) async fn inner<'b>(
+        caller: Caller<'b>,
+        program: &'b Program,
+        parameters: &'b [Value],
+        pauses: bool,
+    ) -> Outcome<Execution<'b>> {
+        let (outer, nesting) = (caller.execution, &program.nesting);
+        let has_own_past = nesting.may_be_overtaken() || pauses && nesting.reads();
+        let has_own_past = has_own_past && caller.is_volatile;
+        // Written any later, the callers' changes would be hidden from it.
+        if has_own_past && nesting.calls_stable {
+            outer.write_early(None).await?;
+        } else if has_own_past {
+            for layout in &nesting.tables {
+                outer.write_early(Some(layout.table.oid)).await?;
+            }
+        }
+        let past = match caller.is_volatile {
+            true => has_own_past.then(|| outer.transaction.past()),
+            false => outer.past.clone(),
+        };
+        let execution = Execution::new(outer.context, outer.transaction, program, parameters);
+        Ok(Execution { caller: Some(caller), past, ..execution })
     }
 
     /// Writes what this statement and its callers have gathered for a table, or for all tables.
@@ -91,47 +115,33 @@ impl<'a> Execution<'a> {
         }
     }
 
-    /// Whether any of its routines has written a row.
-    pub(super) fn has_been_written_under(&self) -> bool {
-        !self.interference.written.borrow().is_empty()
-    }
-
     /// Whether a table differs from what this statement is meant to see.
     fn is_disturbed(&self, layout: &Layout) -> bool {
         self.interference.written.borrow().contains(&layout.table.oid)
             || self.caller.is_some_and(|caller| !caller.is_volatile && caller.execution.is_disturbed(layout))
     }
 
-    /// Applies this module's two rules to an operator.
+    /// Applies this module's first rule to an operator.
     pub(super) async fn keep_apart(&self, plan: &Plan, mut cursor: Cursor<'_>) -> Outcome<()> {
         let (layout, scan) = match (&plan.node, plan.inputs.get(1).map(|right| &right.node)) {
             (Node::Scan(scan), _) | (_, Some(Node::Scan(scan))) => (&scan.layout, Some(scan)),
             (Node::Write(write), _) => (&write.layout, None),
             (other, _) => unreachable!("{other:?} touches no table"),
         };
-        if let Some(caller) = self.caller.filter(|caller| caller.is_volatile) {
+        // A stable function sees what its caller does.
+        if let Some(caller) = self.lineage().filter_map(|it| it.caller).find(|caller| caller.is_volatile) {
             let may_touch_others = scan.is_none() && layout.is_in_foreign_key();
-            caller.execution.write_early((!may_touch_others).then_some(layout.table.oid)).await?;
+            if self.past.is_none() || scan.is_none() {
+                caller.execution.write_early((!may_touch_others).then_some(layout.table.oid)).await?;
+            }
         }
-        let batch = if let Node::Scan(scan) = &plan.node { self.rows_to_read_ahead(scan) } else { 1 };
-        let (mut rows, mut has_more) = (self.spool(if batch > 1 { &plan.live } else { &[] }), true);
-        while has_more {
-            while has_more && rows.len() < batch {
-                has_more = cursor.next().await?;
-                if has_more {
-                    rows.push()?;
-                }
-            }
-            if scan.is_some() && self.is_disturbed(layout) {
-                let name = &layout.table.name;
-                let what = format!("reading \"{name}\" after the statement's own routines have changed it");
-                return Err(Error::unsupported(what).into());
-            }
-            for place in 0..rows.len() {
-                rows.restore(place);
-                self.emit().await;
-            }
-            rows.clear();
+        if scan.is_some() && self.past.is_none() && self.is_disturbed(layout) {
+            let what =
+                format!("a stable trigger that reads \"{}\" after another has changed it", layout.table.name);
+            return Err(Error::unsupported(what).into());
+        }
+        while cursor.next().await? {
+            self.emit().await;
         }
         Ok(())
     }
@@ -139,22 +149,16 @@ impl<'a> Execution<'a> {
     /// Whether [`Self::keep_apart`] must watch over an operator.
     #[inline]
     pub(super) fn may_interfere(&self, plan: &Plan) -> bool {
-        (self.caller.is_some() || self.program.nesting.is_interleaved)
+        self.caller.is_some()
             && match &plan.node {
                 Node::Join(join) => matches!(join.method, JoinMethod::Lookup),
                 node => matches!(node, Node::Scan(_) | Node::Write(_)),
             }
     }
 
-    fn rows_to_read_ahead(&self, scan: &Scan) -> usize {
-        let nesting = &self.program.nesting;
-        match scan.limit {
-            // A filter with side effects must not be tried on rows that nobody asks for.
-            _ if !nesting.is_interleaved || scan.filter.iter().any(Expr::is_volatile) => 1,
-            None => usize::MAX,
-            Some(_) if nesting.calls_volatile => ROWS_AHEAD_OF_A_LIMIT,
-            Some(_) => 1,
-        }
+    /// Whether the transaction has written the row at `key` since this statement began.
+    pub(super) fn is_overtaken_at(&self, key: &Key) -> bool {
+        self.past.as_ref().is_some_and(|past| self.transaction.has_replaced_since(past, key))
     }
 
     /// Fails if a routine has changed a row that this statement read and is about to change.

@@ -19,7 +19,7 @@ use protocol::row::{Columns, Filter};
 use protocol::term::Term;
 use protocol::{Key, KeyRange, timing};
 use smallvec::SmallVec;
-use transaction::{LockMode, Reading, Transaction};
+use transaction::{LockMode, Past, Reading, Transaction};
 use types::Value;
 
 use crate::failure::Outcome;
@@ -54,6 +54,8 @@ pub struct Reader {
     pub covering: Option<(Rc<Layout>, usize)>,
     /// Of the rows.
     pub reading: Reading,
+    /// If present, the transaction's later writes are not seen.
+    pub past: Option<Past>,
     /// How the statement is going to lock the rows, if it is worth asking for that early.
     pub locks: Option<LockMode>,
     /// How many rows to ask each range for next.
@@ -85,6 +87,7 @@ impl Reader {
             reduction: None,
             groups: Vec::new(),
             reading,
+            past: None,
             locks: None,
             page: 1,
             follow: 1,
@@ -129,7 +132,8 @@ impl Reader {
                     match &self.covering {
                         Some((layout, index)) => stand_in(layout, *index, entries)?,
                         None => {
-                            Box::pin(follow(transaction, self.reading, self.locks, &self.filters, entries))
+                            let Reader { past, reading, locks, filters, .. } = self;
+                            Box::pin(follow(transaction, past.as_ref(), *reading, *locks, filters, entries))
                                 .await?
                         }
                     }
@@ -252,12 +256,13 @@ pub async fn fetch(transaction: &Transaction, readers: &mut [Reader]) -> Outcome
     let (reading, is_followed) =
         (readers[0].reading_of_index(), readers[0].indirect && readers[0].order.is_none());
     let began = (scans.len() >= WIDE_RANGES && readers.len() == 1).then(|| transaction.now());
-    let (rows, pages) = match (&keys[..], &scans[..]) {
-        (keys, []) => (transaction.get(keys, reading).await?, Vec::new()),
-        ([], scans) => (Vec::new(), transaction.scan(scans, reading).await?),
-        (keys, scans) => {
-            Box::pin(try_join(transaction.get(keys, reading), transaction.scan(scans, reading))).await?
-        }
+    let past = readers[0].past.clone();
+    let get = || transaction.get_as_of(past.as_ref(), &keys, &[], reading);
+    let scan = || transaction.scan_as_of(past.as_ref(), &scans, reading);
+    let (rows, pages) = match (keys.len(), scans.len()) {
+        (_, 0) => (get().await?, Vec::new()),
+        (0, _) => (Vec::new(), scan().await?),
+        _ => Box::pin(try_join(get(), scan())).await?,
     };
     let took = began.map_or(Duration::ZERO, |began| transaction.now() - began);
     // Pages from the gateway's cache come without a wait, and may have passed over many rows.
@@ -287,7 +292,7 @@ pub async fn fetch(transaction: &Transaction, readers: &mut [Reader]) -> Outcome
         let entries = readers.iter_mut().flat_map(|reader| &mut reader.waiting).collect();
         match covering {
             Some((layout, index)) => stand_in(&layout, index, entries)?,
-            None => Box::pin(follow(transaction, reading, locks, &filters, entries)).await?,
+            None => Box::pin(follow(transaction, past.as_ref(), reading, locks, &filters, entries)).await?,
         }
     }
     Ok(())
@@ -313,6 +318,7 @@ fn stand_in(layout: &Layout, index: usize, entries: Vec<&mut (Key, Bytes)>) -> O
 /// Replaces index entries with their rows.
 async fn follow(
     transaction: &Transaction,
+    past: Option<&Past>,
     reading: Reading,
     locks: Option<LockMode>,
     filters: &[Filter],
@@ -320,7 +326,7 @@ async fn follow(
 ) -> Outcome<()> {
     let keys = entries.iter().map(|entry| Layout::decode_entry(&entry.1)).collect::<Result<Vec<_>, _>>()?;
     claim_beside_read(transaction, &keys, locks);
-    for (entry, row) in entries.into_iter().zip(transaction.get_matching(&keys, filters, reading).await?) {
+    for (entry, row) in entries.into_iter().zip(transaction.get_as_of(past, &keys, filters, reading).await?) {
         entry.1 = row.ok_or_else(|| corrupt("an index entry leads to no row"))?;
     }
     Ok(())

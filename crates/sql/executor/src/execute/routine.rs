@@ -6,6 +6,7 @@
 mod activation;
 mod code;
 mod exception;
+mod fetch;
 mod interpret;
 mod query;
 mod settings;

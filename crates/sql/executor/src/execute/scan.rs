@@ -116,6 +116,7 @@ impl Execution<'_> {
         self.use_definitions(&scan.layout);
         let access = &scan.access;
         let mut reader = Reader::new(scan.reading);
+        reader.past = self.past.clone();
         (reader.order, reader.indirect) = (access.ordered.then_some(access.reverse), access.index != 0);
         let whole = [KeyBounds::default()];
         for bounds in if access.ranges.is_empty() { &whole[..] } else { &access.ranges } {

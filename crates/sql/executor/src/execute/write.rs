@@ -368,39 +368,41 @@ impl Execution<'_> {
                 pace(1);
                 let existing: Vec<_> = found.by_ref().take(keys.len()).flatten().collect();
                 let existing = existing.into_iter().find(|(key, _)| !self.changed.borrow().contains(key));
-                let (operation, change) =
-                    match (keys.iter().any(|(_, key)| taken.contains(key)), existing, &clause.update) {
-                        (false, None, _) => {
-                            taken.extend(keys.into_iter().map(|(_, key)| key));
-                            (&inserting, Change::Row { old: None, new: Some(row) })
+                let is_own = keys.iter().any(|(_, key)| taken.contains(key))
+                    || clause.update.is_some()
+                        && existing.as_ref().is_some_and(|it| self.is_overtaken_at(&it.0));
+                let (operation, change) = match (is_own, existing, &clause.update) {
+                    (false, None, _) => {
+                        taken.extend(keys.into_iter().map(|(_, key)| key));
+                        (&inserting, Change::Row { old: None, new: Some(row) })
+                    }
+                    (_, _, None) => continue,
+                    (true, _, Some(_)) => {
+                        let message = "ON CONFLICT DO UPDATE command cannot affect row a second time";
+                        return Err(Error::new(code::CARDINALITY_VIOLATION, message).into());
+                    }
+                    (false, Some((key, stored)), Some(update)) => {
+                        let old = layout.decode_all(&stored)?;
+                        self.set_row(write.first, &old);
+                        self.set_row(clause.excluded, &row);
+                        let Some(change) =
+                            self.updated(write, updating.as_ref(), update, key.clone(), old).await?
+                        else {
+                            continue;
+                        };
+                        // Its assignments may have run a WITH query that changed the row first.
+                        if !self.changed.borrow_mut().insert(key) {
+                            continue;
                         }
-                        (_, _, None) => continue,
-                        (true, _, Some(_)) => {
-                            let message = "ON CONFLICT DO UPDATE command cannot affect row a second time";
-                            return Err(Error::new(code::CARDINALITY_VIOLATION, message).into());
-                        }
-                        (false, Some((key, stored)), Some(update)) => {
-                            let old = layout.decode_all(&stored)?;
-                            self.set_row(write.first, &old);
-                            self.set_row(clause.excluded, &row);
-                            let Some(change) =
-                                self.updated(write, updating.as_ref(), update, key.clone(), old).await?
-                            else {
-                                continue;
-                            };
-                            // Its assignments may have run a WITH query that changed the row first.
-                            if !self.changed.borrow_mut().insert(key) {
-                                continue;
-                            }
-                            let keys = if let Change::Row { new: Some(new), .. } = &change {
-                                arbiter_keys(new)?
-                            } else {
-                                keys
-                            };
-                            taken.extend(keys.into_iter().map(|(_, key)| key));
-                            (&updating, change)
-                        }
-                    };
+                        let keys = if let Change::Row { new: Some(new), .. } = &change {
+                            arbiter_keys(new)?
+                        } else {
+                            keys
+                        };
+                        taken.extend(keys.into_iter().map(|(_, key)| key));
+                        (&updating, change)
+                    }
+                };
                 self.set(clause.xmax, i64::from(!matches!(change, Change::Row { old: None, .. })).into());
                 self.record(write, operation.as_ref(), change);
                 self.emit().await;

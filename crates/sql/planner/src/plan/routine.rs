@@ -36,3 +36,15 @@ pub struct Nesting {
     /// The tables that it uses. Neither its routines nor, while it is paused, anybody else must redefine them.
     pub tables: Vec<Rc<Layout>>,
 }
+
+impl Nesting {
+    /// Whether it or a stable function of its own reads a table.
+    pub fn reads(&self) -> bool {
+        !self.tables.is_empty() || self.calls_stable
+    }
+
+    /// Whether its routines may write what it has yet to read.
+    pub fn may_be_overtaken(&self) -> bool {
+        self.is_interleaved && self.reads()
+    }
+}

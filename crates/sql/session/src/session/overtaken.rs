@@ -1,6 +1,6 @@
 //! A bound query that its transaction's writes have overtaken, and that could not be run ahead of them.
 //!
-//! Invariant: its effects wait for its Execute. It is run then only if it will read what it would have read at its Bind.
+//! Invariant: its effects wait for its Execute, and it then reads the transaction's writes as they were at its Bind.
 
 use std::rc::Rc;
 
@@ -8,12 +8,12 @@ use catalog::Object;
 use executor::context::Context;
 use parser::refuse;
 use planner::plan::{Layout, Program};
-use transaction::{Savepoint, Transaction};
+use transaction::{Past, Transaction};
 use types::Result;
 
 pub struct Overtaken {
     /// The transaction before its first write after the Bind.
-    since: Savepoint,
+    past: Past,
     program: Rc<Program>,
 }
 
@@ -21,25 +21,21 @@ impl Overtaken {
     /// `None` if no write can matter. A volatile routine's own queries are meant to see all that came before them,
     /// and a query that writes takes its snapshot at its Execute in PostgreSQL too.
     pub fn new(transaction: &Transaction, program: Rc<Program>) -> Option<Overtaken> {
-        let reads = !program.nesting.tables.is_empty() || program.nesting.calls_stable;
-        (reads && !program.changes_rows).then(|| Overtaken { since: transaction.savepoint(), program })
+        (program.nesting.reads() && !program.changes_rows)
+            .then(|| Overtaken { past: transaction.past(), program })
     }
 
-    pub fn check(&self, context: &Context, transaction: &Transaction) -> Result<()> {
-        let (catalog, nesting) = (context.catalog(), &self.program.nesting);
-        let has_changed = |layout: &Rc<Layout>| {
-            let is_same =
-                matches!(catalog.get(layout.table.oid), Some(Object::Table(it)) if *it == layout.table);
-            transaction.has_changed_since(self.since, layout.indexes[0].storage)
-                || catalog.is_private && !is_same
-        };
+    /// What the query is to read through. Fails if that cannot undo all that has happened since.
+    pub fn past(&self, context: &Context) -> Result<Past> {
+        let catalog = context.catalog();
+        let is_redefined = |layout: &Rc<Layout>| !matches!(catalog.get(layout.table.oid), Some(Object::Table(it)) if *it == layout.table);
         // Rows that have been staged are no longer among the transaction's writes.
-        let may_differ = nesting.tables.iter().any(has_changed)
-            || nesting.calls_stable && transaction.has_written_since(self.since)
+        let may_differ = catalog.is_private && self.program.nesting.tables.iter().any(is_redefined)
             || context.state.borrow().staged.has_rows();
         refuse([(
             may_differ,
-            "a write between Bind and Execute to what a query with locks or side effects reads",
-        )])
+            "a load or a change of a table between Bind and Execute of a query with locks or side effects",
+        )])?;
+        Ok(self.past.clone())
     }
 }

@@ -7,6 +7,7 @@ use std::rc::Rc;
 
 use executor::failure::Outcome;
 use parser::{Syntax, ast, refuse};
+use transaction::Past;
 use types::{Error, Result, Text, Value, code};
 
 use super::overtaken::Overtaken;
@@ -111,11 +112,8 @@ impl Session {
         self.portals.retain(|portal| portal.name != name);
     }
 
-    fn check_not_overtaken(&self, place: usize) -> Result<()> {
-        match (&self.portals[place].overtaken, &self.open) {
-            (Some(overtaken), Some(open)) => overtaken.check(&self.context, &open.transaction),
-            _ => Ok(()),
-        }
+    fn past_of(&self, place: usize) -> Result<Option<Past>> {
+        self.portals[place].overtaken.as_ref().map(|overtaken| overtaken.past(&self.context)).transpose()
     }
 
     /// Answers an Execute message.
@@ -140,7 +138,7 @@ impl Session {
             let most = if max_rows == 0 { u64::MAX } else { max_rows.into() };
             let (mut rest, completion) = match progress {
                 Progress::Bound(parameters) => {
-                    self.check_not_overtaken(place)?;
+                    sink.past = self.past_of(place)?;
                     if max_rows > 0 {
                         (sink.kept, sink.unkept) = (Some(VecDeque::new()), most);
                         sink.wanted = matches!(statement.syntax, Syntax::SelectStmt(_)).then_some(most);
@@ -213,7 +211,7 @@ impl Session {
         let done = async {
             let (mut rest, completion) = match progress {
                 Progress::Bound(parameters) => {
-                    self.check_not_overtaken(place)?;
+                    let past = self.past_of(place)?;
                     let query =
                         prepared.statement.as_deref().filter(|it| matches!(it.syntax, Syntax::SelectStmt(_)));
                     let statement =
@@ -224,7 +222,7 @@ impl Session {
                         parameters: &parameters,
                         is_last: false,
                     };
-                    self.open_cursor(call, false, sink.client).await?
+                    self.open_cursor(call, false, past, sink.client).await?
                 }
                 Progress::Fetching(rest, completion) => (rest, completion),
                 Progress::Running | Progress::Spent => return Err(cannot_be_run(name).into()),
@@ -243,6 +241,7 @@ impl Session {
         &mut self,
         call: Call<'_>,
         held: bool,
+        past: Option<Past>,
         client: &mut dyn Client,
     ) -> Outcome<(Rest, Completion)> {
         let (formats, program) = (Formats::default(), self.plan(call).await?.1);
@@ -251,7 +250,7 @@ impl Session {
             (held && program.writes, "a cursor WITH HOLD that locks rows"),
         ])?;
         let mut rows = Sink::new(client, &formats, false);
-        (rows.kept, rows.wanted) = (Some(VecDeque::new()), Some(0));
+        (rows.kept, rows.wanted, rows.past) = (Some(VecDeque::new()), Some(0), past);
         let reads = self.context.volatile_reads.get();
         let completion = self.query(call, false, &mut rows).await?;
         let made =

@@ -16,7 +16,7 @@ use executor::settings::Settings;
 use futures_util::future::LocalBoxFuture;
 use parser::refuse;
 use planner::plan::Program;
-use transaction::{RowVersion, Transaction};
+use transaction::{Past, RowVersion, Transaction};
 use types::{Error, Value, code};
 
 use super::overtaken::Overtaken;
@@ -68,12 +68,14 @@ impl Rest {
         transaction: &Rc<Transaction>,
         program: &Rc<Program>,
         parameters: &[Value],
+        past: Option<Past>,
     ) -> Rest {
         let (context, transaction, program) = (context.clone(), transaction.clone(), program.clone());
         let (parameters, row) = (parameters.to_vec(), Rc::new(Cell::new(None)));
         let out = row.clone();
         let query = Box::pin(async move {
-            let execution = Execution::new(&context, &transaction, &program, &parameters);
+            let mut execution = Execution::new(&context, &transaction, &program, &parameters);
+            execution.past = past;
             let mut cursor = execution.start();
             while cursor.next().await? {
                 let mut row = Vec::new();
@@ -222,7 +224,8 @@ impl Session {
         sink.kept = None;
         self.as_statement(transaction, program, async |_| {
             sink.start_over()?;
-            let (mut rest, mut count) = (Rest::of(context, transaction, program, parameters), 0);
+            let (mut rest, mut count) =
+                (Rest::of(context, transaction, program, parameters, sink.past.clone()), 0);
             match rest.take(most, &mut count, program.columns.as_deref(), sink, context, None).await {
                 // What a row did cannot be done again.
                 Err(failure) if failure.is_rerun() && count > 0 => {
@@ -299,7 +302,7 @@ impl Session {
                     self.begin().has_started_portals |= self.portals[place].overtaken.is_some();
                     continue;
                 }
-                Ok(program) => rest = Rest::of(&self.context, &transaction, &program, parameters),
+                Ok(program) => rest = Rest::of(&self.context, &transaction, &program, parameters, None),
                 Err(failure) => rest.fail(failure),
             }
             self.portals[place].progress =

@@ -14,12 +14,13 @@ use types::{Error, code};
 
 use super::run::stream;
 use super::sink::Sink;
-use super::{Call, Session};
+use super::{Call, Session, Status};
 
 impl Session {
     /// Returns how many rows there were.
     pub(super) async fn query_with_routines(&mut self, call: Call<'_>, sink: &mut Sink<'_>) -> Outcome<u64> {
         self.context.routines_may_change_schema.set(true);
+        self.context.is_in_block.set(self.status != Status::Idle || self.is_in_script);
         let run = async |session: &Session, transaction: &Transaction| {
             let (context, program) = (&*session.context, session.program(call)?);
             if let Some(prepared) = call.prepared.filter(|prepared| prepared.columns.is_some()) {

@@ -304,6 +304,7 @@ pub(super) async fn stream(
     }
     let mut execution = Execution::new(context, transaction, program, parameters);
     (execution.lookout, execution.may_rewrite) = (Some(lookout), program.may_rewrite);
+    execution.past = sink.past.clone().or(execution.past.take());
     let (mut cursor, mut row, mut count) = (execution.start(), Vec::new(), 0);
     // The rows of a write stay unsent, since it may yet fail or be run again.
     let (holds_rows, mut memory) = (program.writes || sink.kept.is_some(), execution.reservation());

@@ -6,7 +6,7 @@ use std::hash::{BuildHasher, Hash};
 use bytes::Bytes;
 use executor::context::Context;
 use futures_util::future::LocalBoxFuture;
-use transaction::RowVersion;
+use transaction::{Past, RowVersion};
 use types::{Environment, Error, Result, Value, code};
 
 use super::rest::Rest;
@@ -29,6 +29,8 @@ pub struct Sink<'a> {
     pub wanted: Option<u64>,
     /// The query, if it was paused after those.
     pub rest: Option<Rest>,
+    /// If present, the query does not see what its transaction has written since.
+    pub past: Option<Past>,
     /// If present, sums up the rows, notices and COPY data, to tell whether a second run gave the same.
     pub digest: Option<u64>,
     /// Nothing goes to the client, which has had it all from an earlier run.
@@ -48,6 +50,7 @@ impl<'a> Sink<'a> {
             locked: VecDeque::new(),
             wanted: None,
             rest: None,
+            past: None,
             digest: None,
             unkept: 0,
             passed: 0,

@@ -390,7 +390,7 @@ impl Session {
         }
         let columns = self.plan(call).await?.1.columns.clone();
         self.make_room_for_portal(&declare.portalname)?;
-        let (rest, completion) = self.open_cursor(call, held, sink.client).await?;
+        let (rest, completion) = self.open_cursor(call, held, None, sink.client).await?;
         let prepared = Rc::new(Prepared {
             is_deferred: false,
             literal_types: Vec::new(),

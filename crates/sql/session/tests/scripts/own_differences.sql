@@ -96,13 +96,6 @@ SELECT '1 2'::int2vector::int2[];
 -- A refusal cannot be caught, since the routine would then carry on as it never does in PostgreSQL.
 DO 'BEGIN PERFORM NULL::money; EXCEPTION WHEN OTHERS THEN NULL; END';
 --> ERROR 0A000
--- PostgreSQL would count the rows that were there before the call.
-CREATE TABLE calls (n int);
---> CREATE TABLE
-CREATE FUNCTION count_call() RETURNS int LANGUAGE sql AS 'INSERT INTO calls VALUES (1) RETURNING n';
---> CREATE FUNCTION
-SELECT count_call(), (SELECT count(*) FROM calls);
---> ERROR 0A000
 -- A statement's limits hold within its routines, whatever their handlers say.
 SET statement_memory_limit = '4MB';
 --> SET
@@ -111,6 +104,8 @@ DO 'DECLARE s text := ''x''; BEGIN LOOP BEGIN s := s || s; EXCEPTION WHEN OTHERS
 RESET statement_memory_limit;
 --> RESET
 -- The view would have to follow changes of the table.
+CREATE TABLE calls (n int);
+--> CREATE TABLE
 CREATE FUNCTION all_calls() RETURNS SETOF calls LANGUAGE sql AS 'TABLE calls';
 --> CREATE FUNCTION
 CREATE VIEW called AS SELECT * FROM all_calls();

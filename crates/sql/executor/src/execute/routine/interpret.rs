@@ -10,6 +10,7 @@ use planner::plan::OutputColumn;
 use types::{Error, NO_MODIFIER, Result, Type, Value, code};
 
 use super::activation::{Activation, Typed, convert};
+use super::fetch::RowLoop;
 use super::query::{Answer, Wanted};
 use crate::execute::pace;
 use crate::failure::Outcome;
@@ -25,9 +26,6 @@ pub enum Flow<'a> {
     Return,
 }
 
-/// PostgreSQL too may make so many of a loop's rows before its first round.
-const ROWS_AHEAD_OF_A_LOOP: usize = 10;
-
 /// What a loop has yet to go through.
 enum Rounds<'a> {
     While(Option<&'a Sql>),
@@ -37,14 +35,10 @@ enum Rounds<'a> {
         last: i64,
         step: i64,
     },
-    Rows {
+    Elements {
         targets: &'a [Target],
         columns: std::rc::Rc<[OutputColumn]>,
         rows: std::vec::IntoIter<Vec<Value>>,
-        /// Comes in place of a further row.
-        error: Option<Error>,
-        /// Making the rows has had effects that PostgreSQL would put off until the loop came to them.
-        must_be_used: bool,
     },
 }
 
@@ -190,33 +184,49 @@ impl<'a> Activation<'a> {
         self.statements(chosen.ok_or_else(|| Error::new(code::CASE_NOT_FOUND, "case not found"))?).await
     }
 
-    async fn repeat(&mut self, own_label: &str, kind: &'a Loop, body: &'a [Statement]) -> Outcome<Flow<'a>> {
-        let (outer, mut has_run) = (self.variables.len(), false);
-        self.label = own_label.into();
-        let mut rounds = self.rounds(kind).await?;
-        let flow = loop {
-            pace(1);
-            if !self.begin_round(&mut rounds).await? {
-                break Flow::Next;
+    async fn repeat(&mut self, label: &'a str, kind: &'a Loop, body: &'a [Statement]) -> Outcome<Flow<'a>> {
+        let outer = self.variables.len();
+        self.label = label.into();
+        let (flow, has_run) = match kind {
+            Loop::Rows { targets, query } => {
+                Box::pin(self.loop_over(query, RowLoop { label, targets, body })).await?
             }
-            has_run = true;
-            match self.statements(body).await? {
-                Flow::Leave { continues, label } if label.is_none_or(|label| label == own_label) => {
-                    if !continues {
-                        break Flow::Next;
-                    }
-                }
-                Flow::Next => {}
-                flow => break flow,
-            }
+            _ => self.go_round(label, kind, body).await?,
         };
-        let has_overrun = matches!(&rounds, Rounds::Rows { rows, must_be_used: true, .. } if rows.len() > 0);
-        refuse([(has_overrun, "leaving a loop early whose query calls a function that writes")])?;
         self.forget_beyond(outer);
         if !matches!(kind, Loop::While(_)) {
             self.set_found(has_run);
         }
         Ok(flow)
+    }
+
+    /// Returns where control goes, and whether there was any round.
+    async fn go_round(
+        &mut self,
+        label: &str,
+        kind: &'a Loop,
+        body: &'a [Statement],
+    ) -> Outcome<(Flow<'a>, bool)> {
+        let (mut rounds, mut has_run) = (self.rounds(kind).await?, false);
+        while self.begin_round(&mut rounds).await? {
+            pace(1);
+            has_run = true;
+            if let Some(flow) = self.round(label, body).await? {
+                return Ok((flow, true));
+            }
+        }
+        Ok((Flow::Next, has_run))
+    }
+
+    /// Runs a loop's body once. Returns where control goes if that leaves the loop.
+    pub async fn round(&mut self, own_label: &str, body: &'a [Statement]) -> Outcome<Option<Flow<'a>>> {
+        Ok(match self.statements(body).await? {
+            Flow::Leave { continues, label } if label.is_none_or(|label| label == own_label) => {
+                (!continues).then_some(Flow::Next)
+            }
+            Flow::Next => None,
+            flow => Some(flow),
+        })
     }
 
     async fn rounds(&mut self, kind: &'a Loop) -> Outcome<Rounds<'a>> {
@@ -237,16 +247,7 @@ impl<'a> Activation<'a> {
                 self.declare(variable, Type::INT4, Value::Null);
                 Rounds::Count { next, last, step: if *reverse { -step } else { step } }
             }
-            Loop::Rows { targets, query } => {
-                let Answer { columns, rows, error, has_side_effects, .. } =
-                    self.run_query(query, Wanted::AsFetched).await?;
-                let columns = columns.ok_or_else(returns_no_rows)?;
-                if rows.is_empty() {
-                    self.assign_row(targets, &columns, Vec::new())?;
-                }
-                let must_be_used = has_side_effects && rows.len() > ROWS_AHEAD_OF_A_LOOP;
-                Rounds::Rows { targets, columns, rows: rows.into_iter(), error, must_be_used }
-            }
+            Loop::Rows { .. } => unreachable!("a query's rows are fetched"),
             Loop::Elements { targets, array } => {
                 let Typed { value, ty } = self.evaluate(array).await?;
                 let null = || Error::new(code::NULL_VALUE_NOT_ALLOWED, "FOREACH expression must not be null");
@@ -260,7 +261,7 @@ impl<'a> Activation<'a> {
                 refuse([(targets.len() > 1, "FOREACH with several variables")])?;
                 let rows: Vec<_> = array.elements().into_iter().map(|value| vec![value]).collect();
                 let columns = [OutputColumn::new("", element, NO_MODIFIER)].into();
-                Rounds::Rows { targets, columns, rows: rows.into_iter(), error: None, must_be_used: false }
+                Rounds::Elements { targets, columns, rows: rows.into_iter() }
             }
         })
     }
@@ -275,9 +276,9 @@ impl<'a> Activation<'a> {
                 *self.values.last_mut().expect("the loop has a counter") = number.into();
                 (*last - number) * step.signum() >= 0
             }
-            Rounds::Rows { targets, columns, rows, error, .. } => match rows.next() {
+            Rounds::Elements { targets, columns, rows } => match rows.next() {
                 Some(row) => self.assign_row(targets, columns, row).map(|()| true)?,
-                None => error.take().map_or(Ok(false), Err)?,
+                None => false,
             },
         })
     }
@@ -357,8 +358,4 @@ impl<'a> Activation<'a> {
         let place = beyond_parameters.into_iter().find(|(_, variable)| variable.name == "found");
         self.values[place.expect("every body has FOUND").0] = found.into();
     }
-}
-
-fn returns_no_rows() -> Error {
-    Error::new(code::INVALID_CURSOR_DEFINITION, "cannot loop over a statement that returns no rows")
 }

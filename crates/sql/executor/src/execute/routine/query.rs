@@ -7,11 +7,12 @@ use parser::{Syntax, parse, syntax_error};
 use planner::bind::{Reference, Scope, Variable};
 use planner::expression::{Expr, Op};
 use planner::plan::{Node, OutputColumn, Program};
-use transaction::Isolation;
+use transaction::{Isolation, Outer};
 use types::{Error, NO_MODIFIER, Result, Type, Value, code};
 
 use super::activation::{Activation, Typed, convert};
 use super::code::{Planned, check_final_columns, is_planned};
+use crate::context::Context;
 use crate::execute::Execution;
 use crate::execute::nesting::Caller;
 use crate::failure::{Failure, Outcome};
@@ -25,10 +26,6 @@ pub struct Answer {
     pub rows: Vec<Vec<Value>>,
     /// How many rows it found or changed. `None` for a statement that is not about rows.
     pub count: Option<u64>,
-    /// For [`Wanted::AsFetched`]: what has gone wrong in making the next row.
-    pub error: Option<Error>,
-    /// It is a query, and its routines have written.
-    pub has_side_effects: bool,
 }
 
 /// How many of a statement's rows are of use.
@@ -39,13 +36,35 @@ pub enum Wanted {
     First(usize),
     /// It runs to its end, and so many are kept.
     Kept(usize),
-    /// Those up to any that has a bad value, which matters only if the loop gets that far.
-    AsFetched,
     /// It runs to its end all the same.
     None,
 }
 
-impl Activation<'_> {
+/// The statements of an `EXECUTE`, and its arguments.
+struct Dynamic {
+    statements: Vec<Syntax>,
+    variables: Vec<Variable>,
+    values: Vec<Value>,
+}
+
+impl Dynamic {
+    fn plan(&self, statement: &Syntax, context: &Context) -> Result<(Rc<Planned>, Vec<Value>)> {
+        let Dynamic { variables, values, .. } = self;
+        let scope = Scope { variables, numbered: variables.len(), precedence: Precedence::Column };
+        let plan = Planned::new(statement, scope, context)?;
+        let parameters = plan.inputs.iter().map(|it| values[it.0.variable].clone()).collect();
+        Ok((Rc::new(plan), parameters))
+    }
+}
+
+/// Our refusal of a statement over whose rows PostgreSQL would loop.
+fn unfit_for_loop(statement: &Syntax) -> Option<Error> {
+    use Syntax::*;
+    matches!(statement, ExplainStmt(_) | VariableShowStmt(_) | FetchStmt(_) | ExecuteStmt(_))
+        .then(|| parser::unsupported(statement))
+}
+
+impl<'a> Activation<'a> {
     /// Runs the body of a routine in SQL, whose result is that of its last statement.
     pub async fn run_statements(&mut self, statements: &[Sql]) -> Outcome<()> {
         let (routine, mut answer) = (&self.code.routine, Answer::default());
@@ -134,9 +153,48 @@ impl Activation<'_> {
 
     /// `EXECUTE`. Its statements see their arguments, and none of the routine's variables.
     async fn run_dynamic(&self, text: &Sql, arguments: &[Sql], wanted: Wanted) -> Outcome<Answer> {
+        let (dynamic, mut answer) = (self.dynamic(text, arguments).await?, Answer::default());
+        for statement in &dynamic.statements {
+            self.review_rights().await?;
+            answer = if is_planned(statement) {
+                let (plan, parameters) = dynamic.plan(statement, self.caller.context)?;
+                self.run_program(&plan.program, &parameters, wanted).await?
+            } else {
+                self.afresh(self.run_utility(statement)).await?
+            };
+        }
+        Ok(answer)
+    }
+
+    /// The plan of a loop's query, and its parameters.
+    pub async fn plan_for_loop(&self, query: &Query) -> Outcome<(Rc<Planned>, Vec<Value>)> {
+        self.review_rights().await?;
+        let unfit = || {
+            Error::new(code::INVALID_CURSOR_DEFINITION, "cannot loop over a statement that returns no rows")
+        };
+        let (plan, parameters) = match query {
+            Query::Static(sql) if is_planned(&sql.syntax) => {
+                let plan = self.code.plan(sql, self.scope(), self.caller.context)?;
+                (plan.clone(), self.parameters_of(&plan))
+            }
+            Query::Static(sql) => return Err(unfit_for_loop(&sql.syntax).unwrap_or_else(unfit).into()),
+            Query::Dynamic { text, arguments } => {
+                let dynamic = self.dynamic(text, arguments).await?;
+                match &dynamic.statements[..] {
+                    [statement] if is_planned(statement) => dynamic.plan(statement, self.caller.context)?,
+                    [statement] => return Err(unfit_for_loop(statement).unwrap_or_else(unfit).into()),
+                    _ => return Err(unfit().into()),
+                }
+            }
+        };
+        plan.program.columns.as_ref().ok_or_else(unfit)?;
+        Ok((plan, parameters))
+    }
+
+    async fn dynamic(&self, text: &Sql, arguments: &[Sql]) -> Outcome<Dynamic> {
         let missing = || Error::new(code::NULL_VALUE_NOT_ALLOWED, "query string argument of EXECUTE is null");
         let text = self.print(text).await?.ok_or_else(missing)?;
-        let (mut variables, mut values, mut answer) = (Vec::new(), Vec::new(), Answer::default());
+        let (mut variables, mut values) = (Vec::new(), Vec::new());
         for argument in arguments {
             let Typed { value, ty } = self.evaluate(argument).await?;
             let column = |it: &types::Field| OutputColumn::new(it.name.clone(), it.ty, NO_MODIFIER);
@@ -145,19 +203,7 @@ impl Activation<'_> {
             variables.push(Variable { fields, ..Variable::new("", "", ty) });
             values.push(value);
         }
-        let scope =
-            Scope { variables: &variables, numbered: variables.len(), precedence: Precedence::Column };
-        for statement in parse(&text)? {
-            self.review_rights().await?;
-            answer = if is_planned(&statement) {
-                let plan = Planned::new(&statement, scope, self.caller.context)?;
-                let parameters: Vec<_> = plan.inputs.iter().map(|it| values[it.0.variable].clone()).collect();
-                self.run_program(&plan.program, &parameters, wanted).await?
-            } else {
-                self.afresh(self.run_utility(&statement)).await?
-            };
-        }
-        Ok(answer)
+        Ok(Dynamic { statements: parse(&text)?, variables, values })
     }
 
     /// A routine may run for long, so a REVOKE stops its next statement as it does the client's.
@@ -180,7 +226,8 @@ impl Activation<'_> {
         ))
     }
 
-    async fn run_program(&self, program: &Program, parameters: &[Value], wanted: Wanted) -> Outcome<Answer> {
+    /// Comes before each run of a program.
+    pub fn admit(&self, program: &Program) -> Outcome<()> {
         if program.writes && !program.nesting.only_routines_write {
             let what = program.tag.trim_end_matches(" 0");
             self.require_volatile(what)?;
@@ -194,6 +241,16 @@ impl Activation<'_> {
         if program.changes_rows {
             self.caller.transaction.expect_writes();
         }
+        Ok(())
+    }
+
+    pub async fn run_program(
+        &self,
+        program: &Program,
+        parameters: &[Value],
+        wanted: Wanted,
+    ) -> Outcome<Answer> {
+        self.admit(program)?;
         let plain = program.without_deltas.as_ref().map(|plain| (plain, self.caller.context.mark()));
         match (self.afresh(self.execute(program, parameters, wanted)).await, plain) {
             // It has written nothing yet, since a statement with deltas calls nothing that writes before its end.
@@ -205,64 +262,85 @@ impl Activation<'_> {
         }
     }
 
-    /// Under READ COMMITTED, each statement of a volatile routine has a snapshot of its own.
     async fn afresh(&self, statement: impl Future<Output = Outcome<Answer>>) -> Outcome<Answer> {
+        let outer = self.take_own_snapshot().await?;
+        let done = Box::pin(statement).await;
+        self.return_to(outer, done)
+    }
+
+    /// Under READ COMMITTED, each statement of a volatile routine has a snapshot of its own. Returns its caller's.
+    pub async fn take_own_snapshot(&self) -> Outcome<Option<Outer>> {
         let transaction = self.caller.transaction;
         let is_fresh = self.code.routine.is_volatile() && transaction.isolation() == Isolation::ReadCommitted;
-        let outer = if is_fresh { Some(Box::pin(transaction.begin_inner_statement()).await?) } else { None };
-        let done = Box::pin(statement).await;
+        Ok(if is_fresh { Some(Box::pin(transaction.begin_inner_statement()).await?) } else { None })
+    }
+
+    /// Follows [`Self::take_own_snapshot`], once the statement is `done`.
+    pub fn return_to<T>(&self, outer: Option<Outer>, done: Outcome<T>) -> Outcome<T> {
         if let Some(outer) = outer.filter(|_| !done.as_ref().is_err_and(Failure::is_rerun)) {
-            transaction.return_to(outer);
+            self.caller.transaction.return_to(outer);
         }
         done
     }
 
-    async fn execute(&self, program: &Program, parameters: &[Value], wanted: Wanted) -> Outcome<Answer> {
+    /// See [`Execution::inner`].
+    pub async fn begin<'b>(
+        &self,
+        program: &'b Program,
+        parameters: &'b [Value],
+        pauses: bool,
+    ) -> Outcome<Execution<'b>>
+    where
+        'a: 'b,
+    {
         let Execution { context, transaction, .. } = *self.caller;
         if !program.row_uses.is_empty() && context.locks_keys() {
             Box::pin(table_locks::lock_for_statement(context, transaction, program)).await?;
         }
-        let mut execution = Execution::new(context, transaction, program, parameters);
-        execution.caller =
-            Some(Caller { execution: self.caller, is_volatile: self.code.routine.is_volatile() });
+        let (is_volatile, is_outside_block) = (self.code.routine.is_volatile(), self.is_outside_block());
+        Execution::inner(
+            Caller { execution: self.caller, is_volatile, is_outside_block },
+            program,
+            parameters,
+            pauses,
+        )
+        .await
+    }
+
+    /// Whether it is a procedure or a `DO` that PostgreSQL would allow to commit.
+    pub fn is_outside_block(&self) -> bool {
+        let (statement, routine) = (self.caller, &self.code.routine);
+        let is_called = routine.is_procedure || routine.oid == 0;
+        (is_called && !routine.security_definer && routine.settings.is_empty())
+            && statement.caller.map_or(!statement.context.is_in_block.get(), |it| it.is_outside_block)
+    }
+
+    async fn execute(&self, program: &Program, parameters: &[Value], wanted: Wanted) -> Outcome<Answer> {
+        let execution = self.begin(program, parameters, false).await?;
         if let (Wanted::First(rows), "SELECT") = (wanted, program.tag) {
             execution.expect_at_most(&program.plan, rows);
         }
         let (mut cursor, mut memory) = (execution.start(), execution.reservation());
         let (mut rows, mut count) = (Vec::new(), 0);
-        let fetched: Outcome<()> = async {
-            while !(program.tag == "SELECT" && wanted == Wanted::First(count)) && cursor.next().await? {
-                let mut row = Vec::new();
-                execution.output(&mut row).await?;
-                count += 1;
-                let is_kept = match wanted {
-                    Wanted::All | Wanted::AsFetched => true,
-                    Wanted::First(most) | Wanted::Kept(most) => count <= most,
-                    Wanted::None => false,
-                };
-                if is_kept {
-                    memory.add_row(&row)?;
-                    rows.push(row);
-                }
+        while !(program.tag == "SELECT" && wanted == Wanted::First(count)) && cursor.next().await? {
+            let mut row = Vec::new();
+            execution.output(&mut row).await?;
+            count += 1;
+            let is_kept = match wanted {
+                Wanted::All => true,
+                Wanted::First(most) | Wanted::Kept(most) => count <= most,
+                Wanted::None => false,
+            };
+            if is_kept {
+                memory.add_row(&row)?;
+                rows.push(row);
             }
-            Ok(())
         }
-        .await;
-        let may_wait = |error: &Error| !program.writes && error.code.starts_with("22");
-        let error = match fetched {
-            Err(Failure::Sql(error))
-                if wanted == Wanted::AsFetched && !rows.is_empty() && may_wait(&error) =>
-            {
-                Some(error)
-            }
-            fetched => fetched.map(|()| None)?,
-        };
         drop(cursor);
         execution.finish().await?;
-        transaction.end_inner_statement();
+        execution.transaction.end_inner_statement();
         let count = program.counts_rows().then_some(count as u64);
-        let has_side_effects = !program.changes_rows && execution.has_been_written_under();
-        Ok(Answer { columns: program.columns.clone(), rows, count, error, has_side_effects })
+        Ok(Answer { columns: program.columns.clone(), rows, count })
     }
 
     /// A change of schema or of a setting, which is the session's to make.

@@ -1,0 +1,117 @@
+//! `FOR … IN query`, whose rows are made as the loop comes to them.
+//!
+//! Invariant: the query never sees what the loop's body writes, while its volatile functions do.
+
+use parser::plpgsql::{Action, Query, Statement, Target};
+use planner::plan::Program;
+use types::Value;
+
+use super::activation::Activation;
+use super::interpret::Flow;
+use super::query::Wanted;
+use crate::execute::pace;
+use crate::failure::Outcome;
+
+/// How many rows PostgreSQL makes before a loop's first round, and then at a time. Outside a block it makes each alone.
+const BATCHES: [usize; 2] = [10, 50];
+
+/// A loop over rows.
+#[derive(Clone, Copy)]
+pub struct RowLoop<'a> {
+    pub label: &'a str,
+    pub targets: &'a [Target],
+    pub body: &'a [Statement],
+}
+
+impl<'a> Activation<'a> {
+    /// Returns where control goes, and whether there was any row.
+    pub async fn loop_over(&mut self, query: &Query, each: RowLoop<'a>) -> Outcome<(Flow<'a>, bool)> {
+        let (plan, parameters) = self.plan_for_loop(query).await?;
+        let (program, columns) = (&plan.program, plan.program.columns.clone().unwrap_or_default());
+        let (flow, has_run) = if program.tag == "SELECT" && !program.changes_rows {
+            self.admit(program)?;
+            let outer = self.take_own_snapshot().await?;
+            let done = Box::pin(self.fetch_and_loop(program, &parameters, each)).await;
+            self.return_to(outer, done)?
+        } else {
+            // A write runs to its end first.
+            let rows = self.run_program(program, &parameters, Wanted::All).await?.rows;
+            let has_run = !rows.is_empty();
+            (self.go_through(program, rows, each).await?, has_run)
+        };
+        if !has_run {
+            self.assign_row(each.targets, &columns, Vec::new())?;
+        }
+        Ok((flow.unwrap_or(Flow::Next), has_run))
+    }
+
+    async fn fetch_and_loop(
+        &mut self,
+        program: &Program,
+        parameters: &[Value],
+        each: RowLoop<'a>,
+    ) -> Outcome<(Option<Flow<'a>>, bool)> {
+        let [first, later] = if self.is_outside_block() { [1; 2] } else { BATCHES };
+        let execution = self.begin(program, parameters, true).await?;
+        // A lock that has to be waited for starts the client's statement again, so those that are sure to come are taken at once.
+        if may_leave(each.body) {
+            execution.expect_at_most(&program.plan, first);
+        }
+        let (mut cursor, mut has_run) = (execution.start(), false);
+        loop {
+            let (mut rows, mut memory) = (Vec::new(), execution.reservation());
+            while rows.len() < if has_run { later } else { first } && cursor.next().await? {
+                let mut row = Vec::new();
+                execution.output(&mut row).await?;
+                memory.add_row(&row)?;
+                rows.push(row);
+            }
+            // Each batch may be the last that is wanted.
+            execution.finish().await?;
+            execution.transaction.end_inner_statement();
+            if rows.is_empty() {
+                return Ok((None, has_run));
+            }
+            has_run = true;
+            if let Some(flow) = self.go_through(program, rows, each).await? {
+                return Ok((Some(flow), true));
+            }
+            // Staged rows do not outlast their table.
+            if execution.context.state.borrow().staged.has_rows() {
+                execution.require_same_tables()?;
+            }
+        }
+    }
+
+    /// Returns where control goes if the loop is left.
+    async fn go_through(
+        &mut self,
+        program: &Program,
+        rows: Vec<Vec<Value>>,
+        each: RowLoop<'a>,
+    ) -> Outcome<Option<Flow<'a>>> {
+        let columns = program.columns.clone().unwrap_or_default();
+        for row in rows {
+            pace(1);
+            self.assign_row(each.targets, &columns, row)?;
+            if let Some(flow) = self.round(each.label, each.body).await? {
+                return Ok(Some(flow));
+            }
+        }
+        Ok(None)
+    }
+}
+
+/// Whether a loop with this body might end early, other than by an error.
+fn may_leave(body: &[Statement]) -> bool {
+    governor::paced(body).any(|statement| match &statement.action {
+        Action::Leave { continues, label, .. } => !continues || label.is_some(),
+        Action::Return(_) => true,
+        Action::Block(block) => may_leave(&block.body) || block.handlers.iter().any(|it| may_leave(&it.body)),
+        Action::Choose { branches, otherwise, .. } => {
+            branches.iter().any(|it| may_leave(&it.body)) || otherwise.as_deref().is_some_and(may_leave)
+        }
+        Action::Loop { body, .. } => may_leave(body),
+        _ => false,
+    })
+}
