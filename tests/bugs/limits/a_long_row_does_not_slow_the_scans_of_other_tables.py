@@ -7,7 +7,6 @@ Every seek that ends at that block decompresses it anew, and a scan has 256 seek
 makes them on the node's own thread, all in one turn, and the gateway then sends the same scans to the other replicas.
 Fix: keep long values out of data blocks, in blob files or in pieces, and bound the time that a turn spends on short scans.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long, takes gigabytes.
 from rig import *
 

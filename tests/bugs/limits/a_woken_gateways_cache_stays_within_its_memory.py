@@ -5,7 +5,6 @@ Cause: `Part::apply` (crates/commit/cache/src/part.rs) keeps a new version of th
 (crates/commit/cache/src/feeder.rs) applies all that has arrived before it trims versions or looks at the capacity, and a fill takes in rows of any length.
 Fix: leave long rows out of fills, as `Extend` does, share the bytes of an unchanged version, and hold to the capacity while applying.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long, takes gigabytes.
 from rig import *
 

@@ -5,7 +5,6 @@ A statement that is stopped abandons its helper (crates/base/governor/src/helper
 
 Fix: let a session have one helper at a time, counting those that it has abandoned, and hash in steps that have checkpoints.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 from rig import *
 from _roles import *

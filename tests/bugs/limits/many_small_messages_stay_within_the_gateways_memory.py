@@ -5,7 +5,6 @@
 
 Fix: count unfinished messages against their sessions, and refuse them, or new connections, while memory is scarce.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes gigabytes.
 import resource
 import struct

@@ -7,7 +7,6 @@ and other sessions' reads of one row failed with 40001.
 
 Fix: bound each object and each role's share, count the cached catalogs against the limit, and let threads and versions share unchanged objects.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes gigabytes.
 from rig import *
 from _roles import *

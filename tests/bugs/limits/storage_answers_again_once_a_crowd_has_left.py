@@ -5,7 +5,6 @@ gigabyte each, and are replaced as dead. No fault is involved. By reading: a gat
 with no limit on how many are under way, and storage works through all of them in order, long after their readers have given up.
 Fix: bound a gateway's lookups at each replica, as for checkers, and have storage drop those that are stale. It needs storage to be what is short of processors, so this gives storage one core.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long, takes gigabytes.
 import resource
 

@@ -2,6 +2,8 @@
 //!
 //! The statement waits on its fiber, so it can be stopped at once. Its helper is then abandoned, and ends at
 //! its next checkpoint or when it is done. So the caller must still bound the work, to some seconds.
+//!
+//! Invariant: a session has one helper at a time, counting one that it has abandoned.
 
 use std::cell::OnceCell;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
@@ -25,7 +27,8 @@ thread_local! {
 }
 
 /// What a helper knows of the statement that it works for.
-struct Job {
+pub(crate) struct Job {
+    has_ended: AtomicBool,
     is_abandoned: AtomicBool,
     is_stoppable: bool,
     /// When the helper started.
@@ -75,25 +78,30 @@ fn run_on_helper<T: Send + 'static>(
     unseen_bytes: usize,
     code: impl FnOnce() -> T + Send + 'static,
 ) -> T {
+    let governor = running.governor;
     let vacancy = loop {
         running.enforce_limits(unseen_bytes);
-        match Vacancy::take(unseen_bytes) {
+        let has_none =
+            governor.last_job.borrow().upgrade().is_none_or(|job| job.has_ended.load(Ordering::Relaxed));
+        match has_none.then(|| Vacancy::take(unseen_bytes)).flatten() {
             Some(vacancy) => break vacancy,
             None => running.suspend(WAIT),
         }
     };
-    let governor = running.governor;
     let job = Arc::new(Job {
+        has_ended: AtomicBool::new(false),
         is_abandoned: AtomicBool::new(false),
         is_stoppable: governor.is_stoppable.get(),
         usage: governor.account.usage(),
         limit_bytes: governor.limits().memory_bytes,
     });
+    governor.last_job.replace(Arc::downgrade(&job));
     let _abandon = AbandonOnDrop(job.clone());
     let ((sender, receiver), waker) = (mpsc::sync_channel(1), running.waker.clone());
     let help = move || {
-        JOB.with(|own| drop(own.set(job)));
+        JOB.with(|own| drop(own.set(job.clone())));
         let ended = catch_unwind(AssertUnwindSafe(code));
+        job.has_ended.store(true, Ordering::Relaxed);
         memory::stop_batching();
         // If the statement has gone, the result is freed here.
         drop(sender.send((ended, memory::thread_bytes())));

@@ -32,8 +32,9 @@ mod helper;
 mod memory;
 mod working_set;
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::pin::Pin;
+use std::sync::Weak;
 use std::time::Duration;
 
 pub use checkpoint::{
@@ -113,6 +114,8 @@ pub struct Governor {
     slices: Cell<u32>,
     /// [`Host::transactions_begun`], when the present statement began.
     transactions_before: Cell<u64>,
+    /// What the session last gave to a helper.
+    last_job: RefCell<Weak<helper::Job>>,
 }
 
 impl Governor {
@@ -126,6 +129,7 @@ impl Governor {
             running_micros: Cell::new(0),
             slices: Cell::new(0),
             transactions_before: Cell::new(0),
+            last_job: RefCell::default(),
         }
     }
 

@@ -25,6 +25,8 @@ pub(crate) const LARGE_STATEMENT_BYTES: usize = 16 << 20;
 /// Once three quarters are, a session that holds more than this may only end its transaction. The last
 /// quarter is for small sessions, for growth between checkpoints, and for the allocator's own waste.
 const LARGE_SESSION_BYTES: usize = 4 << 20;
+/// Many small sessions add up too. So once seven eighths are in use, the same goes for one that holds more than this.
+const MIDDLING_SESSION_BYTES: usize = 256 << 10;
 
 /// A block this large is mapped and unmapped by the system. It then grows without being copied, and leaves the
 /// process as soon as it is freed.
@@ -265,7 +267,9 @@ impl Usage {
             return Err(Stop::StatementMemory { limit_bytes });
         }
         let is_large_statement = wanted > LARGE_STATEMENT_BYTES;
-        let is_large_session = self.session_bytes.saturating_add(more) > LARGE_SESSION_BYTES;
+        let is_nearly_full = process_bytes() > PROCESS_LIMIT.load(Ordering::Relaxed) / 8 * 7;
+        let most_session_bytes = if is_nearly_full { MIDDLING_SESSION_BYTES } else { LARGE_SESSION_BYTES };
+        let is_large_session = self.session_bytes.saturating_add(more) > most_session_bytes;
         let is_half_full = process_bytes().saturating_add(more) > PROCESS_LIMIT.load(Ordering::Relaxed) / 2;
         if is_large_statement && (is_half_full || IS_BLOATED.load(Ordering::Relaxed))
             || is_large_session && is_scarce()

@@ -137,9 +137,38 @@ fn a_panic_is_not_taken_for_a_stop() {
     assert!(!governor::is_governed());
 }
 
+/// The helpers are the whole process's, so the stories that use them take turns.
+fn allow_helpers(most: usize) -> std::sync::MutexGuard<'static, ()> {
+    static TURN: std::sync::Mutex<()> = std::sync::Mutex::new(());
+    let turn = TURN.lock().unwrap_or_else(std::sync::PoisonError::into_inner);
+    governor::allow_helper_threads(most);
+    turn
+}
+
+#[test]
+fn a_session_gets_no_second_helper_while_one_that_it_abandoned_goes_on() {
+    let _helpers = allow_helpers(8);
+    let (release, released) = mpsc::channel::<()>();
+    let (has_abandoned, waits) = (Cell::new(false), Cell::new(0));
+    let mut release = Some(release);
+    let statements = || {
+        assert_eq!(stoppable(|| offload(0, move || released.recv().is_ok())), Err(Stop::Cancelled));
+        has_abandoned.set(true);
+        offload(0, || ());
+        waits.get()
+    };
+    let meanwhile = |world: &World| {
+        world.is_cancelled.set(!has_abandoned.get());
+        waits.update(|waits| waits + 1);
+        std::thread::sleep(Duration::from_millis(1));
+        release.take_if(|_| waits.get() == 100);
+    };
+    assert!(run(Limits::NONE, statements, meanwhile) >= 100);
+}
+
 #[test]
 fn a_statement_ends_without_waiting_for_its_helper() {
-    governor::allow_helper_threads(1);
+    let _helpers = allow_helpers(1);
     assert_eq!(run(Limits::NONE, || offload(0, || 6 * 7), |_| {}), 42);
 
     let ((release, released), (start, started)) = (mpsc::channel::<()>(), mpsc::channel());

@@ -2,6 +2,8 @@
 //!
 //! Invariant: a part exists only while its table is in the subscription. Rows are fetched at the position of the
 //! moment, and go into the cache together with every change that the stream has brought since.
+//!
+//! Invariant: the parts never take much more than the capacity, however much of the stream comes at once.
 
 use crate::part::Part;
 use crate::policy::Policy;
@@ -41,11 +43,40 @@ pub struct Feeder {
     /// The epochs since the oldest fill was asked for.
     recent: VecDeque<(Epoch, Changes)>,
     recent_bytes: u64,
+    contents: Contents,
+    changes_applied: u64,
+    rows_filled: u64,
+}
+
+/// What the parts hold, all together.
+struct Contents {
     /// The keys that got a new version within the retention, oldest first.
     to_trim: VecDeque<(Epoch, Key)>,
     size_bytes: usize,
-    changes_applied: u64,
-    rows_filled: u64,
+    /// A little over the capacity, so that as a rule the next review chooses what is to go. Beyond this, nothing is
+    /// brought in, and a part that changes is emptied.
+    most_bytes: usize,
+}
+
+impl Contents {
+    fn edit(&mut self, part: &mut Part, edit: impl FnOnce(&mut Part)) {
+        self.size_bytes -= part.size_bytes;
+        edit(part);
+        self.size_bytes += part.size_bytes;
+    }
+
+    fn apply(&mut self, part: &mut Part, epoch: Epoch, change: &Change) {
+        let mut has_garbage = false;
+        self.edit(part, |part| match table_of(change.key) {
+            Some(_) => has_garbage = part.apply(epoch, change.key, change.operation),
+            None => *part = Part::default(),
+        });
+        if self.size_bytes > self.most_bytes {
+            self.edit(part, |part| *part = Part::default());
+        } else if has_garbage {
+            self.to_trim.push_back((epoch, change.key.into()));
+        }
+    }
 }
 
 /// A request for rows that are not cached.
@@ -63,6 +94,7 @@ fn whole_part(bucket: u8, table: TableId) -> KeyRange {
 
 impl Feeder {
     pub fn new(cache: Cache, seed: Arc<Topology>) -> Feeder {
+        let most_bytes = cache.config().capacity_bytes / 4 * 5;
         Feeder {
             subscriber: Subscriber::new(seed, cache.config().subscriber.clone()),
             cache,
@@ -75,8 +107,7 @@ impl Feeder {
             selector: ReplicaSelector::default(),
             recent: VecDeque::new(),
             recent_bytes: 0,
-            to_trim: VecDeque::new(),
-            size_bytes: 0,
+            contents: Contents { to_trim: VecDeque::new(), size_bytes: 0, most_bytes },
             changes_applied: 0,
             rows_filled: 0,
         }
@@ -93,6 +124,7 @@ impl Feeder {
                         self.recent.push_back((epoch, changes));
                     }
                     self.cache.advance(through);
+                    self.trim();
                 }
                 Event::Trimmed { .. } => {
                     tracing::info!("the cache has fallen behind the journals' start, and begins again");
@@ -110,19 +142,18 @@ impl Feeder {
             self.policy.count_change(table);
             self.changes_applied += 1;
             if let Some(part) = self.cache.bucket_mut(change.key[0]).get_mut(&table) {
-                apply_to_part(part, epoch, &change, &mut self.to_trim);
+                self.contents.apply(part, epoch, &change);
             }
         }
     }
 
     fn trim(&mut self) {
         let oldest = self.cache.position().before(self.cache.config().retention);
-        while let Some((epoch, key)) = self.to_trim.pop_front_if(|(epoch, _)| *epoch <= oldest) {
+        while let Some((epoch, key)) = self.contents.to_trim.pop_front_if(|(epoch, _)| *epoch <= oldest) {
             let mut bucket = self.cache.bucket_mut(key.bucket());
-            key.table()
-                .and_then(|table| bucket.get_mut(&table))
-                .into_iter()
-                .for_each(|it| it.trim(&key, epoch));
+            if let Some(part) = key.table().and_then(|table| bucket.get_mut(&table)) {
+                self.contents.edit(part, |part| part.trim(&key, epoch));
+            }
         }
     }
 
@@ -133,9 +164,13 @@ impl Feeder {
                 *sizes.entry(*table).or_default() += part.size_bytes;
             }
         }
+        assert_eq!(
+            self.contents.size_bytes,
+            sizes.values().sum::<usize>(),
+            "the cache has lost count of its size"
+        );
         let gateways = self.subscriber.topology().nodes_in(Role::Gateway).count().max(1);
         self.policy.review(&sizes, gateways as u64, self.cache.config(), now);
-        self.size_bytes = self.policy.followed().filter_map(|table| sizes.get(&table)).sum();
         if !self.policy.followed().eq(self.tables.iter().copied()) {
             self.subscribe(newest);
         }
@@ -153,10 +188,11 @@ impl Feeder {
             parts.extend(self.tables.difference(&old).map(|table| (*table, Part::default())));
             // Freeing many rows takes a while, and readers need not wait for that.
             drop(parts);
+            self.contents.size_bytes -= dropped.iter().flatten().map(|part| part.size_bytes).sum::<usize>();
             drop(dropped);
         }
         if old.is_disjoint(&self.tables) {
-            self.to_trim.clear();
+            self.contents.to_trim.clear();
             self.cache.advance(newest);
         }
         if !self.tables.is_empty() {
@@ -216,7 +252,11 @@ impl Feeder {
             return;
         }
         self.rows_filled += page.rows.len() as u64;
-        self.policy.charge_for_fill(table, page.rows.iter().map(|(key, row)| key.len() + row.len()).sum());
+        let page_bytes = page.rows.iter().map(|(key, row)| key.len() + row.len()).sum();
+        self.policy.charge_for_fill(table, page_bytes);
+        if self.contents.size_bytes + page_bytes > self.contents.most_bytes {
+            return;
+        }
         let emptying = Key::to_empty(keys.start.bucket(), table);
         let later = self.recent.range(self.recent.partition_point(|(other, _)| *other <= epoch)..);
         let missed: Vec<(Epoch, Change)> = later
@@ -224,8 +264,8 @@ impl Feeder {
             .filter(|(_, change)| keys.contains(change.key) || *change.key == *emptying)
             .collect();
         if let Some(part) = self.cache.bucket_mut(keys.start.bucket()).get_mut(&table) {
-            part.cover(keys, page.rows, epoch);
-            missed.iter().for_each(|(epoch, change)| apply_to_part(part, *epoch, change, &mut self.to_trim));
+            self.contents.edit(part, |part| part.cover(keys, page.rows, epoch));
+            missed.iter().for_each(|(epoch, change)| self.contents.apply(part, *epoch, change));
         }
     }
 
@@ -246,14 +286,6 @@ fn table_changed_by(change: &Change) -> Option<TableId> {
         let emptied = KeyRange::emptied_by(change.key).filter(|_| change.operation == Operation::Delete)?;
         emptied.start.table()
     })
-}
-
-fn apply_to_part(part: &mut Part, epoch: Epoch, change: &Change, to_trim: &mut VecDeque<(Epoch, Key)>) {
-    if table_of(change.key).is_none() {
-        *part = Part::default();
-    } else if part.apply(epoch, change.key, change.operation) {
-        to_trim.push_back((epoch, change.key.into()));
-    }
 }
 
 impl Node for Feeder {
@@ -280,7 +312,6 @@ impl Node for Feeder {
     fn tick(&mut self, context: &mut Context) -> Result<Time, Fatal> {
         let now = context.now;
         self.follow_stream();
-        self.trim();
         self.expire_fills(now);
         let (usage, misses, newest) = {
             let mut demand = self.cache.demand();
@@ -309,7 +340,7 @@ impl Node for Feeder {
     fn report(&self) -> Report {
         let metrics = [
             ("gateway_cache_tables", self.tables.len() as u64),
-            ("gateway_cache_bytes", self.size_bytes as u64),
+            ("gateway_cache_bytes", self.contents.size_bytes as u64),
             ("gateway_cache_changes_total", self.changes_applied),
             ("gateway_cache_rows_filled_total", self.rows_filled),
         ];

@@ -157,22 +157,25 @@ impl Cache {
         self.wish.get_mut().take().filter(|key| !self.knows(key))
     }
 
-    /// Reads a few rows from the start of `keys`. The engine's `rows` hold from `since` until now.
+    /// Reads a few rows from the start of `keys`, up to the first long one. The engine's `rows` hold from `since` until now.
     pub fn fill(&mut self, mut keys: KeyRange, rows: &impl Snapshot, since: Epoch) -> Result<()> {
         if let Some((next, _)) = self.blocks.range::<Key, _>(&keys.start..&keys.end).next() {
             keys.end = next.clone();
         }
         let (mut found, mut bytes, mut end) = (Vec::new(), 0, keys.end.clone());
-        rows.scan(&keys, Walk::default(), |key, row| {
-            if found.len() == FILL_ROWS || bytes > FILL_ROWS * self.block_bytes {
+        rows.skim(&keys, Walk::default(), |key, row| {
+            let Some(row) = row.filter(|_| found.len() < FILL_ROWS && bytes <= FILL_ROWS * self.block_bytes)
+            else {
                 end = key.into();
                 return ControlFlow::Break(());
-            }
+            };
             bytes += row.len();
             found.push((Key::from(key), Bytes::copy_from_slice(row)));
             ControlFlow::Continue(())
         })?;
-        self.cover(KeyRange { end, ..keys }, found.iter().map(|(key, row)| (key, row)), since);
+        if keys.start < end {
+            self.cover(KeyRange { end, ..keys }, found.iter().map(|(key, row)| (key, row)), since);
+        }
         Ok(())
     }
 

@@ -155,6 +155,16 @@ pub trait Snapshot {
         visit: impl FnMut(&[u8], &[u8]) -> ControlFlow<()>,
     ) -> Result<()>;
 
+    /// As [`Self::scan`], but a value that is so long as to be kept apart is not read, and is shown as `None`.
+    fn skim(
+        &self,
+        keys: &KeyRange,
+        walk: Walk,
+        mut visit: impl FnMut(&[u8], Option<&[u8]>) -> ControlFlow<()>,
+    ) -> Result<()> {
+        self.scan(keys, walk, |key, value| visit(key, Some(value)))
+    }
+
     /// A bulk scan in key order, whose `visit` decodes what it is shown. The first malformed value ends it.
     fn scan_and_decode(
         &self,
@@ -172,7 +182,7 @@ pub trait Snapshot {
     /// The first of `keys` that have a value, up to `most` of them.
     fn first_keys(&self, keys: &KeyRange, most: usize) -> Result<Vec<Key>> {
         let mut found = Vec::new();
-        self.scan(keys, Walk { reverse: false, bulk: true }, |key, _| {
+        self.skim(keys, Walk { reverse: false, bulk: true }, |key, _| {
             found.push(key.into());
             if found.len() < most { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
         })?;

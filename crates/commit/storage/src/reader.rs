@@ -1,7 +1,7 @@
 //! Answers reads and probes.
 //!
 //! Invariant: an answer comes from the version of the request's own snapshot, and covers only keys
-//! that version holds. Each turn answers all that is short, and then one slice of what is long, so a long
+//! that version holds. Each turn answers a bounded part of what is short, and then one slice of what is long, so a long
 //! scan delays a point read by a slice at most. Long rows are rationed to each reader likewise. What is known to be bulk
 //! work is left to the [`Background`], and so is a short read that has to wait for the disk.
 
@@ -26,6 +26,10 @@ const LONG_ANSWER_BYTES: usize = 4 << 10;
 /// make it slower still, so for a while the question is not heard again.
 const HUGE_ANSWER_BYTES: usize = limits::BYTES_PER_TURN;
 const HUGE_ANSWER_TRAVELS: Duration = timing::MAX_DELAY;
+
+/// A turn serves this many reads, or sends the rations of this many readers. Then the stream has its turn.
+const READS_PER_TURN: usize = limits::BACKLOG;
+const RATIONS_PER_TURN: usize = 16;
 
 /// A long scan that has been here for this long gets one more slice, and is then answered.
 const LONG_SCAN_WAIT: Duration = timing::STALL;
@@ -99,6 +103,11 @@ pub struct Reader {
     config: Config,
     /// What came in this turn.
     arrived: Vec<(Asker, Subject)>,
+    /// What is ready to be served, oldest first, each until when. One that is overdue, or has too many behind it, is
+    /// sent elsewhere. So a crowd leaves no work behind, and keeps no turn from ending.
+    ready: VecDeque<(Time, Asker, Subject)>,
+    /// The bytes of all long answers of this turn.
+    turn_bytes: usize,
     /// By the snapshot that they wait for. When there are too many, more are sent elsewhere.
     waiting: BTreeMap<Epoch, Waiting>,
     waiting_count: usize,
@@ -125,6 +134,8 @@ impl Reader {
         Reader {
             config,
             arrived,
+            ready: VecDeque::new(),
+            turn_bytes: 0,
             waiting,
             waiting_count: 0,
             long_scans,
@@ -166,15 +177,37 @@ impl Reader {
             self.waiting_count -= first.get().requests.len();
             due.extend(first.remove().requests);
         }
-        due.drain(..).try_for_each(|(asker, subject)| self.serve(asker, subject, store, context))?;
+        let until = now + self.config.most_lag;
+        self.ready.extend(due.drain(..).map(|(asker, subject)| (until, asker, subject)));
         self.arrived = due;
+        self.serve_ready(store, context)?;
         self.tend_disk_reads(store, context)?;
         self.rations_used.clear();
         self.continue_long_scan(store, context)?;
         self.tend_bulk_scans(store, context)?;
         let expiry = self.waiting.first_key_value().map_or(Time::NEVER, |(_, first)| first.until);
         let expiry = self.disk_queue.front().map_or(expiry, |(until, ..)| expiry.min(*until));
-        Ok(if self.long_scans.is_empty() { expiry } else { now })
+        Ok(if self.long_scans.is_empty() && self.ready.is_empty() { expiry } else { now })
+    }
+
+    fn serve_ready<E: Engine>(&mut self, store: &Store<E>, context: &mut Context) -> Result<()> {
+        let (mut served, most_bytes) = (0, RATIONS_PER_TURN * self.config.reader_bytes_per_turn);
+        self.turn_bytes = 0;
+        while let Some((until, ..)) = self.ready.front() {
+            let is_stale = *until <= context.now || self.ready.len() > limits::LONG_QUEUE;
+            if !is_stale && (served == READS_PER_TURN || self.turn_bytes >= most_bytes) {
+                break;
+            }
+            match self.ready.pop_front().expect("it has a front") {
+                (_, asker, Subject::Read(_)) if is_stale => self.refuse(asker, store.applied(), context),
+                (_, asker, Subject::Probe(_)) if is_stale => asker.tell(None, context),
+                (_, asker, subject) => {
+                    served += 1;
+                    self.serve(asker, subject, store, context)?;
+                }
+            }
+        }
+        Ok(())
     }
 
     fn may_wait(&self, snapshot: Epoch, applied: Epoch) -> bool {
@@ -338,6 +371,7 @@ impl Reader {
             self.huge_answers.push_back((now, asker));
         }
         if bytes >= LONG_ANSWER_BYTES {
+            self.turn_bytes += bytes;
             *self.rations_used.entry((asker.node, asker.snapshot)).or_default() += bytes;
         }
     }

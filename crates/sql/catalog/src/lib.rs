@@ -13,6 +13,7 @@ mod oids;
 mod password;
 pub mod release_0_3;
 pub mod system;
+mod weight;
 
 use std::any::Any;
 use std::cell::RefCell;
@@ -60,8 +61,8 @@ pub struct Catalog {
     objects: BTreeMap<Oid, Object>,
     /// By schema and name. An index's name leads to its table.
     names: BTreeMap<Oid, BTreeMap<String, Oid>>,
-    /// The objects of other databases.
-    elsewhere: Rc<BTreeSet<Oid>>,
+    /// The objects of other databases, with their weights.
+    elsewhere: Rc<BTreeMap<Oid, usize>>,
     /// See [`Self::adopt_from_0_3`].
     unstored_owners: Rc<BTreeSet<Oid>>,
     /// The objects whose SQL is still stored as an earlier release's text, and was resolved when it was read. That
@@ -140,7 +141,7 @@ impl Catalog {
 
     /// In this database or any other.
     pub fn exists(&self, oid: Oid) -> bool {
-        self.objects.contains_key(&oid) || self.elsewhere.contains(&oid)
+        self.objects.contains_key(&oid) || self.elsewhere.contains_key(&oid)
     }
 
     pub fn database_oid(&self, name: &str) -> Result<Oid> {
@@ -336,7 +337,7 @@ impl Catalog {
             _ => catalog.exists(it.identity().1),
         });
         own.into_iter().for_each(|object| catalog.put(object));
-        catalog.elsewhere = Rc::new(others.iter().map(Object::oid).collect());
+        catalog.elsewhere = Rc::new(others.iter().map(|it| (it.oid(), it.weight_bytes())).collect());
         rights.into_iter().for_each(|(object, rights)| catalog.add_rights(object, rights));
         let dropped = || Error::new(code::INVALID_CATALOG_NAME, "this session's database has been dropped");
         catalog.exists(database).then_some(catalog).ok_or_else(dropped)

@@ -36,6 +36,11 @@ pub trait Host {
         Box::pin(async { Survey::default() })
     }
 
+    /// This thread's part of its gateway's memory.
+    fn thread_bytes(&self) -> usize {
+        usize::MAX
+    }
+
     /// Tests make these small, so that a few rows take the path of millions.
     fn bulk_sizes(&self) -> BulkSizes {
         BulkSizes::default()

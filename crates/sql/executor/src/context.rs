@@ -121,9 +121,16 @@ pub struct Staged {
     pub(crate) replaced: Vec<protocol::TableId>,
     /// What its last spill left in the write set.
     pub(crate) unspilled_bytes: usize,
+    pub(crate) catalog_growth: crate::ddl::Growth,
 }
 
 impl Staged {
+    /// Whether its commit has to follow `ddl::claim_shares`.
+    #[inline]
+    pub fn has_changed_shares(&self) -> bool {
+        !self.catalog_growth.is_empty()
+    }
+
     /// Whether the transaction has to commit by way of `load::commit`.
     #[inline]
     pub fn has_rows(&self) -> bool {
@@ -395,7 +402,7 @@ impl Context {
         }
     }
 
-    pub fn warn(&self, code: &'static str, message: &str) {
+    pub fn warn(&self, code: &str, message: &str) {
         self.notices.borrow_mut().push(("WARNING", Error::new(code, message)));
     }
 }

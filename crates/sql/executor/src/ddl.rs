@@ -21,6 +21,7 @@ mod rename;
 mod rewrite;
 mod routine;
 mod sequence;
+mod share;
 mod storage;
 mod table;
 mod task;
@@ -42,6 +43,8 @@ use transaction::{LockMode, Transaction, Wait};
 use types::{Error, Result, code};
 
 pub use self::constraint::await_namesake;
+pub(crate) use self::share::Growth;
+pub use self::share::claim_shares;
 pub use self::table::create_table_as;
 pub use self::task::Task;
 pub(crate) use self::task::check_loaded_rows;
@@ -328,6 +331,7 @@ impl<'a> Editor<'a> {
             .iter()
             .filter(is_table)
             .for_each(|&oid| self.require_reads_of(before.table(oid)));
+        share::charge(self.context, before, &self.catalog)?;
         difference.write(self.transaction)
     }
 

@@ -2,6 +2,7 @@
 //! blocks of sequence values and the upkeep of advisory locks.
 
 pub mod advisory;
+mod catalogs;
 pub mod leases;
 pub(crate) mod oids;
 mod queues;
@@ -28,9 +29,9 @@ use crate::client::{BulkSizes, Host, Signal, Stride};
 use crate::failure::Outcome;
 use crate::settings::Settings;
 
-/// For each database, and for all together. The one that was loaded first makes way.
-const CACHED_VERSIONS: usize = 4;
-const CACHED_CATALOGS: usize = 256;
+/// A role's definitions may take one part in this many of a thread's memory, and in any case the least.
+const CATALOG_SHARE: usize = 16;
+const LEAST_CATALOG_SHARE_BYTES: usize = 4 << 20;
 /// How often a transaction that nobody has seen is tried before its conflict is reported.
 const ATTEMPTS: u32 = 64;
 /// How many reads may time out before a change of schema gives up. Unlike a query, it can wait.
@@ -58,8 +59,7 @@ pub struct Services {
     pub(crate) has_lock_holders: Signal,
     /// A buffer to borrow by taking it, and to put back.
     pub(crate) scratch: Cell<Vec<u8>>,
-    /// By schema version, most recently loaded last.
-    catalogs: RefCell<Vec<(Epoch, Rc<Catalog>)>>,
+    catalogs: RefCell<catalogs::Catalogs>,
     /// After a change of schema, one session loads the catalog while the others wait.
     loading: futures_util::lock::Mutex<()>,
     /// Those that the last session to log in started with.
@@ -118,10 +118,9 @@ impl Services {
 
     /// The row that has `key`, in words for an operator.
     pub fn name_row(&self, key: &protocol::Key) -> Option<String> {
-        let describe = |(_, catalog): &(_, Rc<Catalog>)| {
-            crate::failure::describe(key, catalog, &types::Fixed::default())
-        };
-        let (table, key) = self.catalogs.borrow().iter().rev().find_map(describe)?;
+        let describe =
+            |catalog: &Rc<Catalog>| crate::failure::describe(key, catalog, &types::Fixed::default());
+        let (table, key) = self.catalogs.borrow().newest_first().find_map(describe)?;
         Some(format!("{} {}", table.name, key.unwrap_or_default()))
     }
 
@@ -145,11 +144,7 @@ impl Services {
     }
 
     pub fn cached_catalog(&self, version: Epoch, database: Oid) -> Option<Rc<Catalog>> {
-        let catalogs = self.catalogs.borrow();
-        catalogs
-            .iter()
-            .rfind(|cached| cached.0 == version && cached.1.database == database)
-            .map(|cached| cached.1.clone())
+        self.catalogs.borrow().get(version, database)
     }
 
     /// The wait for another session's load, and for our own, is part of the statement's wait.
@@ -169,16 +164,14 @@ impl Services {
         if let Some(catalog) = self.cached_catalog(version, database) {
             return Ok(catalog);
         }
-        let catalog = Rc::new(catalog_store::load(transaction, database).await?);
+        let catalog = catalog_store::load(transaction, database).await?;
         transaction.count_wait(self.database.now() - turn_came);
-        let mut catalogs = self.catalogs.borrow_mut();
-        let versions: Vec<_> =
-            (0..catalogs.len()).filter(|&place| catalogs[place].1.database == database).collect();
-        if versions.len() == CACHED_VERSIONS || catalogs.len() == CACHED_CATALOGS {
-            catalogs.remove(if versions.len() == CACHED_VERSIONS { versions[0] } else { 0 });
-        }
-        catalogs.push((version, catalog.clone()));
-        Ok(catalog)
+        Ok(self.catalogs.borrow_mut().insert(version, catalog, self.catalog_share_bytes() / 2))
+    }
+
+    /// How much of the catalog one role may have. A thread needs several times that while it loads a new version.
+    pub(crate) fn catalog_share_bytes(&self) -> usize {
+        (self.host.thread_bytes() / CATALOG_SHARE).max(LEAST_CATALOG_SHARE_BYTES)
     }
 
     /// Runs `work` in a transaction of its own, as often as it takes to get past its rivals.

@@ -120,7 +120,7 @@ impl Socket {
         let fields = [
             (b'S', Some(severity)),
             (b'V', Some(severity)),
-            (b'C', Some(error.code)),
+            (b'C', Some(error.code.as_str())),
             (b'M', Some(&error.message)),
             (b'D', error.detail.as_deref()),
             (b'H', error.hint.as_deref()),

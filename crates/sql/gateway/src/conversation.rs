@@ -30,7 +30,7 @@ pub fn spawn(arrival: Arrival, worker: Rc<Worker>) {
 
 async fn serve(Arrival { caller, seat: _seat, mut slot, eviction }: Arrival, worker: Rc<Worker>) {
     let address = caller.address();
-    let Ok(socket) = Socket::new(caller) else { return };
+    let Ok(socket) = Socket::new(caller, worker.unfinished.clone()) else { return };
     let greeting =
         tokio::time::timeout(STARTUP_TIME, Box::pin(startup::greet(socket, address, &mut slot, &worker)));
     let greeted = tokio::select! {
@@ -261,7 +261,7 @@ impl Conversation<'_> {
     }
 
     fn fail(&mut self, error: Error) -> Result<()> {
-        let counter = match error.code {
+        let counter = match error.code.as_str() {
             code::CONNECTION_FAILURE => return Err(error),
             _ if self.session.is_in_doubt() => return Err(error),
             code::SERIALIZATION_FAILURE | code::DEADLOCK_DETECTED => &self.worker.counters.retries,

@@ -15,6 +15,7 @@ mod scram;
 mod socket;
 mod startup;
 mod temporary;
+mod unfinished;
 mod worker;
 
 use std::cell::RefCell;

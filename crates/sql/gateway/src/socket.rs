@@ -20,11 +20,14 @@ use tokio_rustls::TlsStream;
 use types::{Error, Result, code};
 
 use crate::TlsAcceptor;
+use crate::unfinished::{Place, Unfinished};
 
 /// Once this much output is waiting, the session stops until the client has taken it.
 const FULL_BYTES: usize = limits::FULL_BUFFER_BYTES;
 /// While the gateway is short of memory, a longer message is refused.
 const LARGE_MESSAGE_BYTES: usize = limits::BYTES_PER_TURN;
+/// A shorter one counts among the [`Unfinished`] while it arrives, unless it is no longer than this.
+const TINY_MESSAGE_BYTES: usize = 2 * limits::SHORT_MESSAGE_BYTES;
 /// A client whose machine has vanished is noticed after about four of these.
 const PROBE_EVERY: Duration = timing::IDLE_TIMEOUT;
 
@@ -60,6 +63,9 @@ pub struct Socket {
     pub is_private: bool,
     input: BytesMut,
     refused: Option<Refused>,
+    unfinished: Rc<Unfinished>,
+    /// That of the message in `input`.
+    place: Option<Place>,
     pub output: Vec<u8>,
     /// How much of `output` is sent already.
     sent: usize,
@@ -81,25 +87,29 @@ fn lost(error: io::Error) -> Error {
 }
 
 impl Socket {
-    pub fn new(caller: Caller) -> io::Result<Socket> {
+    pub fn new(caller: Caller, unfinished: Rc<Unfinished>) -> io::Result<Socket> {
         let socket = match caller {
             Caller::Remote(socket) => socket,
-            Caller::Local(socket) => return Ok(Socket::over(Box::new(local::Stream::new(socket)?), true)),
+            Caller::Local(socket) => {
+                return Ok(Socket::over(Box::new(local::Stream::new(socket)?), true, unfinished));
+            }
         };
         let probes =
             socket2::TcpKeepalive::new().with_time(PROBE_EVERY).with_interval(PROBE_EVERY).with_retries(3);
         socket2::SockRef::from(&socket).set_tcp_keepalive(&probes)?;
         socket.set_nodelay(true)?;
-        Ok(Socket::over(Box::new(TcpStream::from_std(socket)?), false))
+        Ok(Socket::over(Box::new(TcpStream::from_std(socket)?), false, unfinished))
     }
 
-    fn over(transport: Box<dyn Transport>, is_private: bool) -> Socket {
+    fn over(transport: Box<dyn Transport>, is_private: bool, unfinished: Rc<Unfinished>) -> Socket {
         let stream = Stream(Rc::new(RefCell::new(transport)));
         Socket {
             stream,
             is_private,
             input: BytesMut::new(),
             refused: None,
+            unfinished,
+            place: None,
             output: Vec::new(),
             sent: 0,
             retired: 0,
@@ -110,7 +120,11 @@ impl Socket {
     /// Whatever came before the handshake is dropped, so that nobody can slip plain text in.
     pub async fn encrypt(self, acceptor: &TlsAcceptor) -> Result<Socket> {
         let plain = Rc::into_inner(self.stream.0).expect("not shared before the session starts").into_inner();
-        Ok(Socket::over(Box::new(TlsStream::from(acceptor.accept(plain).await.map_err(lost)?)), true))
+        Ok(Socket::over(
+            Box::new(TlsStream::from(acceptor.accept(plain).await.map_err(lost)?)),
+            true,
+            self.unfinished,
+        ))
     }
 
     /// The next message's type and body.
@@ -168,20 +182,43 @@ impl Socket {
                         // Lets the large buffer go with the frame.
                         self.input = BytesMut::from(&self.input[..]);
                     }
+                    self.place = None;
                     return Ok(frame);
                 }
-                // The buffer doubles as it grows.
-                if length > LARGE_MESSAGE_BYTES && !governor::process_has_room(2 * self.input.len()) {
+                if length > TINY_MESSAGE_BYTES && !self.make_room(length) {
                     self.refused = Some(Refused {
                         tag: self.input[0],
                         unread_bytes: tag_bytes + length - self.input.len(),
                     });
-                    self.input = BytesMut::new();
+                    (self.input, self.place) = (BytesMut::new(), None);
                     return Err(types::stopped(governor::Stop::ProcessMemory));
                 }
             }
-            self.flush().await?;
-            self.fill().await?;
+            if self.place.is_some() {
+                Box::pin(self.fill_unless_evicted()).await?;
+            } else {
+                self.flush().await?;
+                self.fill().await?;
+            }
+        }
+    }
+
+    /// Whether there is memory for more of the message in `input`, which will have `length` bytes.
+    fn make_room(&mut self, length: usize) -> bool {
+        // The buffer doubles as it grows.
+        let bytes = 2 * self.input.len();
+        if length > LARGE_MESSAGE_BYTES {
+            return governor::process_has_room(bytes);
+        }
+        self.place.get_or_insert_with(|| self.unfinished.join()).resize(bytes)
+    }
+
+    async fn fill_unless_evicted(&mut self) -> Result<()> {
+        let Some(eviction) = self.place.as_ref().map(Place::evicted) else { return Ok(()) };
+        tokio::select! {
+            biased;
+            filled = async { self.flush().await?; self.fill().await } => filled,
+            () = eviction => Ok(()),
         }
     }
 

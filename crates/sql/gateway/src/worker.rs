@@ -22,6 +22,7 @@ use transaction::Database;
 use crate::connections::{Connections, Eviction, Slot};
 use crate::metrics::{Rankings, Timings};
 use crate::socket::{Caller, Stream};
+use crate::unfinished::Unfinished;
 use crate::{Config, Guard};
 
 /// When a worker's queue is full, whoever has a command for it waits.
@@ -54,6 +55,8 @@ pub struct Crew {
     stopping: AtomicBool,
     snapshot_requests: RequestCount,
     rankings: Mutex<Rankings>,
+    /// Each worker's part of the gateway's memory.
+    thread_bytes: usize,
     pub guard: Option<Guard>,
     pub gateway: NodeId,
     pub connections: Arc<Connections>,
@@ -105,6 +108,7 @@ impl Crew {
         let (members, inboxes): (_, Vec<_>) = (0..config.workers.max(1)).map(member).unzip();
         let crew = Arc::new(Crew {
             members,
+            thread_bytes: config.memory_bytes / config.workers,
             stopping: AtomicBool::new(false),
             rankings: Mutex::default(),
             snapshot_requests: RequestCount::default(),
@@ -199,6 +203,7 @@ pub struct Worker {
     pub engine: Rc<Engine>,
     pub counters: Counters,
     pub timings: Timings,
+    pub unfinished: Rc<Unfinished>,
     /// Those in a transaction or an exchange.
     pub busy_sessions: Cell<usize>,
     index: usize,
@@ -241,6 +246,7 @@ impl Worker {
         let (counters, timings, sessions) = Default::default();
         Rc::new(Worker {
             busy_sessions: Cell::new(0),
+            unfinished: Unfinished::new(crew.thread_bytes),
             crew,
             engine,
             counters,
@@ -374,6 +380,10 @@ impl session::Host for Machine {
 
     fn random(&self) -> u64 {
         rand::random()
+    }
+
+    fn thread_bytes(&self) -> usize {
+        self.0.thread_bytes
     }
 
     fn yield_now(&self) -> Option<LocalBoxFuture<'static, ()>> {

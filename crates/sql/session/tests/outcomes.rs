@@ -14,7 +14,7 @@ const WALLETS: &str = "
         $$ BEGIN RAISE NOTICE '%', (SELECT balance FROM wallets WHERE id = wallet); END $$";
 
 /// Parse, Bind and Execute of each statement, with no Sync.
-async fn pipe(session: &mut Session, texts: &[&str], out: &mut Transcript) -> Result<(), &'static str> {
+async fn pipe(session: &mut Session, texts: &[&str], out: &mut Transcript) -> Result<(), types::SqlState> {
     for text in texts {
         session.prepare("", text, &[]).await.unwrap();
         session.bind("", "", &[], &Formats::default(), Formats::default()).await.unwrap();
@@ -28,7 +28,7 @@ fn pipe_around_rival(
     before: &[&str],
     is_sent: bool,
     after: &[&str],
-) -> (Result<(), &'static str>, Status, String) {
+) -> (Result<(), types::SqlState>, Status, String) {
     let mut world = World::new();
     let (mut rival, mut client, mut out) = (world.set_up(WALLETS), world.connect(), Transcript::default());
     out.hears_notices = true;
@@ -56,7 +56,7 @@ fn a_replay_that_is_given_up_leaves_nothing_to_commit() {
         ["BEGIN", "SAVEPOINT step", "INSERT INTO orders VALUES (1)", READ, "RELEASE step", "SAVEPOINT step"];
     for before in [&steps[..], &[READ, "BEGIN"]] {
         let (done, status, _) = pipe_around_rival(before, true, &[WRITE]);
-        assert_eq!((done, status), (Err("40001"), Status::Failed), "{before:?}");
+        assert_eq!((done, status), (Err("40001".into()), Status::Failed), "{before:?}");
     }
 }
 
@@ -64,13 +64,13 @@ fn a_replay_that_is_given_up_leaves_nothing_to_commit() {
 fn a_commit_that_fails_in_a_pipeline_ends_its_block() {
     let before = ["BEGIN ISOLATION LEVEL SERIALIZABLE", READ, "INSERT INTO orders VALUES (1)"];
     let (done, status, _) = pipe_around_rival(&before, true, &["COMMIT"]);
-    assert_eq!((done, status), (Err("40001"), Status::Idle));
+    assert_eq!((done, status), (Err("40001".into()), Status::Idle));
 }
 
 #[test]
 fn a_replay_must_give_the_same_notices_and_copy_data() {
     for read in ["SELECT tell(?)", "COPY (SELECT balance FROM wallets WHERE id = ?) TO STDOUT"] {
-        for (wallet, outcome) in [("1", Err("40001")), ("2", Ok(()))] {
+        for (wallet, outcome) in [("1", Err("40001".into())), ("2", Ok(()))] {
             let before = ["BEGIN ISOLATION LEVEL SERIALIZABLE", &read.replace('?', wallet)];
             let (done, _, out) = pipe_around_rival(
                 &before,
@@ -85,7 +85,7 @@ fn a_replay_must_give_the_same_notices_and_copy_data() {
 #[test]
 fn no_replay_follows_a_lock_that_the_client_has_heard_of() {
     for lock in ["SELECT pg_advisory_xact_lock(1)", "SELECT 1 FROM wallets WHERE id = 2 FOR UPDATE"] {
-        for (is_sent, outcome) in [(true, Err("40001")), (false, Ok(()))] {
+        for (is_sent, outcome) in [(true, Err("40001".into())), (false, Ok(()))] {
             let before = ["BEGIN", lock, "SELECT balance > 0 FROM wallets WHERE id = 1"];
             assert_eq!(pipe_around_rival(&before, is_sent, &[WRITE, "COMMIT"]).0, outcome, "{lock}");
         }
@@ -297,7 +297,7 @@ fn a_portal_that_must_wait_for_its_execute_sees_no_later_write() {
             pipe(session, &[write], &mut Transcript::default()).await.unwrap();
             session.execute("early", 0, false, &mut out).await
         });
-        let given = done.map_or_else(|error| error.code.to_owned(), |()| out.lines.join("; "));
+        let given = done.map_or_else(|error| error.code.to_string(), |()| out.lines.join("; "));
         assert_eq!(given, answer, "{query}, after {write}");
     }
 }
@@ -310,7 +310,7 @@ fn a_replay_does_not_set_a_sequence_back_behind_a_number_that_a_rival_has_drawn_
     );
     for (statement, meanwhile, outcome) in [
         (set, "ALTER SEQUENCE s CACHE 2", Ok(())),
-        (set_for_each, "UPDATE wallets SET balance = 1000", Err("40001")),
+        (set_for_each, "UPDATE wallets SET balance = 1000", Err("40001".into())),
     ] {
         let mut world = World::new();
         let mut rival = world.set_up(&format!("{WALLETS}; CREATE SEQUENCE s"));

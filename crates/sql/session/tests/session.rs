@@ -42,7 +42,10 @@ fn a_prepared_statement_follows_the_schema_but_keeps_its_result_type() {
         ] {
             other.run(change).await.unwrap();
             session.bind("", "all", &[], &Formats::default(), Formats::default()).await.unwrap();
-            assert_eq!(session.execute("", 0, true, &mut out).await.map_err(|error| error.code), outcome);
+            assert_eq!(
+                session.execute("", 0, true, &mut out).await.map_err(|error| error.code),
+                outcome.map_err(Into::into)
+            );
         }
     });
     assert_eq!(out.lines, ["7", "SELECT 1"]);
@@ -90,7 +93,7 @@ fn a_pipeline_that_loses_is_run_again_only_if_its_answers_stay_the_same() {
             pipe(session, read, &[], &mut out).await.unwrap();
             pipe(session, "UPDATE t SET n = n + $1 WHERE id = 1", &["2"], &mut out).await.unwrap();
             rival.run("UPDATE t SET n = 10").await.unwrap();
-            assert_eq!(session.sync(&mut out).await.map_err(|error| error.code), outcome);
+            assert_eq!(session.sync(&mut out).await.map_err(|error| error.code), outcome.map_err(Into::into));
             assert_eq!(rival.ask("SELECT n FROM t").await, total);
         });
         assert_eq!(out.lines.len(), 3);

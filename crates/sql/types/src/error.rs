@@ -11,8 +11,7 @@ pub struct Error(Box<Details>);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Details {
-    /// The SQLSTATE.
-    pub code: &'static str,
+    pub code: SqlState,
     pub message: String,
     pub detail: Option<String>,
     pub hint: Option<String>,
@@ -26,6 +25,40 @@ pub struct Details {
     pub constraint: Option<String>,
     /// The function that raises this error in PostgreSQL, for the few errors that drivers know by it.
     pub routine: Option<String>,
+}
+
+/// Five letters or digits. A routine may raise any, so an error has its own.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub struct SqlState([u8; 5]);
+
+impl From<&str> for SqlState {
+    fn from(code: &str) -> SqlState {
+        SqlState(code.as_bytes().try_into().unwrap_or_else(|_| panic!("{code:?} is no SQLSTATE")))
+    }
+}
+
+impl SqlState {
+    pub fn as_str(&self) -> &str {
+        str::from_utf8(&self.0).expect("it was made from a string")
+    }
+}
+
+impl PartialEq<&str> for SqlState {
+    fn eq(&self, other: &&str) -> bool {
+        self.0 == other.as_bytes()
+    }
+}
+
+impl fmt::Display for SqlState {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        self.as_str().fmt(formatter)
+    }
+}
+
+impl fmt::Debug for SqlState {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "{:?}", self.as_str())
+    }
 }
 
 macro_rules! setters {
@@ -43,12 +76,12 @@ const LONGEST_MESSAGE_BYTES: usize = 1 << 20;
 
 impl Error {
     #[cold]
-    pub fn new(code: &'static str, message: impl Into<String>) -> Self {
+    pub fn new(code: &str, message: impl Into<String>) -> Self {
         let mut message = message.into();
         if message.len() > LONGEST_MESSAGE_BYTES {
             message = format!("{}...", &message[..message.floor_char_boundary(LONGEST_MESSAGE_BYTES)]);
         }
-        Self(Box::new(Details { code, message, ..Details::default() }))
+        Self(Box::new(Details { code: code.into(), message, ..Details::default() }))
     }
 
     /// 0A000: "`feature` is not supported".

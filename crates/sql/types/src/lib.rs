@@ -38,7 +38,7 @@ pub use calendar::interval::Interval;
 pub use cast::{Cast, Coercion, common_type};
 pub use collation::Collation;
 pub use environment::{Attribute, DateOrder, Enumeration, Environment, Fixed, Styles, TimeZone, Volatility};
-pub use error::{Details, Error, Result, code};
+pub use error::{Details, Error, Result, SqlState, code};
 pub use functions::{Accumulator, Extension, Function, Kind, Rows, with_element};
 pub use json::Json;
 pub use large::stopped;

@@ -146,3 +146,30 @@ fn a_checker_keeps_its_seat_while_a_huge_epoch_reaches_it() {
     cluster.block_on(clock.sleep(Duration::from_secs(3)));
     assert_eq!(database.topology().generation, topology.generation);
 }
+
+#[test]
+fn a_crowds_lookups_wait_in_the_gateway_and_go_with_their_readers() {
+    const CROWD: u32 = 40_000;
+    let mut cluster = Cluster::start();
+    let (database, clock) = (cluster.add_gateway(), cluster.clock());
+    let reader = database.begin(Isolation::Snapshot);
+    cluster.block_on(reader.snapshot()).unwrap();
+    let (from, to) = (database.topology().nodes_in(Role::Storage).collect(), vec![reader.id().gateway]);
+    let effect = Effect::Slow { by: Duration::from_millis(500) };
+    cluster.world.network.disturb(Disturbance { from, to, effect, until: Time::NEVER });
+    let asked = Rc::new(std::cell::RefCell::new(BTreeSet::new()));
+    let heard = asked.clone();
+    cluster.world.wiretap = Box::new(move |_, _, message| {
+        if let Message::Read(read) = message {
+            heard.borrow_mut().insert(read.id);
+        }
+    });
+    let keys: Vec<Key> = (0..CROWD).map(key).collect();
+    let crowd = futures_util::future::join_all(keys.chunks(100).map(|keys| reader.get(keys, Columns::ALL)));
+    let leaving = clock.sleep(Duration::from_millis(50));
+    drop(cluster.block_on(futures_util::future::select(Box::pin(crowd), Box::pin(leaving))));
+    drop(reader);
+    cluster.block_on(clock.sleep(Duration::from_secs(2)));
+    let asked = asked.borrow().len();
+    assert!(asked < CROWD as usize / 2, "storage was sent {asked} lookups");
+}

@@ -1,28 +1,32 @@
 //! The engine on RocksDB.
 //!
-//! The journals are the write-ahead log, so RocksDB's own is off. With a single column family, a
-//! flush takes whole write batches in order, which is the engine's invariant.
+//! The journals are the write-ahead log, so RocksDB's own is off. A flush takes whole write batches in
+//! order, and from all column families at once, which is the engine's invariant.
 
 mod file;
+mod long;
 mod pool;
 mod saved;
 
 use super::{Engine, Error, Result, Snapshot, Space, Walk};
 use bytes::Bytes;
 use file::RocksFile;
+use long::{Family, STAND_IN, Staged};
 use pool::Pool;
 use protocol::message::read::Lookup;
 use protocol::{Epoch, Key, KeyRange};
 use rocksdb::{
-    BlockBasedIndexType, BlockBasedOptions, Cache, DB, DBCompressionType, DataBlockIndexType, ErrorKind,
-    FlushOptions, IngestExternalFileOptions, LiveFile, LogLevel, Options, ReadOptions, ReadTier, WriteBatch,
-    WriteOptions, properties,
+    BlockBasedIndexType, BlockBasedOptions, Cache, DBCompressionType, DEFAULT_COLUMN_FAMILY_NAME,
+    DataBlockIndexType, ErrorKind, FlushOptions, IngestExternalFileOptions, LiveFile, LogLevel, Options,
+    ReadOptions, ReadTier, WriteBatch, WriteOptions, properties,
 };
 use saved::Saved;
 use std::ops::ControlFlow::{self, Break, Continue};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::mpsc::channel;
+
+type DB = rocksdb::DBWithThreadMode<rocksdb::MultiThreaded>;
 
 const MIB: usize = 1 << 20;
 const WRITE_BUFFERS: u64 = 4;
@@ -57,7 +61,7 @@ pub struct Rocks {
     directory: PathBuf,
     options: Options,
     unlogged: WriteOptions,
-    staged: WriteBatch,
+    staged: Staged,
     is_congested: bool,
     memory_bytes: u64,
     /// Started once the store has outgrown its memory.
@@ -109,7 +113,7 @@ impl Rocks {
             directory,
             options,
             unlogged,
-            staged: WriteBatch::new(),
+            staged: Staged::default(),
             is_congested: false,
             memory_bytes: memory_bytes as u64,
             disk_readers: None,
@@ -124,12 +128,34 @@ impl Rocks {
     }
 
     fn open_database(&mut self) -> Result<()> {
-        self.database = Some(Arc::new(DB::open(&self.options, &self.directory)?));
+        self.open_with(&self.options.clone())
+    }
+
+    fn open_with(&mut self, options: &Options) -> Result<()> {
+        // Whatever keeps them from being listed, opening will tell of it.
+        let names = DB::list_cf(options, &self.directory).unwrap_or_default();
+        let long =
+            names.iter().any(|name| name == long::FAMILY).then(|| (long::FAMILY, long::options(options)));
+        let families = [(DEFAULT_COLUMN_FAMILY_NAME, options.clone())].into_iter().chain(long);
+        self.database = Some(Arc::new(DB::open_cf_with_opts(options, &self.directory, families)?));
         Ok(())
     }
 
+    fn families(&self) -> impl Iterator<Item = Family<'_>> {
+        [DEFAULT_COLUMN_FAMILY_NAME, long::FAMILY]
+            .into_iter()
+            .filter_map(|name| self.database().cf_handle(name))
+    }
+
+    /// To flush one family alone would let a crash keep half of a commit.
+    fn flush(&self, must_wait: bool) -> Result<()> {
+        let (families, mut options) = (Vec::from_iter(self.families()), FlushOptions::new());
+        options.set_wait(must_wait);
+        Ok(self.database().flush_cfs_opt(&Vec::from_iter(&families), &options)?)
+    }
+
     fn close(&mut self) {
-        self.staged.clear();
+        self.staged = Staged::default();
         self.saved.wait();
         if let Some(database) = self.database.take() {
             drop(Arc::into_inner(database).expect("every snapshot has been dropped"));
@@ -165,12 +191,26 @@ impl Rocks {
     }
 
     fn level_zero_files(&self) -> Result<i32> {
-        let files = self.database().property_value(properties::num_files_at_level(0))?;
-        Ok(files.and_then(|files| files.parse().ok()).unwrap_or(0))
+        self.families().try_fold(0, |most, family| {
+            let files = self.database().property_value_cf(&family, properties::num_files_at_level(0))?;
+            Ok(most.max(files.and_then(|files| files.parse().ok()).unwrap_or(0)))
+        })
     }
 
+    /// Its highest value in any family.
     fn property(&self, name: &properties::PropName) -> Result<u64> {
-        Ok(self.database().property_int_value(name)?.unwrap_or(0))
+        self.property_by_family(name).try_fold(0, |most, value| Ok(value?.max(most)))
+    }
+
+    fn property_by_family(&self, name: &properties::PropName) -> impl Iterator<Item = Result<u64>> {
+        self.families()
+            .map(move |family| Ok(self.database().property_int_value_cf(&family, name)?.unwrap_or(0)))
+    }
+
+    /// For writing, which needs `self.staged` too.
+    fn staging(&mut self) -> (&mut Staged, &DB, &Options) {
+        let database = self.database.as_ref().expect("an engine that failed to erase is not used again");
+        (&mut self.staged, database, &self.options)
     }
 }
 
@@ -197,6 +237,7 @@ fn options(memory_bytes: usize) -> Options {
     let options = Options::default().get_options_from_string(&by_name);
     let mut options = options.expect("RocksDB has these options");
     options.create_if_missing(true);
+    options.set_atomic_flush(true);
     options.set_block_based_table_factory(&table);
     options.set_compression_type(DBCompressionType::Lz4);
     options.add_compact_on_deletion_collector_factory(DELETED_RUN_KEYS, DELETED_RUN_KEYS / 4 * 3, 0.0);
@@ -226,20 +267,24 @@ impl Engine for Rocks {
     type File = RocksFile;
 
     fn put(&mut self, key: &[u8], value: &[u8]) {
-        self.staged.put(key, value);
+        let (staged, database, options) = self.staging();
+        staged.put(database, options, key, value);
     }
 
     fn delete(&mut self, key: &[u8]) {
-        self.staged.delete(key);
+        let (staged, database, _) = self.staging();
+        staged.delete(database, key);
     }
 
     fn delete_range(&mut self, keys: &KeyRange) {
-        self.staged.delete_range(&keys.start[..], &keys.end[..]);
+        let (staged, database, _) = self.staging();
+        staged.delete_range(database, &keys.start, &keys.end);
     }
 
     fn commit(&mut self) -> Result<RocksSnapshot> {
-        let staged = std::mem::take(&mut self.staged);
-        self.database().write_opt(staged, &self.unlogged)?;
+        let Staged { batch, failure, .. } = std::mem::take(&mut self.staged);
+        failure.map_or(Ok(()), Err)?;
+        self.database().write_opt(batch, &self.unlogged)?;
         Ok(RocksSnapshot::new(self.database().clone(), |database| database.snapshot()))
     }
 
@@ -254,13 +299,16 @@ impl Engine for Rocks {
     fn ingest(&mut self, file: RocksFile) -> Result<()> {
         let mut options = IngestExternalFileOptions::default();
         options.set_move_files(true);
-        Ok(self.database().ingest_external_file_opts(&options, vec![&file.path])?)
+        // The long values go first, or a crash could leave their stand-ins alone.
+        if file.long.is_open {
+            let family = long::family_or_new(self.database(), &self.options)?;
+            self.database().ingest_external_file_cf_opts(&family, &options, vec![&file.long.path])?;
+        }
+        Ok(self.database().ingest_external_file_opts(&options, vec![&file.short.path])?)
     }
 
     fn start_flush(&mut self) -> Result<()> {
-        let mut options = FlushOptions::new();
-        options.set_wait(false);
-        Ok(self.database().flush_opt(&options)?)
+        self.flush(false)
     }
 
     fn is_flushed(&mut self) -> Result<bool> {
@@ -306,12 +354,18 @@ impl Engine for Rocks {
         let (rows, mut options) = (rows.borrow_dependent(), ReadOptions::default());
         options.set_read_tier(ReadTier::BlockCache);
         match lookup {
-            Lookup::Key(key) => rows.get_pinned_opt(&key[..], options).is_err(),
+            Lookup::Key(key) => {
+                !rows.get_pinned_opt(&key[..], options).is_ok_and(|it| it.as_deref() != Some(STAND_IN))
+            }
             Lookup::Size(_) => false,
             Lookup::Scan(scan) => {
                 let mut left = 1..PROBED_ROWS.min(scan.limit as usize);
-                let visit = |_: &[u8], _: &[u8]| left.next().map_or(Break(()), |_| Continue(()));
-                walk_through(rows, options, &scan.range, scan.reverse, visit).is_err()
+                let mut has_long = false;
+                let visit = |_: &[u8], value: &[u8]| {
+                    has_long |= value == STAND_IN;
+                    left.next().map_or(Break(()), |_| Continue(()))
+                };
+                walk_through(rows, options, &scan.range, scan.reverse, visit).is_err() || has_long
             }
         }
     }
@@ -332,7 +386,8 @@ impl Engine for Rocks {
     }
 
     fn size_bytes(&self, keys: &KeyRange) -> u64 {
-        self.database().get_approximate_sizes(&[rocksdb::Range::new(&keys.start, &keys.end)])[0]
+        let range = [rocksdb::Range::new(&keys.start, &keys.end)];
+        self.families().map(|family| self.database().get_approximate_sizes_cf(&family, &range)[0]).sum()
     }
 
     fn space(&self) -> Option<Space> {
@@ -362,7 +417,7 @@ impl Engine for Rocks {
 
     fn memory_bytes(&self) -> u64 {
         let parts = [properties::BLOCK_CACHE_USAGE, properties::SIZE_ALL_MEM_TABLES];
-        parts.into_iter().filter_map(|part| self.property(part).ok()).sum()
+        parts.into_iter().flat_map(|part| self.property_by_family(part)).flatten().sum()
     }
 
     /// The keys of the file that the complaint names. A compaction that meets a bad block stops all
@@ -375,7 +430,7 @@ impl Engine for Rocks {
         self.close();
         let mut options = self.options.clone();
         options.set_disable_auto_compactions(true);
-        self.database = Some(Arc::new(DB::open(&options, &self.directory)?));
+        self.open_with(&options)?;
         let files = self.database().live_files()?;
         let file = files.iter().find(|file| complaint.contains(&file.name));
         file.and_then(keys_of).map(Some).ok_or_else(|| Error::Corrupt(complaint.into()))
@@ -385,16 +440,23 @@ impl Engine for Rocks {
         let database = self.database();
         let mut damaged = database.live_files()?;
         damaged.retain(|file| keys_of(file).as_ref() == Some(damage));
-        database.flush()?;
+        self.flush(true)?;
         // Here the end is included, so it is the file's last key and not that key's successor.
-        database.delete_file_in_range(&damage.start[..], &damage.end[..damage.end.len() - 1])?;
+        for family in damaged.iter().filter_map(|file| database.cf_handle(&file.column_family_name)) {
+            database.delete_file_in_range_cf(
+                &family,
+                &damage.start[..],
+                &damage.end[..damage.end.len() - 1],
+            )?;
+        }
         // It will not delete a file of level 0, nor one that shares a key with the next.
         if let Some(kept) =
             database.live_files()?.iter().find(|file| damaged.iter().any(|it| it.name == file.name))
         {
             return Err(Error::Corrupt(format!("{} cannot be deleted by itself", kept.name)));
         }
-        Ok(database.set_options(&[("disable_auto_compactions", "false")])?)
+        let compacting = [("disable_auto_compactions", "false")];
+        self.families().try_for_each(|family| Ok(database.set_options_cf(&family, &compacting)?))
     }
 
     fn erase(&mut self) -> Result<()> {
@@ -410,7 +472,7 @@ impl Engine for Rocks {
     }
 }
 
-type Borrowed<'a> = rocksdb::Snapshot<'a>;
+type Borrowed<'a> = rocksdb::SnapshotWithThreadMode<'a, DB>;
 
 self_cell::self_cell! {
     pub struct RocksSnapshot {
@@ -420,12 +482,13 @@ self_cell::self_cell! {
     }
 }
 
-impl Snapshot for RocksSnapshot {
-    fn get(&self, key: &[u8]) -> Result<Option<Bytes>> {
-        Ok(self.borrow_dependent().get_pinned(key)?.map(|value| Bytes::copy_from_slice(&value)))
+impl RocksSnapshot {
+    fn long_value(&self, key: &[u8]) -> Result<rocksdb::DBPinnableSlice<'_>> {
+        long::read(self.borrow_owner(), self.borrow_dependent(), key)
     }
 
-    fn scan(
+    /// Shows `visit` the stand-in for each long value.
+    fn walk(
         &self,
         keys: &KeyRange,
         walk: Walk,
@@ -434,6 +497,42 @@ impl Snapshot for RocksSnapshot {
         let mut options = ReadOptions::default();
         options.fill_cache(!walk.bulk);
         walk_through(self.borrow_dependent(), options, keys, walk.reverse, visit)
+    }
+}
+
+impl Snapshot for RocksSnapshot {
+    fn get(&self, key: &[u8]) -> Result<Option<Bytes>> {
+        let value = match self.borrow_dependent().get_pinned(key)? {
+            Some(value) if *value == *STAND_IN => Some(self.long_value(key)?),
+            short => short,
+        };
+        Ok(value.map(|value| Bytes::copy_from_slice(&value)))
+    }
+
+    fn scan(
+        &self,
+        keys: &KeyRange,
+        walk: Walk,
+        mut visit: impl FnMut(&[u8], &[u8]) -> ControlFlow<()>,
+    ) -> Result<()> {
+        let mut outcome = Ok(());
+        self.walk(keys, walk, |key, value| match value {
+            STAND_IN => self.long_value(key).map(|long| visit(key, &long)).unwrap_or_else(|error| {
+                outcome = Err(error);
+                Break(())
+            }),
+            short => visit(key, short),
+        })?;
+        outcome
+    }
+
+    fn skim(
+        &self,
+        keys: &KeyRange,
+        walk: Walk,
+        mut visit: impl FnMut(&[u8], Option<&[u8]>) -> ControlFlow<()>,
+    ) -> Result<()> {
+        self.walk(keys, walk, |key, value| visit(key, Some(value).filter(|value| *value != STAND_IN)))
     }
 }
 

@@ -452,6 +452,80 @@ mod on_rocksdb {
         assert!(!engine.is_on_disk(&rows, &lookup));
     }
 
+    /// The first is written, and the second comes in a file. Each has a short row before it.
+    fn store_with_long_rows(directory: &Path, long: &bytes::Bytes) -> Rocks {
+        use storage::engine::{Engine, SortedFile};
+        let mut engine = Rocks::open(directory, 32 << 20).unwrap();
+        engine.put(&key(10), &row(1));
+        engine.put(&key(20), long);
+        drop(engine.commit().unwrap());
+        let mut file = engine.new_file();
+        file.append(&[(key(30), row(3)), (key(40), long.clone())]).and_then(|()| file.finish()).unwrap();
+        engine.ingest(file).unwrap();
+        flush(&mut engine);
+        drop(engine);
+        Rocks::open(directory, 32 << 20).unwrap()
+    }
+
+    fn flush(engine: &mut impl storage::engine::Engine) {
+        engine.start_flush().unwrap();
+        while !engine.is_flushed().unwrap() {
+            std::thread::yield_now();
+        }
+    }
+
+    fn noise(bytes: usize) -> bytes::Bytes {
+        let mut noise = vec![0; bytes];
+        SmallRng::seed_from_u64(1).fill(&mut noise[..]);
+        noise.into()
+    }
+
+    #[test]
+    fn a_scan_reads_no_long_row_that_is_beyond_its_keys() {
+        use rocksdb::perf::{PerfContext, PerfMetric, PerfStatsLevel, set_perf_stats};
+        use storage::engine::{Engine, Snapshot};
+        let directory = tempfile::tempdir().unwrap();
+        let rows = store_with_long_rows(directory.path(), &noise(2 << 20)).commit().unwrap();
+        set_perf_stats(PerfStatsLevel::EnableCount);
+        let mut counters = PerfContext::default();
+        counters.reset();
+        for (start, end, count) in [(10, 15, 1), (15, 20, 0), (25, 35, 1), (35, 40, 0)] {
+            let keys = KeyRange { start: key(start), end: key(end) };
+            assert_eq!(rows.first_keys(&keys, 9).unwrap().len(), count);
+        }
+        assert!(counters.metric(PerfMetric::BlockReadByte) < 1 << 20);
+    }
+
+    #[test]
+    fn long_rows_are_read_measured_replaced_and_deleted_like_any() {
+        use storage::engine::{Engine, Snapshot, Walk};
+        let (directory, long) = (tempfile::tempdir().unwrap(), noise(2 << 20));
+        let mut engine = store_with_long_rows(directory.path(), &long);
+        let lengths = |rows: &<Rocks as Engine>::Snapshot| {
+            let mut lengths = Vec::new();
+            let visit = |key: &[u8], row: &[u8]| {
+                assert!(rows.get(key).unwrap().is_some_and(|same| same == row));
+                lengths.push(row.len());
+                std::ops::ControlFlow::Continue(())
+            };
+            rows.scan(&KeyRange::all(), Walk::default(), visit).unwrap();
+            lengths
+        };
+        let (before, short) = (engine.commit().unwrap(), row(1).len());
+        assert!(engine.size_bytes(&KeyRange::all()) > 4 << 20);
+        let like_a_stand_in = b"\xff\x00its value is long";
+        engine.put(&key(10), like_a_stand_in);
+        engine.put(&key(20), &row(2));
+        engine.put(&key(30), &long);
+        engine.delete_range(&KeyRange { start: key(35), end: key(45) });
+        engine.put(&key(50), &long);
+        engine.delete(&key(50));
+        let after = engine.commit().unwrap();
+        flush(&mut engine);
+        assert_eq!(lengths(&before), [short, long.len(), short, long.len()]);
+        assert_eq!(lengths(&after), [like_a_stand_in.len(), short, long.len()]);
+    }
+
     #[test]
     fn a_bad_block_costs_only_the_rows_of_its_file() {
         let ((mut world, _), directory) = (stocked(), tempfile::tempdir().unwrap());

@@ -2,6 +2,9 @@
 //!
 //! A lookup at an epoch has one right answer, whoever gives it. So identical lookups share a
 //! request, and asking a second replica is always safe.
+//!
+//! Invariant: a replica is the first choice of only so many unanswered lookups. The others are *held* here, where they
+//! cost storage nothing, and where those are dropped that nobody waits for any more.
 
 use crate::oneshot::Sender;
 use crate::read::holds::Holds;
@@ -10,10 +13,12 @@ use crate::stopwatch::Stopwatch;
 use crate::{Config, Error, Result};
 use flow::{Backoff, ReplicaSelector};
 use protocol::message::read::{Answer, Lookup, Read, ReadReply, Scan};
-use protocol::{Context, Epoch, HashMap, KeyRange, NodeId, RangeId, RangeSpec, Role, Time, Topology, limits};
+use protocol::{
+    Context, Epoch, HashMap, KeyRange, NodeId, RangeId, RangeSpec, Role, Time, Topology, limits, timing,
+};
 use rand::Rng;
 use smallvec::SmallVec;
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::hash::BuildHasher;
 use std::sync::Arc;
 use std::time::Duration;
@@ -22,6 +27,11 @@ use std::time::Duration;
 pub const STORAGE_IS_SLOW: Error = Error::Unavailable("storage");
 /// Some replica has let the snapshot expire, and the others are silent. Unless it is held, they will have too.
 const NO_REPLICA_REMEMBERS: Error = Error::Unavailable("a replica that still has the snapshot");
+
+/// How many lookups may be under way that were first sent to one replica.
+const WINDOW: usize = limits::KEYS_PER_TURN;
+/// While lookups are held, all replicas have queues. One that is answering then has this many times as long.
+const CROWDED_PATIENCE: u32 = 5;
 
 #[derive(Default)]
 pub struct Reads {
@@ -33,6 +43,11 @@ pub struct Reads {
     to_send: Vec<u64>,
     /// When to look at each pending read again, soonest first.
     reviews: VecDeque<(Time, u64)>,
+    /// By range, oldest first, each with the end of its patience. They have no reviews.
+    held: BTreeMap<RangeId, VecDeque<(Time, u64)>>,
+    next_sweep: Time,
+    /// How much of each replica's window is in use.
+    under_way: HashMap<NodeId, usize>,
     selector: ReplicaSelector<NodeId>,
     homes: HashMap<RangeId, NodeId>,
     /// Oldest first. Beyond the most, only those of the oldest snapshots in use are kept.
@@ -52,6 +67,8 @@ struct Pending {
     hash: u64,
     patience: Duration,
     began: Option<Time>,
+    /// The replica in whose window it counts. `None` until it has been sent.
+    first_choice: Option<NodeId>,
     waiters: SmallVec<[Sender<Result<Answer>>; 1]>,
     /// One for each replica asked, the latest last.
     asks: SmallVec<[Ask; 2]>,
@@ -61,6 +78,16 @@ struct Ask {
     node: NodeId,
     sent: Time,
     state: AskState,
+}
+
+impl Pending {
+    fn is_abandoned(&self) -> bool {
+        self.waiters.iter().all(Sender::is_abandoned)
+    }
+
+    fn is_held(&self) -> bool {
+        self.began.is_some() && self.first_choice.is_none()
+    }
 }
 
 impl Ask {
@@ -94,6 +121,7 @@ impl Reads {
     ) {
         let hash = self.by_hash.hasher().hash_one((snapshot, &lookup));
         let twin = self.by_hash.get(&hash).and_then(|id| self.pending.get_mut(id));
+        let twin = twin.filter(|twin| !twin.is_held() || twin.patience <= patience);
         if let Some(twin) = twin.filter(|twin| twin.snapshot == snapshot && twin.lookup == lookup) {
             twin.waiters.push(sender);
             twin.patience = twin.patience.min(patience);
@@ -102,8 +130,9 @@ impl Reads {
         }
         self.last_id += 1;
         let (waiters, asks) = (SmallVec::from_buf([sender]), SmallVec::new());
-        self.pending
-            .insert(self.last_id, Pending { snapshot, lookup, hash, patience, began: None, waiters, asks });
+        let read =
+            Pending { snapshot, lookup, hash, patience, began: None, first_choice: None, waiters, asks };
+        self.pending.insert(self.last_id, read);
         self.by_hash.insert(hash, self.last_id);
         self.to_send.push(self.last_id);
     }
@@ -153,9 +182,59 @@ impl Reads {
     ) -> Time {
         self.remember(topology, holds, config);
         self.shuffle = context.random.random();
+        self.release_held(topology, config, context);
         let mut to_send = std::mem::take(&mut self.to_send);
-        to_send.drain(..).for_each(|id| self.send(id, topology, config, context));
+        to_send.drain(..).for_each(|id| self.send_or_hold(id, topology, config, context));
         self.to_send = to_send;
+        let next_review = self.review_due(topology, config, context);
+        if self.held.is_empty() { next_review } else { next_review.min(self.sweep_held(context.now)) }
+    }
+
+    fn send_or_hold(&mut self, id: u64, topology: &Topology, config: &Config, context: &mut Context) {
+        let Some(read) = self.pending.get_mut(&id) else { return };
+        if read.first_choice.is_some() {
+            return self.send(id, topology, config, context);
+        }
+        read.began = Some(context.now);
+        let (give_up, range) = (context.now + read.patience, range_for(&read.lookup, topology).id);
+        if self.held.contains_key(&range) || !self.send_first(id, topology, config, context) {
+            self.held.entry(range).or_default().push_back((give_up, id));
+        }
+    }
+
+    /// False if it has to be held.
+    fn send_first(&mut self, id: u64, topology: &Topology, config: &Config, context: &mut Context) -> bool {
+        if self.pending[&id].is_abandoned() {
+            self.finish(id, Err(STORAGE_IS_SLOW));
+        }
+        self.send(id, topology, config, context);
+        self.pending.get(&id).is_none_or(|read| !read.is_held())
+    }
+
+    fn release_held(&mut self, topology: &Topology, config: &Config, context: &mut Context) {
+        for (range, mut queue) in std::mem::take(&mut self.held) {
+            while queue.pop_front_if(|(_, id)| self.send_first(*id, topology, config, context)).is_some() {}
+            self.held.extend((!queue.is_empty()).then_some((range, queue)));
+        }
+    }
+
+    /// Fails the held lookups whose patience has ended. Returns when to do that again.
+    fn sweep_held(&mut self, now: Time) -> Time {
+        if now >= self.next_sweep {
+            self.next_sweep = now + timing::JITTER;
+            let mut late = Vec::new();
+            self.held.retain(|_, queue| {
+                late.extend(queue.iter().filter(|(give_up, _)| *give_up <= now).map(|(_, id)| *id));
+                queue.retain(|(give_up, _)| *give_up > now);
+                !queue.is_empty()
+            });
+            late.into_iter().for_each(|id| self.finish(id, Err(STORAGE_IS_SLOW)));
+        }
+        self.next_sweep
+    }
+
+    /// Returns when the next one is due.
+    fn review_due(&mut self, topology: &Topology, config: &Config, context: &mut Context) -> Time {
         while let Some(&(time, id)) = self.reviews.front() {
             if self.pending.contains_key(&id) {
                 if time > context.now {
@@ -177,7 +256,7 @@ impl Reads {
     /// A replica that is answering others is busy, not frozen, and hedging would only add load.
     fn review(&mut self, id: u64, topology: &Topology, config: &Config, context: &mut Context) {
         let (now, read) = (context.now, &self.pending[&id]);
-        if read.began.is_some_and(|began| now - began >= read.patience) {
+        if read.began.is_some_and(|began| now - began >= read.patience) || read.is_abandoned() {
             return self.finish(id, Err(STORAGE_IS_SLOW));
         }
         if self.is_hopeless(read, topology, config, now) {
@@ -186,7 +265,8 @@ impl Reads {
         if let Some(ask) = read.asks.last().filter(|ask| ask.state == AskState::Waiting) {
             let heard = self.selector.answered_at(ask.node).unwrap_or_default().max(ask.sent);
             let is_busy = is_bulk(&read.lookup) || now - heard < self.patience(config);
-            if is_busy && now - ask.sent < config.ask_again_after {
+            let times = if self.held.is_empty() { 1 } else { CROWDED_PATIENCE };
+            if is_busy && now - ask.sent < times * config.ask_again_after {
                 return;
             }
         }
@@ -212,12 +292,7 @@ impl Reads {
 
     fn send(&mut self, id: u64, topology: &Topology, config: &Config, context: &mut Context) {
         let now = context.now;
-        let Some(read) = self.pending.get_mut(&id) else { return };
-        if read.began.is_none() {
-            read.began = Some(now);
-            self.reviews.push_back((now + config.hedge_after, id));
-        }
-        let read = &self.pending[&id];
+        let Some(read) = self.pending.get(&id) else { return };
         let began = read.began.unwrap_or(now);
         let range = range_for(&read.lookup, topology);
         let mut replicas = self.replicas_for(read, range, topology);
@@ -234,6 +309,9 @@ impl Reads {
             let last_asked = |node: NodeId| ask_of(node).map(|ask| ask.sent);
             let longest_ago = replicas.iter().map(|node| last_asked(*node)).min();
             replicas.retain(|node| Some(last_asked(*node)) == longest_ago);
+        }
+        if read.first_choice.is_none() {
+            replicas.retain(|node| self.under_way.get(node).is_none_or(|count| *count < WINDOW));
         }
         self.sort_by_preference(range.id, &read.lookup, &mut replicas);
         // Latencies would send a whole wave of a bulk scan to whichever replica had been spared the last one.
@@ -254,7 +332,12 @@ impl Reads {
             self.selector.probed(other, self.last_id, now);
             context.send(other, Read { id: self.last_id, snapshot: read.snapshot, lookup });
         }
-        let asks = &mut self.pending.get_mut(&id).expect("found above").asks;
+        let Pending { asks, first_choice, .. } = self.pending.get_mut(&id).expect("found above");
+        if first_choice.is_none() {
+            *first_choice = Some(node);
+            *self.under_way.entry(node).or_default() += 1;
+            self.reviews.push_back((now + config.hedge_after, id));
+        }
         asks.retain(|ask| ask.node != node);
         asks.push(Ask { node, sent: now, state: AskState::Waiting });
     }
@@ -334,6 +417,9 @@ impl Reads {
     fn finish(&mut self, id: u64, result: Result<Answer>) {
         let Some(mut read) = self.pending.remove(&id) else { return };
         self.by_hash.remove(&read.hash);
+        if let Some(node) = read.first_choice {
+            *self.under_way.get_mut(&node).expect("it was counted when it was sent") -= 1;
+        }
         let last = read.waiters.pop().expect("a read has a waiter");
         read.waiters.into_iter().for_each(|waiter| waiter.send(result.clone()));
         last.send(result);

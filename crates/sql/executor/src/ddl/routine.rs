@@ -267,7 +267,7 @@ impl Editor<'_> {
         let absences = [code::UNDEFINED_FUNCTION, code::UNDEFINED_OBJECT, code::INVALID_SCHEMA_NAME];
         for written in &drop.objects {
             match self.own_routine(kind, written) {
-                Err(error) if drop.missing_ok && absences.contains(&error.code) => {
+                Err(error) if drop.missing_ok && absences.contains(&error.code.as_str()) => {
                     self.context.notice(format!("{}, skipping", error.message));
                 }
                 found => doomed.push(found?.oid),

@@ -84,7 +84,7 @@ impl Editor<'_> {
             match self.table_and_trigger(written) {
                 Err(error)
                     if drop.missing_ok
-                        && [code::UNDEFINED_OBJECT, code::UNDEFINED_TABLE].contains(&error.code) =>
+                        && [code::UNDEFINED_OBJECT, code::UNDEFINED_TABLE].contains(&error.code.as_str()) =>
                 {
                     self.context.notice(format!("{}, skipping", error.message));
                 }

@@ -368,7 +368,8 @@ fn parent_keys(context: &Context, key: &ForeignKey, keys: &Keys) -> types::Resul
 /// An action's error may show a row of `child`, as its owner sees it.
 fn without_hidden_values(context: &Context, child: &Table, mut failure: Failure) -> Failure {
     if let Failure::Sql(error) = &mut failure
-        && [code::NOT_NULL_VIOLATION, code::CHECK_VIOLATION, code::UNIQUE_VIOLATION].contains(&error.code)
+        && [code::NOT_NULL_VIOLATION, code::CHECK_VIOLATION, code::UNIQUE_VIOLATION]
+            .contains(&error.code.as_str())
         && !context.may(Privileges::SELECT, child.oid)
     {
         error.detail = None;

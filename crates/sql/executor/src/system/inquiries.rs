@@ -131,7 +131,7 @@ impl Sight<'_> {
                 Some(kind) => match self.object_oid(kind, arguments[0].text()) {
                     Err(error)
                         if [code::INVALID_NAME, code::SYNTAX_ERROR, code::INSUFFICIENT_PRIVILEGE]
-                            .contains(&error.code) =>
+                            .contains(&error.code.as_str()) =>
                     {
                         return Err(error);
                     }

@@ -63,7 +63,8 @@ fn resolve_successor(resolver: &Resolver, table: &mut Table) -> Result<()> {
 
 /// Keeps only an error that is about the statement which is reading the catalog: it was stopped, or lacks memory.
 fn unless_stopped(outcome: Result<()>) -> Result<()> {
-    outcome.or_else(|error| if ["53", "57"].contains(&&error.code[..2]) { Err(error) } else { Ok(()) })
+    outcome
+        .or_else(|error| if ["53", "57"].contains(&&error.code.as_str()[..2]) { Err(error) } else { Ok(()) })
 }
 
 /// No session is there to ask.

@@ -144,7 +144,7 @@ impl Binder<'_> {
                 match value {
                     Err(error)
                         if [code::STRING_DATA_RIGHT_TRUNCATION, code::STRING_DATA_LENGTH_MISMATCH]
-                            .contains(&error.code) =>
+                            .contains(&error.code.as_str()) =>
                     {
                         Ok(None)
                     }

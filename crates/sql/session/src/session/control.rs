@@ -119,6 +119,7 @@ impl Session {
             Box::pin(self.spill(spill)).await.inspect_err(|_| self.rollback())?;
         }
         let Some(open) = &self.open else { return Ok(()) };
+        let mut _turn = None;
         let checked = async {
             if self.context.has_obligations() {
                 let checks = execute::check_deferred(&self.context, &open.transaction, |_| false);
@@ -131,6 +132,9 @@ impl Session {
             if !open.transaction.given_up_tables().is_empty() {
                 Box::pin(replication::require_trail(&self.context, &open.transaction, &open.before.catalog))
                     .await?;
+            }
+            if self.context.state.borrow().staged.has_changed_shares() {
+                _turn = Box::pin(self.interruptible(ddl::claim_shares(&self.context))).await?;
             }
             Ok(())
         };
@@ -348,7 +352,7 @@ impl Session {
     /// For a statement whose effect ends with its transaction.
     pub(super) fn warn_outside_block(&self, what: &str) {
         if let Err(error) = self.require_block_or_script(what) {
-            self.context.warn(error.code, &error.message);
+            self.context.warn(error.code.as_str(), &error.message);
         }
     }
 

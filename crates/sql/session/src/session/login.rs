@@ -127,7 +127,7 @@ fn settings_at_login(
         };
         // A default that has gone bad must not lock out the one who could mend it.
         if let Err(error) = applied {
-            context.warn(error.code, &error.message);
+            context.warn(error.code.as_str(), &error.message);
         }
     }
     settings.set_from_startup(startup)?;

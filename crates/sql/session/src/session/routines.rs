@@ -85,7 +85,9 @@ async fn change_schema(
         Syntax::CreateTableAsStmt(create) => {
             let program = match bind::compile(required(&required(&create.query)?.node)?, &[], context) {
                 Ok(program) if program.parameters.is_empty() => program,
-                Err(error) if ![code::UNDEFINED_COLUMN, code::UNDEFINED_TABLE].contains(&error.code) => {
+                Err(error)
+                    if ![code::UNDEFINED_COLUMN, code::UNDEFINED_TABLE].contains(&error.code.as_str()) =>
+                {
                     return Err(error.into());
                 }
                 _ => return Err(Error::unsupported("a variable in CREATE TABLE AS").into()),

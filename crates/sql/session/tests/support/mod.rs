@@ -27,6 +27,7 @@ struct SimulatedHost {
     clock: Clock,
     draws: Cell<u64>,
     bulk_sizes: BulkSizes,
+    thread_bytes: usize,
     engines: Engines,
     silent: Rc<RefCell<Vec<NodeId>>>,
 }
@@ -39,6 +40,10 @@ impl Host for SimulatedHost {
     fn random(&self) -> u64 {
         self.draws.set(self.draws.get().wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1));
         self.draws.get().rotate_left(32)
+    }
+
+    fn thread_bytes(&self) -> usize {
+        self.thread_bytes
     }
 
     fn bulk_sizes(&self) -> BulkSizes {
@@ -199,6 +204,7 @@ pub struct World {
     pub cluster: Cluster,
     /// For the gateways of later connections.
     pub bulk_sizes: BulkSizes,
+    pub thread_bytes: usize,
     /// Every survey says that these have not answered.
     pub silent_gateways: Rc<RefCell<Vec<NodeId>>>,
     engines: Engines,
@@ -220,6 +226,7 @@ impl World {
         World {
             cluster,
             bulk_sizes: BulkSizes::default(),
+            thread_bytes: usize::MAX,
             silent_gateways: Rc::default(),
             engines: Engines::default(),
         }
@@ -249,6 +256,7 @@ impl World {
             clock: self.cluster.clock(),
             draws: Cell::new(number as u64),
             bulk_sizes: self.bulk_sizes,
+            thread_bytes: self.thread_bytes,
             engines: self.engines.clone(),
             silent: self.silent_gateways.clone(),
         };

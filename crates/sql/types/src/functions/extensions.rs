@@ -1,10 +1,14 @@
 //! The common functions of the extensions `pgcrypto` and `uuid-ossp`. A database has them once it has created those.
 
+use base64::engine::{GeneralPurpose, general_purpose::NO_PAD};
+use blowfish::Blowfish;
 use hmac::{KeyInit, Mac, SimpleHmac};
 use sha2::Digest;
 
 use super::function::{Call, Table};
 use crate::{Error, Result, Value, code};
+
+const BCRYPT_BASE_64: GeneralPurpose = GeneralPurpose::new(&base64::alphabet::BCRYPT, NO_PAD);
 
 /// An extension that can be created.
 pub struct Extension {
@@ -81,7 +85,7 @@ pub(super) fn define(table: &mut Table) {
         match all.get(1).map(Value::int).filter(|&cost| cost != 0).unwrap_or(6) {
             cost @ 4..=31 => Ok(format!(
                 "$2a${cost:02}${}",
-                base64::Engine::encode(&bcrypt::BASE_64, random_bytes(16, call))
+                base64::Engine::encode(&BCRYPT_BASE_64, random_bytes(16, call))
             )
             .into()),
             _ => Err(Error::invalid_parameter("gen_salt: Incorrect number of rounds")),
@@ -126,7 +130,7 @@ fn crypt(password: &str, setting: &str) -> Result<Value> {
     let parts = || {
         let cost = rest.get(..3)?.strip_suffix('$')?.parse().ok().filter(|cost| (4..=31).contains(cost))?;
         // The last character has four bits to spare, which need not be zero.
-        let salt = base64::Engine::decode(&bcrypt::BASE_64, format!("{}..", rest.get(3..25)?)).ok()?;
+        let salt = base64::Engine::decode(&BCRYPT_BASE_64, format!("{}..", rest.get(3..25)?)).ok()?;
         Some((cost, *salt.first_chunk::<16>()?))
     };
     let (cost, salt) = parts().ok_or_else(|| Error::invalid_parameter("invalid salt"))?;
@@ -135,10 +139,28 @@ fn crypt(password: &str, setting: &str) -> Result<Value> {
             "a password hash with a cost above {HIGHEST_BCRYPT_COST}"
         )));
     }
-    let password = password.to_owned();
-    let hash = governor::offload(password.len(), move || bcrypt::hash_with_salt(password, cost, salt));
-    let hash = hash.map_err(|error| Error::invalid_parameter(error.to_string()))?;
-    Ok(hash.format_for_version(bcrypt::Version::TwoA).into())
+    let hash = bcrypt(password.as_bytes(), cost, &salt);
+    let [salt, hash] = [&salt[..], &hash[..23]].map(|bytes| base64::Engine::encode(&BCRYPT_BASE_64, bytes));
+    Ok(format!("$2a${cost:02}${salt}{hash}").into())
+}
+
+/// Provos and Mazières' hash, with a checkpoint in each round. A library's would go on for seconds after its
+/// statement had been stopped.
+fn bcrypt(password: &[u8], cost: u32, salt: &[u8]) -> Vec<u8> {
+    const LONGEST_KEY_BYTES: usize = 72;
+    const WORK_PER_ROUND: usize = 1024;
+    let key: Vec<u8> = password.iter().copied().chain([0]).take(LONGEST_KEY_BYTES).collect();
+    let mut cipher = Blowfish::bc_init_state();
+    cipher.salted_expand_key(salt, &key);
+    for _ in 0..1u64 << cost {
+        governor::work(WORK_PER_ROUND);
+        cipher.bc_expand_key(&key);
+        cipher.bc_expand_key(salt);
+    }
+    let words: Vec<u32> =
+        b"OrpheanBeholderScryDoubt".as_chunks().0.iter().map(|it| u32::from_be_bytes(*it)).collect();
+    let encrypt = |block: &[u32; 2]| (0..64).fold(*block, |block, _| cipher.bc_encrypt(block));
+    words.as_chunks().0.iter().flat_map(encrypt).flat_map(u32::to_be_bytes).collect()
 }
 
 /// One of those that RFC 4122 lists.

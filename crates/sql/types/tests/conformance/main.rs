@@ -103,7 +103,7 @@ async fn every_answer_is_postgresqls_or_a_refusal() {
     for Case { sql, answer } in
         [calls::inputs_and_casts(), calls::resolutions(), calls::functions()].into_iter().flatten()
     {
-        let ours: Answer = answer.map_err(|error| error.code.into()).map(|(ty, values)| {
+        let ours: Answer = answer.map_err(|error| error.code.to_string()).map(|(ty, values)| {
             let text = |value: &Value| value.non_null().map(|value| to_text(value, ty, &NewYork).unwrap());
             [Some(ty.to_string())].into_iter().chain(values.iter().map(text)).collect()
         });

@@ -367,7 +367,7 @@ impl Fan {
                     Ok(committed) => break committed,
                     Err(error) => error,
                 };
-                assert!(error.code.starts_with("40"), "{error:?}");
+                assert!(error.code.as_str().starts_with("40"), "{error:?}");
                 *tally.borrow_mut().errors.entry(error.message.to_string()).or_default() += 1;
                 self.ask("ROLLBACK", &[]).await.expect("a rollback cannot fail");
             };

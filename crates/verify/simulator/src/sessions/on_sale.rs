@@ -186,7 +186,7 @@ impl Buyer {
         if let Err(error) = result {
             // Retry, outcome unknown, lock not available, and a broken foreign key, unique or check.
             let expected = ["40001", "40P01", "40003", "55P03", "23503", "23505", "23514"];
-            assert!(expected.contains(&error.code), "wrong error: {error:?}");
+            assert!(expected.contains(&error.code.as_str()), "wrong error: {error:?}");
             self.say("ROLLBACK").await.expect("a rollback cannot fail");
         }
     }

@@ -3,10 +3,10 @@
 //! Invariant: a directory that is named for an epoch alone is complete, and on disk. A fork has a suffix while
 //! it is being made and while it is being removed, and whatever has one at a start is removed.
 
-use super::{Engine, Error, Result, Rocks, RocksSnapshot};
+use super::{DB, Engine, Error, Result, Rocks, RocksSnapshot};
 use protocol::{Epoch, HashSet};
+use rocksdb::Options;
 use rocksdb::checkpoint::Checkpoint;
-use rocksdb::{DB, Options};
 use std::fs::{self, DirEntry, File};
 use std::os::unix::fs::DirEntryExt;
 use std::path::{Path, PathBuf};
@@ -51,7 +51,7 @@ impl Saved {
             drop(live);
             let mut fork = open_fork(&partial, &options)?;
             rewind(&mut fork)?;
-            fork.database().flush()?;
+            fork.flush(true)?;
             drop(fork);
             fs::rename(&partial, &path)?;
             File::open(&directory)?.sync_all()?;

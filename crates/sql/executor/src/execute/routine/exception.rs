@@ -4,9 +4,6 @@
 //! which the session may well run again unseen. Nor does it see our refusal of a feature: PostgreSQL would have
 //! done what was asked, so to carry on in a handler would be to give another answer silently.
 
-use std::cell::RefCell;
-use std::collections::BTreeSet;
-
 use parser::plpgsql::{Block, Condition, Raise, Sql, Target, is_sql_state, sql_states, unknown_condition};
 use parser::syntax_error;
 use types::{Error, Result, Type, code};
@@ -14,9 +11,6 @@ use types::{Error, Result, Type, code};
 use super::activation::{Activation, Typed};
 use super::interpret::Flow;
 use crate::failure::{Failure, Outcome};
-
-/// How many SQLSTATEs of their own the routines of one thread may raise. Each is kept for ever.
-const MOST_OWN_STATES: usize = 10_000;
 
 impl<'a> Activation<'a> {
     /// Runs the body of a block that has handlers, under a savepoint.
@@ -36,14 +30,16 @@ impl<'a> Activation<'a> {
             done => return done,
         };
         let mut handlers = block.handlers.iter();
-        let Some(handler) = handlers.find(|it| it.conditions.iter().any(|it| matches(it, error.code))) else {
+        let Some(handler) =
+            handlers.find(|it| it.conditions.iter().any(|it| matches(it, error.code.as_str())))
+        else {
             return Err(error.into());
         };
         transaction.rollback_to(savepoint);
         context.state.replace(state);
         self.forget_beyond(variables);
         self.label = block.label.as_str().into();
-        self.declare("sqlstate", Type::TEXT, error.code.into());
+        self.declare("sqlstate", Type::TEXT, error.code.as_str().into());
         self.declare("sqlerrm", Type::TEXT, error.message.as_str().into());
         self.caught.truncate(caught);
         self.caught.push(error);
@@ -87,13 +83,14 @@ impl<'a> Activation<'a> {
                 .into());
             }
         }
-        report.code = match (&condition, raise.severity) {
+        let state = match (&condition, raise.severity) {
             (Some(condition), _) if condition != code::SUCCESSFUL_COMPLETION => sql_state(condition)?,
             (_, "ERROR") => code::RAISE_EXCEPTION,
             (_, "WARNING") => code::WARNING,
             _ => code::SUCCESSFUL_COMPLETION,
         };
-        report.message = message.or(condition).unwrap_or(report.code.into());
+        report.code = state.into();
+        report.message = message.or(condition).unwrap_or(report.code.to_string());
         if raise.severity == "ERROR" {
             return Err(report.into());
         }
@@ -131,7 +128,7 @@ impl<'a> Activation<'a> {
             let given = if stacked {
                 let error = self.caught_error()?;
                 let text = match item.as_str() {
-                    "returned_sqlstate" => Some(error.code),
+                    "returned_sqlstate" => Some(error.code.as_str()),
                     "message_text" => Some(error.message.as_str()),
                     "pg_exception_detail" => error.detail.as_deref(),
                     "pg_exception_hint" => error.hint.as_deref(),
@@ -158,19 +155,9 @@ fn matches(condition: &Condition, state: &str) -> bool {
 }
 
 /// The SQLSTATE that a condition's name or code stands for.
-fn sql_state(condition: &str) -> Result<&'static str> {
-    thread_local! {
-        static OWN_STATES: RefCell<BTreeSet<&'static str>> = const { RefCell::new(BTreeSet::new()) };
+fn sql_state(condition: &str) -> Result<&str> {
+    if is_sql_state(condition) {
+        return Ok(condition);
     }
-    if !is_sql_state(condition) {
-        return sql_states(condition).next().ok_or_else(|| unknown_condition(condition));
-    }
-    OWN_STATES.with_borrow_mut(|states| {
-        if !states.contains(condition) && states.len() < MOST_OWN_STATES {
-            states.insert(condition.to_owned().leak());
-        }
-        let too_many =
-            || Error::new(code::PROGRAM_LIMIT_EXCEEDED, "too many different SQLSTATEs have been raised");
-        states.get(condition).copied().ok_or_else(too_many)
-    })
+    sql_states(condition).next().ok_or_else(|| unknown_condition(condition))
 }

@@ -117,8 +117,8 @@ impl Buyer {
         let messages = self.client.dice().pick(LOADS);
         let error = self.run_beside_rival(messages, 100, &named).await?;
         self.client.stage.count(if error.is_none() { "sql_loads_total" } else { "sql_loads_refused_total" });
-        assert!(error != Some("23505") || last_code != ROWS, "broken books: {table} has no duplicate");
-        if error != Some("40003") {
+        assert!(error != Some("23505".into()) || last_code != ROWS, "broken books: {table} has no duplicate");
+        if error != Some("40003".into()) {
             let is_there = !self.say(&named("SELECT FROM @ WHERE id = 1")).await?.is_empty();
             assert!(is_there == error.is_none(), "broken books: the load of {table} gave {error:?}");
         }
@@ -131,7 +131,7 @@ impl Buyer {
             } else {
                 "sql_spills_refused_total"
             });
-            if error != Some("40003") {
+            if error != Some("40003".into()) {
                 let done =
                     self.say(&named("SELECT FROM @ WHERE id = 1 AND sold = 7 OR id = 36")).await?.len();
                 assert!(
@@ -153,7 +153,7 @@ impl Buyer {
         messages: &[&str],
         unused_number: i64,
         named: &dyn Fn(&str) -> String,
-    ) -> Result<Option<&'static str>> {
+    ) -> Result<Option<types::SqlState>> {
         let named = |text: &str| named(text).replace("NEW", &unused_number.to_string());
         let (mut rival, mut dice) = (self.rival(), self.client.dice());
         let (clock, (deed, proof)) = (self.client.stage.trace.clock.clone(), dice.pick(RIVALRY));
@@ -176,7 +176,7 @@ impl Buyer {
             (result, rivals_result)
         };
         let code = result.as_ref().err().map(|error| error.code);
-        if code == Some("54000") && messages.contains(&"ROLLBACK TO regret") {
+        if code == Some("54000".into()) && messages.contains(&"ROLLBACK TO regret") {
             self.say("ROLLBACK").await.expect("a rollback cannot fail");
         } else {
             self.recover_from(result).await;

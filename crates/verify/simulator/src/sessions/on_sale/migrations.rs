@@ -128,7 +128,9 @@ impl Buyer {
             self.say("SELECT pg_export_snapshot()").await?;
         }
         match self.say(statement).await {
-            Err(error) if REFUSALS.contains(&error.code) => self.say("ROLLBACK").await.map(|_| false),
+            Err(error) if REFUSALS.contains(&error.code.as_str()) => {
+                self.say("ROLLBACK").await.map(|_| false)
+            }
             Err(error) => Err(error),
             Ok(_) => self.say("COMMIT").await.map(|_| true),
         }

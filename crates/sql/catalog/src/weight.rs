@@ -1,0 +1,43 @@
+//! About how much memory the catalog takes, and for whose sake.
+
+use std::collections::BTreeMap;
+
+use protocol::codec;
+
+use crate::{Catalog, Column, Object, Oid, Role};
+
+/// What an object takes besides its fields: its entries in the catalog's maps, its rights and its indexes.
+const OBJECT_BYTES: usize = 512;
+
+impl Object {
+    pub fn weight_bytes(&self) -> usize {
+        // A column is stored in a few bytes. A dropped one keeps its place.
+        let columns = match self {
+            Object::Table(table) => table.columns.len(),
+            _ => self.fields().map_or(0, Iterator::count),
+        };
+        OBJECT_BYTES + codec::encode(self).len() + columns * size_of::<Column>()
+    }
+}
+
+impl Catalog {
+    /// For each role but the superusers: the weight of the role itself, and of what it owns in all databases.
+    pub fn weights_by_role(&self) -> BTreeMap<Oid, usize> {
+        let weight =
+            |oid: &Oid| self.get(*oid).map(Object::weight_bytes).or_else(|| self.elsewhere.get(oid).copied());
+        let of_role = |role: &Role| (role.oid, role.owns.iter().chain([&role.oid]).filter_map(weight).sum());
+        self.roles().filter(|role| !role.superuser).map(of_role).collect()
+    }
+
+    /// Uses the objects of `other` in place of its own, where they are the same. Returns the weight of the rest.
+    pub fn share_objects_with(&mut self, other: Option<&Catalog>) -> usize {
+        let mut own_bytes = 0;
+        for (oid, object) in &mut self.objects {
+            match other.and_then(|other| other.get(*oid)) {
+                Some(same) if same == object => *object = same.clone(),
+                _ => own_bytes += object.weight_bytes(),
+            }
+        }
+        own_bytes
+    }
+}

@@ -1,0 +1,77 @@
+//! Keeps each role to its share of the catalog, of which every thread of every gateway has a copy.
+//!
+//! A statement is refused as soon as its own transaction shows too much. Transactions that are open at once do not see
+//! each other's changes, so those that add more than a trifle are judged again at their commits, one at a time.
+
+use std::collections::BTreeMap;
+
+use catalog::{Catalog, NAMES, Oid};
+use protocol::Key;
+use transaction::{LockMode, Transaction, Wait};
+use types::{Error, Result, code};
+
+use crate::context::Context;
+use crate::failure::Outcome;
+
+/// Less than one part in this many of a share is a trifle.
+const TRIFLE: usize = 1024;
+
+/// How much a transaction has added to what each role has.
+pub(crate) type Growth = BTreeMap<Oid, isize>;
+
+/// Refuses a change by which a role has more than before, and more than its share. A superuser may give it more.
+pub(super) fn charge(context: &Context, before: &Catalog, after: &Catalog) -> Result<()> {
+    if before.is_superuser(context.role()) {
+        return Ok(());
+    }
+    let old = before.weights_by_role();
+    for (role, bytes) in after.weights_by_role() {
+        let growth = bytes as isize - old.get(&role).copied().unwrap_or(0) as isize;
+        if growth > 0 {
+            check(context, after, role, bytes)?;
+        }
+        if growth != 0 {
+            *context.state.borrow_mut().staged.catalog_growth.entry(role).or_default() += growth;
+        }
+    }
+    Ok(())
+}
+
+/// Judges the transaction by the newest catalog. What this returns keeps others waiting, and must outlast the commit.
+pub async fn claim_shares(context: &Context) -> Outcome<Option<Transaction>> {
+    let (services, mut growth) = (&context.services, context.state.borrow().staged.catalog_growth.clone());
+    growth.retain(|_, bytes| *bytes > (services.catalog_share_bytes() / TRIFLE) as isize);
+    if growth.is_empty() {
+        return Ok(None);
+    }
+    let turn = services.database.begin_errand();
+    turn.hint(&Vec::from_iter(growth.keys().map(turn_key)), LockMode::Write, Wait::Forever).await?;
+    let newest =
+        services.patiently(async |present| services.catalog(present, context.database).await).await?;
+    for (role, bytes) in newest.weights_by_role() {
+        if let Some(&growth) = growth.get(&role) {
+            check(context, &newest, role, bytes.saturating_add_signed(growth))?;
+        }
+    }
+    Ok(Some(turn))
+}
+
+/// No name's key is like it, since those end in a zero byte or in "turn".
+fn turn_key(role: &Oid) -> Key {
+    let columns = [&role.to_be_bytes()[..], b"share"].concat();
+    Key::new(Key::bucket_for(&columns), NAMES, &columns)
+}
+
+fn check(context: &Context, catalog: &Catalog, role: Oid, bytes: usize) -> Result<()> {
+    let share_bytes = context.services.catalog_share_bytes();
+    if bytes <= share_bytes {
+        return Ok(());
+    }
+    let name = catalog.role(role).map_or("", |role| &role.name);
+    let message = format!(
+        "the definitions of role \"{name}\" would take more than {} MB of the catalog",
+        share_bytes >> 20
+    );
+    Err(Error::new(code::PROGRAM_LIMIT_EXCEEDED, message)
+        .with_hint("Drop objects or comments that it owns, or give the gateways more memory."))
+}

@@ -1,0 +1,28 @@
+# A long row slowed the scans of other tables
+
+## How it showed
+
+Once a table had ten rows of 40 MB, counting the ten rows of another table stopped all storage processes, and everybody's reads failed with 40001.
+
+## Cause
+
+A long row lay in a block of RocksDB that is too large for its cache. A seek reads the block that it ends at, and a scan has 256 seeks. So the same long rows were decompressed again and again.
+
+## Fix
+
+A value of 256 KiB or more is kept in a second column family, and the first has a short stand-in. The long value is read only by its own key. Both families are written in one batch and flushed
+together. Storage's cache of rows also stops a fill before a long row.
+
+RocksDB's blob files would have been less code. But they are not counted in the size of a range, and an ingested file keeps its long values in its blocks.
+
+## Tests
+
+`a_scan_reads_no_long_row_that_is_beyond_its_keys` and `long_rows_are_read_measured_replaced_and_deleted_like_any` in `crates/commit/storage/tests/stories/main.rs`, and `tests/bugs/limits/a_long_row_does_not_slow_the_scans_of_other_tables.py`.
+
+## Attempts to break it
+
+None yet.
+
+## Cost
+
+The stored form has changed, but only for a store that has had a long value. There each write also asks a filter whether its key had one, and the second family has write buffers of its own. Long rows are not kept in RocksDB's cache.

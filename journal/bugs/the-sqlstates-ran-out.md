@@ -1,0 +1,25 @@
+# One role used up a thread's SQLSTATEs
+
+## How it showed
+
+A routine raised 10,000 different codes. From then on every other role's own code on that thread became 54000, until the gateway was restarted.
+
+## Cause
+
+An error only pointed to its code, so each new one was kept for ever, in a table with a limit.
+
+## Fix
+
+An error holds its five bytes itself, and there is no table.
+
+## Tests
+
+`tests/bugs/limits/one_role_cannot_use_up_what_a_gateway_remembers.py`.
+
+## Attempts to break it
+
+None yet.
+
+## Cost
+
+None.
