@@ -39,14 +39,44 @@ has forgotten nothing, and is a plain Raft replica after a crash. A swapped or c
 After a whole machine has restarted there is no witness, and one peer's word cannot do: an entry on the dead peer and on a disk that has been rolled back leaves
 both survivors exactly as they would be had it never been written. There the group still waits.
 
+## A machine that is put back
+
+A machine that is resumed from a snapshot with its memory has the same life, tenure and witness as before. Nothing in it shows what it has forgotten, so its peers
+remember for it. Each replica counts a *pulse*, about once for each heartbeat. Every message names the sender's, and the highest that the sender knows of the receiver.
+
+- **A message with a lower pulse than has been heard is dropped.** A replica that is told of a higher one than its own stops, loses its witness, and takes the long way.
+- **A pulse rises only once a peer has repeated it.** So a machine that was put back cannot catch up with its former self while it is alone.
+- **Everybody hears.** A leader's heartbeats pass on each follower's pulse to the other. Answers for a snapshot name all three, so a reader notices too.
+- **Nobody forgets.** Pulses are in the witness, and ride along with the log's syncs.
+
+This needs no clock, and a replica that was only paused or cut off waits for nobody. It works if the peer has heard from the machine, or of it, a few heartbeats after the snapshot or later.
+
+**Beyond that no protocol can go.** Call the machines A, B and C, and compare two runs from one moment on, in which no message reaches C for a while.
+
+1. B dies at that moment.
+2. A and B acknowledge a commit, as they must if C may be dead. Then A is put back to that moment, and B dies.
+
+Afterwards A and C are bit for bit the same in both runs. In the first they must go on, since only one machine has failed. So they go on in the second, without the commit.
+With one machine forgetting and another dead, a commit would have to be on three, and a group would need four replicas.
+
+| what else might tell the runs apart | why it does not |
+|---|---|
+| Connections that have gone | In both runs B's are dead. Those with C carried nothing, or broke in a partition |
+| A clock that has leapt, or lags C's | The same happens if A is only paused in the first run. To wait for B then would stop a group with two sound replicas, whenever a host stalls during maintenance. And a short run shows on no clock |
+| C knows that it was away | To wait for B then would stop the group if C returns just after B has died, with nothing forgotten. Nor can C tell a short absence from a slow message |
+| Routers, storage and gateways | Those that saw the commit may all be on A and B |
+| Word from the hypervisor | Not all give any, and it may come after A has voted |
+
 ## An override that loses commits
 
 `force-rejoin` does nothing to a disk that knows that it has forgotten. An image from the replica's present tenure does not know. The command then looks for
 a witness: a process that has applied a later epoch than the sequencer's logs have, or a cut beyond a journal's. If the only one is the missing machine, the loss happens.
 
-So a forced replica goes on in a term far above any used, and puts a tenure over each silent voter that says where the log ended. That voter is fenced like one
+So a forced replica goes on in a term far above any used, notes where the log ended, and puts a tenure over each silent voter. That voter is fenced like one
 that was replaced. If its log goes beyond that point it may have another history, and so may the storage beside it. Its whole machine stops, and nothing is overwritten.
-Later tenures [keep that point](bugs/a-later-tenure-hides-an-override.md).
+The group [keeps all such points](bugs/a-later-tenure-hides-an-override.md).
+
+The lost epochs are used again, so the sequencer then begins an [*era*](bugs/storage-answers-with-lost-commits.md), by which each store proves its own history.
 
 ## Foundings
 
@@ -60,13 +90,10 @@ their machines may come late.
 ## What testing showed
 
 8,000 fresh storms of one group with twins passed, and 4,000 without. The simulator replaces a machine that hangs and wakes it beside a laggard. It caught a replaced
-replica that is believed at seed 22, one that vouches for a snapshot at seed 758, and a witness that is not compared at seed 1. It has no `init` and no supervisor, so
-foundings and directories are tested only on real processes.
+replica that is believed at seed 22, one that vouches for a snapshot at seed 758, and a witness that is not compared at seed 1. It also puts a machine back with its memory, and gives
+a node its disk from another founding. It has no `init`, no supervisor and no override, so directories and eras are tested by stories and on real processes.
 
 ## What is left
 
-- After an override that lost commits, storage is stopped only on a machine that has the silent replica of the sequencer, and only once that has heard from a peer.
-  A store does not itself prove its history. That would take an era in the topology, with a leap of its version, and in every read.
-- A machine that is cloned or put back with its memory has the same life twice, and no protocol can tell. Let it commit with one peer, put it back, and let that peer die.
-  It and the third replica are then bit for bit as they would be had it only been paused while the peer died, and in that case they must go on. Only word from the
-  hypervisor could help, and only once it has arrived.
+- A machine that is put back with its memory, to a time since which its surviving peer has not heard from it. That cannot be helped, as shown above.
+- Two machines without a log that hold one address, so that the name leads each to itself, both run on. They change no answer, but take each other's connections.

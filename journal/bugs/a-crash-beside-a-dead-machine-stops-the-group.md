@@ -18,8 +18,8 @@ A process leaves a witness of its synced log with its supervisor. A successor wh
 
 ## Attempts to break it
 
-A second engineer, who did not write the fix, swapped old logs in under a running supervisor, and killed most logs' processes at once, under load. Nothing was lost. Only a witness that is put back together with its disk gets past it: see "What is left" in [one history](../one-history.md).
+A second engineer, who did not write the fix, swapped old logs in under a running supervisor, and killed most logs' processes at once, under load. Nothing was lost. Only a witness that is put back together with its disk got past it: see [that bug](a-machine-is-put-back-with-its-memory.md).
 
 ## Cost
 
-One write of 24 bytes to memory, by a system call, after each sync of a log.
+One write of 104 bytes to memory, by a system call, after each sync of a log.

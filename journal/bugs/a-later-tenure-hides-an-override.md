@@ -14,13 +14,15 @@ The supervisor took all its children to be one machine.
 
 ## Fix
 
-Later claims keep that position, and an override leaves it alone for a voter that has not been back. On loopback only the replica itself stays down.
+The group keeps where its log ended at every override, beside the tenures, and any disk that has had a successor is measured against them all.
+On loopback only the replica itself stays down.
 
-A disk is still measured only against the last override that gave up a life of its replica. So it passes if a successor has been given up since.
+A first fix kept one position for each replica. A disk then passed if its successor had been given up too, and so did the disk whose old image had been forced.
 
 ## Tests
 
-`a_second_override_does_not_hide_what_the_first_lost`, `nor_does_a_successor_that_has_come_and_gone` and
+`a_second_override_does_not_hide_what_the_first_lost`, `nor_does_a_successor_that_has_come_and_gone`, `nor_does_a_successor_that_was_given_up_too`,
+`the_disk_whose_image_was_forced_has_another_history_too` and
 `one_that_came_back_and_is_given_up_again_is_judged_by_the_second_override` in `consensus`, and `tests/bugs/operate/up_goes_on_without_a_replica_that_was_given_up.py`.
 
 ## Attempts to break it
@@ -29,4 +31,4 @@ Only its author has tried.
 
 ## Cost
 
-A replica that was once given up has a few more bytes in each message to its peers.
+About 12 bytes for each override, in each segment of the log and in the first messages between two lives.

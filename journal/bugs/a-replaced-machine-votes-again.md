@@ -18,7 +18,7 @@ Tenures: see [one history](../one-history.md). A machine whose successor runs st
 
 ## Attempts to break it
 
-A second engineer, who did not write the fix, read the argument, and tried to get a sound machine marked as replaced: pauses of up to 6 s, restarts in quick succession, rolling restarts, old images and empty disks twice in a row, under load. None was marked, and no commit was lost. A machine without a log [was not stopped](a-replaced-machine-stops-its-successor.md), and one that is put back with its memory could lose commits.
+A second engineer, who did not write the fix, read the argument, and tried to get a sound machine marked as replaced: pauses of up to 6 s, restarts in quick succession, rolling restarts, old images and empty disks twice in a row, under load. None was marked, and no commit was lost. A machine without a log [was not stopped](a-replaced-machine-stops-its-successor.md), and one that is put back with its memory [could lose commits](a-machine-is-put-back-with-its-memory.md).
 
 ## Cost
 

@@ -10,7 +10,7 @@ The override left no trace by which the silent replica could tell that the group
 
 ## Fix
 
-The command refuses if anything that answers is ahead of the logs. A forced replica takes a term that no history has used, and fences the silent voter with the index at which the log ended. A replica with entries beyond it stops its whole machine. See [one history](../one-history.md), also for what is left.
+The command refuses if anything that answers is ahead of the logs. A forced replica takes a term that no history has used, and fences the silent voter with the index at which the log ended. A replica with entries beyond it stops its whole machine. See [one history](../one-history.md), and [eras](storage-answers-with-lost-commits.md) for storage elsewhere.
 
 ## Tests
 

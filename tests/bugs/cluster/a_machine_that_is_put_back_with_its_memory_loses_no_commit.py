@@ -3,7 +3,6 @@
 No message can tell such a machine from one that was only paused: see "What is left" in journal/one-history.md. Here the snapshot is
 the machine's directory and the memory in which its logs' witnesses are kept. It was seen at commit 7dcd663.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 from rig import *
 from _machines import *

@@ -3,7 +3,6 @@
 Only a replica of the sequencer or of a journal learns that its group went on without it, and stops its machine. A store resumes
 by the number of its last epoch alone. See "What is left" in journal/one-history.md.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 from rig import *
 from _machines import *

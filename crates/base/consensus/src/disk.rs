@@ -6,6 +6,7 @@ mod memory;
 pub use file::FileDisk;
 pub use memory::MemoryDisk;
 
+use protocol::NodeId;
 use std::io;
 use std::task::Waker;
 
@@ -20,11 +21,35 @@ pub enum Operation {
     Remove { file: FileId },
 }
 
-/// How far a log was durable: its tenure, the sequence number of its last segment, and that segment's length.
+/// What a process leaves to the next.
 ///
 /// It is kept in memory that outlasts the process and not the machine, so no copy of a disk has one. A log that reaches
 /// its witness has forgotten nothing.
-pub type Witness = [u64; 3];
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Witness {
+    pub tenure: u64,
+    /// How far the log was durable: the sequence number of its last segment, and that segment's length.
+    pub end: (u64, u64),
+    /// Its own and the other voters', and zeros after those.
+    pub pulses: [(NodeId, u64); Witness::PULSES],
+}
+
+impl Witness {
+    /// A group has one voter more while it changes, and the replica may not be among them.
+    const PULSES: usize = protocol::REPLICAS + 2;
+    const WORDS: usize = 3 + 2 * Witness::PULSES;
+
+    fn to_words(self) -> [u64; Witness::WORDS] {
+        let pulses = self.pulses.into_iter().flat_map(|(replica, pulse)| [replica.0, pulse]);
+        let mut words = [self.tenure, self.end.0, self.end.1].into_iter().chain(pulses);
+        std::array::from_fn(|_| words.next().expect("they were counted"))
+    }
+
+    fn from_words([tenure, sequence, length, pulses @ ..]: [u64; Witness::WORDS]) -> Witness {
+        let pulses = std::array::from_fn(|place| (NodeId(pulses[2 * place]), pulses[2 * place + 1]));
+        Witness { tenure, end: (sequence, length), pulses }
+    }
+}
 
 /// A directory of numbered files. One batch of operations is under way at a time, so whatever
 /// gathers during a sync shares the next one. After an error, a disk must not be used again.

@@ -9,11 +9,12 @@ mod election;
 mod library;
 mod membership;
 mod peer;
+mod pulse;
 mod recovery;
 mod tally;
 mod tenure;
 
-pub use tenure::{FORKED, REPLACED, SUPERSEDED};
+pub use tenure::{PUT_BACK, REPLACED, SUPERSEDED};
 
 use crate::log::{Ballot, Log};
 use crate::{Config, Disk};
@@ -57,6 +58,7 @@ pub struct Group {
     disk_hangs: bool,
     /// The latest tenure that our peers know of this replica.
     successor: Tenure,
+    pulse: pulse::Pulse,
     timers: election::Timers,
     wanted: membership::Wanted,
     /// The membership that the library has been told.
@@ -112,6 +114,7 @@ impl Group {
             syncing_since: None,
             disk_hangs: false,
             successor: Tenure::default(),
+            pulse: Default::default(),
             timers: Default::default(),
             wanted: Default::default(),
             adopted,
@@ -163,18 +166,22 @@ impl Group {
         }
         let is_believed = message.to == Some(self.stamp_for(from, context));
         self.watch_for_twins(from, message.from.life, message.tenure, is_believed);
+        let is_put_back = self.compare_pulses(from, &message);
         if !is_believed {
             // Any message tells the sender our stamp, and this one also answers a first probe.
             return self.answer_probe(from, None, context);
         }
         self.take_roll(from, message.tenure, message.roll, context);
         let is_outdated = message.tenure < self.tenure_of(from);
+        if !is_outdated {
+            self.take_pulses(from, message.pulses);
+        }
         match message.body {
             Body::Probe { copy_after } => self.answer_probe(from, copy_after, context),
             Body::Status { .. } if is_outdated => {}
             Body::Status { status, copy } => self.take_status(from, *status, copy),
-            // The answer tells it that it has been replaced.
-            _ if is_outdated => self.answer_probe(from, None, context),
+            // The answer tells it that it has been replaced, or put back.
+            _ if is_outdated || is_put_back => self.answer_probe(from, None, context),
             _ if !self.has_rejoined() => {}
             Body::Raft { term, message } => self.step(from, term, message, context),
             Body::Resign { term } if term == self.term() => self.disconnected(from, context),
@@ -257,6 +264,7 @@ impl Group {
     /// Notices a finished sync, and what that commits.
     pub fn poll(&mut self, context: &mut Context) -> Result<(), Fatal> {
         let outcome = self.stop_if_superseded().and_then(|()| self.take_sync(context));
+        self.advance_pulse(context);
         // Whatever rests on that sync leaves only after this turn.
         let is_sound = outcome.is_ok() && self.recovery.is_none() && self.log().synced() >= self.rejoined_at;
         self.raft.mut_store().bear_witness(self.config.me, is_sound)?;
@@ -373,7 +381,8 @@ impl Group {
     fn send(&self, to: NodeId, body: Body, context: &mut Context) {
         let (from, stamp) = (self.stamp_for(to, context), self.peers.get(&to).and_then(|peer| peer.stamp));
         let (tenure, roll) = (self.own_tenure(), self.roll_for(to));
-        context.send(to, Replication { from, to: stamp, tenure, roll, body });
+        let pulses = self.pulses_for(to, &body);
+        context.send(to, Replication { from, to: stamp, tenure, roll, pulses, body });
     }
 
     fn stamp_for(&self, peer: NodeId, context: &mut Context) -> Stamp {
@@ -439,7 +448,7 @@ impl Group {
 
     /// Whether its term and its log are no older than any that it has vouched for, even on a lost disk.
     pub fn has_rejoined(&self) -> bool {
-        self.recovery.is_none() && !self.is_superseded()
+        self.recovery.is_none() && !self.is_superseded() && !self.pulse.is_put_back
     }
 
     /// Whether it has yet to rejoin, and knows that its disk is empty or is not the last that stood for it.

@@ -16,7 +16,7 @@ mod group;
 mod log;
 
 pub use disk::{Disk, FileDisk, FileId, MemoryDisk, Operation, Witness};
-pub use group::{Event, FORKED, Group, REPLACED, SUPERSEDED};
+pub use group::{Event, Group, PUT_BACK, REPLACED, SUPERSEDED};
 
 use bytes::Bytes;
 use protocol::message::replication::{Content, LogEntry, Members};

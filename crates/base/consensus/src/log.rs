@@ -12,12 +12,12 @@ pub use record::{Ballot, Tenures};
 use crate::{Config, Disk, Operation, Witness};
 use bytes::Bytes;
 use index::Index;
-use protocol::message::replication::{Base, Content, LogEntry, Members, Tenure};
+use protocol::message::replication::{Base, Content, LogEntry, Members, Override, Tenure};
 use protocol::{Fatal, NodeId, Position};
 use record::Record;
 use segments::Segments;
 use std::cell::Cell;
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
 use std::task::Waker;
 
@@ -37,6 +37,8 @@ pub struct Log {
     /// Where the durable part of the segments ends.
     synced_end: (u64, u64),
     witness: Option<Witness>,
+    /// The highest that are known. The index has those that have been written.
+    pulses: BTreeMap<NodeId, u64>,
     syncing: Option<Sync>,
     /// A read that failed where Raft cannot take an error. The next poll reports it.
     pub failure: Cell<Option<Fatal>>,
@@ -66,8 +68,10 @@ pub fn first_segment(config: &Config, entries: impl IntoIterator<Item = LogEntry
 impl Log {
     pub fn open(config: &Config, disk: Box<dyn Disk>) -> Result<Log, Fatal> {
         let (segments, index) = Segments::replay(config, &*disk)?;
-        Ok(Log {
-            witness: disk.witness(),
+        let witness = disk.witness();
+        let mut log = Log {
+            witness,
+            pulses: index.pulses.clone(),
             disk,
             synced_end: segments.end(),
             segments,
@@ -80,7 +84,11 @@ impl Log {
             ballot_written: 0,
             syncing: None,
             failure: Cell::new(None),
-        })
+        };
+        for (replica, pulse) in witness.iter().flat_map(|witness| witness.pulses) {
+            log.raise_pulse(replica, pulse);
+        }
+        Ok(log)
     }
 
     pub fn ballot(&self) -> Ballot {
@@ -92,19 +100,43 @@ impl Log {
     }
 
     pub fn synced_tenure(&self, replica: NodeId) -> Tenure {
-        self.synced_tenures.get(&replica).copied().unwrap_or_default()
+        self.synced_tenures.latest.get(&replica).copied().unwrap_or_default()
+    }
+
+    pub fn pulse_of(&self, replica: NodeId) -> u64 {
+        self.pulses.get(&replica).copied().unwrap_or(0)
+    }
+
+    pub fn raise_pulse(&mut self, replica: NodeId, pulse: u64) {
+        if pulse > self.pulse_of(replica) {
+            self.pulses.insert(replica, pulse);
+        }
+    }
+
+    /// So whoever has an entry remembers the pulse with which it came, even after a loss of power.
+    fn write_pulses(&mut self) {
+        let risen = self.pulses.iter().filter(|(replica, pulse)| self.index.pulses.get(replica) != Some(pulse));
+        let risen = Vec::from_iter(risen.map(|(replica, pulse)| (*replica, *pulse)));
+        if !risen.is_empty() {
+            self.write(&Record::Pulses(risen));
+        }
     }
 
     /// Whether the last life of `me` left a witness, and this log has all that it had synced.
     pub fn reaches_witness(&self, me: NodeId) -> bool {
-        self.witness.is_some_and(|[tenure, sequence, length]| {
-            tenure == self.synced_tenure(me).number && (sequence, length) <= self.synced_end
+        self.witness.is_some_and(|Witness { tenure, end, .. }| {
+            tenure == self.synced_tenure(me).number && end <= self.synced_end
         })
     }
 
     /// Leaves the next life word of what is durable now, or else that it must hear from its peers.
     pub fn bear_witness(&mut self, me: NodeId, is_sound: bool) -> Result<(), Fatal> {
-        let witness = is_sound.then(|| [self.synced_tenure(me).number, self.synced_end.0, self.synced_end.1]);
+        let witness = is_sound.then(|| {
+            let others = self.members_at(u64::MAX).voters.iter().copied().filter(|voter| *voter != me);
+            let mut pulses = [me].into_iter().chain(others).map(|replica| (replica, self.pulse_of(replica)));
+            let pulses = std::array::from_fn(|_| pulses.next().unwrap_or_default());
+            Witness { tenure: self.synced_tenure(me).number, end: self.synced_end, pulses }
+        });
         if std::mem::replace(&mut self.witness, witness) != witness {
             self.disk.set_witness(witness)?;
         }
@@ -206,9 +238,17 @@ impl Log {
 
     pub fn raise_tenure(&mut self, replica: NodeId, tenure: Tenure) {
         let mut tenures = self.index.tenures.clone();
-        let known = tenures.insert(replica, tenure);
+        let known = tenures.latest.insert(replica, tenure);
         assert!(known < Some(tenure), "{tenure:?} of {replica} came after {known:?}");
         self.write(&Record::Tenures(tenures));
+    }
+
+    pub fn note_override(&mut self, forced: Override) {
+        if !self.index.tenures.overrides.contains(&forced) {
+            let mut tenures = self.index.tenures.clone();
+            tenures.overrides.insert(forced);
+            self.write(&Record::Tenures(tenures));
+        }
     }
 
     pub fn trim(&mut self, index: u64, state: Bytes) {
@@ -233,6 +273,7 @@ impl Log {
     pub fn submit(&mut self, waker: &Waker) -> bool {
         let starts = self.syncing.is_none() && self.segments.has_batch();
         if starts {
+            self.write_pulses();
             let (base_index, base_sequence) = (self.base().position.index, self.index.base_sequence);
             let tenures = self.has_unsynced_tenures().then(|| self.index.tenures.clone());
             self.syncing = Some(Sync {

@@ -49,6 +49,12 @@ number! {
     Generation(u64), "g"
 }
 
+number! {
+    /// A stretch of history between two overrides of the sequencer by an operator. An override may lose commits, and
+    /// their epochs are then used again. So epochs can be compared only within one era, or up to where it ended.
+    Era(u32), "era "
+}
+
 number!(JournalId(u32), "j");
 number!(RangeId(u64), "r");
 
@@ -91,6 +97,17 @@ impl Epoch {
     /// About how long after `earlier` this epoch came.
     pub fn since(self, earlier: Epoch) -> Duration {
         Duration::from_millis(self.0.saturating_sub(earlier.0))
+    }
+}
+
+impl Era {
+    /// That of a topology's version, or of a term of the sequencer. Both leap when an era begins.
+    pub fn of(number: u64) -> Era {
+        Era((number >> 32) as u32)
+    }
+
+    pub fn first_number(self) -> u64 {
+        u64::from(self.0) << 32
     }
 }
 

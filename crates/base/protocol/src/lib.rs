@@ -25,12 +25,12 @@ mod topology;
 pub use access::{LockMode, Reading};
 pub use change::{Change, Changes, ChangesBuilder, Operation};
 pub use detours::{Detours, Scout};
-pub use id::{AttemptId, Epoch, Generation, JournalId, NodeId, Position, RangeId, TransactionId};
+pub use id::{AttemptId, Epoch, Era, Generation, JournalId, NodeId, Position, RangeId, TransactionId};
 pub use key::{BUCKETS, Key, KeyRange, TableId};
 pub use key_set::KeySet;
 pub use message::Message;
 pub use meter::Meter;
-pub use node::{Context, Fatal, Node, Report, Time};
+pub use node::{Context, FORKED, Fatal, Node, Report, Time};
 pub use range_map::RangeMap;
 pub use throttled::Throttled;
 pub use topology::{

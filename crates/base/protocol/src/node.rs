@@ -99,6 +99,16 @@ impl Sub for Time {
 #[error("{0}")]
 pub struct Fatal(pub String);
 
+/// Why a replica stops whose disk has commits that the cluster went on without. The disks beside it may have them too.
+pub const FORKED: &str = "this replica has entries that were lost when the cluster was forced to go on without it";
+
+impl Fatal {
+    /// For a process that has such commits in its memory. It may start again.
+    pub fn saw_lost_commits() -> Fatal {
+        Fatal("this process has seen commits that were lost when the cluster was forced to go on".into())
+    }
+}
+
 impl From<std::io::Error> for Fatal {
     fn from(error: std::io::Error) -> Fatal {
         Fatal(error.to_string())

@@ -4,7 +4,7 @@ mod difference;
 
 pub use difference::{Difference, Lineage, Update};
 
-use crate::{AttemptId, Epoch, Generation, JournalId, NodeId, RangeId, RangeMap};
+use crate::{AttemptId, Epoch, Era, Generation, JournalId, NodeId, RangeId, RangeMap};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -22,7 +22,10 @@ pub struct Topology {
     /// The upper half is the cluster's name, from its file, and the lower is drawn each time that a cluster is founded
     /// under that name. Nodes and disks of another cluster or another founding are refused.
     pub cluster: u64,
+    /// Rises by one, except that it leaps to begin an [`Era`]. So it passes all versions that were lost.
     pub version: u64,
+    /// The last epoch that was kept of each earlier era.
+    pub past_eras: BTreeMap<Era, Epoch>,
     /// The epoch whose cut brought in this version.
     pub since: Epoch,
     /// Changes whenever `checkers` does.
@@ -147,6 +150,7 @@ impl Topology {
         Topology {
             cluster,
             version: 0,
+            past_eras: BTreeMap::new(),
             since: Epoch(0),
             generation: Generation(0),
             succession: Succession::default(),
@@ -167,6 +171,15 @@ impl Topology {
     /// What all the foundings of one cluster file have in common. No founding has it for its id.
     pub fn name_of(cluster: u64) -> u64 {
         cluster >> 32 << 32
+    }
+
+    pub fn era(&self) -> Era {
+        Era::of(self.version)
+    }
+
+    /// Whether somebody who got as far as `epoch` in `era` has seen commits that an override has lost.
+    pub fn has_lost(&self, era: Era, epoch: Epoch) -> bool {
+        era < self.era() && self.past_eras.get(&era).is_none_or(|last| epoch > *last)
     }
 
     /// The least time between cuts. Each cut costs three packets to every gateway and one to every other

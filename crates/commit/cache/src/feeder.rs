@@ -233,7 +233,8 @@ impl Feeder {
         let scan = Scan { reverse, limit: self.cache.config().fill_rows, ..Scan::whole(keys.clone()) };
         self.last_fill += 1;
         self.selector.sent(replica, self.last_fill, context.now);
-        context.send(replica, Read { id: self.last_fill, snapshot: epoch, lookup: Lookup::Scan(scan) });
+        let era = self.subscriber.topology().era();
+        context.send(replica, Read { id: self.last_fill, era, snapshot: epoch, lookup: Lookup::Scan(scan) });
         self.policy.charge_for_fill(table, 0);
         self.fills.insert(
             self.last_fill,
@@ -310,6 +311,7 @@ impl Node for Feeder {
     }
 
     fn tick(&mut self, context: &mut Context) -> Result<Time, Fatal> {
+        self.subscriber.check_history()?;
         let now = context.now;
         self.follow_stream();
         self.expire_fills(now);

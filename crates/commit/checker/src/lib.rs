@@ -464,6 +464,7 @@ impl Node for Checker {
     }
 
     fn tick(&mut self, context: &mut Context) -> Result<Time, Fatal> {
+        self.subscriber.check_history()?;
         self.follow_stream(context);
         self.backlog.observe(context);
         self.attend_to_prospect(context);

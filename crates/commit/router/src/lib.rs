@@ -60,6 +60,7 @@ pub struct Router {
     /// Some session may have something to be sent.
     stirred: bool,
     restarts: u64,
+    saw_lost_commits: bool,
 }
 
 impl Router {
@@ -77,6 +78,7 @@ impl Router {
             sessions: Sessions::default(),
             stirred: false,
             restarts: 0,
+            saw_lost_commits: false,
         }
     }
 
@@ -87,6 +89,8 @@ impl Router {
 
     fn learn(&mut self, update: TopologyUpdate) {
         let Some(topology) = update.apply(&self.topology) else { return };
+        let newest = self.live.as_ref().map(|live| live.merger.newest());
+        self.saw_lost_commits |= newest.is_some_and(|cut| topology.has_lost(cut.era, cut.epoch));
         self.topology = topology;
         self.stirred = true;
         self.tails.review();
@@ -146,6 +150,10 @@ impl Router {
         // A difference that comes out of turn is ignored. So is its cut by the merger, which then asks for it again.
         cut.topology.iter().for_each(|difference| self.learn(difference.into()));
         self.snapshots.note_cut(cut.snapshot());
+        if cut.era > self.topology.era() {
+            // Our own cuts may have been lost, so this one must not be taken for their sequel.
+            return context.send(from, ToRouter::GetTopology { known: self.topology.version });
+        }
         let Some(live) = &mut self.live else { return };
         if let Err(TooFarBehind) = live.add_cut(from, cut, &self.config, context) {
             return self.restart();
@@ -287,6 +295,9 @@ impl Node for Router {
     }
 
     fn tick(&mut self, context: &mut Context) -> Result<Time, Fatal> {
+        if self.saw_lost_commits {
+            return Err(Fatal::saw_lost_commits());
+        }
         self.snapshots.answer(context);
         let routers = self.topology.shards.values().map(Vec::len).sum();
         let snapshots = self.snapshots.tick(routers, &self.topology, &self.config, context);

@@ -8,10 +8,10 @@
 
 use crate::Config;
 use crate::snapshots::Snapshots;
-use protocol::message::cut::FromSequencer;
+use protocol::message::cut::{FromSequencer, Snapshot};
 use protocol::message::stream::{FromRouter, ToRouter};
 use protocol::{
-    Context, Difference, Epoch, Fatal, Message, Node, NodeId, Report, Role, Time, Topology, TopologyUpdate,
+    Context, Difference, Fatal, Message, Node, NodeId, Report, Role, Time, Topology, TopologyUpdate,
     timing,
 };
 use std::collections::BTreeMap;
@@ -31,7 +31,7 @@ pub struct Proxy {
     /// When each thread last asked for a snapshot.
     listeners: BTreeMap<NodeId, Time>,
     /// The newest cut that has been passed on. Each replica of the sequencer sends its own copy.
-    forwarded: Epoch,
+    forwarded: Snapshot,
 }
 
 impl Proxy {
@@ -42,7 +42,7 @@ impl Proxy {
             topology: seed,
             snapshots: Snapshots::default(),
             listeners: BTreeMap::new(),
-            forwarded: Epoch(0),
+            forwarded: Snapshot::default(),
         }
     }
 
@@ -75,8 +75,8 @@ impl Node for Proxy {
             Message::FromSequencer(FromSequencer::ReadIndex { request, reply }) => {
                 self.snapshots.hear(from, request, reply);
             }
-            Message::FromSequencer(FromSequencer::Cut(cut)) if cut.epoch > self.forwarded => {
-                self.forwarded = cut.epoch;
+            Message::FromSequencer(FromSequencer::Cut(cut)) if cut.snapshot() > self.forwarded => {
+                self.forwarded = cut.snapshot();
                 self.snapshots.note_cut(cut.snapshot());
                 cut.topology.iter().for_each(|difference| self.learn_from_cut(difference, from, context));
                 self.listeners.retain(|_, asked| context.now - *asked <= LISTENING_TIME);

@@ -38,10 +38,19 @@ impl Request {
         2 * voters.iter().enumerate().filter(counts).count() > voters.len()
     }
 
-    /// Whether another reply shows that the voter in `place`, who `said` this, has been replaced without knowing it.
+    /// Whether another reply shows that the voter in `place`, who `said` this, has been replaced or put back without knowing it.
+    /// One pulse may well pass between two replies.
     fn is_outdated(&self, said: &ReadIndex, place: usize) -> bool {
         let mut others = self.replies.values().filter(|other| other.voters == said.voters);
-        others.any(|other| other.tenures.get(place) > said.tenures.get(place))
+        let next_pulse = said.pulses.get(place).map(|pulse| pulse + 1);
+        others.any(|other| {
+            other.tenures.get(place) > said.tenures.get(place) || other.pulses.get(place).copied() > next_pulse
+        })
+    }
+
+    fn has_outdated_reply_from(&self, voter: NodeId) -> bool {
+        let Some(said) = self.replies.get(&voter) else { return false };
+        said.voters.iter().position(|it| *it == voter).is_some_and(|place| self.is_outdated(said, place))
     }
 
     /// A later cut, or a change of voters, would have to be on the disks of a majority.
@@ -80,9 +89,12 @@ impl Snapshots {
 
     pub fn hear(&mut self, from: NodeId, number: u64, reply: ReadIndex) {
         self.note_cut(reply.committed);
-        if let Some(request) = self.in_flight.iter_mut().find(|request| request.number == number) {
-            request.replies.insert(from, reply);
+        let Some(place) = self.in_flight.iter().position(|request| request.number == number) else { return };
+        // A reply also looks outdated if the other was much slower. One to a later request serves in its place.
+        for earlier in self.in_flight.range_mut(..place).filter(|it| it.has_outdated_reply_from(from)) {
+            earlier.replies.insert(from, reply.clone());
         }
+        self.in_flight[place].replies.insert(from, reply);
     }
 
     pub fn answer(&mut self, context: &mut Context) {
@@ -163,5 +175,38 @@ impl Snapshots {
         for &replica in replicas {
             context.send(replica, ToSequencer::GetSnapshot { request: number });
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use protocol::message::replication::Tenure;
+    use std::task::Waker;
+
+    /// Whether the first request is answered after these `replies`: to which request, from whom, and with what
+    /// pulse of replica 0.
+    fn is_answered(replies: &[(usize, u64, u64)]) -> bool {
+        let (voters, mut snapshots) = ([0, 1, 2].map(NodeId), Snapshots::default());
+        let mut context = Context::new(NodeId(9), 0, Waker::noop().clone());
+        snapshots.ask(NodeId(8), 0);
+        (0..2).for_each(|_| snapshots.send_request(&voters, &mut context));
+        for &(request, from, pulse) in replies {
+            let (voters, tenures, pulses) = (voters.to_vec(), vec![Tenure::default(); 3], vec![pulse, 0, 0]);
+            let reply = ReadIndex { voters, tenures, pulses, committed: Snapshot::default(), synced: Epoch(0) };
+            snapshots.hear(NodeId(from), snapshots.in_flight[request].number, reply);
+        }
+        snapshots.take_answers(Time::ZERO).count() == 1
+    }
+
+    #[test]
+    fn a_replica_that_was_put_back_vouches_for_nothing() {
+        assert!(is_answered(&[(0, 0, 5), (0, 1, 6)]));
+        assert!(!is_answered(&[(0, 0, 5), (0, 1, 7), (1, 0, 5)]));
+    }
+
+    #[test]
+    fn one_whose_peer_is_only_slow_does() {
+        assert!(is_answered(&[(0, 0, 5), (0, 1, 20), (1, 0, 20)]));
     }
 }

@@ -13,7 +13,7 @@ use protocol::message::cut::{Cut, FromSequencer, Holdings};
 use protocol::message::stream::Progress;
 use protocol::message::tail::Trim;
 use protocol::{
-    CheckerSeat, Context, Difference, Epoch, Fatal, JournalId, NodeId, Position, Role, Time, Topology, codec,
+    CheckerSeat, Context, Difference, Epoch, Era, Fatal, JournalId, NodeId, Position, Role, Time, Topology, codec,
     timing,
 };
 use std::sync::Arc;
@@ -269,8 +269,14 @@ impl Leader {
         let may_change_schema =
             positions != last.positions && self.watermark.may_change_schema(current, self.clock.now);
         let schema_changed = if may_change_schema { epoch } else { last.schema_changed };
+        // Only an override makes a term leap.
+        let era = Era::of(self.term);
+        if era > current.era() {
+            let next = self.next_topology.get_or_insert_with(|| Topology::clone(current));
+            next.past_eras.insert(current.era(), last.epoch);
+        }
         let topology = self.next_topology.take().map(|mut next| {
-            proposal::stamp(&mut next, current, epoch);
+            proposal::stamp(&mut next, current, era, epoch);
             next.succession = self.seating.succession(current, &next, self.clock.now);
             positions.retain(|(journal, _)| next.journals.contains_key(journal));
             if next.shards != current.shards {
@@ -284,6 +290,7 @@ impl Leader {
         let cut = Cut {
             previous: last.epoch,
             epoch,
+            era,
             generation,
             positions,
             schema_changed,

@@ -45,6 +45,7 @@ pub fn format(disk: &mut dyn Disk, topology: &Topology, me: NodeId) -> Result<()
     let genesis = Cut {
         previous: topology.since,
         epoch: topology.since,
+        era: topology.era(),
         generation: topology.generation,
         positions: topology.journals.keys().map(|journal| (*journal, Position::default())).collect(),
         schema_changed: topology.since,
@@ -131,6 +132,7 @@ impl Sequencer {
         let reply = ReadIndex {
             voters: self.group.latest_voters().to_vec(),
             tenures: self.group.latest_voters().iter().map(|voter| self.group.tenure_of(*voter)).collect(),
+            pulses: self.group.latest_voters().iter().map(|voter| self.group.pulse_of(*voter)).collect(),
             committed: history.newest.cut.snapshot(),
             synced: history.synced(&self.group)?,
         };

@@ -1,7 +1,7 @@
 //! Changes of topology: which are allowed, and what the sequencer fills in.
 
 use protocol::message::cut::Cut;
-use protocol::{Epoch, Generation, NodeId, Role, Slot, Topology};
+use protocol::{Epoch, Era, Generation, NodeId, Role, Slot, Topology};
 use std::collections::{BTreeMap, VecDeque};
 
 /// A proposal that is older than this many changes of slots is refused.
@@ -91,9 +91,10 @@ pub fn check(
 }
 
 /// Makes `next` the version that follows `current` from `epoch` on.
-pub fn stamp(next: &mut Topology, current: &Topology, epoch: Epoch) {
+pub fn stamp(next: &mut Topology, current: &Topology, era: Era, epoch: Epoch) {
     assert!(current.since < epoch, "a topology of {epoch} would follow one of {}", current.since);
-    next.version = current.version + 1;
+    next.version = (current.version + 1).max(era.first_number());
+    next.past_eras.extend(&current.past_eras);
     next.since = epoch;
     next.spent = current.highest_ids();
     next.generation =

@@ -25,6 +25,9 @@ pub enum Error {
     /// Stop the process too, unless the row is known to be out of date.
     #[error("storage failed: {0}")]
     Misfit(String),
+    /// Stop the machine, and leave the disk as it is.
+    #[error("{}", protocol::FORKED)]
+    Forked,
 }
 
 impl From<Malformed> for Error {

@@ -127,7 +127,8 @@ impl LogCopier {
             };
             let question = ReadLog { keys: pass.keys.clone(), tables: Tables::All, from: pass.from.clone() };
             let id = context.random.random();
-            context.send(peer, Probe { id, snapshot: pass.through, question: Question::RowLog(question) });
+            let question = Question::RowLog(question);
+            context.send(peer, Probe { id, era: store.era(), snapshot: pass.through, question });
             pass.asked = Some(Asked { id, peer, until: now + self.patience, page: None });
         }
         Ok((self.pass.insert(pass).asked.as_ref().map_or(now, |asked| asked.until), false))

@@ -374,13 +374,13 @@ impl<E: Engine> Storage<E> {
         }
     }
 
-    fn receive_read(&mut self, node: NodeId, Read { id, snapshot, lookup }: Read, context: &mut Context) {
+    fn receive_read(&mut self, node: NodeId, Read { id, era, snapshot, lookup }: Read, context: &mut Context) {
         // A sister's copy is load that will pass by itself.
         if node.is_visitor() {
             self.meter.count(|| load::span(&lookup), &mut context.random);
         }
         self.newest_known = self.newest_known.max(snapshot);
-        self.reader.receive(Asker { node, id, snapshot }, Subject::Read(lookup));
+        self.reader.receive(Asker { node, id, era, snapshot }, Subject::Read(lookup));
     }
 }
 
@@ -399,7 +399,7 @@ impl<E: Engine> Node for Storage<E> {
                 context.send(from, load)
             }
             Message::Probe(probe) => {
-                let asker = Asker { node: from, id: probe.id, snapshot: probe.snapshot };
+                let asker = Asker { node: from, id: probe.id, era: probe.era, snapshot: probe.snapshot };
                 self.reader.receive(asker, Subject::Probe(probe.question));
             }
             Message::ReadReply(ReadReply { id, answer: Answer::Page(page) }) => {
@@ -416,6 +416,7 @@ impl<E: Engine> Node for Storage<E> {
     }
 
     fn tick(&mut self, context: &mut Context) -> std::result::Result<Time, Fatal> {
+        self.subscriber.check_history()?;
         let wake = match self.turn(context) {
             Err(Error::Corrupt(complaint)) => self.mend(&complaint).map(|()| context.now),
             other => other,

@@ -15,7 +15,7 @@ use crate::version::Version;
 use bytes::Bytes;
 use protocol::message::probe::{Contents, Finding, ProbeReply, Question};
 use protocol::message::read::{Answer, Lookup, Page, ReadReply, Scan};
-use protocol::{Context, Epoch, Key, KeyRange, NodeId, Time, limits, timing};
+use protocol::{Context, Epoch, Era, Key, KeyRange, NodeId, Time, limits, timing};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
@@ -51,6 +51,7 @@ fn first_key(lookup: &Lookup) -> &Key {
 pub struct Asker {
     pub node: NodeId,
     pub id: u64,
+    pub era: Era,
     pub snapshot: Epoch,
 }
 
@@ -229,6 +230,9 @@ impl Reader {
         context: &mut Context,
     ) -> Result<()> {
         match (subject, store.at(asker.snapshot)) {
+            // One of us has yet to hear of an override, and may mean other commits by that epoch.
+            (Subject::Read(_), _) if asker.era != store.era() => asker.answer(Answer::Elsewhere, context),
+            (Subject::Probe(_), _) if asker.era != store.era() => asker.tell(None, context),
             (Subject::Read(_), _) if self.huge_answers.iter().any(|(_, answered)| *answered == asker) => {}
             (Subject::Read(_), _) if self.has_had_its_ration(asker) => {
                 asker.answer(Answer::AskAgain, context)

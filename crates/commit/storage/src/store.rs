@@ -25,7 +25,7 @@ use crate::row_log::RowLog;
 use crate::version::Version;
 use bytes::Bytes;
 use gaps::Gaps;
-use protocol::{Changes, Epoch, Key, KeyRange, KeySet, NodeId, Operation, TableId, Time, Topology, codec};
+use protocol::{Changes, Epoch, Era, Key, KeyRange, KeySet, NodeId, Operation, TableId, Time, Topology, codec};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::ControlFlow;
@@ -217,6 +217,11 @@ impl<E: Engine> Store<E> {
         self.applied
     }
 
+    /// The one in which it has got to [`Self::applied`].
+    pub fn era(&self) -> Era {
+        Era::of(self.topology_version.unwrap_or(0))
+    }
+
     pub fn held(&self) -> &KeySet {
         &self.held
     }
@@ -313,6 +318,9 @@ impl<E: Engine> Store<E> {
     pub fn assign(&mut self, topology: &Topology) -> Result<bool> {
         if self.topology_version >= Some(topology.version) {
             return Ok(false);
+        }
+        if topology.has_lost(self.era(), self.applied) {
+            return Err(Error::Forked);
         }
         let before = self.replicas.clone();
         self.stage_assignment(topology);

@@ -19,7 +19,7 @@ use flow::Latency;
 use protocol::message::cut::Snapshot;
 use protocol::message::stream::{Batch, FromRouter, Progress, RangeReport, Stride, ToRouter};
 use protocol::{
-    Changes, Context, Epoch, KeyRange, NodeId, Role, Throttled, Time, Topology, TopologyUpdate, limits,
+    Changes, Context, Epoch, Era, Fatal, KeyRange, NodeId, Role, Throttled, Time, Topology, TopologyUpdate, limits,
     timing,
 };
 use rand::seq::IteratorRandom;
@@ -97,6 +97,9 @@ pub struct Subscriber {
     events: VecDeque<Event>,
     /// The newest epoch heard of, and which keys were throttled then.
     newest: (Epoch, Throttled),
+    /// The newest epoch of any batch or snapshot of the topology's era.
+    seen: Epoch,
+    saw_lost_commits: bool,
     reporting: Reporting,
     next_report: Time,
     /// When to go looking for a topology, unless a router speaks first.
@@ -112,6 +115,8 @@ impl Subscriber {
             next_subscription: 0,
             events: VecDeque::new(),
             newest: Default::default(),
+            seen: Epoch(0),
+            saw_lost_commits: false,
             reporting: Reporting::Nothing,
             next_report: Time::ZERO,
             next_search: Time::ZERO,
@@ -120,6 +125,11 @@ impl Subscriber {
 
     pub fn topology(&self) -> &Arc<Topology> {
         &self.routers.topology
+    }
+
+    /// Fails once an override has lost something that the owner was told. Call it first in the owner's tick.
+    pub fn check_history(&self) -> Result<(), Fatal> {
+        if self.saw_lost_commits { Err(Fatal::saw_lost_commits()) } else { Ok(()) }
     }
 
     /// Whether new commits should be refused, because storage is falling behind.
@@ -198,6 +208,10 @@ impl Subscriber {
 
     pub fn receive(&mut self, from: NodeId, message: FromRouter, context: &mut Context) {
         match message {
+            // Its router may still be in a history that was lost.
+            FromRouter::Batch(batch) if Era::of(batch.topology_version) < self.topology().era() => {}
+            // Reads name the era of our topology, which will soon be the snapshot's. It is then asked for again.
+            FromRouter::Snapshot { snapshot, .. } if snapshot.era != self.topology().era() => {}
             FromRouter::Batch(batch) => self.receive_batch(batch, context),
             FromRouter::Trimmed { session, after } => {
                 self.subscriptions.values_mut().for_each(|subscription| subscription.trimmed(session, after));
@@ -241,6 +255,9 @@ impl Subscriber {
             return feeds
                 .for_each(|feed| feed.restarts.note_stray(batch.session, &self.routers.config, context.now));
         };
+        if Era::of(batch.topology_version) == self.routers.topology.era() {
+            self.seen = self.seen.max(batch.through);
+        }
         if batch.through > self.newest.0 {
             self.newest = (batch.through, batch.throttled.clone());
         }
@@ -251,6 +268,7 @@ impl Subscriber {
     fn receive_snapshot(&mut self, from: NodeId, request: u64, snapshot: Snapshot, now: Time) {
         let Some(answered) = self.snapshots.answer(from, request, &self.routers.config, now) else { return };
         let epoch = snapshot.epoch;
+        self.seen = self.seen.max(epoch);
         for subscription in self.subscriptions.values_mut() {
             subscription
                 .feeds()
@@ -273,6 +291,7 @@ impl Subscriber {
             topology.version,
             previous.version
         );
+        self.saw_lost_commits |= topology.has_lost(previous.era(), self.seen);
         let bounds = |topology: &Topology| -> Vec<KeyRange> {
             topology.shards.pieces().iter().map(|(range, _)| range.clone()).collect()
         };

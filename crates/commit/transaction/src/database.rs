@@ -333,7 +333,7 @@ impl Database {
         question: Question,
         timeout: Duration,
     ) -> Receiver<Option<Finding>> {
-        self.request(|parts, sender| parts.questions.ask(node, snapshot, question, timeout, sender))
+        self.request(|parts, sender| { let snapshot = (parts.stream.topology().era(), snapshot); parts.questions.ask(node, snapshot, question, timeout, sender) })
     }
 
     pub(crate) fn questions(&self, change: impl FnOnce(&mut Questions)) {
@@ -457,7 +457,7 @@ impl Node for Database {
             Message::FromRouter(message) => parts.stream.subscriber.receive(from, message, context),
             Message::ReadReply(reply) => parts.reads.receive(from, reply, context.now),
             Message::ProbeReply(reply) => parts.questions.receive(reply),
-            Message::FromSequencer(FromSequencer::Cut(cut)) => {
+            Message::FromSequencer(FromSequencer::Cut(cut)) if cut.era == parts.stream.topology().era() => {
                 parts.stream.hear_cut(cut, &mut parts.attempts, &mut parts.checkers, context.now)
             }
             Message::AppendReply(AppendReply::Placed { numbers, position }) => {
@@ -494,6 +494,7 @@ impl Node for Database {
 
     fn tick(&mut self, context: &mut Context) -> std::result::Result<Time, Fatal> {
         let (config, parts) = (self.config(), &mut *self.parts());
+        parts.stream.subscriber.check_history()?;
         parts.now = context.now;
         parts.waker.get_or_insert_with(|| context.waker.clone());
         parts.stream.advance(&mut parts.attempts, context);

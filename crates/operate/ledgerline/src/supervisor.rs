@@ -286,8 +286,8 @@ impl Child {
 /// How a child tells why it has stopped.
 pub fn exit_code(fatal: &Fatal) -> i32 {
     match &*fatal.0 {
-        consensus::FORKED => FORKED,
-        consensus::SUPERSEDED => SUPERSEDED,
+        protocol::FORKED => FORKED,
+        consensus::SUPERSEDED | consensus::PUT_BACK => SUPERSEDED,
         consensus::REPLACED => REPLACED,
         _ => 1,
     }

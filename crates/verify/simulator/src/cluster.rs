@@ -187,6 +187,16 @@ impl Cluster {
         cluster
     }
 
+    /// What a cluster with the same name and plan has on its disks once it has been idle for `age`.
+    pub(crate) fn disks_of_another_founding(mut plan: Plan, dice: Dice, age: Duration) -> BTreeMap<NodeId, Disk> {
+        Arc::make_mut(&mut plan.topology).cluster ^= 1;
+        // Nobody would start the nodes that it adds.
+        plan.settings.placement = None;
+        let mut other = Cluster::found(plan, dice, Trace::default());
+        other.block_on(other.clock().sleep(age));
+        other.disks.iter().map(|(id, disk)| (*id, disk.copy())).collect()
+    }
+
     /// Gives a founding member of a Raft group its first log.
     pub(crate) fn format(&mut self, id: NodeId, topology: &Topology) {
         let mut disk = Disk::empty_log();

@@ -3,6 +3,7 @@
 use crate::dice::Dice;
 use crate::world::Device;
 use consensus::{Disk as _, MemoryDisk, Witness};
+use protocol::NodeId;
 
 /// A handle, which outlives the processes that use the disk.
 #[derive(Clone)]
@@ -54,6 +55,12 @@ impl Disk {
     /// What the machine remembers of a log, for as long as it has power.
     pub fn witness(&self) -> Option<Witness> {
         self.log()?.witness()
+    }
+
+    /// The highest of `replica` that the witness has.
+    pub fn pulse_of(&self, replica: NodeId) -> u64 {
+        let pulses = self.witness().into_iter().flat_map(|witness| witness.pulses);
+        pulses.filter(|(id, _)| *id == replica).map(|(_, pulse)| pulse).max().unwrap_or(0)
     }
 
     pub fn set_witness(&self, witness: Option<Witness>) {

@@ -75,9 +75,9 @@ impl Disk for FileDisk {
     }
 
     fn witness(&self) -> Option<Witness> {
-        let mut words = [[0; 8]; 3];
+        let mut words = [[0; 8]; Witness::WORDS];
         self.witness.as_ref()?.read_exact_at(words.as_flattened_mut(), 0).ok()?;
-        Some(words.map(u64::from_le_bytes))
+        Some(Witness::from_words(words.map(u64::from_le_bytes)))
     }
 
     fn set_witness(&mut self, witness: Option<Witness>) -> io::Result<()> {
@@ -85,7 +85,7 @@ impl Disk for FileDisk {
             (None, _) => Ok(()),
             (Some(memory), None) => memory.set_len(0),
             (Some(memory), Some(witness)) => {
-                memory.write_all_at(witness.map(u64::to_le_bytes).as_flattened(), 0)
+                memory.write_all_at(witness.to_words().map(u64::to_le_bytes).as_flattened(), 0)
             }
         }
     }

@@ -269,6 +269,7 @@ impl Group {
             self.last()
         );
         self.recovery = None;
+        self.start_pulse();
         self.raft.become_follower(term, raft::INVALID_ID);
         // A vote for ourselves in a term that we will never campaign in is a vote for nobody else.
         self.raft.vote = self.raft.id;

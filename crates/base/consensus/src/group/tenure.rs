@@ -9,29 +9,31 @@
 
 use super::Group;
 use super::recovery::recency;
-use protocol::message::replication::{Roll, Tenure};
-use protocol::{Context, Fatal, NodeId};
+use crate::log::Tenures;
+use protocol::message::replication::{Override, Roll, Tenure};
+use protocol::{Context, Era, FORKED, Fatal, NodeId};
+use std::collections::BTreeSet;
 
 /// Why a replica stops that has been taking part, and hears of a successor. That one may be gone by now.
 pub const SUPERSEDED: &str = "a later life of this replica has joined its group";
+/// Why a replica stops whose peers have heard more from this very life than it remembers having said.
+pub const PUT_BACK: &str = "this machine has been put back to an earlier moment, or cloned, with its memory";
 /// Why a replica stops whose successor is running. Starting it again can only disturb that one.
 pub const REPLACED: &str = "another machine has taken this replica's place, and is running";
-/// Why a replica stops that has entries which its group went on without. The stores beside it may have them too.
-pub const FORKED: &str =
-    "this replica has entries that were lost when its group was forced to go on without it";
 
 fn far_beyond(term: u64) -> u64 {
-    ((term >> 32) + 1) << 32
+    Era(Era::of(term).0 + 1).first_number()
 }
 
-fn sum(tenures: impl Iterator<Item = Tenure>) -> u64 {
-    tenures.fold(0, |sum, tenure| sum.wrapping_add(tenure.number))
+fn sum(tenures: impl Iterator<Item = Tenure>, overrides: &BTreeSet<Override>) -> u64 {
+    let overrides = overrides.iter().flat_map(|it| [it.term, it.end.term, it.end.index]);
+    tenures.map(|tenure| tenure.number).chain(overrides).fold(0, u64::wrapping_add)
 }
 
 impl Group {
     /// The latest that is known here.
     pub fn tenure_of(&self, replica: NodeId) -> Tenure {
-        self.log().tenures().get(&replica).copied().unwrap_or_default()
+        self.log().tenures().latest.get(&replica).copied().unwrap_or_default()
     }
 
     /// A claim is told only once it is durable, so a disk that has lost nothing is never taken for an earlier one.
@@ -40,18 +42,25 @@ impl Group {
     }
 
     pub(super) fn roll_for(&self, peer: NodeId) -> Roll {
-        let others = || self.log().tenures().iter().filter(|(replica, _)| **replica != self.config.me);
-        let own_sum = sum(others().map(|(_, tenure)| *tenure).chain([self.own_tenure()]));
+        let Tenures { latest, overrides } = self.log().tenures();
+        let others = || latest.iter().filter(|(replica, _)| **replica != self.config.me);
+        let own_sum = sum(others().map(|(_, tenure)| *tenure).chain([self.own_tenure()]), overrides);
         match self.peers.get(&peer).and_then(|peer| peer.roll_sum) == Some(own_sum) {
             true => Roll::Sum(own_sum),
-            false => Roll::Whole(others().map(|(replica, tenure)| (*replica, *tenure)).collect()),
+            false => {
+                let others = others().map(|(replica, tenure)| (*replica, *tenure)).collect();
+                Roll::Whole { others, overrides: overrides.clone() }
+            }
         }
     }
 
     pub(super) fn take_roll(&mut self, from: NodeId, tenure: Tenure, roll: Roll, context: &mut Context) {
         let (roll_sum, others) = match roll {
             Roll::Sum(sum) => (sum, Vec::new()),
-            Roll::Whole(others) => (sum(others.iter().map(|(_, tenure)| *tenure).chain([tenure])), others),
+            Roll::Whole { others, overrides } => {
+                overrides.iter().for_each(|it| self.raft.mut_store().note_override(*it));
+                (sum(others.iter().map(|(_, tenure)| *tenure).chain([tenure]), &overrides), others)
+            }
         };
         self.peer(from).roll_sum = Some(roll_sum);
         for (replica, tenure) in others.into_iter().chain([(from, tenure)]) {
@@ -91,31 +100,27 @@ impl Group {
     /// For a replica that is forced to rejoin without `silent` voters: fences them, and returns the term to go on in.
     /// No earlier history can have used that, even if our disk is an old one.
     pub(super) fn give_up_on(&mut self, silent: &[NodeId], term: u64, context: &mut Context) -> u64 {
-        let end = self.last();
+        let forced = Override { end: self.last(), term: far_beyond(term) };
+        self.raft.mut_store().note_override(forced);
         for &voter in silent {
-            // One that has not been back since an earlier override must be measured against the log of that time.
-            let tenure = self.tenure_of(voter);
-            if !tenure.is_given_up() {
-                self.raft.mut_store().raise_tenure(voter, tenure.given_up(end));
-            }
+            let tenure = self.tenure_of(voter).given_up();
+            self.raft.mut_store().raise_tenure(voter, tenure);
             self.forget(voter, context);
         }
-        far_beyond(term)
+        forced.term
     }
 
-    /// Whether the group gave this replica up, and lacked something that is here. A disk does not know of its last commits.
+    /// Whether the group was forced to go on without something that is here. A disk does not know of its last commits.
     fn has_another_history(&self) -> bool {
-        self.successor.given_up_at.is_some_and(|end| {
-            self.is_superseded()
-                && recency(self.last()) > recency(end)
-                && self.last().term < far_beyond(end.term)
-        })
+        let lacks_ours = |it: &Override| recency(self.last()) > recency(it.end) && self.last().term < it.term;
+        self.is_superseded() && self.log().tenures().overrides.iter().any(lacks_ours)
     }
 
     pub(super) fn stop_if_superseded(&self) -> Result<(), Fatal> {
         match &self.recovery {
             _ if self.has_another_history() => Err(Fatal(FORKED.into())),
             None if self.is_superseded() => Err(Fatal(SUPERSEDED.into())),
+            None if self.pulse.is_put_back => Err(Fatal(PUT_BACK.into())),
             Some(recovery) if recovery.is_replaced => Err(Fatal(REPLACED.into())),
             _ => Ok(()),
         }

@@ -1,9 +1,9 @@
 //! What a log holds, and where. Writing a record and replaying it change this in the same way.
 
 use super::record::{Ballot, Header, Record, Tenures};
-use protocol::Position;
 use protocol::message::replication::{Base, Content, Members};
-use std::collections::VecDeque;
+use protocol::{NodeId, Position};
+use std::collections::{BTreeMap, VecDeque};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Location {
@@ -24,6 +24,7 @@ pub struct Slot {
 pub struct Index {
     pub ballot: Ballot,
     pub tenures: Tenures,
+    pub pulses: BTreeMap<NodeId, u64>,
     /// A lower bound after a restart. Never below the base.
     pub commit: u64,
     pub base: Base,
@@ -64,6 +65,7 @@ impl Index {
                 (self.ballot, self.commit) = (*ballot, self.commit.max(*commit))
             }
             Record::Tenures(tenures) => self.tenures = tenures.clone(),
+            Record::Pulses(pulses) => self.pulses.extend(pulses.iter().copied()),
             Record::Trim(base) => self.rebase(base, location),
             Record::Install(base) => {
                 self.slots.clear();

@@ -5,10 +5,10 @@
 
 use protocol::NodeId;
 use protocol::codec;
-use protocol::message::replication::{Base, LogEntry, Tenure};
+use protocol::message::replication::{Base, LogEntry, Override, Tenure};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 const FRAME_BYTES: usize = 8;
 /// The most that a framed header takes, in this version of the format or any other.
@@ -53,10 +53,16 @@ pub enum Record {
     Install(Base),
     /// Repeated at the start of each segment, so that it is never trimmed away.
     Tenures(Tenures),
+    /// Those that have risen since the last such record. It rides along with a batch, and never causes a sync.
+    Pulses(Vec<(NodeId, u64)>),
 }
 
-/// The latest that is known of each replica. The log's own is the last that it has claimed.
-pub type Tenures = BTreeMap<NodeId, Tenure>;
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tenures {
+    /// The latest that is known of each replica. The log's own is the last that it has claimed.
+    pub latest: BTreeMap<NodeId, Tenure>,
+    pub overrides: BTreeSet<Override>,
+}
 
 #[derive(Clone, Copy)]
 pub struct Salt(u32);

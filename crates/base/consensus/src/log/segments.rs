@@ -146,7 +146,7 @@ impl Segments {
         let file = self.spare.pop_front().unwrap_or(File { id: FileId(self.next_number), length: 0 });
         let mut segment = Segment { file, header, end: 0 };
         segment.write(&mut self.batch, Salt::HEADER, &versioned);
-        if !index.tenures.is_empty() {
+        if !index.tenures.latest.is_empty() {
             segment.write(&mut self.batch, segment.salt(), &Record::Tenures(index.tenures.clone()));
         }
         self.chain.push_back(segment);

@@ -6,13 +6,15 @@ use protocol::message::replication::Tenure;
 use rand::Rng;
 use std::collections::BTreeMap;
 
+/// A replica's voters, their tenures and pulses, and the last command that it had synced.
+type Reply = (Vec<NodeId>, Vec<(Tenure, u64)>, u64);
+
 pub struct Reader {
     /// The last command that was committed when it asked.
     published: u64,
     /// The chance that a replica answers in a step.
     haste: f64,
-    /// Each replica's voters, their tenures, and the last command that it had synced.
-    said: BTreeMap<NodeId, (Vec<NodeId>, Vec<Tenure>, u64)>,
+    said: BTreeMap<NodeId, Reply>,
 }
 
 fn last_command(world: &World, through: u64) -> u64 {
@@ -42,13 +44,13 @@ impl Reader {
             group.read(*index, 0).is_ok_and(|read| read.first().is_some_and(|(_, data)| !data.is_empty()))
         };
         let synced = (applied + 1..=group.synced()).rfind(is_command);
-        let tenures = voters.iter().map(|voter| group.tenure_of(*voter)).collect();
+        let tenures = voters.iter().map(|voter| (group.tenure_of(*voter), group.pulse_of(*voter))).collect();
         self.said
             .insert(id, (voters.to_vec(), tenures, synced.unwrap_or_else(|| last_command(world, applied))));
         let denies = |(place, voter): &(usize, &NodeId)| {
             let Some((theirs, tenures, synced)) = self.said.get(voter) else { return false };
-            let is_outdated =
-                || self.said.values().any(|it| it.0 == voters && it.1[*place] > tenures[*place]);
+            let is_later = |(tenure, pulse)| tenure > tenures[*place].0 || pulse > tenures[*place].1 + 1;
+            let is_outdated = || self.said.values().any(|it| it.0 == voters && is_later(it.1[*place]));
             theirs == voters && *synced < self.published && !is_outdated()
         };
         let denials = voters.iter().enumerate().filter(denies);

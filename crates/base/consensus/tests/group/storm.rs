@@ -12,6 +12,7 @@ struct Kind {
     followers_announce: bool,
     drags: bool,
     twins: bool,
+    images: bool,
 }
 
 struct Storm {
@@ -22,6 +23,8 @@ struct Storm {
     /// The twin has yet to rejoin, and so may take its place back at any time.
     twin_may_claim: bool,
     readers: Vec<Reader>,
+    /// A machine with its memory, and its pulse at that time.
+    image: Option<(usize, MemoryDisk, u64)>,
 }
 
 impl Storm {
@@ -88,6 +91,26 @@ impl Storm {
                 world.group(node).propose(format!("the twin at {roll}").into());
             }
         });
+    }
+
+    /// Machines that are put back with their memory, once all who run have heard from them since the image was taken.
+    fn put_back(&mut self) {
+        let world = &mut self.world;
+        let (roll, any) = (world.random.random_range(0..200), world.random.random_range(0..world.processes.len()));
+        if roll == 0 && self.damaged != Some(any) && world.processes[any].is_some() {
+            self.image = Some((any, world.image_of(any), world.group(any).pulse_of(NodeId(any as u64))));
+        }
+        let is_known = |(node, _, pulse): &mut (usize, _, u64)| {
+            let mut running = world.processes.iter().flatten();
+            running.all(|process| process.group.pulse_of(NodeId(*node as u64)) > *pulse + 1)
+        };
+        if (1..10).contains(&roll)
+            && self.damaged.is_none()
+            && let Some((node, image, _)) = self.image.take_if(is_known)
+        {
+            world.put_back(node, image);
+            self.damaged = Some(node);
+        }
     }
 
     /// Slow links, hung disks, members that come back, and readers that are answered late.
@@ -166,13 +189,14 @@ impl Storm {
     }
 }
 
-fn check(seed: u64, Kind { followers_announce, drags, twins }: Kind) {
+fn check(seed: u64, Kind { followers_announce, drags, twins, images }: Kind) {
     let mut storm = Storm {
         world: World::with(seed, followers_announce),
         old_disks: Vec::new(),
         damaged: None,
         twin_may_claim: false,
         readers: Vec::new(),
+        image: None,
     };
     storm.world.mischief = *[0.0, 0.01, 0.1].choose(&mut storm.world.random).unwrap();
     storm.world.disk_speed = *[1.0, 0.3, 0.03].choose(&mut storm.world.random).unwrap();
@@ -181,6 +205,9 @@ fn check(seed: u64, Kind { followers_announce, drags, twins }: Kind) {
         storm.work();
         if drags {
             storm.drag();
+        }
+        if images {
+            storm.put_back();
         }
         if twins {
             storm.haunt();
@@ -209,18 +236,18 @@ fn check(seed: u64, Kind { followers_announce, drags, twins }: Kind) {
 
 #[test]
 fn no_storm_loses_a_commit_and_the_group_recovers_from_each() {
-    check_all(Kind { followers_announce: false, drags: false, twins: false });
+    check_all(Kind { followers_announce: false, drags: false, twins: false, images: false });
 }
 
 #[test]
 fn nor_does_one_in_which_followers_announce() {
-    check_all(Kind { followers_announce: true, drags: false, twins: false });
+    check_all(Kind { followers_announce: true, drags: false, twins: false, images: false });
 }
 
 #[test]
 fn nor_does_one_in_which_links_and_disks_drag() {
     for followers_announce in [false, true] {
-        let kind = Kind { followers_announce, drags: true, twins: false };
+        let kind = Kind { followers_announce, drags: true, twins: false, images: false };
         // It lost a commit that the old voters had made after a change of members.
         check(301_730, kind);
         check_all(kind);
@@ -230,7 +257,14 @@ fn nor_does_one_in_which_links_and_disks_drag() {
 #[test]
 fn nor_does_one_in_which_replaced_machines_run_on() {
     for drags in [false, true] {
-        check_all(Kind { followers_announce: drags, drags, twins: true });
+        check_all(Kind { followers_announce: drags, drags, twins: true, images: false });
+    }
+}
+
+#[test]
+fn nor_does_one_in_which_machines_are_put_back_with_their_memory() {
+    for drags in [false, true] {
+        check_all(Kind { followers_announce: drags, drags, twins: false, images: true });
     }
 }
 

@@ -3,7 +3,8 @@
 use crate::reader::Reader;
 use crate::running;
 use crate::world::{World, ids};
-use consensus::{FORKED, MemoryDisk, REPLACED, SUPERSEDED};
+use consensus::{MemoryDisk, PUT_BACK, REPLACED, SUPERSEDED};
+use protocol::FORKED;
 
 /// Replica 2 is given to another machine, on `disk`, while the first runs on.
 fn replaced(disk: impl FnOnce(&World) -> MemoryDisk) -> World {
@@ -216,4 +217,80 @@ fn one_that_came_back_and_is_given_up_again_is_judged_by_the_second_override() {
     world.start(0);
     world.run_until(|world| world.is_ready(0));
     assert!(world.complaints.is_empty());
+}
+
+#[test]
+fn nor_does_a_successor_that_was_given_up_too() {
+    let mut world = forced(true);
+    let forked = world.disks[0].copy();
+    world.restart_on(0, MemoryDisk::default());
+    world.run_until(|world| world.is_ready(0));
+    world.kill(0);
+    world.restart_on(1, world.disks[1].clone());
+    world.run(100);
+    world.group(1).stop_waiting_for_peers();
+    world.commit("later still");
+    world.restart_on(0, forked);
+    world.run(5000);
+    assert_eq!(world.complaints, [FORKED]);
+}
+
+#[test]
+fn the_disk_whose_image_was_forced_has_another_history_too() {
+    let mut world = running();
+    let image = world.disks[1].copy();
+    world.isolate(2);
+    (0..2).for_each(|_| _ = world.commit("paid"));
+    world.kill(0);
+    world.cut.clear();
+    let forked = world.disks[1].copy();
+    world.restart_on(1, image);
+    world.forget_commits();
+    world.run(100);
+    world.group(1).stop_waiting_for_peers();
+    world.commit("later");
+    world.forget_commits();
+    world.restart_on(1, forked);
+    world.run(5000);
+    assert_eq!(world.complaints, [FORKED]);
+}
+
+#[test]
+fn a_machine_that_is_put_back_with_its_memory_makes_no_majority_with_a_laggard() {
+    for (node, other, laggard) in [(0, 1, 2), (1, 0, 2), (1, 2, 0)] {
+        let mut world = running();
+        let image = world.image_of(node);
+        world.run(100);
+        world.isolate(laggard);
+        world.run(500);
+        let paid = world.commit("paid");
+        world.kill(other);
+        world.put_back(node, image);
+        // However long it is alone, and although the laggard has only its witness to remember by.
+        world.run(3000);
+        world.restart_process_on(laggard, world.disks[laggard].clone());
+        world.cut.clear();
+        world.run(3000);
+        assert_eq!((world.leader(), &world.complaints[..]), (None, &[PUT_BACK.to_owned()][..]));
+
+        world.restart_process_on(node, world.disks[node].clone());
+        world.run(3000);
+        assert_eq!(world.leader(), None);
+        world.start(other);
+        world.run_until(|world| (0..3).all(|it| world.is_ready(it) && world.group(it).applied() >= paid));
+    }
+}
+
+#[test]
+fn it_is_noticed_by_peers_that_have_lost_their_power() {
+    let mut world = running();
+    let image = world.image_of(0);
+    world.run(100);
+    world.commit("paid");
+    world.run(10);
+    (1..3).for_each(|node| world.crash(node));
+    world.put_back(0, image);
+    (1..3).for_each(|node| world.start(node));
+    world.run(500);
+    assert_eq!(world.complaints, [PUT_BACK]);
 }

@@ -45,6 +45,8 @@ pub struct World {
     pub twin: Option<Twin>,
     /// The highest that each replica has told anyone.
     tenures: BTreeMap<usize, Tenure>,
+    /// The highest that was known of each replica when it was last put back.
+    pulses: BTreeMap<usize, u64>,
     /// Why replicas have stopped themselves.
     pub complaints: Vec<String>,
     pub network: Vec<Packet>,
@@ -93,6 +95,7 @@ impl World {
             processes: Vec::new(),
             twin: None,
             tenures: BTreeMap::new(),
+            pulses: BTreeMap::new(),
             complaints: Vec::new(),
             network: Vec::new(),
             cut: BTreeSet::new(),
@@ -163,6 +166,22 @@ impl World {
         self.start(node);
     }
 
+    /// A machine's disk and its memory, as far as the next process can tell.
+    pub fn image_of(&self, node: usize) -> MemoryDisk {
+        let mut image = self.disks[node].copy();
+        image.set_witness(self.disks[node].witness()).unwrap();
+        image
+    }
+
+    /// Puts the machine back to an [image](Self::image_of).
+    pub fn put_back(&mut self, node: usize, image: MemoryDisk) {
+        self.crash(node);
+        let told = self.processes.iter().flatten().map(|it| it.group.pulse_of(NodeId(node as u64)));
+        self.pulses.insert(node, told.max().unwrap_or(0));
+        self.disks[node] = image;
+        self.start(node);
+    }
+
     /// Starts another machine on `disk`, under the same name. The old one runs on, and nobody hears it for now.
     pub fn replace(&mut self, node: usize, disk: MemoryDisk) {
         let (process, disk) = (self.processes[node].take(), std::mem::replace(&mut self.disks[node], disk));
@@ -184,10 +203,11 @@ impl World {
         }
     }
 
-    /// Whether it runs, and no other life has claimed its place.
+    /// Whether it runs, no other life has claimed its place, and it is not behind where it was put back from.
     pub fn is_current(&self, node: usize) -> bool {
         let tenure = self.processes[node].as_ref().map(|it| it.group.tenure_of(NodeId(node as u64)));
-        tenure.is_some() && tenure >= self.tenures.get(&node).copied()
+        let pulse = self.processes[node].as_ref().map(|it| it.group.pulse_of(NodeId(node as u64)));
+        tenure.is_some() && tenure >= self.tenures.get(&node).copied() && pulse >= self.pulses.get(&node).copied()
     }
 
     /// For a story that goes beyond the fault model: what was committed so far may be lost.

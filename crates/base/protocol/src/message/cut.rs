@@ -4,7 +4,7 @@ use super::replication::Tenure;
 use super::stream::Progress;
 use super::tail::Trim;
 use crate::{
-    Difference, Epoch, Generation, JournalId, KeyRange, NodeId, Position, Throttled, Topology, timing,
+    Difference, Epoch, Era, Generation, JournalId, KeyRange, NodeId, Position, Throttled, Topology, timing,
 };
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -16,6 +16,7 @@ pub struct Cut {
     /// The epoch of the cut before.
     pub previous: Epoch,
     pub epoch: Epoch,
+    pub era: Era,
     pub generation: Generation,
     /// By journal. None ever moves back.
     pub positions: Vec<(JournalId, Position)>,
@@ -31,6 +32,8 @@ pub struct Cut {
 /// What a reader needs to know of a cut.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Snapshot {
+    /// It comes first, so that no lost cut seems newer than one of the present era.
+    pub era: Era,
     pub epoch: Epoch,
     pub generation: Generation,
     /// See [`Cut::schema_changed`]. Whoever has streamed this far knows the snapshot's schema.
@@ -40,7 +43,7 @@ pub struct Snapshot {
 impl Snapshot {
     /// One of which only the epoch is known.
     pub fn at(epoch: Epoch) -> Snapshot {
-        Snapshot { epoch, generation: Generation::default(), schema_changed: epoch }
+        Snapshot { epoch, schema_changed: epoch, ..Snapshot::default() }
     }
 }
 
@@ -49,7 +52,8 @@ impl Cut {
     pub const IDLE_INTERVAL: Duration = timing::STALL;
 
     pub fn snapshot(&self) -> Snapshot {
-        Snapshot { epoch: self.epoch, generation: self.generation, schema_changed: self.schema_changed }
+        let Cut { era, epoch, generation, schema_changed, .. } = *self;
+        Snapshot { era, epoch, generation, schema_changed }
     }
 
     pub fn position(&self, journal: JournalId) -> Position {
@@ -87,6 +91,8 @@ pub struct ReadIndex {
     pub voters: Vec<NodeId>,
     /// The latest that it knows of each voter, itself included.
     pub tenures: Vec<Tenure>,
+    /// Likewise, their highest [pulses](super::replication::Pulses).
+    pub pulses: Vec<u64>,
     /// The newest cut that it knows to be committed.
     pub committed: Snapshot,
     /// The newest epoch on its disk, committed or not. Never less than `committed`.

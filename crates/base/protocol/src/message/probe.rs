@@ -1,7 +1,7 @@
 //! Between a storage replica and whoever compares or copies replicas, or reads their logs.
 
 use super::row_log::{LogPage, ReadLog};
-use crate::{Epoch, Key, KeyRange};
+use crate::{Epoch, Era, Key, KeyRange};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Probe {
     pub id: u64,
+    pub era: Era,
     pub snapshot: Epoch,
     pub question: Question,
 }

@@ -2,7 +2,7 @@
 
 use crate::reduce::{Group, Reduction};
 use crate::row::Filter;
-use crate::{Epoch, Key, KeyRange};
+use crate::{Epoch, Era, Key, KeyRange};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -11,6 +11,8 @@ use std::sync::Arc;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Read {
     pub id: u64,
+    /// That of the sender's topology. A replica that is in another has nothing to say.
+    pub era: Era,
     pub snapshot: Epoch,
     pub lookup: Lookup,
 }

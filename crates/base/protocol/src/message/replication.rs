@@ -3,6 +3,7 @@
 use crate::{NodeId, Position};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 
 /// Names both ends, so that nothing said by or to a replica's earlier life is believed.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -13,6 +14,7 @@ pub struct Replication {
     /// The last that the sender's disk has claimed.
     pub tenure: Tenure,
     pub roll: Roll,
+    pub pulses: Pulses,
     pub body: Body,
 }
 
@@ -21,9 +23,6 @@ pub struct Replication {
 pub struct Tenure {
     /// The upper half counts. The lower tells apart two lives that claim at once.
     pub number: u64,
-    /// Where the group's log ended when an operator's override last gave this replica up. Later tenures keep it,
-    /// because the disk that was silent then may come back at any time.
-    pub given_up_at: Option<Position>,
 }
 
 impl Tenure {
@@ -35,26 +34,41 @@ impl Tenure {
         self.next_with(lot.min(Tenure::GIVEN_UP - 1))
     }
 
-    /// The one that an override puts over a silent voter, when the group's log ends at `end`.
-    pub fn given_up(self, end: Position) -> Tenure {
-        Tenure { given_up_at: Some(end), ..self.next_with(Tenure::GIVEN_UP) }
-    }
-
-    pub fn is_given_up(self) -> bool {
-        self.number as u32 == Tenure::GIVEN_UP
+    /// The one that an override puts over a silent voter.
+    pub fn given_up(self) -> Tenure {
+        self.next_with(Tenure::GIVEN_UP)
     }
 
     fn next_with(self, lot: u32) -> Tenure {
-        Tenure { number: ((self.number >> 32) + 1) << 32 | u64::from(lot), ..self }
+        Tenure { number: ((self.number >> 32) + 1) << 32 | u64::from(lot) }
     }
 }
 
-/// The latest tenures that a replica knows of the others.
+/// An operator has forced the group to go on without a silent voter. A disk with more may come back at any time, so
+/// none of these is ever forgotten.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Override {
+    /// The term in which it went on.
+    pub term: u64,
+    /// Where its log ended.
+    pub end: Position,
+}
+
+/// The highest that the sender knows. A replica's pulse only rises, unless its machine is put back with its memory.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Pulses {
+    pub sender: u64,
+    pub receiver: u64,
+    /// Those of the other voters, in a leader's heartbeat.
+    pub others: Vec<(NodeId, u64)>,
+}
+
+/// The latest tenures that a replica knows of the others, and all overrides.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Roll {
     /// The receiver has shown that it knows the same. This is their sum, with the sender's own.
     Sum(u64),
-    Whole(Vec<(NodeId, Tenure)>),
+    Whole { others: Vec<(NodeId, Tenure)>, overrides: BTreeSet<Override> },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -19,6 +19,8 @@ const REMEMBERED: usize = 8;
 /// What makes one version of the topology out of the one before.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Difference {
+    /// The version that it was taken from.
+    follows: u64,
     /// The new version, but with only the nodes that are new or changed, and none of its ranges.
     outline: Topology,
     removed_nodes: Vec<NodeId>,
@@ -53,6 +55,14 @@ impl std::fmt::Debug for Lineage {
     }
 }
 
+impl Lineage {
+    /// Whether it has each step from one version to the other.
+    fn leads(&self, from: u64, to: u64) -> bool {
+        let mut steps = self.0.iter().filter(|difference| difference.version() > from);
+        steps.try_fold(from, |version, step| (step.follows == version).then(|| step.version())) == Some(to)
+    }
+}
+
 fn base(old: &Topology) -> &Topology {
     static EMPTY: LazyLock<Topology> = LazyLock::new(|| Topology::empty(0));
     if old.version == 0 { &EMPTY } else { old }
@@ -60,17 +70,21 @@ fn base(old: &Topology) -> &Topology {
 
 impl Difference {
     pub fn between(old: &Topology, mut new: Topology) -> Difference {
-        let old = base(old);
+        let (follows, old) = (old.version, base(old));
         let removed_nodes = old.nodes.keys().copied().filter(|node| !new.nodes.contains_key(node)).collect();
         new.nodes.retain(|node, spec| old.nodes.get(node) != Some(spec));
         let mut ranges = Vec::from(std::mem::replace(&mut new.ranges, Topology::empty(0).ranges));
         ranges.retain(|piece| old.ranges.get(&piece.0.start) != piece);
-        Difference { outline: Topology { lineage: Lineage::default(), ..new }, removed_nodes, ranges }
+        Difference { follows, outline: Topology { lineage: Lineage::default(), ..new }, removed_nodes, ranges }
     }
 
     /// The version that it makes.
     pub fn version(&self) -> u64 {
         self.outline.version
+    }
+
+    pub fn follows(&self) -> u64 {
+        self.follows
     }
 
     /// All the journals of that version.
@@ -108,7 +122,7 @@ impl Update {
             Update::Differences(differences) => {
                 differences.iter().fold(None, |newest: Option<Arc<Topology>>, difference| {
                     let old = newest.as_deref().unwrap_or(known);
-                    let follows = difference.version().checked_sub(1) == Some(old.version);
+                    let follows = difference.follows == old.version && difference.version() > old.version;
                     follows.then(|| difference.apply(old)).flatten().map(Arc::new).or(newest)
                 })
             }
@@ -126,7 +140,7 @@ impl Topology {
     /// What brings somebody from the version `known` to this one.
     pub fn update_from(self: &Arc<Self>, known: u64) -> Update {
         let newer = self.lineage.0.iter().filter(|difference| difference.version() > known);
-        match newer.clone().map(|difference| difference.version() - 1).eq(known..self.version) {
+        match known >= self.version || self.lineage.leads(known, self.version) {
             true => Update::Differences(newer.cloned().collect()),
             false => Update::Whole(self.clone()),
         }

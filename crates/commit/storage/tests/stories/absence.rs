@@ -89,3 +89,25 @@ fn it_learns_of_a_table_that_was_emptied() {
     assert!(world.verify().agrees());
     assert_eq!(world.metric(0, "storage_copied_pages_total"), 0);
 }
+
+#[test]
+fn a_replica_with_commits_that_an_override_lost_answers_nothing_and_stops() {
+    let (mut world, disks) = crate::stocked();
+    let kept = world.epoch;
+    [0, 3].into_iter().for_each(|node| world.stop(node));
+    world.commit([(1, Put(7))]);
+    world.run_millis(5_000);
+    world.stop(1);
+    world.starved = vec![2];
+    world.begin_era(kept);
+    world.start(0, disks[0].open());
+    world.run_millis(50);
+    let now = world.epoch;
+    assert_eq!([0, 2].map(|node| world.get(node, now, 1)), ["1000", "Elsewhere"]);
+
+    world.starved.clear();
+    world.run_millis(50);
+    (1..3).for_each(|node| world.start(node, disks[node as usize].open()));
+    world.run_millis(50);
+    assert_eq!(world.failures, [&protocol::Fatal::saw_lost_commits().0, protocol::FORKED, protocol::FORKED]);
+}

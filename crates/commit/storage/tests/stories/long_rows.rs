@@ -25,7 +25,7 @@ fn the_rows_that_a_deletion_finds_are_logged_in_bounded_parts_and_all_of_them() 
     while from.epoch == epoch {
         let keys = KeySet::from_iter([KeyRange::all()]);
         let question = Question::RowLog(ReadLog { keys, tables: Tables::All, from });
-        world.send(0, Probe { id: 0, snapshot: epoch, question });
+        world.send(0, Probe { id: 0, era: Default::default(), snapshot: epoch, question });
         let Message::ProbeReply(reply) = world.reply() else { panic!("not a reply to a probe") };
         let Some(Finding::RowLog(page)) = reply.finding else { panic!("not a page of the log") };
         logged += page.changes.iter().map(|(_, changes)| changes.iter().count()).sum::<usize>();

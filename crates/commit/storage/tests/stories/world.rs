@@ -1,6 +1,7 @@
 //! Storage nodes around a scripted router, with a model of what they should hold.
 
 use bytes::Bytes;
+use protocol::message::cut::Snapshot;
 use protocol::message::load::{GetLoad, Load};
 use protocol::message::read::{Answer, Lookup, Read, Scan};
 use protocol::message::stream::{Batch, FromRouter, Subscribe, ToRouter};
@@ -113,6 +114,7 @@ impl World {
             lineage: Default::default(),
             cluster: 1,
             version: 0,
+            past_eras: BTreeMap::new(),
             since: Epoch(0),
             generation: Generation(0),
             ranges_since: Epoch(0),
@@ -189,6 +191,15 @@ impl World {
         let (old, ranges) = (&*self.topology, pieces.try_into().unwrap());
         self.topology =
             Arc::new(Topology { version: old.version + 1, since: self.epoch, ranges, ..old.clone() });
+    }
+
+    /// An override loses all that came after `last`.
+    pub fn begin_era(&mut self, last: Epoch) {
+        self.history.retain(|(epoch, _)| *epoch <= last);
+        self.epoch = last.next();
+        let (old, version) = (&*self.topology, protocol::Era(1).first_number());
+        let past_eras = [(old.era(), last)].into();
+        self.topology = Arc::new(Topology { version, since: self.epoch, past_eras, ..old.clone() });
     }
 
     pub fn add_slot(&mut self) {
@@ -295,7 +306,7 @@ impl World {
                     from,
                     FromRouter::Snapshot {
                         request,
-                        snapshot: protocol::message::cut::Snapshot::at(self.epoch),
+                        snapshot: Snapshot { era: self.topology.era(), ..Snapshot::at(self.epoch) },
                     }
                     .into(),
                 ));
@@ -351,7 +362,7 @@ impl World {
     }
 
     pub fn read(&mut self, number: u64, snapshot: Epoch, lookup: Lookup) -> Answer {
-        self.send(number, Read { id: 0, snapshot, lookup });
+        self.send(number, Read { id: 0, era: self.topology.era(), snapshot, lookup });
         let Message::ReadReply(reply) = self.reply() else { panic!("not a reply to a read") };
         reply.answer
     }

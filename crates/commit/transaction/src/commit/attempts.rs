@@ -438,6 +438,7 @@ mod tests {
         Cut {
             previous: Epoch(previous),
             epoch: Epoch(epoch),
+            era: Default::default(),
             generation: Generation(1),
             positions: vec![(JOURNAL, position)],
             schema_changed: Epoch(0),

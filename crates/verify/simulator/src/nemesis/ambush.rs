@@ -2,6 +2,8 @@
 //! that had survived.
 
 use super::{Fault, Wound};
+use crate::cluster::Cluster;
+use crate::disk::Disk;
 use crate::network::Effect;
 use crate::run::Run;
 use protocol::{NodeId, Role};
@@ -15,6 +17,8 @@ impl Run {
             3 => self.ambush_a_replay(),
             4 => self.ambush_a_gap(),
             5 | 6 => self.ambush_a_replacement(),
+            7 => self.ambush_with_an_image(),
+            8 => self.ambush_with_a_foreign_disk(),
             _ => {}
         }
     }
@@ -107,6 +111,66 @@ impl Run {
         self.rush();
         self.pass(waking);
         self.strike(Fault::PowerLoss, vec![twin], Duration::from_millis(5));
+    }
+
+    /// Puts a follower back with its memory, to before it helped to commit, and leaves it with the replica that lacks that.
+    fn ambush_with_an_image(&mut self) {
+        let (leader, followers) = self.any_group();
+        let (laggard, victim) = (followers[0], followers[1]);
+        self.review_damage();
+        let Some(disk) = self.cluster.disks.get(&victim).filter(|_| self.damage.wounds.is_empty()) else { return };
+        let (image, witness, pulse) = (disk.copy(), disk.witness(), disk.pulse_of(victim));
+        let (aging, selling, waking) =
+            (self.dice.millis(100..=400), self.dice.millis(30..=200), self.dice.millis(300..=1_000));
+        self.pass(aging);
+        // Nothing can help unless they have heard from it since.
+        let has_heard = |id| self.cluster.disks.get(id).is_some_and(|disk| disk.pulse_of(victim) > pulse + 1);
+        if ![leader, laggard].iter().all(has_heard) {
+            return;
+        }
+        self.disturb(vec![leader, victim], vec![laggard], Effect::Cut, self.now() + selling);
+        self.rush();
+        self.pass(selling);
+        if !self.supervised.nodes.contains_key(&victim) {
+            return;
+        }
+        self.note(format_args!("FAULT {victim} is put back with its memory"));
+        self.stage.count("machines_put_back_total");
+        self.strike(Fault::Pause, vec![leader], waking);
+        image.set_witness(witness);
+        self.swap_disk(victim, image);
+        self.rush();
+        self.pass(waking);
+    }
+
+    /// Starts a node on its disk from an earlier cluster of the same name, until an operator empties that.
+    fn ambush_with_a_foreign_disk(&mut self) {
+        self.review_damage();
+        let age = self.dice.millis(100..=3_000);
+        let disks = Cluster::disks_of_another_founding(self.cluster.plan.clone(), self.dice.fork(), age);
+        let (victim, disk) = self.dice.pick(&Vec::from_iter(disks));
+        if !self.damage.wounds.is_empty() || !self.supervised.nodes.contains_key(&victim) {
+            return;
+        }
+        self.note(format_args!("FAULT {victim} is given a disk of another cluster"));
+        self.stage.count("foreign_disks_total");
+        self.swap_disk(victim, disk.clone());
+        let length = self.dice.millis(300..=1_500);
+        self.rush();
+        self.pass(length);
+        // One that has taken the disk is left to the oracle.
+        if !self.cluster.world.report(victim).is_some_and(|report| report.ready) && self.supervised.nodes.contains_key(&victim) {
+            self.swap_disk(victim, disk.emptied());
+        }
+    }
+
+    fn swap_disk(&mut self, id: NodeId, disk: Disk) {
+        self.damage.machine = self.machine_of(id);
+        self.damage.wounds.insert(id, Wound::Hidden);
+        self.excused.insert(id);
+        self.stage.damaged_stores.borrow_mut().extend(disk.rows().map(|_| id));
+        self.kill(&[id], false, self.now());
+        self.cluster.disks.insert(id, disk);
     }
 
     /// Leaves a deposed leader with entries that were never committed, and then makes routers fetch.
