@@ -1,6 +1,6 @@
 """S2: A machine with a gateway, a router and a checker is frozen while `force-rejoin` loses commits. When it wakes up, it still has them in its memory.
 
-Seen on 5f342bb5. The gateway took the lost epochs for the present, so it did not show the commits that came after the override.
+Seen on 5f342bb5. The lost rows were counted.
 """
 # Slow set: takes long.
 from rig import *

@@ -115,7 +115,8 @@ impl Log {
 
     /// So whoever has an entry remembers the pulse with which it came, even after a loss of power.
     fn write_pulses(&mut self) {
-        let risen = self.pulses.iter().filter(|(replica, pulse)| self.index.pulses.get(replica) != Some(pulse));
+        let risen =
+            self.pulses.iter().filter(|(replica, pulse)| self.index.pulses.get(replica) != Some(pulse));
         let risen = Vec::from_iter(risen.map(|(replica, pulse)| (*replica, *pulse)));
         if !risen.is_empty() {
             self.write(&Record::Pulses(risen));

@@ -100,7 +100,8 @@ impl Sub for Time {
 pub struct Fatal(pub String);
 
 /// Why a replica stops whose disk has commits that the cluster went on without. The disks beside it may have them too.
-pub const FORKED: &str = "this replica has entries that were lost when the cluster was forced to go on without it";
+pub const FORKED: &str =
+    "this replica has entries that were lost when the cluster was forced to go on without it";
 
 impl Fatal {
     /// For a process that has such commits in its memory. It may start again.

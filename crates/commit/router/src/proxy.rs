@@ -11,8 +11,7 @@ use crate::snapshots::Snapshots;
 use protocol::message::cut::{FromSequencer, Snapshot};
 use protocol::message::stream::{FromRouter, ToRouter};
 use protocol::{
-    Context, Difference, Fatal, Message, Node, NodeId, Report, Role, Time, Topology, TopologyUpdate,
-    timing,
+    Context, Difference, Fatal, Message, Node, NodeId, Report, Role, Time, Topology, TopologyUpdate, timing,
 };
 use std::collections::BTreeMap;
 use std::sync::Arc;

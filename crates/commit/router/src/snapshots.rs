@@ -44,7 +44,8 @@ impl Request {
         let mut others = self.replies.values().filter(|other| other.voters == said.voters);
         let next_pulse = said.pulses.get(place).map(|pulse| pulse + 1);
         others.any(|other| {
-            other.tenures.get(place) > said.tenures.get(place) || other.pulses.get(place).copied() > next_pulse
+            other.tenures.get(place) > said.tenures.get(place)
+                || other.pulses.get(place).copied() > next_pulse
         })
     }
 
@@ -193,7 +194,8 @@ mod tests {
         (0..2).for_each(|_| snapshots.send_request(&voters, &mut context));
         for &(request, from, pulse) in replies {
             let (voters, tenures, pulses) = (voters.to_vec(), vec![Tenure::default(); 3], vec![pulse, 0, 0]);
-            let reply = ReadIndex { voters, tenures, pulses, committed: Snapshot::default(), synced: Epoch(0) };
+            let reply =
+                ReadIndex { voters, tenures, pulses, committed: Snapshot::default(), synced: Epoch(0) };
             snapshots.hear(NodeId(from), snapshots.in_flight[request].number, reply);
         }
         snapshots.take_answers(Time::ZERO).count() == 1

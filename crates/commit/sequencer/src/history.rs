@@ -20,7 +20,12 @@ pub struct State {
 impl State {
     pub fn after(&self, cut: Arc<Cut>) -> State {
         let next = cut.topology.as_ref().map(|difference| {
-            assert_eq!(difference.follows(), self.topology.version, "the cut of {} skips a topology", cut.epoch);
+            assert_eq!(
+                difference.follows(),
+                self.topology.version,
+                "the cut of {} skips a topology",
+                cut.epoch
+            );
             Arc::new(difference.apply(&self.topology).expect("the leader took it from the version before"))
         });
         State { topology: next.unwrap_or_else(|| self.topology.clone()), cut }

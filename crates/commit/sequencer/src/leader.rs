@@ -13,8 +13,8 @@ use protocol::message::cut::{Cut, FromSequencer, Holdings};
 use protocol::message::stream::Progress;
 use protocol::message::tail::Trim;
 use protocol::{
-    CheckerSeat, Context, Difference, Epoch, Era, Fatal, JournalId, NodeId, Position, Role, Time, Topology, codec,
-    timing,
+    CheckerSeat, Context, Difference, Epoch, Era, Fatal, JournalId, NodeId, Position, Role, Time, Topology,
+    codec, timing,
 };
 use std::sync::Arc;
 use std::time::Duration;

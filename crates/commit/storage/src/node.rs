@@ -374,7 +374,12 @@ impl<E: Engine> Storage<E> {
         }
     }
 
-    fn receive_read(&mut self, node: NodeId, Read { id, era, snapshot, lookup }: Read, context: &mut Context) {
+    fn receive_read(
+        &mut self,
+        node: NodeId,
+        Read { id, era, snapshot, lookup }: Read,
+        context: &mut Context,
+    ) {
         // A sister's copy is load that will pass by itself.
         if node.is_visitor() {
             self.meter.count(|| load::span(&lookup), &mut context.random);

@@ -25,7 +25,9 @@ use crate::row_log::RowLog;
 use crate::version::Version;
 use bytes::Bytes;
 use gaps::Gaps;
-use protocol::{Changes, Epoch, Era, Key, KeyRange, KeySet, NodeId, Operation, TableId, Time, Topology, codec};
+use protocol::{
+    Changes, Epoch, Era, Key, KeyRange, KeySet, NodeId, Operation, TableId, Time, Topology, codec,
+};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::ControlFlow;

@@ -224,7 +224,10 @@ impl Node for Verifier {
             }
         }
         let deadline = *self.last_progress.get_or_insert(context.now) + ROUND_PATIENCE;
-        let next = self.round.as_mut().map_or(Some(deadline), |round| round.ask(self.subscriber.topology().era(), context));
+        let next = self
+            .round
+            .as_mut()
+            .map_or(Some(deadline), |round| round.ask(self.subscriber.topology().era(), context));
         let wake =
             next.filter(|_| context.now < deadline).map(|next| next.min(deadline)).unwrap_or_else(|| {
                 self.end_round(context.now);

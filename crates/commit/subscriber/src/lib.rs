@@ -19,8 +19,8 @@ use flow::Latency;
 use protocol::message::cut::Snapshot;
 use protocol::message::stream::{Batch, FromRouter, Progress, RangeReport, Stride, ToRouter};
 use protocol::{
-    Changes, Context, Epoch, Era, Fatal, KeyRange, NodeId, Role, Throttled, Time, Topology, TopologyUpdate, limits,
-    timing,
+    Changes, Context, Epoch, Era, Fatal, KeyRange, NodeId, Role, Throttled, Time, Topology, TopologyUpdate,
+    limits, timing,
 };
 use rand::seq::IteratorRandom;
 use routers::Routers;

@@ -333,7 +333,10 @@ impl Database {
         question: Question,
         timeout: Duration,
     ) -> Receiver<Option<Finding>> {
-        self.request(|parts, sender| { let snapshot = (parts.stream.topology().era(), snapshot); parts.questions.ask(node, snapshot, question, timeout, sender) })
+        self.request(|parts, sender| {
+            let snapshot = (parts.stream.topology().era(), snapshot);
+            parts.questions.ask(node, snapshot, question, timeout, sender)
+        })
     }
 
     pub(crate) fn questions(&self, change: impl FnOnce(&mut Questions)) {

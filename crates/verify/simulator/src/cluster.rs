@@ -188,7 +188,11 @@ impl Cluster {
     }
 
     /// What a cluster with the same name and plan has on its disks once it has been idle for `age`.
-    pub(crate) fn disks_of_another_founding(mut plan: Plan, dice: Dice, age: Duration) -> BTreeMap<NodeId, Disk> {
+    pub(crate) fn disks_of_another_founding(
+        mut plan: Plan,
+        dice: Dice,
+        age: Duration,
+    ) -> BTreeMap<NodeId, Disk> {
         Arc::make_mut(&mut plan.topology).cluster ^= 1;
         // Nobody would start the nodes that it adds.
         plan.settings.placement = None;

@@ -85,7 +85,10 @@ impl Node for Inspector {
             let question = self.open.take().or_else(|| {
                 let (node, snapshot, scan) = self.question()?;
                 self.asked += 1;
-                Some((node, Read { id: self.asked, era: Default::default(), snapshot, lookup: Lookup::Scan(scan) }))
+                Some((
+                    node,
+                    Read { id: self.asked, era: Default::default(), snapshot, lookup: Lookup::Scan(scan) },
+                ))
             });
             let Some((node, read)) = question else { return Ok(Time::NEVER) };
             self.open = self.unread.is_some().then(|| (node, read.clone()));

@@ -96,7 +96,8 @@ impl Storm {
     /// Machines that are put back with their memory, once all who run have heard from them since the image was taken.
     fn put_back(&mut self) {
         let world = &mut self.world;
-        let (roll, any) = (world.random.random_range(0..200), world.random.random_range(0..world.processes.len()));
+        let (roll, any) =
+            (world.random.random_range(0..200), world.random.random_range(0..world.processes.len()));
         if roll == 0 && self.damaged != Some(any) && world.processes[any].is_some() {
             self.image = Some((any, world.image_of(any), world.group(any).pulse_of(NodeId(any as u64))));
         }

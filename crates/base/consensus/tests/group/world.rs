@@ -207,7 +207,9 @@ impl World {
     pub fn is_current(&self, node: usize) -> bool {
         let tenure = self.processes[node].as_ref().map(|it| it.group.tenure_of(NodeId(node as u64)));
         let pulse = self.processes[node].as_ref().map(|it| it.group.pulse_of(NodeId(node as u64)));
-        tenure.is_some() && tenure >= self.tenures.get(&node).copied() && pulse >= self.pulses.get(&node).copied()
+        tenure.is_some()
+            && tenure >= self.tenures.get(&node).copied()
+            && pulse >= self.pulses.get(&node).copied()
     }
 
     /// For a story that goes beyond the fault model: what was committed so far may be lost.

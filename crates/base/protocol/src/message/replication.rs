@@ -68,7 +68,10 @@ pub struct Pulses {
 pub enum Roll {
     /// The receiver has shown that it knows the same. This is their sum, with the sender's own.
     Sum(u64),
-    Whole { others: Vec<(NodeId, Tenure)>, overrides: BTreeSet<Override> },
+    Whole {
+        others: Vec<(NodeId, Tenure)>,
+        overrides: BTreeSet<Override>,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -75,7 +75,12 @@ impl Difference {
         new.nodes.retain(|node, spec| old.nodes.get(node) != Some(spec));
         let mut ranges = Vec::from(std::mem::replace(&mut new.ranges, Topology::empty(0).ranges));
         ranges.retain(|piece| old.ranges.get(&piece.0.start) != piece);
-        Difference { follows, outline: Topology { lineage: Lineage::default(), ..new }, removed_nodes, ranges }
+        Difference {
+            follows,
+            outline: Topology { lineage: Lineage::default(), ..new },
+            removed_nodes,
+            ranges,
+        }
     }
 
     /// The version that it makes.

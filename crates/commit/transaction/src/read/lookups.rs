@@ -318,7 +318,10 @@ impl Reads {
         let is_alive = |node: &NodeId| self.selector.silence(*node, now) < config.ask_again_after;
         let preferred = is_bulk(&read.lookup).then(|| replicas.iter().copied().find(is_alive)).flatten();
         let Some(node) = preferred.or_else(|| self.selector.choose(&replicas, now)) else { return };
-        context.send(node, Read { id, era: topology.era(), snapshot: read.snapshot, lookup: read.lookup.clone() });
+        context.send(
+            node,
+            Read { id, era: topology.era(), snapshot: read.snapshot, lookup: read.lookup.clone() },
+        );
         self.selector.sent(node, id, now);
         self.sent += 1;
 
@@ -330,7 +333,8 @@ impl Reads {
             let lookup = Lookup::Scan(Scan::whole(KeyRange::only(first_key)));
             self.last_id += 1;
             self.selector.probed(other, self.last_id, now);
-            context.send(other, Read { id: self.last_id, era: topology.era(), snapshot: read.snapshot, lookup });
+            context
+                .send(other, Read { id: self.last_id, era: topology.era(), snapshot: read.snapshot, lookup });
         }
         let Pending { asks, first_choice, .. } = self.pending.get_mut(&id).expect("found above");
         if first_choice.is_none() {

@@ -118,7 +118,9 @@ impl Run {
         let (leader, followers) = self.any_group();
         let (laggard, victim) = (followers[0], followers[1]);
         self.review_damage();
-        let Some(disk) = self.cluster.disks.get(&victim).filter(|_| self.damage.wounds.is_empty()) else { return };
+        let Some(disk) = self.cluster.disks.get(&victim).filter(|_| self.damage.wounds.is_empty()) else {
+            return;
+        };
         let (image, witness, pulse) = (disk.copy(), disk.witness(), disk.pulse_of(victim));
         let (aging, selling, waking) =
             (self.dice.millis(100..=400), self.dice.millis(30..=200), self.dice.millis(300..=1_000));
@@ -159,7 +161,9 @@ impl Run {
         self.rush();
         self.pass(length);
         // One that has taken the disk is left to the oracle.
-        if !self.cluster.world.report(victim).is_some_and(|report| report.ready) && self.supervised.nodes.contains_key(&victim) {
+        if !self.cluster.world.report(victim).is_some_and(|report| report.ready)
+            && self.supervised.nodes.contains_key(&victim)
+        {
             self.swap_disk(victim, disk.emptied());
         }
     }
