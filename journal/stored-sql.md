@@ -16,6 +16,7 @@ text and what it meant to its author.
 | A user's function, type or domain | Its oid |
 | A built-in function | That it is built in. The types of its arguments cannot change, so they choose the same overload again |
 | A literal with a date, a time, a label or an object's name in it | Its type and its value |
+| A field of a table's row type | Its place. For a literal or a `ROW(…)` of that type, the places that it had |
 | `*`, also in `(record).*` | It is spread out in the text |
 
 A statement writes *drafts*. When it publishes its catalog, the ordinary binder binds each draft under the author's settings and
@@ -37,23 +38,23 @@ The body of a function is bound when it is called, as in PostgreSQL. But a table
 with the bodies that they call. So the record also keeps the author's search path, time zone and order of dates. Those bodies are read under them,
 and index entries are computed under them, whoever writes the row. A query from a session that would compute them differently does without the index.
 
-The fields of a table's row type, as in `(t).name`, go by name too.
-
-After each change, `ddl/text.rs` binds again whatever these two could affect. It refuses a change that breaks something, and refills an index whose
-bound form differs. Should an expression be broken all the same, it fails only when it is evaluated, so its table can be read and altered.
+After each change, `ddl/text.rs` binds again whatever a body could affect, and refills an index whose bound form differs. If a body names something
+that has gone, writes fail until it is back, as in PostgreSQL. Any other change that would break an expression is refused. One that is broken
+fails only when it is evaluated, so its table can be read and altered.
 
 ## Earlier releases
 
 Their text is resolved when the catalog is read, along the path that they used (`bind/former.rs`). The first change of schema in a database stores
 all of its objects in the new form, before any name can come to mean something else. They kept no author's settings, so the bodies of their functions
-and their ranges of times are still read under those of each session.
+and their ranges of times are still read under those of each session. An index that depends on this is *unsteady*: no query uses it, and a writer
+believes an entry only after it has looked at the row. `REINDEX` makes a draft of it again.
 
 ## What remains
 
-- A change that breaks a field of a row type, or a name in the body of a function that a table calls, is refused with 0A000. PostgreSQL allows it.
+- A column cannot be dropped while a stored `ROW(…)` is cast to its table's row type. PostgreSQL allows it.
 - A new overload that would fit a stored call as well as the function that it means is refused, because a dump could not tell them apart.
   Printing casts on the arguments would lift that.
-- One literal that is read as two types is refused, unless both are dates or times.
+- One literal that `BETWEEN` or a row reads as two types is refused, unless both are dates or times, or it means the same in every session.
 - `REINDEX`, and the refill after a function is replaced, read the table in their own transaction, and fail with 40001 if it is written meanwhile.
   They could build a second index beside the writers, and swap it in.
 

@@ -19,8 +19,7 @@ Without `FORCE` it asks every gateway, waits five seconds, and fails with 55006 
 
 ## Attempts to break it
 
-A second engineer, who did not write the fix, logged in between the survey and the commit. That session is let in, and loses its database as if by force.
-This is still open: tests/bugs/schema/drop_database_lets_nobody_in_meanwhile.py.
+A second engineer, who did not write the fix, logged in between the survey and the commit. That session [was let in](a-login-slipped-past-drop-database.md).
 
 ## Cost
 

@@ -19,7 +19,7 @@ That error is now 54001, and a short text that meets it is parsed again as a lon
 ## Attempts to break it
 
 A second engineer, who did not write the fix, tried sums and parentheses of 200 to 2,000 levels, and such sums in routines, views and
-defaults. All agreed with PostgreSQL, except that a default of 2,000 terms fails with 54001.
+defaults. All agreed with PostgreSQL, except that a default of 2,000 terms [failed with 54001](operands-were-counted-as-levels.md).
 
 ## Cost
 

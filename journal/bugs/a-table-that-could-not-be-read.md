@@ -10,7 +10,7 @@ All of a table's expressions were bound at each use, and one failure failed them
 
 ## Fix
 
-A change is refused if it breaks any stored SQL. It conflicts with a new use of the function or the extension, also by way of another function's body. An expression that is broken all the same fails only when it is evaluated.
+A change is refused if it breaks any stored SQL, [except by a name in a function's body](changes-were-refused-for-a-name-in-a-body.md). It conflicts with a new use of the function or the extension, also by way of another function's body. An expression that is broken all the same fails only when it is evaluated.
 
 ## Tests
 
@@ -29,4 +29,4 @@ table could be read and its check dropped. No races were tried.
 
 ## Cost
 
-PostgreSQL allows some of the changes that are now refused with 0A000, and fails the next write instead.
+A function that a check reaches cannot be replaced by one that a check could not call. PostgreSQL allows that.

@@ -12,8 +12,7 @@ Entries were computed in the author's zone, and a query's side of the comparison
 ## Fix
 
 A session uses no index whose entries it would compute differently. An index is refilled if a change of a column's type gives it another zone.
-Converted SQL has no author's settings, and its ranges of times stay text, so it means what it did. That includes its old fault when writers differ in their zones, which
-`a_restored_index_means_the_same_in_every_time_zone` shows. Creating the index again ends that.
+Converted SQL has no author's settings, and its ranges of times stay text, so it means what it did.
 
 ## Tests
 
@@ -22,7 +21,7 @@ Converted SQL has no author's settings, and its ranges of times stay text, so it
 ## Attempts to break it
 
 A second engineer, who did not write the fix, tried queries, a `DELETE` and a function with its own zone, which held, as did 50 rounds of `scripts/fuzz-stored-sql`.
-A statement that was prepared before `SET timezone` still uses the index: `a_prepared_query_leaves_an_index_of_another_time_zone` is open. Backups of 0.3 were not tried.
+A statement that was prepared before `SET timezone` [still used the index](a-prepared-query-read-an-index-of-another-zone.md). Backups of 0.3 were not tried.
 
 ## Cost
 

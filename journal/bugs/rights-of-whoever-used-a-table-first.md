@@ -21,8 +21,7 @@ In `tests/bugs/stored`:
 ## Attempts to break it
 
 A second engineer, who did not write the fix, tried checks, defaults, generated columns and indexes, with `INSERT`, `UPDATE`, `DELETE` and `MERGE`. No
-function ran without the right. But a write is refused for a default or a generated column that it does not evaluate, as it was before the fix. That
-is open: `tests/bugs/stored/a_write_needs_no_right_to_a_function_that_it_does_not_call.py`.
+function ran without the right. But a write [was refused](a-write-needed-a-function-that-it-did-not-call.md) for a default or a generated column that it does not evaluate.
 
 ## Cost
 

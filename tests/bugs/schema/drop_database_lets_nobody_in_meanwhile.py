@@ -4,7 +4,6 @@ PostgreSQL has the login wait and fail. Here `require_unused` (crates/sql/execut
 their sessions before the commit, and nothing keeps a login out between the two. The journals are paused to widen that moment.
 Fix: commit a leased mark that closes the database to logins, ask the gateways, and only then drop it.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: judges a time.
 from rig import *
 

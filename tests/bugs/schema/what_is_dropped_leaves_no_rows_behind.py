@@ -5,7 +5,6 @@ It is a few dozen bytes each, which no statement can see or delete, and which ev
 Cause: nothing ever deletes the row of a sequence's position (`key` in crates/sql/executor/src/execute/sequence.rs). The keys that a dropped database leaves were only counted.
 Fix: delete these keys in the commit that drops their object.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 from rig import *
 import re

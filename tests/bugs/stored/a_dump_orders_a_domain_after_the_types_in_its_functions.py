@@ -4,7 +4,6 @@ This describes commit 943ae0f. CREATE DOMAIN binds that body at once, and crates
 
 A fix: list its types too.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 from _round_trip import case
 

@@ -4,7 +4,6 @@ This describes commit 943ae0f. `check_sound` in crates/sql/executor/src/ddl/text
 
 A fix: judge at the commit.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 with server() as c:

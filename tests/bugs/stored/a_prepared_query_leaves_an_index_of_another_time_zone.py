@@ -3,7 +3,6 @@
 Seen on 877ea62. A new plan does without an index whose entries the session would compute differently, but a kept plan goes on using it.
 PostgreSQL believes the claim, and misses the row in both ways. A fix: plan such a statement again when the time zone has changed.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 COUNT = "SELECT count(*) FROM sales WHERE day(at) = '2024-01-02'"

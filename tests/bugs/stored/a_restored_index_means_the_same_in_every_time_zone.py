@@ -5,7 +5,6 @@ would disagree with the entries that are there. PostgreSQL does the same with a 
 
 A fix: have the restore ask for a zone, and rebuild these indexes under it.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 from _in_tokyo import restored
 

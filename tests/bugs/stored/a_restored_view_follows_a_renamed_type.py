@@ -4,7 +4,6 @@
 
 A fix: look them up in the catalog that is being converted.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 from _in_tokyo import restored
 

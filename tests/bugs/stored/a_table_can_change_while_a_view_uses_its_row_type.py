@@ -4,7 +4,6 @@ This describes commit 943ae0f. Stored SQL knows those fields by name, so `check_
 
 A fix: note the places of the fields, and fill later ones with NULL.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 CASES = [("('(1,2)'::{}).a", "ADD c int"), ("(ROW(1, 2)::{}).a", "ADD c int"), ("(NULL::{}).a", "RENAME a TO z")]

@@ -3,7 +3,6 @@
 PostgreSQL looks for a relation only among relations. `Catalog::find` (crates/sql/catalog/src/lib.rs) stops at the first object of
 any kind that has the name. Fix: have its callers say which kind they want.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 with server() as s:

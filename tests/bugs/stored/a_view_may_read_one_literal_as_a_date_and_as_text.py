@@ -4,7 +4,6 @@ This describes commit 943ae0f. `note_literal` in crates/sql/planner/src/bind/ref
 
 A fix: note each reading, and choose among them by the type that is wanted.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 with server() as c:

@@ -6,7 +6,6 @@ by the refusal. A statement that stores rows seems to ask for the functions of e
 Fix: ask only for the defaults that the statement uses, and the generated columns that it computes. Seen after the fix in
 journal/bugs/rights-of-whoever-used-a-table-first.md. It shows every time.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 with server() as s:

@@ -34,7 +34,7 @@ impl Schema {
         let parts = split_identifiers(name, '.');
         let parsed =
             Name::from_parts(&parts.iter().map(String::as_str).collect::<Vec<_>>()).map_err(plain)?;
-        match self.catalog.find(parsed, &["public".to_owned()]) {
+        match self.catalog.find(catalog::Among::Relations, parsed, &["public".to_owned()]) {
             Some(Object::Table(table)) => Ok(table.clone()),
             _ => bail!("there is no table {name}"),
         }

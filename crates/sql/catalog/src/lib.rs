@@ -32,7 +32,7 @@ pub use password::Verifier;
 pub const CATALOG: TableId = TableId::FIRST_FOR_SQL;
 /// The positions of sequences.
 pub const SEQUENCES: TableId = TableId(CATALOG.0 + 1);
-/// The storage of dropped tables and indexes that has yet to be emptied.
+/// The storage of dropped tables and indexes that has yet to be emptied, and the positions that have yet to be deleted.
 pub const RETIRED: TableId = TableId(CATALOG.0 + 2);
 pub const ADVISORY_LOCKS: TableId = TableId(CATALOG.0 + 3);
 /// The one row that holds the first oid that nobody has reserved in the present [`Lap`].
@@ -80,6 +80,25 @@ pub struct Catalog {
     pub temporary_schema: Option<Oid>,
     /// By oid: a table's bound expressions or a routine's parsed body, whose types only higher layers know.
     derived: RefCell<BTreeMap<Oid, Rc<dyn Any>>>,
+}
+
+/// Where a name is looked for. A table, a view and a composite type are among both.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Among {
+    Relations,
+    Types,
+}
+
+impl Among {
+    /// `name` is the object's own, or that of one of its indexes.
+    fn has(self, object: &Object, name: &str) -> bool {
+        match object {
+            _ if object.identity().2 != name => self == Among::Relations,
+            Object::Sequence(_) => self == Among::Relations,
+            Object::Type(_) if self == Among::Types => true,
+            _ => object.fields().is_some(),
+        }
+    }
 }
 
 impl Default for Catalog {
@@ -256,26 +275,27 @@ impl Catalog {
     }
 
     /// As [`Self::named`], in the name's own schema or else along `path`. The temporary schema comes first, unless
-    /// the path gives it a place.
-    pub fn find(&self, name: Name, path: &[String]) -> Option<&Object> {
-        let within = |schema: &str| self.named(self.reachable_schema(schema)?, name.name);
+    /// the path gives it a place. What is not `among` those that are wanted hides nothing.
+    pub fn find(&self, among: Among, name: Name, path: &[String]) -> Option<&Object> {
+        let within = |schema: Oid| self.named(schema, name.name).filter(|it| among.has(it, name.name));
+        let within_named = |schema: &str| within(self.reachable_schema(schema)?);
         let temporary =
             self.temporary_schema.filter(|_| path.iter().all(|schema| schema != TEMPORARY_SCHEMA));
         match name.schema {
-            Some(schema) => within(schema).filter(|_| self.is_home_of(name)),
-            None => temporary
-                .and_then(|schema| self.named(schema, name.name))
-                .or_else(|| path.iter().find_map(|schema| within(schema))),
+            Some(schema) => within_named(schema).filter(|_| self.is_home_of(name)),
+            None => {
+                temporary.and_then(within).or_else(|| path.iter().find_map(|schema| within_named(schema)))
+            }
         }
     }
 
     /// The oid of a table, index, view or sequence.
     pub fn relation_oid(&self, name: Name, path: &[String]) -> Option<Oid> {
-        match self.find(name, path)? {
+        match self.find(Among::Relations, name, path)? {
             Object::Table(table) if table.name != name.name => {
                 table.indexes.iter().find(|index| index.name == name.name).map(|index| index.oid)
             }
-            Object::Type(_) | Object::Routine(_) => None,
+            Object::Type(_) => None,
             object => Some(object.oid()),
         }
     }

@@ -4,29 +4,37 @@ mod locks;
 mod stop;
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::rc::Rc;
 
-use catalog::Catalog;
+use catalog::{Catalog, FIRST_DATABASE, Oid};
 use futures_util::future::join_all;
-use transaction::Database;
+use transaction::{Database, LockMode, Wait};
 use types::{Error, Result, code};
 
 pub(crate) use self::locks::blockers;
 pub(crate) use self::stop::stop;
 use crate::client::Canceller;
 use crate::context::Context;
+use crate::failure::Outcome;
 use crate::survey::{
     Answer, CancelKey, Costs, Question, Runner, SessionReport, SlotUse, StatementReport, Status, Survey,
 };
 
 /// How much of a statement's text is shown, as with PostgreSQL's `track_activity_query_size`.
 const SHOWN_QUERY_BYTES: usize = 1023;
+/// Beyond this one is forgotten, which costs its next login a lock.
+const MOST_OPEN_DATABASES: usize = 4096;
 
-/// Those of one engine that have logged in, by process id.
+/// Those of one engine that have logged in.
 #[derive(Default)]
-pub struct Sessions(RefCell<BTreeMap<i32, Listed>>);
+pub struct Sessions {
+    /// By process id.
+    listed: RefCell<BTreeMap<i32, Listed>>,
+    /// Whoever drops one of these has yet to ask this engine, so a session that is listed now will be counted.
+    open_databases: RefCell<BTreeSet<Oid>>,
+}
 
 /// A session that has logged in, as its engine knows it.
 struct Listed {
@@ -45,7 +53,7 @@ pub struct Listing {
 
 impl Drop for Listing {
     fn drop(&mut self) {
-        self.sessions.0.borrow_mut().remove(&self.key.process_id);
+        self.sessions.listed.borrow_mut().remove(&self.key.process_id);
     }
 }
 
@@ -91,8 +99,30 @@ impl Listed {
 }
 
 impl Sessions {
-    /// Shows a session to others.
-    pub fn list(
+    /// Shows a session to others, once no DROP DATABASE that has already counted the sessions can still commit.
+    pub async fn admit(
+        self: &Rc<Sessions>,
+        context: Rc<Context>,
+        canceller: Canceller,
+        client: Option<SocketAddr>,
+    ) -> Outcome<Listing> {
+        let (services, database) = (&context.services, context.database);
+        if database == FIRST_DATABASE || self.open_databases.borrow().contains(&database) {
+            return Ok(self.list(context, canceller, client));
+        }
+        let holder = services.database.begin_errand();
+        holder.hint(&[crate::ddl::door_key(database)], LockMode::SharedWrite, Wait::Forever).await?;
+        // This fails if the database is gone.
+        services.aside(async |errand| services.catalog(errand, database).await).await?;
+        let open = &mut *self.open_databases.borrow_mut();
+        if open.len() == MOST_OPEN_DATABASES {
+            open.pop_first();
+        }
+        open.insert(database);
+        Ok(self.list(context, canceller, client))
+    }
+
+    fn list(
         self: &Rc<Sessions>,
         context: Rc<Context>,
         canceller: Canceller,
@@ -101,8 +131,10 @@ impl Sessions {
         let key = CancelKey { process_id: context.process_id, secret: context.services.host.random() as i32 };
         let started = context.services.host.now_micros();
         context.activity.await_client(Status::Idle, started);
-        let known =
-            self.0.borrow_mut().insert(key.process_id, Listed { context, canceller, key, client, started });
+        let known = self
+            .listed
+            .borrow_mut()
+            .insert(key.process_id, Listed { context, canceller, key, client, started });
         assert!(known.is_none(), "two sessions have the process id {}", key.process_id);
         Listing { sessions: self.clone(), key }
     }
@@ -113,14 +145,14 @@ impl Sessions {
             database.await_long_holder().await;
             let transaction = |session: &Listed| session.context.activity.transaction.borrow().clone();
             let open: Vec<_> =
-                self.0.borrow().values().map(transaction).filter(|it| it.strong_count() > 0).collect();
+                self.listed.borrow().values().map(transaction).filter(|it| it.strong_count() > 0).collect();
             join_all(open.into_iter().map(|it| database.confirm_long_holder(it))).await;
         }
     }
 
     /// Speaks for this engine's sessions alone, and never waits.
     pub fn answer(&self, question: &Question) -> Answer {
-        let sessions = self.0.borrow();
+        let sessions = self.listed.borrow();
         let count = |is_counted: &dyn Fn(&Context) -> bool| {
             sessions.values().filter(|session| is_counted(&session.context)).count() as u32
         };
@@ -140,6 +172,10 @@ impl Sessions {
                 of_role: count(&|context| context.login == role),
                 of_database: count(&|context| context.database == database),
             },
+            Question::Close { database } => {
+                self.open_databases.borrow_mut().remove(&database);
+                Answer::Count { of_role: 0, of_database: count(&|context| context.database == database) }
+            }
             Question::Stop(key, how) => {
                 if let Some(session) = sessions.get(&key.process_id).filter(|session| session.key == key) {
                     session.stop(how);

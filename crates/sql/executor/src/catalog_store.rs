@@ -211,3 +211,11 @@ pub(crate) fn retire(transaction: &Transaction, storage: Oid) -> Outcome<()> {
     let listing = Key::new(0, RETIRED, &storage.to_be_bytes());
     Ok(transaction.put(listing, row::from_cells([Cell::integer(storage.into())]))?)
 }
+
+/// Likewise for the position of a sequence's `incarnation`. Others write that row on their own, so a transaction that
+/// deleted it would conflict even with its own `nextval`.
+pub(crate) fn retire_position(transaction: &Transaction, incarnation: u64) -> Outcome<()> {
+    let listing = Key::new(0, RETIRED, &incarnation.to_be_bytes());
+    let position = crate::execute::position_key(incarnation);
+    Ok(transaction.put(listing, row::from_cells([Cell::Bytes(&position)]))?)
+}

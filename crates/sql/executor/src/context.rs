@@ -113,6 +113,8 @@ pub struct Revocable {
 pub struct Staged {
     /// The storage that it has brought into the catalog, and which no other transaction can know of.
     pub(crate) own_storage: Vec<Oid>,
+    /// Likewise the incarnations of sequences.
+    pub(crate) own_incarnations: BTreeSet<u64>,
     /// The objects that it has created.
     pub(crate) own_objects: BTreeSet<Oid>,
     /// On the part of its own storage whose rows have been committed ahead of the transaction.

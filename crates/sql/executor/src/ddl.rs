@@ -35,7 +35,9 @@ mod widening;
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
-use catalog::{Catalog, Object, Oid, Privileges, TEMPORARY_SCHEMA, Table, Validity, undefined_relation};
+use catalog::{
+    Among, Catalog, Object, Oid, Privileges, TEMPORARY_SCHEMA, Table, Validity, undefined_relation,
+};
 use parser::{Name, Syntax, ast, refuse, required, unpack, unsupported};
 use planner::bind::Binder;
 use protocol::{HashSet, Key, TableId};
@@ -43,6 +45,7 @@ use transaction::{LockMode, Transaction, Wait};
 use types::{Error, Result, code};
 
 pub use self::constraint::await_namesake;
+pub(crate) use self::difference::door_key;
 pub(crate) use self::share::Growth;
 pub use self::share::claim_shares;
 pub use self::table::create_table_as;
@@ -67,7 +70,7 @@ struct Editor<'a> {
     context: &'a Context,
     transaction: &'a Transaction,
     catalog: Catalog,
-    /// The edits to other databases than the session's.
+    /// The edits to other databases than the session's, and all else that its two catalogs do not show.
     elsewhere: Difference,
     /// What has been dropped or changed because it depended on something else. As in PostgreSQL, it may be anybody's.
     cascaded: HashSet<Oid>,
@@ -240,6 +243,9 @@ fn make_current(context: &Context, mut catalog: Catalog) {
     let state = &mut *context.state.borrow_mut();
     let known: HashSet<Oid> = state.catalog.storages().collect();
     state.staged.own_storage.extend(catalog.storages().filter(|storage| !known.contains(storage)));
+    let known: HashSet<u64> = state.catalog.sequences().map(|sequence| sequence.incarnation).collect();
+    let incarnations = catalog.sequences().map(|sequence| sequence.incarnation);
+    state.staged.own_incarnations.extend(incarnations.filter(|it| !known.contains(it)));
     let objects = catalog.objects().map(Object::oid);
     state.staged.own_objects.extend(objects.filter(|&oid| state.catalog.get(oid).is_none()));
     catalog.is_private = true;
@@ -346,9 +352,13 @@ impl<'a> Editor<'a> {
     }
 
     fn find(&self, name: Name) -> Option<&Object> {
+        self.find_among(Among::Relations, name)
+    }
+
+    fn find_among(&self, among: Among, name: Name) -> Option<&Object> {
         let path = self.context.search_path();
         governor::work(EDIT_COST + path.len());
-        self.catalog.find(name, &path)
+        self.catalog.find(among, name, &path)
     }
 
     /// A copy to edit, and then to put back.
@@ -480,7 +490,9 @@ impl<'a> Editor<'a> {
         for table in tables {
             let computed = table.indexes.iter().filter(|index| index.ready && index.sql().next().is_some());
             let wanted = computed.filter(|index| only.is_none_or(|name| name == index.name));
-            self.refill(table.oid, &wanted.map(|index| index.oid).collect::<Vec<_>>())?;
+            let wanted: Vec<_> = wanted.map(|index| index.oid).collect();
+            self.make_steady(&table, &wanted)?;
+            self.refill(table.oid, &wanted)?;
         }
         Ok(())
     }

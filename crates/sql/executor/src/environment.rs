@@ -93,4 +93,8 @@ impl BindContext for Context {
     fn statistics(&self, layout: &Layout) -> Option<Rc<Statistics>> {
         self.services.samples.get(layout)
     }
+
+    fn runs_under_its_calendar(&self) -> bool {
+        !self.settings().is_only_for_literals
+    }
 }

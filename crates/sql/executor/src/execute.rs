@@ -59,6 +59,7 @@ pub use reader::{Batches, TableReader};
 pub use routine::check_body;
 pub(crate) use sequence::{
     Draws, hand_over as hand_sequence_over, key as sequence_key, overruled as overruled_sequences,
+    position_key,
 };
 
 use crate::context::Context;

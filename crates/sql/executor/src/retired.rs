@@ -1,4 +1,4 @@
-//! Deletes the rows of tables and indexes that are gone, in the background.
+//! Deletes the rows of tables, indexes and sequences that are gone, in the background.
 //!
 //! Invariant: the transaction that stops using some storage also lists it here, and it stays listed
 //! until it is empty. Nothing can write it any more, and older snapshots still see it, so any gateway
@@ -40,9 +40,14 @@ impl Services {
             scan_first_rows(transaction, RETIRED, 16, Reading::Untracked).await
         });
         for (key, stored) in listed.await? {
-            if let Ok(Cell::Number { mantissa, .. }) = Cell::take(&mut &stored[..])
-                && self.empty(key, TableId(mantissa as Oid)).await?
-            {
+            let doomed = match Cell::take(&mut &stored[..]) {
+                Ok(Cell::Number { mantissa, .. }) => {
+                    (0..=u8::MAX).map(|bucket| Key::to_empty(bucket, TableId(mantissa as Oid))).collect()
+                }
+                Ok(Cell::Bytes(position)) => vec![Key::from(position)],
+                _ => continue,
+            };
+            if self.empty(key, &doomed).await? {
                 return Ok(true);
             }
         }
@@ -50,7 +55,7 @@ impl Services {
     }
 
     /// Returns false if another engine is at it.
-    async fn empty(&self, listing: Key, storage: TableId) -> Outcome<bool> {
+    async fn empty(&self, listing: Key, doomed: &[Key]) -> Outcome<bool> {
         self.patiently(async |transaction| {
             if !transaction.hint_if_free(&listing).await? {
                 return Ok(false);
@@ -61,7 +66,7 @@ impl Services {
             if listed[0].is_none() {
                 return Ok(true);
             }
-            (0..=u8::MAX).try_for_each(|bucket| transaction.delete(Key::to_empty(bucket, storage)))?;
+            doomed.iter().try_for_each(|key| transaction.delete(key.clone()))?;
             transaction.delete(listing.clone())?;
             Ok(true)
         })

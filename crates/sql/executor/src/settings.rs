@@ -191,6 +191,8 @@ pub struct Settings {
     pub styles: Styles,
     /// Equal for settings under which a statement has the same plan.
     pub for_plans: Rc<str>,
+    /// See [`Self::for_literals_of`].
+    pub is_only_for_literals: bool,
     pub statement_timeout: Option<Duration>,
     /// As `statement_timeout`, but only a superuser may change it.
     pub statement_time_limit: Option<Duration>,
@@ -222,6 +224,7 @@ impl Settings {
             time_zone: TimeZone::UTC,
             styles: Styles::default(),
             for_plans: "".into(),
+            is_only_for_literals: false,
             statement_timeout: None,
             statement_time_limit: None,
             traces: false,
@@ -319,6 +322,14 @@ impl Settings {
         let is_own = |setting: &(&String, &String)| setting.0.contains('.');
         self.for_plans == other.for_plans
             && self.values.iter().filter(is_own).eq(other.values.iter().filter(is_own))
+    }
+
+    /// Those under which to plan a statement whose literals mean what they did under `earlier`. It is run under these.
+    pub fn for_literals_of(&self, earlier: &Settings) -> Result<Settings> {
+        let mut settings = self.clone();
+        ["timezone", "datestyle"].into_iter().try_for_each(|name| settings.set(name, earlier.get(name)?))?;
+        let for_plans = format!("\0{}", settings.for_plans).into();
+        Ok(Settings { for_plans, is_only_for_literals: true, ..settings })
     }
 
     /// Whether a date or a time means the same under both.

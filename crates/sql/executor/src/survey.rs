@@ -40,6 +40,10 @@ pub enum Question {
         incarnation: u64,
         turn: u64,
     },
+    /// How many sessions this database has. The next login to it must ask whether it is being dropped.
+    Close {
+        database: Oid,
+    },
 }
 
 /// What one engine says about its own sessions.
@@ -232,6 +236,7 @@ impl Question {
             | Question::Lease(_)
             | Question::RecallBlocks { .. }
             | Question::Count { .. }
+            | Question::Close { .. }
             | Question::Statements
             | Question::ResetStatements => None,
         }

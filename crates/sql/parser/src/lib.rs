@@ -138,7 +138,7 @@ fn from_parser(error: pg_query::Error) -> Error {
 
 struct Size {
     tokens: usize,
-    /// An upper bound on the depth of the tree. Each token may add a level, except that lists are flat.
+    /// An upper bound on the depth of the tree. Each token but an operand may add a level, and lists are flat.
     depth: usize,
 }
 
@@ -156,8 +156,10 @@ fn measure(text: &str) -> Result<Size> {
     let close = |group: Group| group.chain + group.deepest.max(group.item + group.inner);
     let (mut group, mut outer, mut deepest) = (Group::default(), Vec::new(), 0);
     let tokens = pg_query::scan_tokens(text).map_err(from_parser)?;
-    for token in governor::paced(&tokens) {
+    for (place, token) in governor::paced(tokens.iter().enumerate()) {
+        let is_called = tokens.get(place + 1).is_some_and(|next| next.token() == Token::Ascii40);
         match token.token() {
+            Token::Iconst | Token::Fconst | Token::Sconst | Token::Param | Token::Ident if !is_called => {}
             Token::Ascii40 | Token::Ascii91 | Token::Case => outer.push(std::mem::take(&mut group)),
             Token::Ascii41 | Token::Ascii93 | Token::EndP if !outer.is_empty() => {
                 let depth = close(std::mem::replace(&mut group, outer.pop().unwrap_or_default()));

@@ -90,6 +90,66 @@ impl<'a> Tokens<'a> {
         Ok(self.text.len())
     }
 
+    /// The parenthesis that closes the row which starts here, with the word ROW or without.
+    pub fn end_of_row(&self, start: usize) -> Result<Range<usize>> {
+        let is_last = |&(place, depth): &(usize, i32)| depth == 0 && self.is(place, Token::Ascii41);
+        let (last, _) = self.depths_from(self.place(start)?).find(is_last).ok_or_else(malformed)?;
+        Ok(self.tokens[last].start as usize..self.end(last)?)
+    }
+
+    /// The name of the field that is selected after `number` others from a value, which has a token here outside of
+    /// its own brackets.
+    pub fn field(&self, start: usize, number: usize) -> Option<Range<usize>> {
+        let (mut lowest, mut last_name) = (0, None);
+        let selects = |&(place, depth): &(usize, i32)| {
+            lowest = lowest.min(depth);
+            let follows_value = || {
+                last_name == Some(place - 1)
+                    || self.is(place - 1, Token::Ascii41)
+                    || self.is(place - 1, Token::Ascii93)
+            };
+            let selects = depth == lowest && self.is(place, Token::Ascii46) && follows_value();
+            last_name = selects.then_some(place + 1).or(last_name);
+            selects
+        };
+        let (dot, _) = self.depths_from(self.place(start).ok()?).filter(selects).nth(number)?;
+        self.tokens.get(dot + 1).map(|name| name.start as usize..name.end as usize)
+    }
+
+    /// The span of the `literal [NOT] IN (…)` that starts here, and the same as one comparison for each item.
+    pub fn list_as_comparisons(&self, start: usize) -> Result<(Range<usize>, String)> {
+        let first = self.place(start)?;
+        let (literal, is_negated) = (&self.text[start..self.end(first)?], self.is(first + 1, Token::Not));
+        let (operator, junction) = if is_negated { ("<>", " AND ") } else { ("=", " OR ") };
+        let opening = first + 2 + usize::from(is_negated);
+        let (mut item_start, mut tests) = (self.end(opening)?, Vec::new());
+        for (place, depth) in self.depths_from(opening) {
+            if depth == 0 || depth == 1 && self.is(place, Token::Ascii44) {
+                let item = &self.text[item_start..self.tokens[place].start as usize];
+                tests.push(format!("{literal} {operator} ({item})"));
+                item_start = self.end(place)?;
+            }
+            if depth == 0 {
+                break;
+            }
+        }
+        Ok((start..item_start, format!("({})", tests.join(junction))))
+    }
+
+    /// Each place from `first` on, with how many more brackets and CASEs have been opened than closed up to its end.
+    fn depths_from(&self, first: usize) -> impl Iterator<Item = (usize, i32)> {
+        use Token::{Ascii40, Ascii41, Ascii46, Ascii91, Ascii93, Case, EndP};
+        governor::paced(first..self.tokens.len()).scan(0, |depth, place| {
+            let is_word = place > 0 && self.is(place - 1, Ascii46);
+            *depth += match self.tokens[place].token() {
+                Ascii40 | Ascii91 | Case if !is_word => 1,
+                Ascii41 | Ascii93 | EndP if !is_word => -1,
+                _ => 0,
+            };
+            Some((place, *depth))
+        })
+    }
+
     /// Every token that could be an identifier, as one.
     pub fn words(&self) -> BTreeSet<String> {
         let texts = self.tokens.iter().map(|token| &self.text[token.start as usize..token.end as usize]);

@@ -15,6 +15,7 @@ mod grouping;
 mod inline;
 mod lock;
 mod merge;
+mod object_name;
 mod operator;
 mod part;
 mod print;
@@ -23,6 +24,7 @@ mod reference;
 mod resolve;
 mod rewrite;
 mod routine;
+mod row_type;
 mod scope;
 mod stored;
 mod trigger;
@@ -38,7 +40,7 @@ use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
-use catalog::{Catalog, Conditions, Oid, Privileges, Routine};
+use catalog::{Among, Catalog, Conditions, Oid, Privileges, Routine};
 use parser::{Syntax, unsupported};
 use types::{Environment, Error, NO_MODIFIER, Result, Text, Type, code};
 
@@ -56,7 +58,7 @@ use self::cte::CteName;
 use self::scope::Level;
 use crate::optimize;
 use crate::plan::expression::{Expr, Slot};
-use crate::plan::{Cte, Layout, Nesting, OutputColumn, Plan, Program, RowUse, Statistics};
+use crate::plan::{Cte, Layout, Nesting, OutputColumn, PinnedSettings, Plan, Program, RowUse, Statistics};
 
 /// The most slots and operators in a statement, which nested views could otherwise multiply without end.
 const MAX_SIZE: usize = 1 << 18;
@@ -81,6 +83,11 @@ pub trait BindContext: Environment {
 
     /// What is known of a table, if it has been sampled. A plan lists what it was told among its assumptions.
     fn statistics(&self, layout: &Layout) -> Option<Rc<Statistics>>;
+
+    /// False if the time zone and the order of dates are only those of the literals, and the plan is run under others.
+    fn runs_under_its_calendar(&self) -> bool {
+        true
+    }
 }
 
 pub struct Binder<'a> {
@@ -133,6 +140,10 @@ pub struct Binder<'a> {
     unsettled_arrays: usize,
     /// The routines that are called. The binders of defaults add to it too.
     callees: Rc<RefCell<Vec<Rc<Routine>>>>,
+    /// Likewise, the users' types that are named.
+    named_types: Rc<RefCell<Vec<Oid>>>,
+    /// Within stored SQL, where each `ROW(…)` is. It is known by the address of the names of its fields.
+    rows: Vec<(Rc<[Text]>, i32)>,
     /// A value has been cast to a domain.
     casts_to_domain: bool,
     is_in_default_argument: bool,
@@ -247,6 +258,8 @@ impl<'a> Binder<'a> {
             references: Vec::new(),
             unsettled_arrays: 0,
             callees: Rc::default(),
+            named_types: Rc::default(),
+            rows: Vec::new(),
             casts_to_domain: false,
             is_in_default_argument: false,
             stored_depth: 0,
@@ -318,7 +331,11 @@ impl<'a> Binder<'a> {
             assumptions: Vec::new(),
         };
         if reads_times {
-            optimize::rule_out_indexes(&mut program, self.context);
+            let calendar = PinnedSettings::of_session(self.context).calendar();
+            optimize::rule_out_indexes(
+                &mut program,
+                self.context.runs_under_its_calendar().then_some(&calendar),
+            );
         }
         optimize::program_with(&mut program, &|layout| self.context.statistics(layout));
         Ok(program)
@@ -389,9 +406,9 @@ impl<'a> Binder<'a> {
         }
     }
 
-    /// The type or relation of this name, if the session may name it.
+    /// The type, table or view of this name, if the session may name it.
     pub fn find_type(&self, name: parser::Name) -> Result<Option<&'a catalog::Object>> {
-        let found = self.catalog.find(name, &self.search_path);
+        let found = self.catalog.find(Among::Types, name, &self.search_path);
         found.iter().try_for_each(|it| self.require_nameable(it.oid()))?;
         Ok(found)
     }

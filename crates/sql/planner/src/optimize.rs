@@ -52,12 +52,12 @@ pub fn program(program: &mut Program) {
     liveness::annotate(program);
 }
 
-/// Keeps the program off the indexes that do not suit its session.
-pub fn rule_out_indexes(program: &mut Program, session: &dyn types::Environment) {
+/// Keeps the program off the indexes that do not suit the `calendar` under which it will run, if that is known.
+pub fn rule_out_indexes(program: &mut Program, calendar: Option<&crate::plan::Calendar>) {
     each_operator(program, &mut |plan| {
         if let Node::Scan(scan) = &mut plan.node {
             let indexes = &scan.layout.indexes;
-            scan.unsuited = (0..indexes.len()).filter(|&index| !indexes[index].suits(session)).collect();
+            scan.unsuited = (0..indexes.len()).filter(|&index| !indexes[index].suits(calendar)).collect();
         }
     });
 }

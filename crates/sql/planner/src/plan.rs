@@ -21,7 +21,7 @@ use types::{Collation, Function, Text, Type};
 
 use self::expression::{Comparison, Expr, Slot};
 pub use self::layout::{Entry, IndexLayout, Layout, MAX_KEY_BYTES};
-pub use self::pinned::{Pinned, PinnedSettings};
+pub use self::pinned::{Calendar, Pinned, PinnedSettings};
 pub use self::routine::{Callee, Nesting};
 pub use self::statistics::{Assumption, Statistics};
 

@@ -125,10 +125,7 @@ impl Prepared {
         if self.settings.read_literals_as(&context.settings()) {
             return statement.plan(&self.parameters, context);
         }
-        let mut settings = Settings::clone(&context.settings());
-        ["timezone", "datestyle"]
-            .into_iter()
-            .try_for_each(|name| settings.set(name, self.settings.get(name)?))?;
+        let settings = context.settings().for_literals_of(&self.settings)?;
         let current = std::mem::replace(&mut context.state.borrow_mut().settings, Rc::new(settings));
         let program = statement.plan(&self.parameters, context);
         context.state.borrow_mut().settings = current;

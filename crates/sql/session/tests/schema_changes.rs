@@ -2,6 +2,8 @@
 
 mod support;
 
+use support::World;
+
 const SETUP: &str = "
     CREATE TABLE t (id int PRIMARY KEY, n int);
     CREATE TABLE other (id int PRIMARY KEY, n int);
@@ -373,4 +375,24 @@ fn only_a_change_of_its_sequence_voids_a_block_of_values() {
     assert_eq!(world.ask(&mut busy, next), "101");
     world.ask(&mut other, "ALTER SEQUENCE numbers INCREMENT 1000");
     assert_eq!(world.ask(&mut busy, next), (after_block + 1000).to_string());
+}
+
+#[test]
+fn two_changes_do_not_mend_an_index_between_them() {
+    let function = |name: &str, body: &str| {
+        format!("CREATE FUNCTION {name}(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT {body}'")
+    };
+    let mut world = World::new();
+    let mut first = world.set_up(&format!(
+        "{}; {}; {}; CREATE TABLE t (n int); CREATE INDEX ON t (total(n)); INSERT INTO t VALUES (1);
+         DROP FUNCTION price, fee",
+        function("price", "$1"),
+        function("fee", "$1"),
+        function("total", "price($1) + fee($1)")
+    ));
+    let mut second = world.set_up(&format!("BEGIN; {}", function("fee", "5")));
+    assert_eq!(world.ask(&mut first, &function("price", "5")), "CREATE FUNCTION");
+    assert_eq!(world.ask(&mut second, "COMMIT"), "ERROR 40001");
+    assert_eq!(world.ask(&mut second, &function("fee", "5")), "CREATE FUNCTION");
+    assert_eq!(world.ask(&mut first, "SELECT n FROM t WHERE total(n) = 10"), "1");
 }

@@ -232,7 +232,7 @@ fn nesting_is_answered_or_refused_but_never_overflows_the_stack() {
             ("CASE WHEN true THEN ", " END"),
         ];
         for (before, after) in shapes {
-            for depth in [50, 900, 1900, 100_000] {
+            for depth in [50, 900, 1900, 3900, 100_000] {
                 let answer = world.ask(
                     &mut connection,
                     &format!("SELECT {}1{}", before.repeat(depth), after.repeat(depth)),
@@ -241,6 +241,20 @@ fn nesting_is_answered_or_refused_but_never_overflows_the_stack() {
                 assert!(is_refused || answer.parse::<u32>().is_ok(), "{before}1{after} at {depth}: {answer}");
             }
         }
+    };
+    std::thread::Builder::new().stack_size(session::STACK_BYTES).spawn(test).unwrap().join().unwrap();
+}
+
+#[test]
+fn a_stored_sum_may_have_as_many_terms_as_there_may_be_levels() {
+    let test = || {
+        let mut world = World::new();
+        let [ones, columns] = ["1", "n"].map(|term| vec![term; 3900].join(" + "));
+        let mut connection = world.set_up(&format!(
+            "CREATE TABLE t (n int DEFAULT {ones}, CHECK ({columns} > 0));
+             CREATE VIEW v AS SELECT {columns} FROM t; INSERT INTO t DEFAULT VALUES"
+        ));
+        assert_eq!(world.ask(&mut connection, "TABLE v"), "15210000");
     };
     std::thread::Builder::new().stack_size(session::STACK_BYTES).spawn(test).unwrap().join().unwrap();
 }

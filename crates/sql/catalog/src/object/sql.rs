@@ -63,6 +63,19 @@ pub enum Meaning {
     Key(Oid),
     /// A `*` that could not be spread out, or the aliases of a join's columns. Both go by position.
     Positions,
+    /// The field in this place of a table's or a view's row type, and the name that it had.
+    Field {
+        of: Oid,
+        place: usize,
+        name: String,
+    },
+    /// The places of the fields that such a type had, for the literals and the rows that are given that type.
+    Shape {
+        of: Oid,
+        places: Vec<usize>,
+    },
+    /// The end of a `ROW(…)` that is given such a type. The fields that came later are NULL.
+    EndOfRow(Oid),
 }
 
 /// A table, a view or a sequence, as a view sees it.
@@ -158,6 +171,11 @@ impl Sql {
         self.meanings().any(|meaning| *meaning == Meaning::Row)
     }
 
+    pub fn names_field(&self, relation: Oid, wanted: usize) -> bool {
+        self.meanings()
+            .any(|it| matches!(it, &Meaning::Field { of, place, .. } if (of, place) == (relation, wanted)))
+    }
+
     pub fn routines(&self) -> impl Iterator<Item = Oid> {
         self.meanings().filter_map(|it| if let Meaning::Routine(oid) = it { Some(*oid) } else { None })
     }
@@ -177,6 +195,8 @@ impl Sql {
                 Meaning::Source(Source { oid, .. })
                 | Meaning::Routine(oid)
                 | Meaning::Type(oid)
+                | Meaning::Field { of: oid, .. }
+                | Meaning::Shape { of: oid, .. }
                 | Meaning::Key(oid) => oids.push(*oid),
                 Meaning::Literal { .. } => meaning.clone().each_oid(&mut |oid| oids.push(*oid)),
                 _ => {}
@@ -215,6 +235,9 @@ impl Meaning {
             Meaning::Source(Source { oid, .. })
             | Meaning::Routine(oid)
             | Meaning::Type(oid)
+            | Meaning::Field { of: oid, .. }
+            | Meaning::Shape { of: oid, .. }
+            | Meaning::EndOfRow(oid)
             | Meaning::Key(oid) => visit(oid),
             Meaning::Literal { ty, cell } => {
                 if let Ok(value) = literal_value(*ty, cell) {

@@ -75,13 +75,18 @@ impl UserType {
 impl Object {
     /// The fields of its rows, if it is a table, a view or a composite type.
     pub fn fields(&self) -> Option<impl Iterator<Item = &Column>> {
+        Some(self.placed_fields()?.map(|(_, field)| field))
+    }
+
+    /// The same, each with the place that it keeps for life.
+    pub fn placed_fields(&self) -> Option<impl Iterator<Item = (usize, &Column)>> {
         let columns = match self {
             Object::Table(table) => &table.columns,
             Object::View(view) => &view.columns,
             Object::Type(ty) if let Definition::Composite(fields) = &ty.definition => fields,
             _ => return None,
         };
-        Some(columns.iter().filter(|column| column.state == ColumnState::Visible))
+        Some(columns.iter().enumerate().filter(|(_, column)| column.state == ColumnState::Visible))
     }
 }
 

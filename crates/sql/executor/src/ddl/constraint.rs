@@ -44,7 +44,9 @@ pub async fn await_namesake(context: &Context, create: &ast::IndexStmt) -> Outco
     let mut last_sign_of_life = services.database.now();
     loop {
         let catalog = services.aside(async |errand| own_catalog(context, errand).await).await?;
-        let schema = catalog.find(table, &context.search_path()).map(|table| table.identity().1);
+        let schema = catalog
+            .find(catalog::Among::Relations, table, &context.search_path())
+            .map(|table| table.identity().1);
         let Some(index) = schema.and_then(|schema| unfinished_index(&catalog, schema, &create.idxname))
         else {
             return Ok(());

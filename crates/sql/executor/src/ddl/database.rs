@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use catalog::{Catalog, Database, EVERYONE, FIRST_DATABASE, Locale, Oid, Privileges, Schema, denied};
 use parser::{ast, literal_text, text_option, unpack};
+use transaction::LockMode;
 use types::{Error, Result, code};
 
-use super::{Editor, require_alone};
+use super::{Editor, door_key, require_alone};
 use crate::catalog_store;
 use crate::failure::Outcome;
 use crate::survey::{Answer, Question};
@@ -122,6 +123,7 @@ impl Editor<'_> {
             return Err(Error::new(code::OBJECT_IN_USE, message).with_hint("Drop the slot first.").into());
         }
         if !drop.options.iter().any(|option| unpack!(option, DefElem).is_ok_and(|it| it.defname == "force")) {
+            self.transaction.lock(&[door_key(oid)], LockMode::Write, self.context.lock_wait()).await?;
             self.require_unused(oid, &drop.dbname).await?;
         }
         let contents = catalog_store::load(self.transaction, oid).await?;
@@ -135,7 +137,7 @@ impl Editor<'_> {
 
     /// Fails if some session is in the database, or may be, and has not left after a little while.
     async fn require_unused(&self, database: Oid, name: &str) -> Result<()> {
-        let (services, question) = (&self.context.services, Question::Count { role: EVERYONE, database });
+        let (services, question) = (&self.context.services, Question::Close { database });
         let give_up = services.database.now() + WAIT_FOR_SESSIONS;
         loop {
             let survey = services.host.survey(&question).await;

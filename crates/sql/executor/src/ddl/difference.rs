@@ -24,7 +24,7 @@ use protocol::{HashSet, Key, KeyRange, TableId};
 use transaction::{LockMode, Transaction, Wait};
 use types::{Extension, Volatility};
 
-use crate::catalog_store::{self, encode, object_key, retire, rights_key};
+use crate::catalog_store::{self, encode, object_key, retire, retire_position, rights_key};
 use crate::failure::Outcome;
 use crate::system::mentions;
 
@@ -45,6 +45,8 @@ pub struct Difference {
     /// The tables, enums, sequences and routines whose users must notice.
     pub redefined: BTreeSet<Oid>,
     retired: Vec<Oid>,
+    /// The incarnations of sequences that have been dropped or replaced.
+    ended: Vec<u64>,
 }
 
 impl Difference {
@@ -68,6 +70,8 @@ impl Difference {
         self.add_rights(before, after);
         let kept: HashSet<Oid> = after.storages().collect();
         self.retired.extend(before.storages().filter(|storage| !kept.contains(storage)));
+        let living: HashSet<u64> = after.sequences().map(|sequence| sequence.incarnation).collect();
+        self.ended.extend(before.sequences().map(|it| it.incarnation).filter(|it| !living.contains(it)));
     }
 
     /// Stores the [converted](Catalog::converted) objects too, if the change could alter what their old text means.
@@ -166,7 +170,7 @@ impl Difference {
     }
 
     /// Notes what the object's SQL names.
-    fn note_mentions(&mut self, object: &Object, catalog: &Catalog) {
+    pub fn note_mentions(&mut self, object: &Object, catalog: &Catalog) {
         for (_, sql) in object.sql() {
             for oid in sql.foundations() {
                 let has_index = |table: &&Rc<Table>| table.indexes.iter().any(|index| index.oid == oid);
@@ -285,6 +289,7 @@ impl Difference {
             transaction.announce_schema();
         }
         self.retired.into_iter().try_for_each(|storage| retire(transaction, storage))?;
+        self.ended.into_iter().try_for_each(|incarnation| retire_position(transaction, incarnation))?;
         catalog_store::write(transaction, self.rows)
     }
 }
@@ -302,6 +307,11 @@ pub(super) fn turn_key(name: &Key) -> Key {
     let mut key = name.clone();
     key.extend(b"turn");
     key
+}
+
+/// Locked by whoever drops the database, and waited for by a login to it. No commit writes it.
+pub(crate) fn door_key(database: Oid) -> Key {
+    name_key(database, "pg_door")
 }
 
 /// No schema can have a name that starts so.

@@ -62,7 +62,11 @@ impl Editor<'_> {
     /// Whatever a statement is about to do with it, only its owner may.
     pub(super) fn object(&self, kind: ast::ObjectType, name: Name) -> Result<Option<Object>> {
         use ast::ObjectType::*;
-        let found = if kind == ObjectSchema { self.catalog.named(0, name.name) } else { self.find(name) };
+        let found = match kind {
+            ObjectSchema => self.catalog.named(0, name.name),
+            ObjectType | ObjectDomain => self.find_among(catalog::Among::Types, name),
+            _ => self.find(name),
+        };
         let schema = name.schema.and_then(|schema| self.catalog.schema_oid(schema).ok());
         schema.into_iter().try_for_each(|schema| self.require(catalog::Privileges::USAGE, schema))?;
         found.iter().try_for_each(|found| self.require_own(found.oid()))?;
@@ -335,7 +339,10 @@ impl Editor<'_> {
         let uses = |source: &catalog::Source| {
             source.oid == relation && column.is_none_or(|place| source.used.contains(&place))
         };
-        self.catalog.views().filter(|view| view.sources().any(uses)).map(|view| view.oid).collect()
+        let has_field =
+            |view: &catalog::View| column.is_some_and(|place| view.query.names_field(relation, place));
+        let users = self.catalog.views().filter(|view| view.sources().any(uses) || has_field(view));
+        users.map(|view| view.oid).collect()
     }
 
     pub(super) fn owned_sequences(&self, table: Oid, column: Option<usize>) -> Vec<Rc<Sequence>> {

@@ -1,11 +1,10 @@
 //! What a change of schema does to stored SQL.
 //!
 //! A statement writes drafts, which are resolved when it publishes them. From then on they go by oids and places, and
-//! are never edited. Only two things in them are still found by name: what the body of a function says, and the fields
-//! of a table's row type.
+//! are never edited. Only what the body of a function says is still found by name.
 //!
-//! Invariant: no change leaves stored SQL that cannot be bound, or an index whose entries would now be computed
-//! differently.
+//! Invariant: no change leaves an index whose entries would now be computed differently. Nor does it leave stored SQL
+//! that cannot be bound, unless a body names something that is missing. That fails each write which would compute it.
 
 use std::collections::BTreeSet;
 use std::rc::Rc;
@@ -61,6 +60,21 @@ impl Editor<'_> {
         Ok(())
     }
 
+    /// Has those of these indexes that are [unsteady](IndexLayout::is_unsteady) mean what they do to this session.
+    pub(super) fn make_steady(&mut self, old: &Rc<Table>, indexes: &[Oid]) -> Result<()> {
+        let (binder, mut table) = (self.binder(), Table::clone(old));
+        let layout = binder.layout(old)?;
+        let is_meant = |holder: Holder| {
+            let mut unsteady = old.indexes.iter().zip(&layout.indexes).filter(|it| it.1.is_unsteady());
+            unsteady.any(|(index, _)| holder == Holder::Index(index.oid) && indexes.contains(&index.oid))
+        };
+        for ((_, known), sql) in old.sql().zip(table.sql_mut()).filter(|((holder, _), _)| is_meant(*holder)) {
+            *sql = Sql::draft(&binder.print(known, Subject::Table(old)));
+        }
+        self.catalog.put(table);
+        Ok(())
+    }
+
     /// Resolves the statement's drafts, and keeps this module's invariant.
     pub(super) fn settle_sql(&mut self, before: &Catalog) -> Result<()> {
         let has_draft = |object: &&Object| object.sql().iter().any(|(_, sql)| sql.is_draft());
@@ -111,6 +125,10 @@ impl Editor<'_> {
             return Ok(());
         }
         let (was, is) = (Binder::new(self.context, before).layout(old)?, self.binder().layout(new)?);
+        if is.indexes.iter().any(is_broken) {
+            // Two changes could otherwise mend it between them, and neither would refill it.
+            self.elsewhere.note_mentions(&Object::Table(new.clone()), &self.catalog);
+        }
         let is_relabelled = |oid| {
             let [old, new] =
                 [before, &self.catalog].map(|it| it.user_type(oid).map_or(&[][..], |it| it.labels()));
@@ -185,9 +203,13 @@ fn affected(before: &Catalog, after: &Catalog) -> BTreeSet<Oid> {
     found
 }
 
+fn is_broken(index: &IndexLayout) -> bool {
+    index.predicate.iter().any(|it| matches!(it.op, Op::Broken(_)))
+}
+
 /// Whether two forms of an index give every row the same entry. One that is broken gives none, and can wait.
 fn are_alike(old: &IndexLayout, new: &IndexLayout, is_relabelled: &dyn Fn(Oid) -> bool) -> bool {
-    new.predicate.iter().any(|it| matches!(it.op, Op::Broken(_)))
+    is_broken(new)
         || old.collations == new.collations
             && (!new.reads_times || old.calendar() == new.calendar())
             && compute_alike(&old.keys, &new.keys, is_relabelled)

@@ -208,9 +208,10 @@ pub async fn write(
                 }
             }
             // A row with a new primary key may have slipped past the scan that fills the index.
-            let moves = before != after || !definition.ready && row_keys[0] != row_keys[1];
+            let is_exact = definition.ready && !layout.indexes[index].is_unsteady();
+            let moves = before != after || !is_exact && row_keys[0] != row_keys[1];
             if let (true, Some(before), Some(row_key)) = (moves, before, &row_keys[0])
-                && (definition.ready || Box::pin(is_own(transaction, &before, row_key)).await?)
+                && (is_exact || Box::pin(is_own(transaction, &before, row_key)).await?)
             {
                 if locks_keys && before.unique {
                     vacated.extend([before.key.clone(), existence_key(row_key)]);
@@ -246,6 +247,9 @@ pub async fn write(
     let chosen: Vec<Key> = chosen.map(|(_, key)| key.clone()).collect();
     let wait = wait.filter(|_| !chosen.is_empty() && !locks_keys);
     wait.inspect(|_| transaction.claim_ahead(&chosen, LockMode::Write));
+    for (probe, key) in probes.iter().zip(&probed).filter(|it| layout.indexes[it.0.index].is_unsteady()) {
+        Box::pin(remove_if_left_over(context, transaction, layout, probe.index, key)).await?;
+    }
     if !probed.is_empty() {
         let (found, mut seen) = (transaction.get(&probed, Columns::NONE).await?, HashSet::default());
         let mut is_taken =
@@ -280,6 +284,29 @@ async fn is_own(transaction: &Transaction, entry: &Entry, row_key: &Key) -> Outc
     let reading = Reading::Required(Columns::ALL);
     let stored = transaction.get(std::slice::from_ref(&entry.key), reading).await?.remove(0);
     Ok(stored.is_none_or(|stored| stored == Layout::encode_entry(row_key)))
+}
+
+/// Frees a key of an [unsteady](planner::plan::IndexLayout::is_unsteady) index, unless its row still has it. A writer
+/// in another time zone may have changed that row, and looked for its entry elsewhere.
+pub(super) async fn remove_if_left_over(
+    context: &Context,
+    transaction: &Transaction,
+    layout: &Layout,
+    index: usize,
+    key: &Key,
+) -> Outcome<()> {
+    let read = async |key: Key| transaction.get(&[key], Columns::ALL).await.map(|mut rows| rows.remove(0));
+    let Some(entry) = read(key.clone()).await? else { return Ok(()) };
+    let row_key = Layout::decode_entry(&entry)?;
+    if let Some(stored) = read(row_key.clone()).await? {
+        let own = layout.entry(index, &layout.decode_all(&stored)?, context, &mut Vec::new())?;
+        if own.is_some_and(|own| own.key == *key) {
+            return Ok(());
+        }
+    }
+    transaction.require(row_key, Columns::ALL);
+    transaction.guard_schema(TableId(layout.table.oid));
+    Ok(transaction.delete(key.clone())?)
 }
 
 pub fn unique_violation(layout: &Layout, index: usize, row: &[Value], context: &Context) -> Error {

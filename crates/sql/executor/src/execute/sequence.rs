@@ -25,7 +25,7 @@ use types::{Error, Field, Result, Type, Value, code};
 pub use self::order::Draws;
 use self::order::Request;
 use self::position::Position;
-pub use self::position::key;
+pub use self::position::{key, position_key};
 pub use self::succession::{hand_over, overruled};
 use crate::context::{Context, SetToDo};
 use crate::failure::Outcome;
@@ -103,7 +103,7 @@ pub(super) async fn call(
                 SetToDo::Nothing { went_back } => went_back,
                 SetToDo::Set { may_go_back } => {
                     let visit = async |present: &Rc<Sequence>| {
-                        set(&context.services, present, (last, called), may_go_back).await
+                        set(context, present, (last, called), may_go_back).await
                     };
                     let went_back = Box::pin(visit_present(context, transaction, &sequence, visit)).await?;
                     context.deeds.borrow_mut().drop_draws(&sequence);
@@ -115,14 +115,8 @@ pub(super) async fn call(
             Ok(last.into())
         }
         Effect::SequenceState => {
-            let read =
-                context.services.aside(async |errand| match Position::read(errand, &sequence).await? {
-                    Position { successor: Some(_), .. } => {
-                        Position::read(errand, &*succession::present(context, errand, &sequence).await?).await
-                    }
-                    position => Ok(position),
-                });
-            let Position { last, called, .. } = Box::pin(read).await?;
+            let Position { last, called, .. } =
+                Box::pin(shown_position(context, transaction, &sequence)).await?;
             let field = |ty, value| Field { name: Default::default(), ty, value };
             Ok(Value::Record(
                 [
@@ -138,6 +132,50 @@ pub(super) async fn call(
                 context.sequence_values.borrow().iter().find(|known| known.0 == oid).map(|known| known.1);
             Ok(known.ok_or_else(|| undefined(format!("currval of sequence \"{}\"", sequence.name)))?.into())
         }
+    }
+}
+
+/// The `position` that an errand has read, if values may still be taken from it. That of an incarnation which has ended
+/// is deleted, and then looks like one that has never been used.
+async fn if_open(
+    context: &Context,
+    errand: &Transaction,
+    sequence: &Sequence,
+    position: Position,
+) -> Outcome<Visit<Position>> {
+    if let Some(successor) = position.successor {
+        return Ok(Visit::Closed(successor));
+    }
+    if position.turn > 0 || context.state.borrow().staged.own_incarnations.contains(&sequence.incarnation) {
+        return Ok(Visit::Done(position));
+    }
+    Ok(match context.services.catalog(errand, context.database).await?.get(sequence.oid) {
+        Some(Object::Sequence(present)) if present.incarnation == sequence.incarnation => {
+            Visit::Done(position)
+        }
+        Some(Object::Sequence(present)) => Visit::Closed(present.incarnation),
+        _ => Visit::Dropped,
+    })
+}
+
+/// How far a sequence has got by now. If it has been dropped since the transaction's snapshot, how far it had then.
+async fn shown_position(
+    context: &Context,
+    transaction: &Transaction,
+    sequence: &Sequence,
+) -> Outcome<Position> {
+    let read = context.services.aside(async |errand| {
+        Ok(match if_open(context, errand, sequence, Position::read(errand, sequence).await?).await? {
+            Visit::Done(position) => Some(position),
+            Visit::Closed(_) => {
+                Some(Position::read(errand, &*succession::present(context, errand, sequence).await?).await?)
+            }
+            Visit::Dropped => None,
+        })
+    });
+    match read.await? {
+        Some(position) => Ok(position),
+        None => Position::read(transaction, sequence).await,
     }
 }
 
@@ -276,10 +314,12 @@ async fn next(
     let (taking, size) = (stock.takings.get(), request.as_ref().map(|_| stock.wanted.get()));
     let (spent, known, version) = (stock.block.take(), version, newest(services, version));
     let taken = services.aside(async |transaction| {
-        let mut position = Position::read_for_update(transaction, sequence).await?;
-        if let Some(successor) = position.successor {
-            return Ok(Visit::Closed(successor));
-        }
+        let stored = Position::read_for_update(transaction, sequence).await?;
+        let mut position = match if_open(context, transaction, sequence, stored).await? {
+            Visit::Done(position) => position,
+            Visit::Closed(successor) => return Ok(Visit::Closed(successor)),
+            Visit::Dropped => return Ok(Visit::Dropped),
+        };
         // Another of the same name may be counting by now.
         let has_changed = services.database.may_have_changed(
             TableId(sequence.oid),
@@ -394,12 +434,12 @@ fn take(sequence: &Sequence, position: Position, size: i64) -> Result<(i64, i64)
 
 /// Returns whether it went back. Unless it `may_go_back`, it fails where numbers would be given again.
 async fn set(
-    services: &Services,
+    context: &Context,
     sequence: &Sequence,
     (last, called): (i64, bool),
     may_go_back: bool,
 ) -> Outcome<Visit<bool>> {
-    let Sequence { minimum, maximum, name, increment, .. } = sequence;
+    let (services, Sequence { minimum, maximum, name, increment, .. }) = (&*context.services, sequence);
     if !(*minimum..=*maximum).contains(&last) {
         let message =
             format!("setval: value {last} is out of bounds for sequence \"{name}\" ({minimum}..{maximum})");
@@ -408,10 +448,12 @@ async fn set(
     let progress = |last: i64, called: bool| (i128::from(last) * i128::from(increment.signum()), called);
     let goes_back = |old: Position| progress(last, called) < progress(old.last, old.called);
     let set = services.aside(async |transaction| {
-        let old = Position::read_for_update(transaction, sequence).await?;
-        if let Some(successor) = old.successor {
-            return Ok(Visit::Closed(successor));
-        }
+        let stored = Position::read_for_update(transaction, sequence).await?;
+        let old = match if_open(context, transaction, sequence, stored).await? {
+            Visit::Done(position) => position,
+            Visit::Closed(successor) => return Ok(Visit::Closed(successor)),
+            Visit::Dropped => return Ok(Visit::Dropped),
+        };
         if !may_go_back && goes_back(old) {
             let message =
                 format!("could not serialize access, since sequence \"{name}\" would be set back twice");

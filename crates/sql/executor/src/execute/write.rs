@@ -363,6 +363,11 @@ impl Execution<'_> {
                 }
             }
             let probes: Vec<_> = proposals.iter().flat_map(|(keys, _)| keys).collect();
+            for (index, key) in probes.iter().filter(|probe| layout.indexes[probe.0].is_unsteady()) {
+                let (context, transaction) = (self.context, self.transaction);
+                Box::pin(super::apply::remove_if_left_over(context, transaction, layout, *index, key))
+                    .await?;
+            }
             let mut found = self.find_conflicts(clause, &probes).await?.into_iter();
             for (keys, row) in proposals {
                 pace(1);

@@ -177,7 +177,7 @@ impl Sight<'_> {
             if index.is_unique() { "UNIQUE " } else { "" },
             quote_identifier(&index.name),
             if pretty {
-                self.short_name(table.schema, &table.name)
+                self.short_name(catalog::Among::Relations, table.schema, &table.name)
             } else {
                 self.full_name(table.schema, &table.name)
             },
@@ -229,7 +229,7 @@ impl Sight<'_> {
                     (column_list(table, &key.columns), column_list(parent, &key.parent_columns));
                 text += &format!(
                     " ({columns}) REFERENCES {}({parent_columns})",
-                    self.short_name(parent.schema, &parent.name)
+                    self.short_name(catalog::Among::Relations, parent.schema, &parent.name)
                 );
                 clause(&mut text, key.match_full, "MATCH FULL");
                 for (event, action) in [("UPDATE", key.on_update), ("DELETE", key.on_delete)] {

@@ -71,11 +71,11 @@ impl Sight<'_> {
                 let on = sql.foundations().into_iter().filter_map(address).chain(extensions).collect();
                 own.into_iter().zip([on]).for_each(|(own, on)| depend(rows, own, on));
             }
-            // A domain comes before all functions that it does not need, and its checks are bound with their bodies.
+            // A domain comes before all that it does not need, and its checks are bound with their functions' bodies.
             if let Object::Type(ty) = object {
                 let direct = object.named_in_sql();
-                let called = Binder::new(self.context, &self.catalog).routines_called_by(object).into_iter();
-                let on = called.filter(|oid| !direct.contains(oid)).map(|oid| (PG_PROC, oid));
+                let bound = Binder::new(self.context, &self.catalog).objects_bound_with(object).into_iter();
+                let on = bound.filter(|oid| !direct.contains(oid)).filter_map(|oid| self.address(oid));
                 depend(rows, (PG_TYPE, ty.type_oid()), on.collect());
             }
         }

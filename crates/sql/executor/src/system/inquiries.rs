@@ -103,14 +103,14 @@ impl Sight<'_> {
             "pg_table_is_visible" => self
                 .relation(oid())
                 .map(Relation::identity)
-                .map(|(_, schema, name)| self.is_visible(schema, name))
+                .map(|(_, schema, name)| self.is_visible(catalog::Among::Relations, schema, name))
                 .into(),
             "pg_type_is_visible" if let Some((ty, _)) = self.domain(oid()) => {
-                self.is_visible(ty.schema, &ty.name).into()
+                self.is_visible(catalog::Among::Types, ty.schema, &ty.name).into()
             }
             "pg_type_is_visible" => {
                 let identity = Type::from_oid(oid()).map(|ty| self.type_identity(ty.element_or_self()));
-                identity.map(|(schema, name)| self.is_visible(schema, &name)).into()
+                identity.map(|(schema, name)| self.is_visible(catalog::Among::Types, schema, &name)).into()
             }
             "obj_description" => {
                 let class =

@@ -1,7 +1,7 @@
 //! From oids to names and back. A name carries its schema only if the search path would not find it.
 
-use catalog::{Object, Oid, Privileges};
-use parser::{Name, Syntax, parse_expression, required, split_identifiers, syntax_error};
+use catalog::{Among, Object, Oid, Privileges};
+use parser::{Name, split_identifiers};
 use planner::bind::Binder;
 use types::{Error, NO_MODIFIER, Result, Type, code, quote_identifier};
 
@@ -18,8 +18,8 @@ pub const PROCEDURES: [(Oid, &str); 5] = [
 ];
 
 impl Sight<'_> {
-    pub(super) fn is_visible(&self, schema: Oid, name: &str) -> bool {
-        let found = self.catalog.find(Name::bare(name), &self.path);
+    pub(super) fn is_visible(&self, among: Among, schema: Oid, name: &str) -> bool {
+        let found = self.catalog.find(among, Name::bare(name), &self.path);
         schema == PG_CATALOG || found.is_some_and(|object| object.identity().1 == schema)
     }
 
@@ -32,13 +32,17 @@ impl Sight<'_> {
         format!("{}.{}", quote_identifier(self.schema_name(schema)), quote_identifier(name))
     }
 
-    pub(super) fn short_name(&self, schema: Oid, name: &str) -> String {
-        if self.is_visible(schema, name) { quote_identifier(name) } else { self.full_name(schema, name) }
+    pub(super) fn short_name(&self, among: Among, schema: Oid, name: &str) -> String {
+        if self.is_visible(among, schema, name) {
+            quote_identifier(name)
+        } else {
+            self.full_name(schema, name)
+        }
     }
 
     pub(super) fn format_type(&self, ty: Type, modifier: i32) -> String {
         match (self.definer_of(ty).map(Object::identity), array_element(ty)) {
-            (Some((_, schema, name)), _) => self.short_name(schema, name),
+            (Some((_, schema, name)), _) => self.short_name(Among::Types, schema, name),
             (_, Some(element)) => self.format_type(element, modifier) + "[]",
             _ => ty.format(modifier),
         }
@@ -59,9 +63,9 @@ impl Sight<'_> {
             Type::REGCLASS => self
                 .relation(oid)
                 .map(|found| found.identity())
-                .map(|(_, schema, name)| self.short_name(schema, name)),
+                .map(|(_, schema, name)| self.short_name(Among::Relations, schema, name)),
             Type::REGTYPE if let Some((ty, _)) = self.domain(oid) => {
-                Some(self.short_name(ty.schema, &ty.name))
+                Some(self.short_name(Among::Types, ty.schema, &ty.name))
             }
             Type::REGTYPE => Type::from_oid(oid).map(|ty| self.format_type(ty, NO_MODIFIER)),
             Type::REGNAMESPACE => {
@@ -87,16 +91,17 @@ impl Sight<'_> {
         if !parts.is_empty() && matches!(kind, Type::REGNAMESPACE | Type::REGROLE) {
             return Err(Error::new(code::INVALID_NAME, "invalid name syntax"));
         }
+        let binder = Binder::new(self.context, &self.catalog);
         let (found, code, what) = match kind {
             Type::REGCLASS => return self.relation_named(text),
-            Type::REGTYPE => return self.parse_type(text),
+            Type::REGTYPE => return binder.type_oid(text),
             Type::REGNAMESPACE => (
                 self.schemas().find(|schema| schema.1 == name).map(|schema| schema.0),
                 code::INVALID_SCHEMA_NAME,
                 "schema",
             ),
             Type::REGROLE => (self.role_oid(&name), code::UNDEFINED_OBJECT, "role"),
-            _ if let Some(oid) = self.routine_oid(text)? => return Ok(oid),
+            _ if let Some(oid) = binder.routine_oid(text)? => return Ok(oid),
             _ => (
                 PROCEDURES.iter().find(|it| name.split('(').next() == Some(it.1)).map(|it| it.0),
                 code::UNDEFINED_FUNCTION,
@@ -108,20 +113,6 @@ impl Sight<'_> {
             return Err(Error::unsupported("the OID of a built-in function"));
         }
         found.ok_or_else(|| Error::new(code, format!("{what} \"{name}\" does not exist")))
-    }
-
-    fn parse_type(&self, text: &str) -> Result<Oid> {
-        let Some(Syntax::TypeCast(cast)) = parse_expression(&format!("NULL::{text}"))?.node else {
-            return Err(syntax_error(format!("invalid type name \"{text}\"")));
-        };
-        let name = Name::from_nodes(&required(&cast.type_name)?.names)?;
-        let pseudo = Type::from_name(name.name).filter(|ty| ty.array().is_none());
-        if let (Some(ty), None | Some("pg_catalog")) = (pseudo, name.schema) {
-            return Ok(ty.oid());
-        }
-        let declared =
-            Binder::new(self.context, &self.catalog).declared_column("", required(&cast.type_name)?)?;
-        Ok(declared.domain.unwrap_or(declared.ty.oid()))
     }
 
     /// On a cluster without passwords, a user who is no role is the founder under another name.

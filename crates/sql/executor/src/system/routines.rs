@@ -1,9 +1,9 @@
 //! Routines and triggers, as the system tables and `pg_dump` see them.
 
 use catalog::{Event, FOUNDER, Language, Mode, Oid, Parameter, Privileges, Routine, Table, Timing, Trigger};
-use parser::{Name, Syntax, parse, split_identifiers, unpack};
-use planner::bind::{Binder, Subject};
-use types::{Error, NO_MODIFIER, Result, Type, Value, Volatility, code, quote_identifier, quote_literal};
+use parser::{Name, split_identifiers};
+use planner::bind::Subject;
+use types::{NO_MODIFIER, Type, Value, Volatility, quote_identifier, quote_literal};
 
 use super::{Rows, Sight, row};
 
@@ -164,26 +164,6 @@ impl Sight<'_> {
         if with_inputs { format!("{name}({})", inputs.join(",")) } else { name }
     }
 
-    /// The inverse of [`Self::routine_name`]. `None` if no user's routine is meant.
-    pub(super) fn routine_oid(&self, text: &str) -> Result<Option<Oid>> {
-        let parts = split_identifiers(text.split('(').next().unwrap_or_default(), '.');
-        let name = Name::from_parts(&parts.iter().map(String::as_str).collect::<Vec<_>>())?;
-        let mut found = self.catalog.overloads(name, &self.path);
-        if !found.is_empty()
-            && let [Syntax::DropStmt(statement)] = &parse(&format!("DROP FUNCTION {text}"))?[..]
-            && let written = unpack!(statement.objects[0], ObjectWithArgs)?
-            && !written.args_unspecified
-        {
-            let binder = Binder::new(self.context, &self.catalog);
-            let types = written.objargs.iter().map(|node| Ok(binder.type_name(unpack!(node, TypeName)?)?.0));
-            let types = types.collect::<Result<Vec<Type>>>()?;
-            found.retain(|routine| routine.inputs().map(|it| it.ty).eq(types.iter().copied()));
-        }
-        let ambiguous =
-            || Error::new(code::AMBIGUOUS_FUNCTION, format!("more than one function named \"{name}\""));
-        if found.len() > 1 { Err(ambiguous()) } else { Ok(found.first().map(|routine| routine.oid)) }
-    }
-
     fn parameter_definition(&self, routine: &Routine, parameter: &Parameter, with_default: bool) -> String {
         let mode = match parameter.mode {
             Mode::In if routine.is_procedure => "IN ",
@@ -266,7 +246,10 @@ impl Sight<'_> {
             event => event.word().into(),
         };
         let events = trigger.events.iter().map(event).collect::<Vec<_>>().join(" OR ");
-        let on = if pretty { Self::short_name } else { Self::full_name }(self, table.schema, &table.name);
+        let on = match pretty {
+            true => self.short_name(catalog::Among::Relations, table.schema, &table.name),
+            false => self.full_name(table.schema, &table.name),
+        };
         let condition = self.trigger_condition(table, trigger).map(|text| match pretty {
             true => format!("WHEN {text} "),
             false => format!("WHEN ({text}) "),

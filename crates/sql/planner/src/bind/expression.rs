@@ -33,7 +33,11 @@ impl Binder<'_> {
                 _ => self.choice("GREATEST", Op::Extreme(Ordering::Greater), &extreme.args)?,
             },
             Syntax::AArrayExpr(array) => self.array(array, None)?,
-            Syntax::RowExpr(row) => record(self.row(&row.args)?),
+            Syntax::RowExpr(row) => {
+                let value = record(self.row(&row.args)?);
+                self.note_row(&value, row.location);
+                value
+            }
             Syntax::AIndirection(indirection) => self.indirection(indirection)?,
             Syntax::GroupingFunc(call) => self.grouping_call(call)?,
             Syntax::SubLink(link) => self.sublink(link)?,
@@ -280,18 +284,15 @@ impl Binder<'_> {
     fn indirection(&mut self, indirection: &ast::AIndirection) -> Result<Expr> {
         let mut value = self.operand(&indirection.arg)?;
         let is_index = |node: &ast::Node| matches!(node.node, Some(Syntax::AIndices(_)));
+        let mut step = 0;
         for steps in indirection.indirection.chunk_by(|left, right| is_index(left) && is_index(right)) {
             value = match required(&steps[0].node)? {
                 Syntax::AIndices(_) => self.subscripts(value, steps)?,
-                Syntax::String(name) => {
-                    let field = self.fields(&value)?.into_iter().find(|field| field.name == name.sval);
-                    let message =
-                        || format!("could not identify column \"{}\" in record data type", name.sval);
-                    field.ok_or_else(|| Error::new(code::UNDEFINED_COLUMN, message()))?.value
-                }
+                Syntax::String(name) => self.field(&value, &name.sval, indirection, step)?,
                 _ => value,
             };
             self.note_use([&value]);
+            step += steps.len();
         }
         Ok(value)
     }

@@ -100,7 +100,10 @@ impl<'a> Binder<'a> {
             .map(|it| (it.oid, &it.columns))
             .or(former.as_ref().map(|it| (it.oid, &it.columns)));
         let looked_up = || {
-            let object = self.catalog.find(name, &self.search_path).filter(|it| it.identity().2 == name.name);
+            let object = self
+                .catalog
+                .find(catalog::Among::Relations, name, &self.search_path)
+                .filter(|it| it.identity().2 == name.name);
             system::find(name, &self.search_path).map(|table| table.oid).or(object.map(Object::oid))
         };
         let oid = known.map(|known| known.0).or_else(|| looked_up().filter(|_| !self.is_resolved()));

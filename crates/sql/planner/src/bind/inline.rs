@@ -5,54 +5,88 @@
 
 use std::rc::Rc;
 
-use catalog::{Catalog, Language, Oid, Privileges, Routine};
+use catalog::{Catalog, Conditions, Language, Oid, Privileges, Routine};
 use parser::plpgsql::Precedence;
 use parser::{Syntax, parse};
-use types::{Collation, Result, Volatility};
+use types::{Collation, Result, Volatility, code};
 
 use super::{BindContext, Binder, Scope, Variable};
-use crate::plan::expression::{Inline, Op};
+use crate::plan::expression::{Expr, Inline, Op};
 use crate::plan::{Layout, Node, Pinned, PinnedSettings, Statistics};
 
 /// Deeper calls, and so those of a function that calls itself, are made in the ordinary way.
 const MOST_NESTED_CALLS: usize = 4;
 
+/// The errors of a body that names something which is not there, and may come back.
+const MISSING: [&str; 5] = [
+    code::UNDEFINED_FUNCTION,
+    code::UNDEFINED_OBJECT,
+    code::UNDEFINED_COLUMN,
+    code::INVALID_SCHEMA_NAME,
+    code::INVALID_TEXT_REPRESENTATION,
+];
+
 impl Binder<'_> {
-    /// `None` if the routine has to be called, which is then also left to report what is wrong with its body.
-    pub(super) fn inline(&self, routine: &Rc<Routine>, collation: Option<Collation>) -> Option<Inline> {
+    /// `None` if the routine has to be called, which is then also left to report what is wrong with its body. A table's
+    /// expression can make no such call, so there it is an error that the body names something which is missing.
+    pub(super) fn inline(
+        &self,
+        routine: &Rc<Routine>,
+        collation: Option<Collation>,
+    ) -> Result<Option<Inline>> {
         let is_plain = routine.language == Language::Sql
             && routine.volatility == Volatility::Immutable
             && !(routine.returns_set || routine.is_procedure || routine.security_definer)
             && routine.settings.is_empty()
             && !routine.parameters.iter().map(|it| it.ty).chain([routine.result]).any(types::Type::is_record);
         if !is_plain || self.stored_depth > MOST_NESTED_CALLS {
-            return None;
+            return Ok(None);
         }
-        let Some(conditions) = &self.conditions else {
-            return self.inline_under(self.context, self.search_path.clone(), routine, collation);
+        let body = match &self.conditions {
+            Some(conditions) => self.body_for_table(conditions, routine, collation),
+            None => self.body_under(self.context, self.search_path.clone(), routine, collation).or(Ok(None)),
         };
+        let body = match body {
+            Err(error) if !MISSING.iter().any(|&code| error.code == code) => None,
+            // As in PostgreSQL, that is no reason to refuse a change of schema. Writes fail until the name is back.
+            Err(error) if self.is_checking => Some(Expr::new(Op::Broken(error), Vec::new(), routine.result)),
+            body => body?,
+        };
+        Ok(body.map(|body| Inline { routine: routine.clone(), body }))
+    }
+
+    fn body_for_table(
+        &self,
+        conditions: &Conditions,
+        routine: &Routine,
+        collation: Option<Collation>,
+    ) -> Result<Option<Expr>> {
         let settings = &match &conditions.settings {
-            Some(author) => PinnedSettings::of(author).ok()?,
+            Some(author) => PinnedSettings::of(author)?,
             None => PinnedSettings::of_session(self.context),
         };
         let context = &Pinned { session: self.context, settings, catalog: Some(self.catalog) };
         let along = |more: &[Oid]| {
             let path = self.catalog.path_of(conditions.search_path.iter().chain(more).copied());
-            self.inline_under(context, path, routine, collation)
+            self.body_under(context, path, routine, collation)
         };
         // A dump is restored with an empty search path, which the author of the body did not reckon with.
         let public = self.catalog.schema_oid("public").unwrap_or(routine.schema);
-        along(&[]).or_else(|| along(&[routine.schema, public]))
+        match along(&[]) {
+            Ok(Some(body)) if !is_broken(&body) => Ok(Some(body)),
+            _ => along(&[routine.schema, public]),
+        }
     }
 
-    fn inline_under(
+    /// `None` unless it is a single expression that needs nothing but its arguments.
+    fn body_under(
         &self,
         context: &dyn BindContext,
         search_path: Rc<[String]>,
-        routine: &Rc<Routine>,
+        routine: &Routine,
         collation: Option<Collation>,
-    ) -> Option<Inline> {
-        let [select @ Syntax::SelectStmt(_)] = &parse(&routine.body).ok()?[..] else { return None };
+    ) -> Result<Option<Expr>> {
+        let [select @ Syntax::SelectStmt(_)] = &parse(&routine.body)?[..] else { return Ok(None) };
         let variables: Vec<_> = routine
             .inputs()
             .map(|it| Variable { collation, ..Variable::new(&it.name, &routine.name, it.ty) })
@@ -69,13 +103,13 @@ impl Binder<'_> {
             conditions: self.conditions.clone(),
             ..self.for_stored()
         };
-        let query = binder.statement(select).ok()?;
+        let query = binder.statement(select)?;
         let ([output], Node::Unit, []) = (&query.outputs[..], &query.plan.node, &binder.ctes[..]) else {
-            return None;
+            return Ok(None);
         };
-        let mut body = binder.coerce_argument(output.value.clone(), routine.result, "a function").ok()?;
+        let mut body = binder.coerce_argument(output.value.clone(), routine.result, "a function")?;
         if body.waits() || body.is_volatile() {
-            return None;
+            return Ok(None);
         }
         body.rewrite(&mut |part| {
             if let Op::Parameter(place) = part.op {
@@ -83,8 +117,15 @@ impl Binder<'_> {
             }
         });
         self.callees.borrow_mut().append(&mut binder.callees.take());
-        Some(Inline { routine: routine.clone(), body })
+        Ok(Some(body))
     }
+}
+
+fn is_broken(body: &Expr) -> bool {
+    body.any(&mut |part| match &part.op {
+        Op::Inline(inline) => is_broken(&inline.body),
+        op => matches!(op, Op::Broken(_)),
+    })
 }
 
 impl BindContext for Pinned<'_, dyn BindContext + '_> {

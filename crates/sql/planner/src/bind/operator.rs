@@ -222,6 +222,12 @@ impl Binder<'_> {
                 common_type("IN", &types).ok().filter(|ty| ty.element().is_none() && !ty.is_record());
             let Some(ty) = common.filter(|_| !values.iter().any(|value| value.reads(|_| true))) else {
                 self.spend_on_copies(self.operators - spent, values.len())?;
+                if let (Some(Syntax::AConst(literal)), Type::UNKNOWN) = (&left.node, value.ty)
+                    && types[1..].iter().any(|&ty| ty != types[1])
+                    && types.iter().any(|&ty| self.may_be_read_otherwise(ty))
+                {
+                    self.note_edit(literal.location, || super::resolve::Edit::SpreadList);
+                }
                 let tests = values.into_iter().map(|item| self.operator(name, vec![value.clone(), item]));
                 return Ok(Expr::test(if all { Op::And } else { Op::Or }, tests.collect::<Result<_>>()?));
             };

@@ -3,12 +3,13 @@
 use std::collections::BTreeSet;
 
 use catalog::{
-    Column, ColumnState, Meaning, Object, Oid, Reference, Source, Sql, Table, literal_value, system,
+    Among, Column, ColumnState, Meaning, Object, Oid, Reference, Source, Sql, Table, literal_value, system,
 };
 use parser::{Name, Tokens, replace_spans, split_identifiers};
 use types::{Extension, NO_MODIFIER, Type, quote_identifier, quote_literal};
 
 use super::Binder;
+use super::row_type::{later_fields, reshaped};
 
 /// What the columns in an expression are those of.
 #[derive(Clone, Copy)]
@@ -84,8 +85,20 @@ impl Printer<'_> {
             }
             (Meaning::BuiltIn(name), _) => self.built_in(name, written),
             (Meaning::Type(oid), _) => self.type_name(*oid),
+            (Meaning::Field { of, place, .. }, _) => {
+                let (_, field) = catalog.get(*of)?.placed_fields()?.find(|(own, _)| own == place)?;
+                Some(quote_identifier(&field.name))
+            }
+            (Meaning::EndOfRow(of), _) => {
+                let nulls =
+                    ", NULL".repeat(later_fields(self.sql.references(), catalog.get(*of)?).ok()?.count());
+                let is_empty = self.sql.text[..reference.span.start].ends_with('(');
+                Some(if is_empty { nulls.replacen(", ", "", 1) } else { nulls } + written)
+            }
             (Meaning::Literal { ty, cell }, _) => {
-                let text = types::to_text(&literal_value(*ty, cell).ok()?, *ty, self.binder.context).ok()?;
+                let value =
+                    reshaped(catalog, self.sql.references(), &literal_value(*ty, cell).ok()?, *ty).ok()?;
+                let text = types::to_text(&value, *ty, self.binder.context).ok()?;
                 let is_cast = self.sql.text[reference.span.end..].starts_with("::");
                 let shows_type = !is_cast && (self.shows_types || *ty == Type::REGCLASS);
                 let cast = if shows_type { format!("::{}", self.format_type(*ty)?) } else { String::new() };
@@ -101,15 +114,15 @@ impl Printer<'_> {
     }
 
     /// The name of a relation or a type. Something that is looked for earlier may have `taken` it.
-    fn object_name(&self, object: &Object, is_taken: bool) -> String {
+    fn object_name(&self, among: Among, object: &Object, is_taken: bool) -> String {
         let (oid, schema, name) = object.identity();
-        let found = self.binder.catalog.find(Name::bare(name), &self.binder.search_path);
+        let found = self.binder.catalog.find(among, Name::bare(name), &self.binder.search_path);
         self.qualified(is_taken || found.is_none_or(|found| found.oid() != oid), schema, name)
     }
 
     fn type_name(&self, oid: Oid) -> Option<String> {
         let object = self.binder.catalog.get(oid)?;
-        Some(self.object_name(object, Type::from_name(object.identity().2).is_some()))
+        Some(self.object_name(Among::Types, object, Type::from_name(object.identity().2).is_some()))
     }
 
     fn format_type(&self, ty: Type) -> Option<String> {
@@ -139,7 +152,7 @@ impl Printer<'_> {
         };
         let name = object.identity().2;
         let is_system = system::find(Name::bare(name), &self.binder.search_path).is_some();
-        let mut text = self.object_name(object, is_system || self.has_with_query(name));
+        let mut text = self.object_name(Among::Relations, object, is_system || self.has_with_query(name));
         let columns: &[Column] = match object {
             Object::Table(table) => &table.columns,
             Object::View(view) => &view.columns,

@@ -149,7 +149,7 @@ impl Binder<'_> {
             let name = if target.name.is_empty() { column_name(node).0 } else { &target.name };
             let names_before = self.names_noted();
             outputs.push(Output { name: name.into(), value: self.expression(node)? });
-            // It may be named after a function or a type, and would be renamed with that.
+            // It may be named after a function, a type or a field, and would be renamed with that.
             if target.name.is_empty() && name != "?column?" && self.names_noted() > names_before {
                 self.note_edit(target.location, || super::resolve::Edit::NameOutput(name.into()));
             }

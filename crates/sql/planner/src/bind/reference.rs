@@ -6,15 +6,17 @@ use std::rc::Rc;
 
 use catalog::release_0_3::ViewSource;
 use catalog::{
-    Column, ColumnState, Conditions, Meaning, Object, Oid, Resolution, Source, Sql, literal_value,
+    Column, ColumnState, Conditions, Meaning, Object, Oid, Reference, Resolution, Source, Sql, literal_value,
 };
-use parser::{Name, ast, refuse, unpack};
+use parser::{Name, ast, unpack};
 use types::{Category, Error, Result, Type, Value, code, quote_identifier};
 
 use super::resolve::{Edit, Notes};
+use super::row_type::reshaped;
 use super::scope::{Relation, only_match};
 use super::{Binder, Output};
 use crate::plan::expression::{Expr, Op};
+use crate::plan::{Pinned, PinnedSettings};
 
 /// The stored SQL that is being bound.
 #[derive(Clone)]
@@ -55,6 +57,11 @@ impl Binder<'_> {
         self.within.as_ref().is_some_and(|within| within.resolution.is_some())
     }
 
+    /// Those of the resolved SQL that is being bound, if any is.
+    pub(super) fn stored_references(&self) -> &[Reference] {
+        self.within.iter().flat_map(|within| &within.resolution).next().map_or(&[], |it| &it.references)
+    }
+
     fn meaning_at<'s, T>(&'s self, location: i32, pick: impl Fn(&'s Meaning) -> Option<T>) -> Option<T> {
         let within = self.within.as_ref()?;
         let (references, start) = (&within.resolution.as_ref()?.references, within.start_of(location)?);
@@ -73,6 +80,11 @@ impl Binder<'_> {
 
     pub(super) fn note(&self, location: i32, meaning: impl FnOnce() -> Meaning) {
         self.with_notes(location, |notes, start| notes.meanings.push((start, meaning())));
+    }
+
+    /// Notes the field that is selected after `number` others from the value at `location`.
+    pub(super) fn note_field(&self, location: i32, number: usize, field: Meaning) {
+        self.with_notes(location, |notes, start| notes.fields.push((start, number, field)));
     }
 
     /// Has the draft say something in a way that no later change can make ambiguous.
@@ -179,11 +191,12 @@ impl Binder<'_> {
         self.note(self.within.as_ref().map_or(0, |within| within.shift as i32), || meaning);
     }
 
-    /// How many routines and types the draft has been found to name so far.
+    /// How many routines, types and fields the draft has been found to name so far.
     pub(super) fn names_noted(&self) -> usize {
         let Some(notes) = self.within.as_ref().and_then(|within| within.notes.as_ref()) else { return 0 };
         let is_name = |it: &&(usize, Meaning)| matches!(it.1, Meaning::Routine(_) | Meaning::Type(_));
-        governor::paced(&notes.borrow().meanings).filter(is_name).count()
+        let notes = notes.borrow();
+        governor::paced(&notes.meanings).filter(is_name).count() + notes.fields.len()
     }
 
     /// What an item of a resolved view's FROM stands for, unless it is a WITH query.
@@ -226,8 +239,9 @@ impl Binder<'_> {
     /// The object that the name of a type means, unless it is built in.
     pub(super) fn type_object(&self, written: &ast::TypeName) -> Result<Option<&Object>> {
         if !self.is_resolved() {
-            let name = Name::from_nodes(&written.names)?;
-            return Ok(self.find_type(name)?.filter(|found| found.identity().2 == name.name));
+            let found = self.find_type(Name::from_nodes(&written.names)?)?;
+            self.named_types.borrow_mut().extend(found.map(Object::oid));
+            return Ok(found);
         }
         let oid = self
             .meaning_at(written.location, |it| if let Meaning::Type(oid) = it { Some(*oid) } else { None });
@@ -237,44 +251,57 @@ impl Binder<'_> {
     /// A string, which has its value and its type if those were noted.
     pub(super) fn string_literal(&self, text: &str, location: i32) -> Result<Expr> {
         let noted = self.meaning_at(location, |meaning| match meaning {
-            Meaning::Literal { ty, cell } => {
-                Some(literal_value(*ty, cell).map(|value| Expr::constant(value, *ty)))
-            }
+            Meaning::Literal { ty, cell } => Some((*ty, cell)),
             _ => None,
         });
-        if let Some(literal) = noted.transpose()? {
-            let fits = literal.as_constant().is_some_and(|value| self.has_present_shape(value, literal.ty));
-            return refuse([(!fits, "a literal of a row type that has changed")]).map(|()| literal);
+        if let Some((ty, cell)) = noted {
+            let value = reshaped(self.catalog, self.stored_references(), &literal_value(ty, cell)?, ty)?;
+            return Ok(Expr::constant(value, ty));
         }
         // It gets its type only from what is around it. Until then, it carries its location as an argument.
         let location = self.is_noting().then(|| Expr::constant(location, Type::INT4));
         Ok(Expr::new(Op::Constant(text.into()), Vec::from_iter(location), Type::UNKNOWN))
     }
 
-    fn has_present_shape(&self, value: &Value, ty: Type) -> bool {
-        match (value, ty.element_or_self().composite_id()) {
-            (Value::Array(items), Some(_)) => items.iter().all(|item| self.has_present_shape(item, ty)),
-            (Value::Record(fields), Some(oid)) => {
-                self.catalog.get(oid).and_then(Object::fields).is_some_and(|own| {
-                    own.map(|it| (it.name.as_str(), it.ty))
-                        .eq(fields.iter().map(|it| (it.name.as_str(), it.ty)))
-                })
-            }
-            _ => true,
+    /// Notes the `value` that a string of a draft has been read as, if another session could read it otherwise.
+    pub(super) fn note_literal(&self, literal: &Expr, value: &Value, ty: Type) {
+        let (Some(location), Some(Value::Text(text))) =
+            (literal.arguments.first().and_then(Expr::as_constant), literal.as_constant())
+        else {
+            return;
+        };
+        let location = location.int() as i32;
+        if !self.may_be_read_otherwise(ty) {
+            self.with_notes(location, |notes, start| notes.plain_literals.insert(start));
+            return;
+        }
+        // An earlier release gave a plain time its one value itself. Within anything else it was read by each session,
+        // and nobody knows in which zone. An index may hold what came of that.
+        if self.is_lenient() && self.has_moment(ty) && ty.element_or_self().category() != Category::DateTime {
+            return;
+        }
+        self.note(location, || Meaning::literal(value, ty));
+        self.note_shape(ty);
+        if !self.is_the_same_everywhere(text, ty) {
+            self.with_notes(location, |notes, start| notes.unsteady_literals.insert(start));
         }
     }
 
-    /// Notes the `value` that a string of a draft has been read as, if another session could read it otherwise.
-    pub(super) fn note_literal(&self, literal: &Expr, value: &Value, ty: Type) {
-        let Some(location) = literal.arguments.first().and_then(Expr::as_constant) else { return };
+    /// Whether a string of this type may mean something else in another session, or after a rename.
+    pub(super) fn may_be_read_otherwise(&self, ty: Type) -> bool {
         let element = ty.element_or_self();
-        // An earlier release gave a plain time its one value itself. Within anything else it was read by each session,
-        // and nobody knows in which zone. An index may hold what came of that.
-        if self.is_lenient() && self.has_moment(ty) && element.category() != Category::DateTime {
-            return;
-        }
-        if self.has_moment(ty) || element.is_object_name() || element.user_id().is_some() {
-            self.note(location.int() as i32, || Meaning::literal(value, ty));
+        self.has_moment(ty) || element.is_object_name() || element.user_id().is_some()
+    }
+
+    /// Whether it is a date or a time that leaves nothing to the session.
+    fn is_the_same_everywhere(&self, text: &str, ty: Type) -> bool {
+        let read = |settings| {
+            types::parse_text(ty, text, &Pinned { session: self.context, settings: &settings, catalog: None })
+                .ok()
+        };
+        ty.category() == Category::DateTime && {
+            let [first, others @ ..] = PinnedSettings::far_apart().map(read);
+            first.is_some() && others.iter().all(|other| *other == first)
         }
     }
 

@@ -34,6 +34,12 @@ pub(super) struct Notes {
     pub qualifiers: Vec<(usize, usize, String)>,
     /// The sources that only their schemas tell from others.
     pub rival_sources: BTreeSet<usize>,
+    /// For each field of a row type: where its record is, and how many fields are selected from that before it.
+    pub fields: Vec<(usize, usize, Meaning)>,
+    /// The strings that are read as some type which needs no reference.
+    pub plain_literals: BTreeSet<usize>,
+    /// The strings that another session would read otherwise.
+    pub unsteady_literals: BTreeSet<usize>,
 }
 
 pub(super) enum Edit {
@@ -45,6 +51,10 @@ pub(super) enum Edit {
     NameSource(String, bool),
     /// Make an output for each of these fields, of the `(record).*` that starts here.
     SpreadFields(Vec<String>),
+    /// Put this column in the place of the whole row that starts here, and of the field that is selected from it.
+    FieldAsColumn(String),
+    /// Give each item of its IN list a copy of the literal that starts here, so that each copy has one type.
+    SpreadList,
 }
 
 /// One pass over some drafts.
@@ -183,6 +193,11 @@ impl Resolver<'_> {
                         names.iter().map(|name| format!("{record}{}", quote_identifier(name))).collect();
                     return Ok((span, fields.join(", ")));
                 }
+                Edit::FieldAsColumn(column) => {
+                    let field = tokens.field(*start, 0).ok_or_else(malformed)?;
+                    return Ok((*start..field.end, format!("{column})")));
+                }
+                Edit::SpreadList => return tokens.list_as_comparisons(*start),
                 Edit::NameOutput(name) => (tokens.end_of_output(*start)?, " AS ", name),
                 Edit::NameSource(name, is_listed) => (tokens.end_of_source(*start, *is_listed)?, " ", name),
             };
@@ -194,7 +209,9 @@ impl Resolver<'_> {
         };
         let edited = replace_spans(&sql.text, edits);
         if edited != *sql.text {
-            sql.text = edited.into();
+            let adds_parentheses =
+                notes.edits.iter().any(|(_, edit)| matches!(edit, Edit::FieldAsColumn(_) | Edit::SpreadList));
+            sql.text = if adds_parentheses { as_deparsed(&edited)? } else { edited }.into();
             return Ok(());
         }
         let mut references = notes.references(&tokens)?;
@@ -273,12 +290,33 @@ impl Notes {
                         false => tokens.name(start)?,
                     }
                 }
-                Meaning::WithQuery(_) | Meaning::Key(_) | Meaning::Positions => start..start,
+                Meaning::WithQuery(_) | Meaning::Key(_) | Meaning::Positions | Meaning::Shape { .. } => {
+                    start..start
+                }
+                Meaning::EndOfRow(_) => tokens.end_of_row(start)?,
                 _ => tokens.name(start)?,
             };
             Ok(Reference { span, meaning })
         };
-        self.meanings.into_iter().map(reference).collect()
+        // A reference would give all uses of a string one type. If it means the same to everybody, it can do without.
+        let stays_text = |(start, meaning): &(usize, Meaning)| {
+            matches!(meaning, Meaning::Literal { .. })
+                && self.plain_literals.contains(start)
+                && !self.unsteady_literals.contains(start)
+        };
+        let field = |(start, number, meaning)| {
+            Ok(Reference { span: tokens.field(start, number).ok_or_else(malformed)?, meaning })
+        };
+        let others = self.meanings.into_iter().filter(|it| !stays_text(it)).map(reference);
+        others.chain(self.fields.into_iter().map(field)).collect()
+    }
+}
+
+/// A query or an expression as the deparser writes it.
+fn as_deparsed(text: &str) -> Result<String> {
+    match parse(text).as_deref() {
+        Ok([query]) => statement_text(query),
+        _ => parser::expression_text(&parser::parse_expression(text)?),
     }
 }
 

@@ -107,7 +107,7 @@ impl Binder<'_> {
     fn invoke(&mut self, routine: Rc<Routine>, arguments: Vec<Expr>) -> Result<Expr> {
         let collation = self.input_collation(&arguments)?;
         self.callees.borrow_mut().push(routine.clone());
-        if let Some(inline) = self.inline(&routine, collation) {
+        if let Some(inline) = self.inline(&routine, collation)? {
             return Ok(Expr::new(Op::Inline(Rc::new(inline)), arguments, routine.result));
         }
         self.calls_stable |= routine.volatility == types::Volatility::Stable;
@@ -207,7 +207,7 @@ impl Binder<'_> {
         }
         let name = Name::from_nodes(&written.names)?;
         let is_builtin = name.schema.is_none() && Type::from_name(name.name).is_some();
-        let found = self.find_type(name)?.filter(|it| it.identity().2 == name.name);
+        let found = self.find_type(name)?;
         Ok(found.filter(|it| !is_builtin && it.fields().is_some()))
     }
 

@@ -180,7 +180,7 @@ impl Binder<'_> {
         let name = Some(Name::of(written)).filter(|_| written.alias.is_none() && !relation.is_constant)?;
         let found = || match relation.row_type.and_then(Type::composite_id) {
             Some(oid) => self.catalog.get(oid),
-            None => self.catalog.find(name, &self.search_path),
+            None => self.catalog.find(catalog::Among::Relations, name, &self.search_path),
         };
         let schema = match (name.schema, catalog::system::find(name, &self.search_path)) {
             (Some(schema), _) => self.proper_schema_name(schema),

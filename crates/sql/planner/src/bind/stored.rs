@@ -2,7 +2,10 @@
 
 use std::rc::Rc;
 
-use catalog::{Column, ColumnState, Generated, Holder, Index, IndexKind, KeySource, Object, Oid, Sql, Table};
+use catalog::{
+    Column, ColumnState, Event, Generated, Holder, Index, IndexKind, KeySource, Object, Oid, Sql, Table,
+    Timing,
+};
 use parser::{ast, malformed, refuse};
 use protocol::TableId;
 use types::{Error, Result, Type, Volatility, code};
@@ -18,6 +21,7 @@ impl Binder<'_> {
         Binder {
             search_path: self.search_path.clone(),
             callees: self.callees.clone(),
+            named_types: self.named_types.clone(),
             role: self.role.map(|_| self.context.role()),
             resolving: self.resolving.clone(),
             is_checking: self.is_checking,
@@ -41,11 +45,11 @@ impl Binder<'_> {
             .collect()
     }
 
-    /// The routines that an object's SQL calls, and those that are bound with them.
-    pub fn routines_called_by(&self, object: &Object) -> Vec<Oid> {
+    /// The routines and the types that an object's SQL names, also in the bodies that are bound with it.
+    pub fn objects_bound_with(&self, object: &Object) -> Vec<Oid> {
         let binder = Binder::new(self.context, self.catalog);
         binder.faults(object);
-        binder.callees.take().iter().map(|routine| routine.oid).collect()
+        binder.callees.take().iter().map(|routine| routine.oid).chain(binder.named_types.take()).collect()
     }
 
     pub(super) fn bind_part(&self, object: &Object, holder: Holder) -> Result<()> {
@@ -95,7 +99,7 @@ impl Binder<'_> {
         }
     }
 
-    /// It is the same for every session and role, which share it.
+    /// As a rule it is the same for every session and role, which share it.
     pub fn layout(&self, table: &Rc<Table>) -> Result<Rc<Layout>> {
         if let Some(layout) =
             self.catalog.derived::<Layout>(table.oid).filter(|known| Rc::ptr_eq(&known.table, table))
@@ -104,12 +108,32 @@ impl Binder<'_> {
         }
         let (mut binder, mut is_sound) =
             (Binder::new(self.context, self.catalog).unrestricted().over_table(table), true);
-        let layout = Rc::new(binder.lay_out(table, &mut is_sound)?);
+        let mut layout = binder.lay_out(table, &mut is_sound)?;
+        let mut is_shared = true;
+        for (index, bound) in table.indexes.iter().zip(&mut layout.indexes) {
+            if bound.settings.is_none() && self.has_unsteady_literal(table, index) {
+                (bound.reads_times, is_shared) = (true, false);
+            }
+        }
+        let layout = Rc::new(layout);
         // What failed may have been this statement, by running out of time or memory.
-        if is_sound {
+        if is_sound && is_shared {
             self.catalog.keep_derived(table.oid, layout.clone());
         }
         Ok(layout)
+    }
+
+    /// Whether sessions would bind an index differently, as they may if it comes from an earlier release.
+    fn has_unsteady_literal(&self, table: &Table, index: &Index) -> bool {
+        if index.sql().next().is_none() || index.sql().any(Sql::is_draft) {
+            return false;
+        }
+        let [first, others @ ..] = PinnedSettings::far_apart().map(|settings| {
+            let context = Pinned { session: self.context, settings: &settings, catalog: Some(self.catalog) };
+            let mut binder = Binder::new(&context, self.catalog).unrestricted().over_table(table);
+            binder.index_layout(table, index).ok().map(|layout| (layout.keys, layout.predicate))
+        });
+        others.iter().any(|other| *other != first)
     }
 
     /// A binder that sees only the columns of `table`, each in the slot of its place.
@@ -132,6 +156,8 @@ impl Binder<'_> {
             let columns = named.map(|(place, column)| Expr::slot(place, column.ty)).collect();
             if sql.is_draft() { Err(error) } else { Ok(Expr::new(Op::Broken(error), columns, ty)) }
         };
+        let (callees, mut routines) = (self.callees.clone(), Vec::new());
+        let mut note_calls = |holder| routines.extend(callees.take().iter().map(|it| (holder, it.oid)));
         let mut indexes = Vec::new();
         for index in &table.indexes {
             indexes.push(self.index_layout(table, index).or_else(|error| {
@@ -153,9 +179,11 @@ impl Binder<'_> {
                 };
                 is_computed.then_some(layout).ok_or(error)
             })?);
+            note_calls(Holder::Index(index.oid));
         }
-        let check = |catalog::Check { expression, .. }: &catalog::Check| {
-            self.check(expression).or_else(|error| broken(error, expression, Type::BOOL))
+        let check = |catalog::Check { oid, expression, .. }: &catalog::Check| {
+            let test = self.check(expression).or_else(|error| broken(error, expression, Type::BOOL));
+            test.inspect(|_| note_calls(Holder::Check(*oid)))
         };
         let checks = table.checks.iter().map(check).collect::<Result<_>>()?;
         let mut generated = Vec::new();
@@ -165,10 +193,13 @@ impl Binder<'_> {
                 place,
                 self.generation(table, column).or_else(|error| broken(error, sql, column.ty))?,
             ));
+            note_calls(Holder::Default(place));
         }
         let conditions = table.triggers.iter().map(|trigger| {
             let Some(sql) = &trigger.condition else { return Ok(None) };
-            self.trigger_condition(table, trigger).or_else(|error| broken(error, sql, Type::BOOL).map(Some))
+            let condition = self.trigger_condition(table, trigger);
+            note_calls(Holder::Trigger(trigger.oid));
+            condition.or_else(|error| broken(error, sql, Type::BOOL).map(Some))
         });
         let trigger_conditions = conditions.collect::<Result<_>>()?;
         let key = table.indexes[0].columns().expect("a primary key is made of columns");
@@ -184,7 +215,7 @@ impl Binder<'_> {
             key,
             is_referenced,
             definitions,
-            routines: self.callees.borrow().iter().map(|routine| routine.oid).collect(),
+            routines,
         })
     }
 
@@ -262,9 +293,32 @@ impl Binder<'_> {
         self.assign(value, column)
     }
 
-    /// Fails unless the session may call what a table's expressions call.
-    pub(super) fn require_routines_of(&self, layout: &Layout) -> Result<()> {
-        self.require_routines(&layout.routines)
+    /// Fails unless the session may call what a table's expressions call for this kind of write. An update sets the
+    /// `assigned` columns, and a trigger before it may set any.
+    pub(super) fn require_routines_of(
+        &self,
+        layout: &Layout,
+        event: Event,
+        assigned: &[usize],
+    ) -> Result<()> {
+        let table = &layout.table;
+        let fired = || table.triggers.iter().filter(|trigger| trigger.fires_on(event, assigned));
+        let sets_all =
+            event == Event::Insert || fired().any(|it| it.timing == Timing::Before && it.for_each_row);
+        let is_set = |place: usize| sets_all || assigned.contains(&place);
+        let is_computed = |holder: Holder| match holder {
+            Holder::Trigger(oid) => fired().any(|trigger| trigger.oid == oid),
+            _ if event == Event::Delete => false,
+            Holder::Default(place) => is_set(place),
+            Holder::Index(oid) if !sets_all => {
+                let own = table.indexes.iter().zip(&layout.indexes).filter(|(index, _)| index.oid == oid);
+                own.flat_map(|(_, index)| index.keys.iter().chain(&index.predicate))
+                    .any(|part| part.reads(is_set))
+            }
+            _ => true,
+        };
+        let called = layout.routines.iter().filter(|(holder, _)| is_computed(*holder));
+        self.require_routines(&called.map(|(_, routine)| *routine).collect::<Vec<_>>())
     }
 
     pub(super) fn require_routines(&self, routines: &[Oid]) -> Result<()> {

@@ -37,9 +37,7 @@ impl Binder<'_> {
     pub(super) fn note_triggers(&mut self, write: &Write) -> Result<()> {
         let assigned = write.assigned();
         for event in write.events() {
-            if event != Event::Delete {
-                self.require_routines_of(&write.layout)?;
-            }
+            self.require_routines_of(&write.layout, event, &assigned)?;
             for trigger in write.layout.table.triggers.iter().filter(|it| it.fires_on(event, &assigned)) {
                 self.has_before_triggers |= trigger.timing == Timing::Before;
                 // A delta never learns the row that it makes, and the trigger must be shown that.

@@ -84,7 +84,8 @@ impl Binder<'_> {
         // A literal would be read afresh as each type that it is used as.
         self.needs_literals |= matches!(expr.op, Op::Parameter(place) if self.parameters[place] != to && self.inferred.contains(&place));
         if let (Op::Record(_), Type::RECORD, Some(oid)) = (&expr.op, expr.ty, to.composite_id()) {
-            return self.coerce_fields(expr.arguments, oid, how).map(Some);
+            let values = self.values_for(expr, to)?;
+            return self.coerce_fields(values, oid, how).map(Some);
         }
         let Some(cast) = Cast::find(expr.ty, to, how) else { return Ok(None) };
         let cast = cast.with_modifier(modifier);
@@ -132,7 +133,9 @@ impl Binder<'_> {
                 let oid = system::relation_oid(self.catalog, &self.search_path, name)?;
                 self.require_nameable(oid).map(|()| Some(oid.into()))
             }
-            (Type::UNKNOWN, _) if cast.to.element_or_self().is_object_name() && self.is_lenient() => Ok(None),
+            (Type::UNKNOWN, _) if cast.to.element_or_self().is_object_name() && self.is_lenient() => {
+                Ok(cast.apply(value.clone(), &super::object_name::ObjectNames(self.for_stored())).ok())
+            }
             (Type::UNKNOWN, Value::Text(text)) => {
                 let value = cast.apply(value.clone(), self.context);
                 let is_relative = || {

@@ -21,11 +21,11 @@ impl Binder<'_> {
         if system::find(name, &self.search_path).is_some() {
             return Err(Error::unsupported("changing a system catalog"));
         }
-        match self.catalog.find(name, &self.search_path) {
+        match self.catalog.find(catalog::Among::Relations, name, &self.search_path) {
             Some(Object::Table(table)) if table.name == name.name => {
                 let layout = self.require(purpose, table.oid).and_then(|()| self.layout(table))?;
                 if purpose == Privileges::INSERT {
-                    self.require_routines_of(&layout)?;
+                    self.require_routines_of(&layout, catalog::Event::Insert, &[])?;
                 }
                 Ok(layout)
             }
@@ -42,13 +42,14 @@ impl Binder<'_> {
         written: &Option<ast::RangeVar>,
     ) -> Result<(Rc<Layout>, Slot)> {
         let written = required(written)?;
-        let (layout, first, relation) = match self.catalog.find(Name::of(written), &self.search_path) {
-            Some(Object::View(view)) => self.view_as_target(purpose, view)?,
-            _ => {
-                let (layout, first) = (self.table_for(purpose, written)?, self.slots.len());
-                (layout.clone(), first, self.table_relation(layout, &written.relname))
-            }
-        };
+        let (layout, first, relation) =
+            match self.catalog.find(catalog::Among::Relations, Name::of(written), &self.search_path) {
+                Some(Object::View(view)) => self.view_as_target(purpose, view)?,
+                _ => {
+                    let (layout, first) = (self.table_for(purpose, written)?, self.slots.len());
+                    (layout.clone(), first, self.table_relation(layout, &written.relname))
+                }
+            };
         let home = self.home_of(written, &relation);
         self.add_relation(aliased(Relation { home, ..relation }, &written.alias)?)?;
         self.writes = true;
@@ -130,12 +131,9 @@ impl Binder<'_> {
             named if named > width => Err(syntax_error("INSERT has more target columns than expressions")),
             _ => Err(syntax_error("INSERT has more expressions than target columns")),
         };
-        let mut values = table
-            .columns
-            .iter()
-            .map(|column| self.default_value(table, column))
-            .collect::<Result<Vec<_>>>()?;
-        let Some(select) = &insert.select_stmt else { return Ok((Plan::default(), values)) };
+        let Some(select) = &insert.select_stmt else {
+            return Ok((Plan::default(), self.defaults_but_for(table, &[])?));
+        };
         let select = unpack!(select, SelectStmt)?;
         let is_limited =
             !select.sort_clause.is_empty() || select.limit_count.is_some() || select.limit_offset.is_some();
@@ -155,14 +153,17 @@ impl Binder<'_> {
                 _ => self.select(select)?,
             };
             let query = self.compute_volatile_outputs(query);
-            for (place, output) in places_for(query.outputs.len())?.into_iter().zip(query.outputs) {
+            let places = places_for(query.outputs.len())?;
+            let mut values = self.defaults_but_for(table, &places)?;
+            for (place, output) in places.into_iter().zip(query.outputs) {
                 check_assignable(&table.columns[place], overrides)?;
                 values[place] = self.assign(output.value, &table.columns[place])?;
             }
             return Ok((query.plan, values));
         };
         let places: Vec<usize> = places_for(unpack!(first_row, List)?.items.len())?;
-        let mut rows = Vec::new();
+        let (mut values, mut rows) = (self.defaults_but_for(table, &places)?, Vec::new());
+        let mut defaults = vec![None; table.columns.len()];
         for row in &select.values_lists {
             let items = &unpack!(row, List)?.items;
             if items.len() != places.len() {
@@ -176,7 +177,9 @@ impl Binder<'_> {
             let given = items.iter().zip(&places).map(given).collect::<Result<Vec<_>>>()?;
             let value = |(given, &place): (Option<Expr>, &usize)| match given {
                 Some(given) => self.assign(given, &table.columns[place]),
-                None => Ok(values[place].clone()),
+                None => defaults[place]
+                    .get_or_insert_with(|| self.default_value(table, &table.columns[place]))
+                    .clone(),
             };
             rows.push(given.into_iter().zip(&places).map(value).collect::<Result<Vec<_>>>()?);
         }
@@ -191,6 +194,15 @@ impl Binder<'_> {
             .zip(&slots)
             .for_each(|(&place, &slot)| values[place] = Expr::slot(slot, table.columns[place].ty));
         Ok((Plan::leaf(Node::Values { rows, slots }), values))
+    }
+
+    /// Each column's default, but NULL in the places that are `given`. A default that is not used takes no rights.
+    fn defaults_but_for(&self, table: &Table, given: &[usize]) -> Result<Vec<Expr>> {
+        let default = |(place, column): (usize, &Column)| match given.contains(&place) {
+            true => Ok(Expr::null(column.ty)),
+            false => self.default_value(table, column),
+        };
+        table.columns.iter().enumerate().map(default).collect()
     }
 
     fn given_value(

@@ -14,7 +14,7 @@ use protocol::{Key, TableId};
 use types::{Collation, Environment, Error, Result, Type, Value, code};
 
 use crate::plan::expression::{Expr, Slot};
-use crate::plan::{Pinned, PinnedSettings};
+use crate::plan::{Calendar, Pinned, PinnedSettings};
 
 /// Longer keys would slow every checker that holds them.
 pub const MAX_KEY_BYTES: usize = 8191;
@@ -36,8 +36,8 @@ pub struct Layout {
     pub is_referenced: bool,
     /// The definitions by which its rows are read: its own, and those of its columns' types.
     pub definitions: Vec<TableId>,
-    /// Those that its expressions call. Whoever stores a row needs the right to execute them.
-    pub routines: Vec<catalog::Oid>,
+    /// Those that each of its expressions calls. A write needs the right to those of the expressions that it computes.
+    pub routines: Vec<(catalog::Holder, catalog::Oid)>,
 }
 
 #[derive(Debug)]
@@ -49,7 +49,7 @@ pub struct IndexLayout {
     pub predicate: Vec<Expr>,
     /// Present if it calls a function that claims to be immutable. An entry must be the same whoever computes it.
     pub settings: Option<PinnedSettings>,
-    /// That function's value may depend on the time zone or the order of dates.
+    /// Its entries may depend on the time zone or the order of dates.
     pub reads_times: bool,
 }
 
@@ -63,14 +63,20 @@ pub struct Entry {
 
 impl IndexLayout {
     /// That by which its entries are computed, unless it is the writer's.
-    pub fn calendar(&self) -> Option<(types::TimeZone, types::DateOrder)> {
+    pub fn calendar(&self) -> Option<Calendar> {
         self.settings.as_ref().map(PinnedSettings::calendar)
     }
 
-    /// Whether this session would compute the same entries. If not, they cannot answer its queries.
-    pub fn suits(&self, session: &dyn Environment) -> bool {
-        !self.reads_times
-            || self.calendar().is_none_or(|own| own == PinnedSettings::of_session(session).calendar())
+    /// Whether a session with this calendar would compute the same entries. If not, they cannot answer its queries.
+    pub fn suits(&self, calendar: Option<&Calendar>) -> bool {
+        !self.reads_times || calendar.is_some() && self.calendar().as_ref() == calendar
+    }
+
+    /// Whether each writer computes the entries in a way of its own, since an earlier release has kept no author's
+    /// settings. The entry that one of them finds may then be left over, or be another row's.
+    #[inline]
+    pub fn is_unsteady(&self) -> bool {
+        self.reads_times && self.settings.is_none()
     }
 
     /// The key, or the start of the keys, with these leading values. There must be at least one.

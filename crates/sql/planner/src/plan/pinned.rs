@@ -5,6 +5,9 @@ use std::rc::Rc;
 use catalog::{AuthorSettings, Catalog, Column};
 use types::{Attribute, DateOrder, Enumeration, Environment, Result, Styles, TimeZone, Type};
 
+/// All that decides which day and hour a moment or a text is.
+pub type Calendar = (TimeZone, DateOrder);
+
 /// [`AuthorSettings`] made ready for use.
 #[derive(Clone, Debug)]
 pub struct PinnedSettings {
@@ -38,8 +41,18 @@ impl PinnedSettings {
         }
     }
 
-    /// All that decides which day and hour a moment or a text is.
-    pub fn calendar(&self) -> (TimeZone, DateOrder) {
+    /// Some that agree in nothing. What means the same under each of them does so in every session.
+    pub fn far_apart() -> [PinnedSettings; 3] {
+        const YEAR_MICROS: i64 = 365 * 86_400 * 1_000_000;
+        [("0", DateOrder::MonthFirst, 0), ("14", DateOrder::DayFirst, 1), ("-12", DateOrder::YearFirst, 2)]
+            .map(|(hours, date_order, years)| {
+                let author =
+                    AuthorSettings { time_zone: hours.into(), date_order, time: years * YEAR_MICROS };
+                PinnedSettings::of(&author).expect("a number of hours is a time zone")
+            })
+    }
+
+    pub fn calendar(&self) -> Calendar {
         (self.time_zone.clone(), self.styles.date_order)
     }
 }

@@ -64,7 +64,8 @@ impl Session {
         if self.is_for_replication {
             self.context.require_replication(&catalog, "start walsender")?;
         }
-        let listing = self.engine.sessions.list(self.context.clone(), self.canceller.clone(), client);
+        let listing = self.engine.sessions.admit(self.context.clone(), self.canceller.clone(), client).await;
+        let listing = listing.map_err(|failure| failure.into_error(&self.context))?;
         self.context.check_connection_limits(&catalog).await?;
         let key = self.listing.insert(listing).key;
         Ok(Login { key, is_superuser: catalog.is_superuser(self.context.login) })

@@ -73,10 +73,14 @@ ALTER FUNCTION outside RENAME TO wrapper;
 SELECT pg_get_viewdef('listed') LIKE '%) outside%' AS is_named;
 --> is_named:bool
 --> t
-DROP FUNCTION inside;
+CREATE OR REPLACE FUNCTION inside(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN $1; END';
 --> ERROR 0A000
 ALTER FUNCTION inside RENAME TO another;
---> ERROR 0A000
+--> ALTER FUNCTION
+INSERT INTO checked VALUES (1);
+--> ERROR 42883
+ALTER FUNCTION another RENAME TO inside;
+--> ALTER FUNCTION
 CREATE FUNCTION wide(numeric) RETURNS int LANGUAGE sql AS 'SELECT 1';
 --> CREATE FUNCTION
 CREATE VIEW widened AS SELECT wide(1);
@@ -91,3 +95,27 @@ CREATE FUNCTION mine(text) RETURNS bool IMMUTABLE LANGUAGE sql AS 'SELECT $1 = c
 --> CREATE FUNCTION
 CREATE INDEX ON forms (owner) WHERE mine(owner) AND false;
 --> ERROR 0A000
+-- An index is filled again when a name in its function's body comes back with another meaning.
+CREATE FUNCTION inner_key(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1';
+--> CREATE FUNCTION
+CREATE FUNCTION outer_key(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT inner_key($1)';
+--> CREATE FUNCTION
+CREATE TABLE keyed (n int);
+--> CREATE TABLE
+CREATE UNIQUE INDEX ON keyed (outer_key(n));
+--> CREATE INDEX
+INSERT INTO keyed VALUES (1), (2);
+--> INSERT 0 2
+DROP FUNCTION inner_key;
+--> DROP FUNCTION
+DELETE FROM keyed;
+--> ERROR 42883
+CREATE FUNCTION inner_key(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT 0';
+--> ERROR 23505
+CREATE FUNCTION inner_key(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1 + 10';
+--> CREATE FUNCTION
+SELECT n FROM keyed WHERE outer_key(n) = 12;
+--> n:int4
+--> 2
+INSERT INTO keyed VALUES (1);
+--> ERROR 23505

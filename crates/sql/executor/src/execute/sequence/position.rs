@@ -26,7 +26,11 @@ pub struct Position {
 
 /// The key of the row that holds its position.
 pub fn key(sequence: &Sequence) -> Key {
-    key_under(sequence.incarnation, &[])
+    position_key(sequence.incarnation)
+}
+
+pub fn position_key(incarnation: u64) -> Key {
+    key_under(incarnation, &[])
 }
 
 pub fn key_under(incarnation: u64, suffix: &[u8]) -> Key {

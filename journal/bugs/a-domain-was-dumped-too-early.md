@@ -1,0 +1,25 @@
+# A domain was dumped before the types in its functions
+
+## How it showed
+
+A dump did not restore if the body of a function in a domain's check named a type that pg_dump put after the domain.
+
+## Cause
+
+`CREATE DOMAIN` binds that body at once, and `pg_depend` listed only the functions that it calls.
+
+## Fix
+
+It lists the types too.
+
+## Tests
+
+- tests/bugs/stored/a_dump_orders_a_domain_after_the_types_in_its_functions.py
+
+## Attempts to break it
+
+None yet.
+
+## Cost
+
+None.

@@ -1,0 +1,26 @@
+# A literal that is read as two types was refused
+
+## How it showed
+
+A view with `'2020-01-01' IN (day, label)` was refused with 0A000, and one from a backup of 0.3 could not be read.
+
+## Cause
+
+Stored SQL kept the literal as a date, and every later binding gave it that type.
+
+## Fix
+
+Such a list is stored as one comparison for each item, so each copy of the literal has one type. Elsewhere a date or a time that means the same in every session stays text.
+
+## Tests
+
+- tests/bugs/stored/a_view_may_read_one_literal_as_a_date_and_as_text.py
+- crates/sql/session/tests/scripts/stored_changes.sql
+
+## Attempts to break it
+
+None yet.
+
+## Cost
+
+None.

@@ -1,0 +1,25 @@
+# A prepared query read an index of another time zone
+
+## How it showed
+
+After `SET timezone`, a statement that had been prepared before it missed rows, if it read an index whose function only claims to be immutable.
+
+## Cause
+
+Such a statement is planned under the zone in which it was prepared, so that its literals keep their meaning. The indexes were judged by that zone too, although the plan runs under the session's.
+
+## Fix
+
+A plan that is made under one zone and run under another uses no index that depends on the zone. It is cached apart from the plans of the sessions that are really in the first.
+
+## Tests
+
+- tests/bugs/stored/a_prepared_query_leaves_an_index_of_another_time_zone.py
+
+## Attempts to break it
+
+None yet.
+
+## Cost
+
+Such a plan does without the index even if the session has moved to the index's own zone.

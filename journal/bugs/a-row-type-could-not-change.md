@@ -1,0 +1,27 @@
+# A table could not change while stored SQL used its row type
+
+## How it showed
+
+Adding or renaming a column was refused with 0A000 if a view had a literal of the table's row type, cast a row to it, or named one of its fields.
+
+## Cause
+
+Stored SQL knew those fields by name, so the change would have broken it.
+
+## Fix
+
+It notes the place of each field that it names, and the places that the type had for a literal or a `ROW(…)`. As in PostgreSQL, a later field is NULL in a row, and in a literal is what the table's old rows show.
+A field of a whole row, as in `(t).name`, is stored as the column. A view depends on the columns whose fields it names.
+
+## Tests
+
+- tests/bugs/stored/a_table_can_change_while_a_view_uses_its_row_type.py
+- crates/sql/session/tests/scripts/stored_changes.sql
+
+## Attempts to break it
+
+None yet.
+
+## Cost
+
+Stored SQL has three new kinds of reference.

@@ -1,0 +1,26 @@
+# A type hid a table
+
+## How it showed
+
+An enum or a domain hid a table of the same name in a later schema of the search path. A sequence or an index likewise hid a type.
+
+## Cause
+
+A lookup stopped at the first object of any kind that had the name.
+
+## Fix
+
+Each lookup says whether it is among relations or among types.
+
+## Tests
+
+- tests/bugs/stored/a_type_hides_no_table_that_is_later_on_the_search_path.py
+- crates/sql/session/tests/scripts/stored_changes.sql
+
+## Attempts to break it
+
+None yet.
+
+## Cost
+
+None.

@@ -1,0 +1,26 @@
+# A write needed the right to a function that it did not call
+
+## How it showed
+
+A role without `EXECUTE` on the function behind a default could not insert a row that gave that column a value. Nor could it update a column that a generated column does not read.
+
+## Cause
+
+An insert bound every default, and every write asked for the functions of all the table's expressions.
+
+## Fix
+
+Only the defaults that are used are bound. A write asks for the functions of the generated columns and indexes that it changes, the triggers that it fires, and the checks.
+
+## Tests
+
+- tests/bugs/stored/a_write_needs_no_right_to_a_function_that_it_does_not_call.py
+- crates/sql/session/tests/scripts/stored_changes.sql
+
+## Attempts to break it
+
+None yet.
+
+## Cost
+
+None.
