@@ -18,7 +18,7 @@ Such a join says what is lockable in it, as a subquery does.
 
 ## Attempts to break it
 
-A second engineer, who did not write the fix, tried nested aliases, a view or a lateral subquery in the join, renamed columns, an alias of `USING`, `OF` and `SKIP LOCKED`. The same rows were locked as in PostgreSQL. The one difference: the nullable side of an outer join is accepted, with or without an alias, where PostgreSQL refuses it: `tests/bugs/locks/for_update_refuses_the_nullable_side_of_a_join.py`.
+A second engineer, who did not write the fix, tried nested aliases, a view or a lateral subquery in the join, renamed columns, an alias of `USING`, `OF` and `SKIP LOCKED`. The same rows were locked as in PostgreSQL. The one difference: the nullable side of an outer join [was accepted](the-nullable-side-of-a-join-is-locked.md), with or without an alias.
 
 ## Cost
 

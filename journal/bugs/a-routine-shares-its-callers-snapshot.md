@@ -20,7 +20,7 @@ A caller that wants a row which its routine has locked asks whether it changed i
 ## Attempts to break it
 
 A second engineer, who did not write the fix, had rivals commit while routines and triggers slept, which then wrote, locked or indexed the same rows as their callers. No update was lost.
-A change of schema meanwhile gives 40001: see `a_routine_at_read_committed_outlives_a_change_of_schema.py` in `tests/bugs/locks`, which is open.
+A change of schema meanwhile [gave 40001](a-routine-outruns-its-catalog.md).
 
 ## Cost
 

@@ -20,7 +20,7 @@ since a row that has moved looks new. New rows in 32 runs end the statement with
 ## Attempts to break it
 
 A second engineer, who did not write the fix, had the rival move a key by `UPDATE` and by `ON CONFLICT`, and change a row and change it back. These went as in PostgreSQL. A row that is deleted and inserted again
-counts as found: see `a_waiting_delete_spares_a_row_that_was_deleted_and_inserted_again.py` in `tests/bugs/locks`, which is open.
+[counted as found](a-row-inserted-again-counts-as-found.md).
 
 ## Cost
 

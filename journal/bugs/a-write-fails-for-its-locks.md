@@ -18,8 +18,7 @@ The locks of many rows are left out of the statement's account. The rows still c
 
 ## Attempts to break it
 
-Only its author has tried it. The `DELETE` of 2.6 million rows now runs, but on a busy machine a checker loses its seat during the commit, which then fails.
-That is open: see `a_delete_of_millions_of_rows_commits.py` in `tests/bugs/locks`.
+Only its author has tried it. The `DELETE` of 2.6 million rows then ran, but on a busy machine [a checker lost its seat](millions-of-locks-unseat-a-checker.md).
 
 ## Cost
 

@@ -20,7 +20,7 @@ older than the row, the row is locked and read afresh. The snapshot moves only i
 ## Attempts to break it
 
 A second engineer, who did not write the fix, tried locks and unlocks with second runs, timeouts, caught exceptions and savepoints, beside PostgreSQL 15. One statement cannot lock and unlock more than 1,024 numbers (54000),
-and `a_rollback_frees_an_advisory_lock_that_the_session_also_held.py` in `tests/bugs/locks` is open.
+and [a lock that the session also held outlasted its savepoint](a-borrowed-advisory-lock-outlasts-a-rollback.md).
 
 ## Cost
 

@@ -18,7 +18,7 @@ The insert takes a turn at the row's key until its statement ends. The child hol
 
 ## Attempts to break it
 
-A second engineer, who did not write the fix, tried five holders of a parent against five writers of its keys or its children. Three of the 25 differ from PostgreSQL. Two are the cost below. In the third, a rival changes only the primary key, and a duplicate of the row's other unique key gets 23505 at once, where PostgreSQL first waits: `tests/bugs/locks/a_duplicate_waits_for_a_row_whose_key_is_changing.py`.
+A second engineer, who did not write the fix, tried five holders of a parent against five writers of its keys or its children. Three of the 25 differ from PostgreSQL. Two are the cost below. In the third, a rival changes only the primary key, and a duplicate of the row's other unique key [got 23505 at once](a-duplicate-does-not-wait-for-a-moving-row.md), where PostgreSQL first waits.
 
 ## Cost
 

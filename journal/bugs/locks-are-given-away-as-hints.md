@@ -20,7 +20,7 @@ A shared lock that goes so no longer binds the commit to its row. A turn that wa
 ## Attempts to break it
 
 A second engineer, who did not write the fix, ran about 500 random transactions of locking statements, savepoints and exception blocks beside PostgreSQL 15, and compared after each statement what a rival could lock.
-None held less than in PostgreSQL. A routine that is run again holds more: see `a_caught_exception_frees_its_locks_in_a_second_run.py` in `tests/bugs/locks`, which is open.
+None held less than in PostgreSQL. A routine that was run again [held more](a-second-run-keeps-its-locks.md).
 
 ## Cost
 

@@ -11,7 +11,7 @@ The limit dated from when a lock was a hint, and dropped the rest without a word
 ## Fix
 
 Every row is locked, 16,384 to a message. The locks of writes are bounded by the write set, and `FOR UPDATE` fails with 54000 beyond two million. A checker gives many locks
-back over several turns. To escalate to the table was the other choice, and would have had `SKIP LOCKED` pass over free rows.
+back over several turns. A write [escalates to its table](millions-of-locks-unseat-a-checker.md) only beyond two million, since `SKIP LOCKED` then passes over free rows.
 
 ## Tests
 
@@ -20,7 +20,7 @@ back over several turns. To escalate to the table was the other choice, and woul
 ## Attempts to break it
 
 A second engineer, who did not write the fix, compared large writes with the release before. The last row of 400,000 was locked. But [the locks used up the statement's memory](a-write-fails-for-its-locks.md).
-A rewrite locks no rows: see `an_update_that_rewrites_its_table_locks_its_rows.py` in `tests/bugs/locks`, which is open.
+And [a rewrite locked no rows](a-rewrite-locks-no-rows.md).
 
 ## Cost
 

@@ -20,7 +20,7 @@ A changed row has an answer of its own, on which a statement with an old snapsho
 ## Attempts to break it
 
 A second engineer, who did not write the fix, ran about 500 random transactions of locking statements, savepoints and exception blocks beside PostgreSQL 15, and compared after each statement what a rival could lock.
-No free row was passed over there. One is after a write that the gateway has foreseen wrongly: see `a_foreseen_write_makes_nobody_skip_its_row.py` in `tests/bugs/locks`, which is open.
+No free row was passed over there. One was [after a write that the gateway had foreseen wrongly](a-foreseen-write-counts-as-a-lock.md).
 
 ## Cost
 

@@ -5,7 +5,6 @@ Cause: the second run finds them held, under grants that are older than its bloc
 crates/commit/transaction/src/locks/positions.rs).
 Fix: go by when a key became a lock, and not by when it was granted.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 with server() as s:

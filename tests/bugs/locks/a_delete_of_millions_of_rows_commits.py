@@ -4,7 +4,6 @@ Seen at f39ef41, in three runs of four on three shared cores. This one gives the
 Cause: during the commit a checker loses its seat, perhaps because so many keys keep it from reporting. That now takes the rows' locks away.
 Fix: have a checker judge a large footprint over several turns, or escalate so many locks to one on the table.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long, takes gigabytes, depends on a race.
 from rig import *
 

@@ -2,7 +2,6 @@
 
 Seen on 7a86f31. If the rival goes on to delete the row, PostgreSQL takes the insert.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: depends on a race.
 from rig import *
 

@@ -5,7 +5,6 @@ Cause: the gateway foresees the write and has it checked ahead (crates/commit/tr
 that intent for a commit under way, and so calls the row busy.
 Fix: have SKIP LOCKED and NOWAIT revoke an intent that is only foreseen.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: depends on a race.
 from rig import *
 

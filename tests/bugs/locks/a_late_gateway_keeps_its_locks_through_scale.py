@@ -7,7 +7,6 @@ without a break says that its row is unchanged, so let the tenure that was hande
 
 The gateway is made late by pauses that are shorter than the 400 ms of silence after which a lock may be taken, and nobody wants the rows.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long, depends on a race.
 from rig import *
 

@@ -4,7 +4,6 @@ Seen at fce66e0 and at 95cb781. It is free once the transaction ends.
 Cause: `Entry::is_kept` (crates/sql/executor/src/services/advisory.rs) knows nothing of savepoints.
 Fix: keep it with what a savepoint restores.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 with server() as s:

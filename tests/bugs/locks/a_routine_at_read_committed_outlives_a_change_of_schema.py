@@ -5,7 +5,6 @@ Cause: each statement of the routine has a fresh snapshot, but all share their c
 crates/sql/executor/src/execute/routine/query.rs).
 Fix: load the catalog anew with the snapshot, and plan the statement under it.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 with server() as s:

@@ -4,7 +4,6 @@ Seen at fce66e0. PostgreSQL spares all of the rival's new rows, and this spares 
 Cause: a second run knows the rows that it had found only by their keys (crates/commit/transaction/src/state/found_rows.rs).
 Fix: also ask whether the key has been vacated since.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 with server() as s:

@@ -4,7 +4,6 @@ The result is a serial one, but PostgreSQL looks again only at the rows that it 
 Cause: only a statement of one table keeps to its rows (`keeps_to_its_rows`, crates/sql/executor/src/execute/write.rs). Any other is run again whole.
 Fix: read the other tables at the first snapshot, and only the rows that are changed at the newer one.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 from _scenes import read_committed
 

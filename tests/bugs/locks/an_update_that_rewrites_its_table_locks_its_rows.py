@@ -4,7 +4,6 @@ Seen at fce66e0.
 Cause: the rewrite stages a copy of the table, and takes no lock unless the database has PostgreSQL's READ COMMITTED.
 Fix: give every table a lock that a rewrite takes, and that whoever locks a row shares.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 with server() as s:

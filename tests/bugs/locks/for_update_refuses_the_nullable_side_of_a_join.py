@@ -2,7 +2,6 @@
 
 Seen on 7a86f31.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 with server() as s:

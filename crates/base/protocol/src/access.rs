@@ -42,6 +42,8 @@ pub enum Reading {
     /// The catalog, which is read whole and mostly not used. No isolation level tracks this read, and
     /// the guards of tables stand in for it.
     Schema,
+    /// Under READ COMMITTED, which tracks no read: the rows as they were at an earlier snapshot of the statement.
+    Earlier(crate::Epoch),
 }
 
 impl From<Columns> for Reading {

@@ -251,7 +251,10 @@ impl World {
             }
             FromChecker::Checked { result, .. } => panic!("{result:?}"),
             FromChecker::Reply { id, reply } => (id, reply),
-            FromChecker::Wanted { .. } | FromChecker::Preview { .. } | FromChecker::Transferred { .. } => {
+            FromChecker::Wanted { .. }
+            | FromChecker::Preview { .. }
+            | FromChecker::Transferred { .. }
+            | FromChecker::Recall(_) => {
                 return;
             }
         };
@@ -298,6 +301,13 @@ impl Script {
             allowances: Vec::new(),
             counters,
         };
-        Check { attempt: self.attempt(), revision: 0, transaction: self.id, deadline, footprint }
+        Check {
+            attempt: self.attempt(),
+            revision: 0,
+            transaction: self.id,
+            deadline,
+            footprint,
+            is_early: false,
+        }
     }
 }

@@ -4,6 +4,7 @@
 //! change the row. Places are taken in the order of arrival, with two exceptions: see [`Queue::overtake`] and
 //! [`Queue::put_hints_last`]. A place goes when its gateway gives it back, or else as [`tenure`] says.
 
+pub mod tables;
 mod tenure;
 
 use crate::history::History;
@@ -11,9 +12,9 @@ use crate::intents::{Intent, Intents};
 use crate::keys::{Keys, Slot};
 use protocol::message::check::{
     self, Access, Check, ClaimMode, FromChecker, News, Patience, Pick, Preview, Refusal, Reply, Tenure,
-    Waiter,
+    Unchanged, Waiter,
 };
-use protocol::{Context, Epoch, HashMap, HashSet, Key, Time, TransactionId, limits, timing};
+use protocol::{AttemptId, Context, Epoch, HashMap, HashSet, Key, Time, TransactionId, limits, timing};
 use smallvec::SmallVec;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::rc::Rc;
@@ -58,6 +59,8 @@ pub struct Claims {
     /// Checks whose claims have just had their turn, for the owner to take at once.
     pub due_checks: Vec<Check>,
     next_sweep: Time,
+    /// How many places those had at the last sweep who have very many.
+    pub places_in_bulk: u32,
     pub waits: u64,
 }
 
@@ -67,6 +70,8 @@ pub struct Queue {
     /// No more than this many places lead up to the last that was taken by overtaking.
     overtaken_through: u32,
     stirred: bool,
+    /// What was known of the key when its history was about to be left behind, by this checker or an earlier one.
+    pub unchanged: Option<Box<Unchanged>>,
 }
 
 /// A [`check::Claim`] whose keys have been looked up.
@@ -114,9 +119,8 @@ impl Queue {
         transaction: TransactionId,
         mode: ClaimMode,
     ) -> impl Iterator<Item = (TransactionId, ClaimMode)> {
-        let mine = move |(other, held): &(TransactionId, ClaimMode)| {
-            *other == transaction && (*held == mode || *held == ClaimMode::Exclusive)
-        };
+        let mine =
+            move |(other, held): &(TransactionId, ClaimMode)| *other == transaction && held.includes(mode);
         let ahead = self.places.iter().copied().take_while(move |place| !mine(place));
         ahead.filter(move |(other, held)| *other != transaction && held.conflicts_with(mode))
     }
@@ -199,7 +203,7 @@ impl Queue {
         self.overtaken_through = front.filter(|(other, _)| *other != transaction).count() as u32;
         self.places.retain(|(other, _)| *other != transaction);
         if self.places.is_empty() {
-            self.places = VecDeque::new();
+            (self.places, self.unchanged) = (VecDeque::new(), None);
         }
     }
 }
@@ -231,9 +235,54 @@ impl Claim {
     }
 
     fn must_wait_for(&self, slot: &Slot) -> bool {
-        let matters =
-            |access: Access| if self.mode == ClaimMode::Add { access.exclusive } else { access.changes() };
-        self.blocker(slot).is_some() || slot.is_held(self.transaction, matters)
+        if self.mode == ClaimMode::Table {
+            return slot.is_table_in_use_by_others(self.transaction);
+        }
+        self.blocker(slot).is_some() || slot.is_held(self.transaction, |access| self.minds(access))
+    }
+
+    fn minds(&self, access: Access) -> bool {
+        if self.mode == ClaimMode::Add { access.exclusive } else { access.changes() }
+    }
+
+    /// The attempts that it has to wait for at `slot`, if all are early and nothing else is in its way. What is only
+    /// foreseen is no reason to refuse a row.
+    fn forecasts_in_the_way(&self, slot: &Slot, intents: &Intents) -> Option<Vec<AttemptId>> {
+        if !self.passes_hints || self.mode == ClaimMode::Table || self.blocker(slot).is_some() {
+            return None;
+        }
+        let attempts = slot.attempts_of_others(self.transaction, |access| self.minds(access));
+        let is_early = |attempt: &AttemptId| intents.get(*attempt).is_some_and(|intent| intent.is_early);
+        (!attempts.is_empty() && attempts.iter().all(is_early)).then_some(attempts)
+    }
+
+    /// Asks for the [forecasts](Self::forecasts_in_the_way) at `slot` to be taken back. False if there are none.
+    fn recall_forecasts(&self, slot: &Slot, intents: &Intents, context: &mut Context) -> bool {
+        let Some(attempts) = self.forecasts_in_the_way(slot, intents) else { return false };
+        for attempt in attempts {
+            if intents.get(attempt).is_some_and(|intent| !intent.is_recalled.replace(true)) {
+                context.send(attempt.gateway, FromChecker::Recall(attempt));
+            }
+        }
+        true
+    }
+
+    /// Whether a pick of `want` keys among the first `eligible` has to wait for some forecasts, which it recalls.
+    pub fn awaits_forecasts(
+        &self,
+        eligible: u32,
+        want: u32,
+        intents: &Intents,
+        context: &mut Context,
+    ) -> bool {
+        let is_free = |slot: &&Rc<Slot>| {
+            !self.changed(slot)
+                && (!self.must_wait_for(slot) || self.forecasts_in_the_way(slot, intents).is_some())
+        };
+        let may_meet_any = self.mode != ClaimMode::Table && intents.len() > 0;
+        let eligible = self.slots.iter().take(if may_meet_any { eligible as usize } else { 0 });
+        let wanted = eligible.filter(is_free).take(want as usize);
+        wanted.filter(|slot| self.recall_forecasts(slot, intents, context)).count() > 0
     }
 
     fn changed(&self, slot: &Slot) -> bool {
@@ -370,6 +419,7 @@ impl Claims {
             stirred,
             due_checks: Vec::new(),
             next_sweep: Time::ZERO,
+            places_in_bulk: 0,
             waits: 0,
         }
     }
@@ -384,6 +434,7 @@ impl Claims {
 
     /// Must come before a claim or a pick. False if that has to be asked again later.
     pub fn make_way_for(&mut self, claim: &Claim) -> bool {
+        self.seat_holders_of_tables(claim);
         self.evict_silent_rivals(claim);
         let is_in_the_way = |&leaver: &TransactionId| {
             leaver == claim.transaction || claim.slots.iter().any(|slot| slot.queue.borrow().has(leaver))
@@ -412,6 +463,7 @@ impl Claims {
         mut claim: Claim,
         wait: Patience,
         history: &History,
+        intents: &Intents,
         context: &mut Context,
     ) {
         let transaction = claim.transaction;
@@ -420,6 +472,8 @@ impl Claims {
         // Whoever is in an heir's way has committed already, and the stream is about to say so.
         let is_early = claimant.is_heir && claim.snapshot > history.position();
         let (obstacle, tenure) = (claimant.advance(&claim).cloned(), claimant.tenure);
+        let is_early =
+            is_early || obstacle.as_ref().is_some_and(|slot| claim.recall_forecasts(slot, intents, context));
         self.stir_behind_hints(&claim);
         match &obstacle {
             Some(slot) => claim.put_off_check(Refusal::Claimed(slot.key.clone()), context),
@@ -476,13 +530,22 @@ impl Claims {
         self.claimants.get(&transaction).is_some_and(|claimant| claimant.is_heir)
     }
 
-    pub fn pick(&mut self, id: u64, claim: Claim, eligible: u32, mut want: u32, now: Time) -> Reply {
+    pub fn pick(
+        &mut self,
+        id: u64,
+        claim: Claim,
+        (eligible, mut want): (u32, u32),
+        intents: &Intents,
+        now: Time,
+    ) -> Reply {
         let pick = |(index, slot): (u32, &Rc<Slot>)| {
-            if claim.must_wait_for(slot) {
+            let must_wait = claim.must_wait_for(slot);
+            if must_wait && claim.forecasts_in_the_way(slot, intents).is_none() {
                 Pick::Busy
             } else if claim.changed(slot) {
                 Pick::Changed
             } else if index < eligible && want > 0 {
+                assert!(!must_wait, "{:?} would be taken from under an intent", slot.key);
                 want -= 1;
                 self.admit(id, claim.transaction, now).join(&claim, slot);
                 Pick::Taken
@@ -506,6 +569,7 @@ impl Claims {
         let blocked = |(slot, access): &&(Rc<Slot>, Access)| {
             let mode = if access.exclusive { ClaimMode::Exclusive } else { ClaimMode::Add };
             access.changes() && slot.queue.borrow().blocker(intent.transaction, mode).is_some()
+                || slot.is_locked_with_table(intent.transaction, *access)
         };
         intent.footprint.keys.iter().find(blocked).map(|(slot, _)| &slot.key)
     }
@@ -529,10 +593,13 @@ impl Claims {
             Some(keys) => claimant.take_slots(keys),
             None => std::mem::take(&mut claimant.slots),
         };
+        let tables = released.iter().filter(|slot| slot.key.len() == Key::PREFIX_LENGTH);
+        let rows = Vec::from_iter(tables.flat_map(|whole| claimant.leave_rows_under(transaction, whole)));
         if claimant.slots.is_empty() {
             self.claimants.remove(&transaction);
             self.silent.remove(&transaction);
         }
+        rows.iter().for_each(|slot| self.stir(slot));
         if released.len() > MOST_LEFT_AT_ONCE {
             self.leaving.entry(transaction).or_default().extend(released);
         } else {
@@ -608,9 +675,11 @@ impl Claims {
     }
 
     fn reconsider(&mut self, transaction: TransactionId, history: &History, context: &mut Context) {
-        let Some(claimant) = self.claimants.get_mut(&transaction) else { return };
-        let Some(mut waiting) = claimant.waiting.take() else { return };
+        let waiting = self.claimants.get_mut(&transaction).and_then(|claimant| claimant.waiting.take());
+        let Some(mut waiting) = waiting else { return };
         let (id, claim, wait) = &mut *waiting;
+        self.seat_holders_of_tables(claim);
+        let claimant = self.claimants.get_mut(&transaction).expect("its claim was held back");
         let obstacle = claimant.advance(claim).cloned();
         if obstacle.is_none() {
             self.due_checks.extend(claim.take_check(history));

@@ -40,6 +40,7 @@ impl Checker {
         if ranges == self.ranges {
             return;
         }
+        self.claims.note_unchanged(&self.history);
         self.send_locks(&topology, context);
         self.ranges = ranges;
         self.claims.keep_only(&self.ranges, context);

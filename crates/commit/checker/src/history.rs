@@ -11,7 +11,7 @@ use crate::keys::{Footprint, Keys, Prefix, Slot};
 use crate::recent::Recent;
 use crate::traces::Traces;
 use bytes::Bytes;
-use protocol::message::check::{Access, Allowance, Counter, RangeRead, Refusal};
+use protocol::message::check::{Access, Allowance, Counter, RangeRead, Refusal, Unchanged};
 use protocol::row::Columns;
 use protocol::{Epoch, Key, KeyRange, Operation, RangeMap, limits};
 use smallvec::SmallVec;
@@ -55,6 +55,7 @@ pub struct Record {
     /// The last epoch before `changed` in which it changed too.
     changed_before: Epoch,
     overwritten: Epoch,
+    deleted: Epoch,
     /// Where in the stream the last change is.
     offset: u64,
     tallies: Vec<Tally>,
@@ -92,6 +93,10 @@ impl Tally {
 impl Record {
     pub fn changed_after(&self, snapshot: Epoch) -> bool {
         self.changed > snapshot
+    }
+
+    pub fn was_deleted_after(&self, snapshot: Epoch) -> bool {
+        self.deleted > snapshot
     }
 
     /// Whether nothing but holders of a shared lock have committed to the key since `snapshot`.
@@ -190,6 +195,7 @@ impl History {
                 delta.amounts().for_each(|(column, amount)| record.tally(column).add(epoch, amount))
             }
             Operation::SharedTouch => {}
+            Operation::Delete => (record.overwritten, record.deleted) = (epoch, epoch),
             _ => record.overwritten = epoch,
         }
     }
@@ -318,8 +324,21 @@ impl History {
         Ok(value)
     }
 
+    /// The longest stretch up to `position` in which the key is known not to have changed.
+    pub fn unchanged(&self, slot: &Slot) -> Option<Unchanged> {
+        let prefix = slot.table.prefix;
+        let floor = self.floors.get(&prefix).max(self.table_floors.get(&prefix.table()));
+        let known_after = self.followed_after.get(&slot.key).1?.max(*floor.max(Some(&self.start))?);
+        let earlier = slot.queue.borrow().unchanged.as_deref().copied();
+        let after = earlier.filter(|it| it.through >= known_after).map_or(known_after, |it| it.after);
+        Some(Unchanged { after: after.max(slot.record.borrow().changed), through: self.position })
+    }
+
     /// A forgotten change of the key itself counts as a change of all of it.
     fn remembers_key(&self, slot: &Slot, snapshot: Epoch) -> Result<(), Refusal> {
+        let earlier = slot.queue.borrow().unchanged.as_deref().copied();
+        let snapshot =
+            earlier.filter(|it| it.after <= snapshot).map_or(snapshot, |it| it.through.max(snapshot));
         self.has_followed_key(&slot.key, snapshot).then_some(()).ok_or(Refusal::TooOld)?;
         let prefix = slot.table.prefix;
         self.remembers(prefix..=prefix, snapshot).or_else(|too_old| {

@@ -9,7 +9,7 @@ use protocol::message::check::Check;
 use std::time::Duration;
 
 /// Several times what a key costs on an idle machine.
-const GRACE_PER_KEY: Duration = Duration::from_micros(10);
+pub const GRACE_PER_KEY: Duration = Duration::from_micros(10);
 
 #[derive(Default)]
 pub struct Huge {

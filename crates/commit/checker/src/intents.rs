@@ -7,6 +7,7 @@ use crate::keys::{Footprint, Keys, Slot};
 use protocol::message::check::{Access, Counter, Image, RangeRead, image_of};
 use protocol::{AttemptId, Epoch, HashMap, Key, KeyRange, TransactionId};
 use smallvec::SmallVec;
+use std::cell::Cell;
 use std::collections::BTreeSet;
 
 pub struct Intent {
@@ -16,6 +17,9 @@ pub struct Intent {
     pub deadline: Epoch,
     pub footprint: Footprint,
     pub granted: bool,
+    pub is_early: bool,
+    /// Its gateway has been asked to take it back.
+    pub is_recalled: Cell<bool>,
     /// An attempt that has to be gone before this one can be granted.
     pub behind: Option<AttemptId>,
 }
@@ -129,6 +133,14 @@ impl Slot {
         let by_another = |group: &Group| group.holders().any(|it| it.0 != me);
         let pending = self.pending.borrow();
         pending.iter().flat_map(|it| &it.groups).any(|group| matters(group.access) && by_another(group))
+    }
+
+    /// The attempts for which [`Self::is_held`] says so.
+    pub fn attempts_of_others(&self, me: TransactionId, matters: impl Fn(Access) -> bool) -> Vec<AttemptId> {
+        let pending = self.pending.borrow();
+        let groups = pending.iter().flat_map(|it| &it.groups).filter(|group| matters(group.access));
+        let others = groups.flat_map(Group::holders).filter(|holder| holder.0 != me);
+        others.map(|(transaction, number)| AttemptId { gateway: transaction.gateway, number }).collect()
     }
 
     fn oldest_conflicting(&self, access: Access) -> Option<Holder> {

@@ -35,6 +35,8 @@ pub struct Table {
     /// These two spare a range the sorting of a table in which it can meet nothing.
     pub changed: Cell<Epoch>,
     pub pending: Cell<usize>,
+    /// The slot of the key that has no columns, at which all of the table's rows are locked at once.
+    pub whole: RefCell<Weak<Slot>>,
     slots: RefCell<HashTable<(u64, Weak<Slot>)>>,
     sorted: RefCell<Option<BTreeMap<Key, Weak<Slot>>>>,
     order_was_used: Cell<bool>,
@@ -96,6 +98,9 @@ impl Keys {
         let (record, pending, queue) = Default::default();
         let slot = Rc::new(Slot { key: key.into(), hash, table: table.clone(), record, pending, queue });
         slots.insert_unique(hash, (hash, Rc::downgrade(&slot)), |(hash, _)| *hash);
+        if key.len() == Key::PREFIX_LENGTH {
+            table.whole.replace(Rc::downgrade(&slot));
+        }
         if let Some(sorted) = &mut *table.sorted.borrow_mut() {
             sorted.insert(key.into(), Rc::downgrade(&slot));
         }
@@ -154,8 +159,12 @@ impl Keys {
 
 impl Table {
     fn new(prefix: Prefix) -> Table {
-        let (changed, pending, slots, sorted, order_was_used) = Default::default();
-        Table { prefix, changed, pending, slots, sorted, order_was_used }
+        let (changed, pending, whole, slots, sorted, order_was_used) = Default::default();
+        Table { prefix, changed, pending, whole, slots, sorted, order_was_used }
+    }
+
+    pub fn has_any(&self, test: impl Fn(&Slot) -> bool) -> bool {
+        self.slots.borrow().iter().filter_map(|(_, slot)| slot.upgrade()).any(|slot| test(&slot))
     }
 
     /// Returns how many keys that took.

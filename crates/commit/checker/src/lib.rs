@@ -97,8 +97,8 @@ pub struct Checker {
     detours: Detours,
     /// Refreshes that are ahead of the stream, as many as `max_pending`.
     refreshes: Vec<(NodeId, u64, Footprint, Epoch)>,
-    /// As many picks, which would call a key busy on the word of a stream that is behind them.
-    picks: Vec<(NodeId, u64, Question)>,
+    /// As many other questions: picks that would call a key busy too soon, and those about deletions still to come.
+    put_off: Vec<(NodeId, u64, Question)>,
     /// Something has happened that may decide those three.
     progressed: bool,
     /// The stream has moved, which may have made some intents void.
@@ -134,7 +134,7 @@ impl Checker {
             meter: Meter::default(),
             detours: Detours::default(),
             refreshes: Vec::new(),
-            picks: Vec::new(),
+            put_off: Vec::new(),
             progressed: false,
             streamed: false,
             grants: 0,
@@ -248,7 +248,7 @@ impl Checker {
     }
 
     fn consider(&mut self, check: Check, context: &mut Context) {
-        let Check { attempt, revision, transaction, deadline, mut footprint } = check;
+        let Check { attempt, revision, transaction, deadline, mut footprint, is_early } = check;
         if self.intents.get(attempt).is_some_and(|held| held.revision >= revision) {
             return;
         }
@@ -264,8 +264,18 @@ impl Checker {
                 None => access.exclusive = true,
             }
         }
-        let intent =
-            Intent { attempt, revision, transaction, deadline, footprint, granted: false, behind: None };
+        let (granted, is_recalled, behind) = Default::default();
+        let intent = Intent {
+            attempt,
+            revision,
+            transaction,
+            deadline,
+            footprint,
+            granted,
+            is_early,
+            is_recalled,
+            behind,
+        };
         self.decide(Box::new(intent), context);
     }
 
@@ -330,12 +340,16 @@ impl Checker {
 
     fn attend_to_huge(&mut self, context: &mut Context) -> Time {
         self.huge.take_due().into_iter().for_each(|check| self.consider(check, context));
-        self.subscriber.ask_for_grace(self.huge.grace(&self.intents));
+        let for_locks =
+            self.incoming.grace(context.now).max(huge::GRACE_PER_KEY * self.claims.places_in_bulk);
+        self.subscriber.ask_for_grace(self.huge.grace(&self.intents) + for_locks);
         if self.huge.waiting() > 0 { context.now } else { Time::NEVER }
     }
 
     fn refresh(&mut self, from: NodeId, id: u64, footprint: Footprint, to: Epoch, context: &mut Context) {
-        let result = match self.can_judge(&footprint, to) {
+        // What the last checker knew of a locked key comes with the lock.
+        let is_informed = !footprint.keys.iter().any(|(slot, _)| self.incoming.awaits(&slot.key));
+        let result = match self.can_judge(&footprint, to).map(|can| can && is_informed) {
             Ok(true) => self
                 .keys
                 .sort_for(&footprint)
@@ -365,7 +379,7 @@ impl Checker {
         for (from, id, footprint, to) in std::mem::take(&mut self.refreshes) {
             self.refresh(from, id, footprint, to, context);
         }
-        for (from, id, question) in std::mem::take(&mut self.picks) {
+        for (from, id, question) in std::mem::take(&mut self.put_off) {
             self.answer(from, id, question, context);
         }
     }
@@ -387,7 +401,7 @@ impl Checker {
                 let mut claim = Claim::look_up(&claim, &mut self.keys);
                 if self.claims.make_way_for(&claim) {
                     claim.check = check;
-                    self.claims.claim(id, claim, wait, &self.history, context);
+                    self.claims.claim(id, claim, wait, &self.history, &self.intents, context);
                     return self.take_due_checks(context);
                 }
                 turn_away(check, context);
@@ -395,10 +409,15 @@ impl Checker {
             }
             Question::Pick { ref claim, eligible, want } => {
                 let claim = Claim::look_up(claim, &mut self.keys);
-                match (self.claims.make_way_for(&claim), claim.may_meet_stale_locks(&self.history)) {
-                    (true, false) => self.claims.pick(id, claim, eligible, want, context.now),
-                    (true, true) if self.picks.len() < self.config.max_pending => {
-                        return self.picks.push((from, id, question));
+                let has_room = self.claims.make_way_for(&claim);
+                let is_too_soon = claim.may_meet_stale_locks(&self.history)
+                    || claim.awaits_forecasts(eligible, want, &self.intents, context);
+                match (has_room, is_too_soon) {
+                    (true, false) => {
+                        self.claims.pick(id, claim, (eligible, want), &self.intents, context.now)
+                    }
+                    (true, true) if self.put_off.len() < self.config.max_pending => {
+                        return self.put_off.push((from, id, question));
                     }
                     _ => Reply::Moved,
                 }
@@ -408,6 +427,14 @@ impl Checker {
                 tenure,
                 keys.iter().map(|key| self.keys.slot(key)),
             )),
+            Question::Deleted { mut keys, from: since, to } if self.history.position() >= to => {
+                keys.retain(|key| self.keys.slot(key).record.borrow().was_deleted_after(since));
+                Reply::Deleted(keys)
+            }
+            Question::Deleted { .. } if self.put_off.len() < self.config.max_pending => {
+                return self.put_off.push((from, id, question));
+            }
+            Question::Deleted { .. } => Reply::Moved,
             Question::Ping => Reply::Pong { is_behind: self.backlog.is_standing(context) },
         };
         context.send(from, FromChecker::Reply { id, reply });
@@ -415,7 +442,7 @@ impl Checker {
 
     fn release(&mut self, transaction: TransactionId, keys: Option<Vec<Key>>) {
         let is_own = |question: &Question| matches!(question, Question::Pick { claim, .. } if claim.transaction == transaction);
-        self.picks.retain(|(.., question)| keys.is_some() || !is_own(question));
+        self.put_off.retain(|(.., question)| keys.is_some() || !is_own(question));
         self.claims.release(transaction, keys);
     }
 }

@@ -2,14 +2,17 @@
 //!
 //! The checker that loses keys sends their queues to the one that gains them. That one grants nothing on those keys
 //! until the queues have come. If they do not come within a lease, the locks are lost, as they are in a fault.
+//! Very many locks take longer to send and to adopt, so their checker has asked for grace, which goes to both.
 //!
 //! Invariant: a transaction is in a queue here on another checker's word only if that checker had the key in the
 //! generation just before, and nothing has been granted on the key since.
 
 use crate::Checker;
+use crate::claims::tables;
 use protocol::message::check::{FromChecker, LockQueue, LockTransfer, ToChecker};
 use protocol::{CheckerSeat, Context, Generation, Key, KeyRange, NodeId, Time, Topology, TransactionId};
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 /// The locks that are on their way to this checker.
 #[derive(Default)]
@@ -17,6 +20,8 @@ pub struct Incoming {
     awaited: Vec<Awaited>,
     /// Transfers that came before the topology that calls for them. One for each checker at most.
     early: BTreeMap<NodeId, LockTransfer>,
+    /// How long it may take to adopt those that are awaited, and until when that is asked for.
+    grace: (Duration, Time),
 }
 
 /// Keys whose queues have yet to come.
@@ -29,6 +34,10 @@ struct Awaited {
 }
 
 impl Incoming {
+    pub fn grace(&self, now: Time) -> Duration {
+        if now < self.grace.1 { self.grace.0 } else { Duration::ZERO }
+    }
+
     pub fn awaits(&self, key: &Key) -> bool {
         self.awaited.iter().any(|awaited| awaited.range.contains(key))
     }
@@ -47,8 +56,9 @@ impl Checker {
         let mut transfers: BTreeMap<NodeId, Vec<_>> = heirs.map(|heir| (heir, Vec::new())).collect();
         if !transfers.is_empty() {
             for (key, queue) in self.claims.queues() {
-                if let Some(queues) = new.checkers.get(&key).1.and_then(|it| transfers.get_mut(&it.node)) {
-                    queues.push((key, queue));
+                let keys = tables::rows_under(&key).unwrap_or_else(|| KeyRange::only(key.clone()));
+                for seat in new.checkers.divide(&keys).filter_map(|(_, seat)| *seat) {
+                    transfers.entry(seat.node).and_modify(|it| it.push((key.clone(), queue.clone())));
                 }
             }
         }
@@ -67,7 +77,8 @@ impl Checker {
                 new.succession.from == old.generation && new.succession.well.contains(seat)
             };
             if let Some(seat) = seat.filter(|seat| seat.node != context.me && is_planned(seat)) {
-                let deadline = context.now + self.config.lease;
+                let deadline = context.now + self.config.lease + new.succession.grace;
+                self.incoming.grace = (new.succession.grace, deadline);
                 let awaited = Awaited { range, from: seat.node, generation: new.generation, deadline };
                 self.incoming.awaited.push(awaited);
             }
@@ -84,7 +95,7 @@ impl Checker {
         }
         let is_answered = |it: &mut Awaited| it.from == from && it.generation == transfer.generation;
         let answered: Vec<Awaited> = self.incoming.awaited.extract_if(.., is_answered).collect();
-        transfer.queues.retain(|(key, _)| answered.iter().any(|awaited| awaited.range.contains(key)));
+        transfer.queues.retain(|(key, _)| answered.iter().any(|it| tables::concerns(key, &it.range)));
         tell_gateways(&transfer.queues, context.me, context);
         self.claims.adopt(transfer.queues, &mut self.keys, context.now);
         self.progressed = true;
@@ -103,7 +114,7 @@ impl Checker {
 /// Tells the gateway of each transaction in `queues` that its locks are now at `to`.
 fn tell_gateways(queues: &[(Key, LockQueue)], to: NodeId, context: &mut Context) {
     let mut by_gateway = BTreeMap::<NodeId, BTreeSet<TransactionId>>::new();
-    for (transaction, ..) in queues.iter().flat_map(|(_, queue)| queue) {
+    for (transaction, ..) in queues.iter().flat_map(|(_, queue)| &queue.places) {
         by_gateway.entry(transaction.gateway).or_default().insert(*transaction);
     }
     for (gateway, transactions) in by_gateway {

@@ -11,6 +11,8 @@
 //! | `lock a@10 x` | a claim that carries a check of its row |
 //! | `hint a@10 x` | a claim that no client has asked for; `try` is one that will not wait, and `pick` is `SKIP LOCKED` |
 //! | `holds a@8 x` | asks whether it has held `x` since tenure 8, which is the first |
+//! | `escalate a@10` | asks for the whole table, and `relent a` gives just that back |
+//! | `foresee a@10 write:x` | a check that is sent before COMMIT |
 //! | `overtaken a` | a release that was sent before the transaction's last claim |
 //! | `revise a@10 write:x` | a check of a higher revision than `check` has |
 //! | `check a@10 allow:c:-2:2` | room to take up to 2 from `c`, which must be at least 2 |
@@ -26,7 +28,7 @@ use checker::{Checker, Config};
 use protocol::message::append::Appended;
 use protocol::message::check::*;
 use protocol::message::load::Seating;
-use protocol::message::stream::{Batch, FromRouter, ToRouter};
+use protocol::message::stream::{Batch, FromRouter, Progress, ToRouter};
 use protocol::row::{self, Cell, Columns, Delta, Filter, Test};
 use protocol::*;
 use std::collections::BTreeMap;
@@ -399,6 +401,66 @@ fn no_key_is_called_busy_by_a_checker_that_is_behind() {
 }
 
 #[test]
+fn a_write_that_is_only_foreseen_is_recalled_for_whoever_will_not_wait() {
+    for (ask, answer) in [("pick", "b [Taken]"), ("try", "b turn")] {
+        check(&format!(
+            "
+            foresee a@10 write:x    => a granted
+            {ask} b@10 x            => a is recalled
+            revise a@10             => a granted, {answer}
+        "
+        ));
+    }
+    check(
+        "
+        foresee a@10 write:x    => a granted
+        pick b@10 x             => a is recalled
+        cut 11 a                => b [Changed]
+        check c@11 write:x      => c granted
+        pick b@11 x             => b [Busy]
+    ",
+    );
+}
+
+#[test]
+fn a_table_is_locked_only_while_nobody_else_is_at_its_rows() {
+    check(
+        "
+        share b@10 x            => b turn
+        escalate a@10           => a [Busy]
+        release b               =>
+        check c@10 add:c:-1:9:1 => c granted
+        escalate a@10           => a [Busy]
+        abandon c               =>
+        claim a@10 x            => a turn
+        escalate a@10           => a [Taken]
+        escalate b@10           => b [Busy]
+    ",
+    );
+}
+
+#[test]
+fn the_lock_on_a_table_keeps_out_all_but_inserts_until_it_is_given_back() {
+    check(
+        "
+        share a@10 x            => a turn
+        escalate a@10           => a [Taken]
+        pick b@10 p q           => b [Busy, Busy]
+        poll b@10 y             => b blocked by a
+        claim b@10 y            =>
+        share c@10 x            =>
+        check d@10 add:c:-1:9:1 => d claimed c
+        check e@10 write:z      => e granted
+        check a@10 write:y      => a granted
+        abandon a               =>
+        relent a                => b turn, c turn
+        poll d@10 x             => d blocked by a
+        pick d@10 p q           => d [Taken, Taken]
+    ",
+    );
+}
+
+#[test]
 fn many_locks_are_given_back_over_several_turns() {
     let keys = String::from_iter((0..20_000).map(|number| format!(" {number:05}")));
     check(&format!(
@@ -410,6 +472,16 @@ fn many_locks_are_given_back_over_several_turns() {
         pick b@10 00000         => b [Taken]
     "
     ));
+}
+
+#[test]
+fn a_checker_with_very_many_locks_asks_for_grace() {
+    let keys = String::from_iter((0..20_000).map(|number| format!(" {number:05}")));
+    let mut world = World::new(Config::default());
+    world.tell(&format!("claim a@10{keys} => a turn\n wait 100 =>\n wait 100 =>"));
+    assert_eq!(world.grace, Duration::from_millis(200));
+    world.tell("release a =>\n wait 100 =>\n wait 100 =>");
+    assert_eq!(world.grace, Duration::ZERO);
 }
 
 #[test]
@@ -583,6 +655,8 @@ struct World {
     checker: Checker,
     context: Context,
     session: u64,
+    /// What it last asked the sequencer for.
+    grace: Duration,
     position: Epoch,
     footprints: BTreeMap<u64, Footprint>,
 }
@@ -599,8 +673,14 @@ impl World {
         let seated = Topology { version: 1, generation: GENERATION, checkers, ..seed.clone() };
         let checker = Checker::new(Arc::new(seed), 7, config);
         let context = Context::new(CHECKER, 0, Waker::noop().clone());
-        let mut world =
-            World { checker, context, session: 0, position: Epoch(0), footprints: BTreeMap::new() };
+        let mut world = World {
+            checker,
+            context,
+            session: 0,
+            grace: Duration::ZERO,
+            position: Epoch(0),
+            footprints: BTreeMap::new(),
+        };
         world.checker.receive(
             ROUTER,
             FromRouter::Topology(TopologyUpdate::Whole(Arc::new(seated))).into(),
@@ -644,8 +724,9 @@ impl World {
         let (name, snapshot) = words[1].split_once('@').unwrap_or((words[1], "0"));
         let (attempt, snapshot) = (attempt(name), Epoch(snapshot.parse().unwrap()));
         let transaction = TransactionId { began: Epoch(0), number: attempt.number, gateway: GATEWAY };
+        let (deadline, is_early) = (Epoch(100), words[0] == "foresee");
         let check =
-            |revision, footprint| Check { attempt, revision, transaction, deadline: Epoch(100), footprint };
+            |revision, footprint| Check { attempt, revision, transaction, deadline, footprint, is_early };
         let claim = |mode, wait, check| {
             let claim = Claim {
                 transaction,
@@ -653,7 +734,7 @@ impl World {
                 mode,
                 keys: words[2..].iter().map(|name| key(name)).collect(),
                 holds_contested_row: words[0] == "hurry",
-                passes_hints: words[0] == "try",
+                passes_hints: ["try", "pick"].contains(&words[0]),
             };
             ToChecker::Ask { id: attempt.number, question: Question::Claim { claim, wait, check } }
         };
@@ -675,6 +756,16 @@ impl World {
                 };
                 ToChecker::Ask { id, question: Question::Pick { claim, eligible: 9, want: 9 } }
             }
+            "escalate" => {
+                let ToChecker::Ask { id, question: Question::Claim { claim, .. } } =
+                    claim(ClaimMode::Table, Patience::None, None)
+                else {
+                    unreachable!()
+                };
+                let claim = Claim { keys: vec![key("")], ..claim };
+                ToChecker::Ask { id, question: Question::Pick { claim, eligible: 1, want: 1 } }
+            }
+            "relent" => ToChecker::Release { transaction, keys: Some(vec![key("")]), after: attempt.number },
             "holds" => {
                 let (tenure, keys) = (Tenure(snapshot.0), vec![key(words[2])]);
                 ToChecker::Ask { id: attempt.number, question: Question::Holds { transaction, tenure, keys } }
@@ -737,6 +828,7 @@ impl World {
         for (_, message) in self.context.outbox.drain(..) {
             match message {
                 Message::ToRouter(ToRouter::Subscribe(subscribe)) => self.session = subscribe.session,
+                Message::ToRouter(ToRouter::Progress(Progress::Checker { grace, .. })) => self.grace = grace,
                 Message::FromChecker(message) => heard.push(describe(message)),
                 _ => {}
             }
@@ -812,6 +904,7 @@ fn describe(message: FromChecker) -> String {
             },
         ),
         FromChecker::Wanted { holder, waiter } => (holder.number, format!("wanted by {}", letter(waiter.id))),
+        FromChecker::Recall(attempt) => (attempt.number, "is recalled".into()),
         FromChecker::Transferred { transactions, .. } => (transactions[0].number, "is transferred".into()),
         FromChecker::Preview { id, turn, .. } => {
             (id, if turn.is_some() { "is heir" } else { "previews" }.into())

@@ -170,7 +170,8 @@ impl Seating {
         let mut well: Vec<_> = current.checkers.values().flatten().copied().filter(is_well).collect();
         well.sort_by_key(|seat| seat.node);
         well.dedup();
-        Succession { from: current.generation, well }
+        let grace = well.iter().map(|seat| self.checkers[&seat.node].grace).max().unwrap_or_default();
+        Succession { from: current.generation, well, grace }
     }
 
     fn imbalance(

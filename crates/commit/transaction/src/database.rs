@@ -482,6 +482,11 @@ impl Node for Database {
             Message::FromChecker(FromChecker::Transferred { to, transactions }) => {
                 parts.checkers.note_transfer(to, transactions)
             }
+            Message::FromChecker(FromChecker::Recall(attempt)) => {
+                if let Some(check) = parts.attempts.take_back_early(attempt, from) {
+                    parts.checkers.send(from, ToChecker::Check(check));
+                }
+            }
             Message::FromChecker(FromChecker::Wanted { holder, waiter }) => {
                 parts.checkers.note_waiter(from, holder, waiter)
             }

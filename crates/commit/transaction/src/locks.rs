@@ -4,6 +4,7 @@
 //! A *hint* stands in the same queues, and promises nothing. The rules are in `docs/isolation.md`.
 
 pub(crate) mod checkers;
+mod escalation;
 pub(crate) mod hand_over;
 pub(crate) mod intention;
 pub(crate) mod lost;
@@ -96,6 +97,9 @@ impl Transaction {
         self.settle_intention_locks(|key| keys.contains(key));
         if self.state().statements.has_gone_back() {
             Box::pin(self.catch_up_with_inner_locks(keys)).await?;
+        }
+        if !self.state().places.tables.is_empty() {
+            Box::pin(self.catch_up_with_tables(keys)).await?;
         }
         let mut last_awaited = None;
         while let Some(awaited) = self.lock_in_key_order(keys, mode, is_write, wait).await? {
@@ -198,7 +202,8 @@ impl Transaction {
     }
 
     fn note_locked(&self, key: &Key, mode: LockMode, standing: Standing) {
-        self.state().places.raise(key, standing);
+        self.state().places.raise(key, standing, mode.claim_mode());
+        self.rely_on_table_over(key, standing);
         match mode {
             LockMode::Write | LockMode::SharedWrite => {}
             LockMode::Update => self.state().writes.touch(key),

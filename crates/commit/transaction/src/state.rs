@@ -5,7 +5,7 @@
 //! after checkers confirm that. READ COMMITTED gives this up: see [`read_committed`].
 
 pub(crate) mod buffer;
-mod found_rows;
+pub(crate) mod found_rows;
 mod long_holders;
 pub(crate) mod nesting;
 pub(crate) mod past;
@@ -28,7 +28,7 @@ use crate::admission::Class;
 use crate::admission::limiter::Permit;
 use crate::locks::Skipping;
 use crate::locks::intention::Intentions;
-use crate::locks::positions::Places;
+use crate::locks::positions::{Locked, Places};
 use crate::predict::Predictor;
 use crate::read::holds::InUse;
 use crate::read::lookups::STORAGE_IS_SLOW;
@@ -79,7 +79,7 @@ pub enum Isolation {
 pub struct Savepoint {
     writes: usize,
     reads: usize,
-    locks: u64,
+    locks: Locked,
     /// The epoch of the caller's catalog. `None` if the transaction had no snapshot yet.
     catalog_epoch: Option<Epoch>,
 }
@@ -158,7 +158,7 @@ impl State {
     fn note_as_asked(&mut self, reading: Reading, target: impl FnOnce() -> Target) {
         let (columns, required) = match reading {
             Reading::Required(columns) => (columns, true),
-            Reading::Schema => return,
+            Reading::Schema | Reading::Earlier(_) => return,
             _ if self.isolation == Isolation::ReadCommitted => return,
             _ if self.tracking_stopped => return self.reads.give_up(),
             Reading::Columns(columns) => (columns, false),
@@ -402,7 +402,7 @@ impl Transaction {
         Savepoint {
             writes: state.writes.mark(),
             reads: state.reads.mark(),
-            locks: state.places.mark(),
+            locks: state.places.savepoint(),
             catalog_epoch: state.schema.catalog_epoch.or(state.snapshot),
         }
     }
@@ -480,16 +480,17 @@ impl Transaction {
         {
             Box::pin(self.take_intention_lock(key)).await?;
         }
-        let no_match = Selection::of(filters, &[]);
+        let (no_match, earlier) = (Selection::of(filters, &[]), earlier_snapshot(reading));
         let mut rows = Vec::with_capacity(keys.len());
         for keys in keys.chunks(LOOKUPS_AT_ONCE) {
             let lookup = |writes: &Writes, key: &Key| {
                 (!writes.visible(past).overwrites(key)).then(|| Lookup::Key(key.clone()))
             };
-            let answers = self.look_up(keys, lookup).await?;
+            let answers = self.look_up(keys, lookup, earlier).await?;
             let mut state = self.state();
             for (key, answer) in keys.iter().zip(answers) {
                 let stored = match answer {
+                    Some(Answer::Row(row)) if earlier.is_some() => row,
                     Some(Answer::Row(row)) if keys.len() < prefetch::MOST_ROWS && !state.tracking_stopped => {
                         state.nearby.keep(key.clone(), row.clone());
                         row
@@ -558,7 +559,7 @@ impl Transaction {
                     Scan { range: scan.range.clone(), limit: scan.limit.max(1), filters, reduction, ..*scan };
                 (!scan.range.is_empty()).then_some(Lookup::Scan(scan))
             };
-            let answers = self.look_up(scans, lookup).await?;
+            let answers = self.look_up(scans, lookup, earlier_snapshot(reading)).await?;
             let mut state = self.state();
             for (scan, answer) in scans.iter().zip(answers) {
                 let Some(Answer::Page(mut page)) = answer else {
@@ -586,7 +587,7 @@ impl Transaction {
         let mut total = 0;
         while !ranges.is_empty() {
             let asked = ranges.split_off(ranges.len().saturating_sub(LOOKUPS_AT_ONCE));
-            for answer in self.look_up(&asked, |_, keys| Some(Lookup::Size(keys.clone()))).await? {
+            for answer in self.look_up(&asked, |_, keys| Some(Lookup::Size(keys.clone())), None).await? {
                 if let Some(Answer::Size { bytes, rest }) = answer {
                     total += bytes;
                     ranges.extend(rest);
@@ -596,11 +597,13 @@ impl Transaction {
         Ok(total)
     }
 
-    /// Asks the cache, and then storage, about all the items at once, but for those that need no lookup.
+    /// Asks the cache, and then storage, about all the items at once, but for those that need no lookup. Only storage
+    /// is asked about an `earlier` snapshot.
     async fn look_up<T>(
         &self,
         items: &[T],
         lookup: impl Fn(&Writes, &T) -> Option<Lookup>,
+        earlier: Option<Epoch>,
     ) -> Result<Answers> {
         self.state().schema.check_current()?;
         let (mut give_up, mut may_await_cache) = (None, true);
@@ -617,7 +620,8 @@ impl Transaction {
             }
             let snapshot = self.working_snapshot().await?;
             let mark = self.state().writes.mark();
-            let Some((mut answers, missing)) = self.look_in_cache(items, &lookup, snapshot, may_await_cache)
+            let Some((mut answers, missing)) =
+                self.look_in_cache(items, &lookup, earlier.is_none().then_some(snapshot), may_await_cache)
             else {
                 may_await_cache = false;
                 self.database.await_cache(snapshot).await;
@@ -631,11 +635,14 @@ impl Transaction {
                 let State { nearby, waited, staged, .. } = &mut *self.state();
                 let mut read = |lookup| {
                     let known = match &lookup {
-                        Lookup::Key(key) if items.len() <= prefetch::MOST_ROWS => nearby.take(key),
+                        Lookup::Key(key) if items.len() <= prefetch::MOST_ROWS && earlier.is_none() => {
+                            nearby.take(key)
+                        }
                         _ => None,
                     };
                     known.unwrap_or_else(|| {
-                        self.database.read(staged.epoch_for(&lookup, snapshot), lookup, *waited)
+                        let epoch = staged.epoch_for(&lookup, earlier.unwrap_or(snapshot));
+                        self.database.read(epoch, lookup, *waited)
                     })
                 };
                 missing.into_iter().map(|(place, lookup)| (place, read(lookup))).collect()
@@ -666,7 +673,7 @@ impl Transaction {
         &self,
         items: &[T],
         lookup: impl Fn(&Writes, &T) -> Option<Lookup>,
-        snapshot: Epoch,
+        snapshot: Option<Epoch>,
         may_wait: bool,
     ) -> Option<(Answers, Unanswered)> {
         let (state, mut budget) = (self.state(), Budget::default());
@@ -674,10 +681,10 @@ impl Transaction {
         for (place, item) in items.iter().enumerate() {
             answers.push(None);
             let Some(lookup) = lookup(&state.writes, item) else { continue };
-            let is_staged = state.staged.epoch_for(&lookup, snapshot) != snapshot;
+            let snapshot = snapshot.filter(|&snapshot| state.staged.epoch_for(&lookup, snapshot) == snapshot);
             let is_at_hand = |lookup: &_| matches!(lookup, Lookup::Key(key) if state.nearby.contains(key));
-            let look = |cache: &mut cache::Reader| cache.look_up(snapshot, &lookup, &mut budget);
-            match if is_staged { None } else { self.database.cache(look) } {
+            let look = |snapshot| self.database.cache(|cache| cache.look_up(snapshot, &lookup, &mut budget));
+            match snapshot.and_then(look) {
                 Some(Found::Answer(answer)) => answers[place] = Some(answer),
                 Some(Found::Behind) if may_wait && !is_at_hand(&lookup) => return None,
                 _ => missing.push((place, lookup)),
@@ -765,6 +772,10 @@ impl Drop for Transaction {
         self.abandon_early_checks(state);
         self.leave_all_places(state);
     }
+}
+
+fn earlier_snapshot(reading: Reading) -> Option<Epoch> {
+    if let Reading::Earlier(snapshot) = reading { Some(snapshot) } else { None }
 }
 
 /// The part of the scan's range that the page accounts for.

@@ -12,6 +12,7 @@ mod apply;
 mod distinct;
 mod effect;
 mod foreign;
+mod found_rows;
 mod group;
 mod hash_join;
 mod join;
@@ -53,6 +54,7 @@ pub use apply::{
     duplicate_key, unique_violation,
 };
 pub use foreign::{Validation, check_deferred, verify};
+pub(crate) use lock::lock_rows_to_write;
 pub use memory::Reservation;
 pub(crate) use mirror::{carried_values, copy_old_rows, successor_values};
 pub use reader::{Batches, TableReader};
@@ -98,6 +100,10 @@ pub struct Execution<'a> {
     changed: RefCell<HashSet<Key>>,
     /// How many rows some locking operators take at a time, since their consumers may stop early.
     lock_steps: RefCell<HashMap<*const Lock, usize>>,
+    /// It has begun to read some table.
+    has_read: Cell<bool>,
+    /// While a write finds its rows again: the first slot of its own table, and the snapshot for all others.
+    second_look: Cell<Option<(Slot, protocol::Epoch)>>,
     /// Is shown the first row that any scan finds.
     pub lookout: Option<Lookout<'a>>,
     has_found_a_row: Cell<bool>,
@@ -174,6 +180,8 @@ impl<'a> Execution<'a> {
             changes: RefCell::default(),
             changed: RefCell::default(),
             lock_steps: RefCell::default(),
+            has_read: Cell::new(false),
+            second_look: Cell::new(None),
             lookout: None,
             has_found_a_row: Cell::new(false),
             may_rewrite: false,

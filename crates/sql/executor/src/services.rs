@@ -176,6 +176,14 @@ impl Services {
 
     /// Runs `work` in a transaction of its own, as often as it takes to get past its rivals.
     pub async fn aside<T>(&self, work: impl AsyncFnMut(&Transaction) -> Outcome<T>) -> Outcome<T> {
+        Ok(self.aside_with_epoch(work).await?.0)
+    }
+
+    /// The same, with the epoch of its commit if it wrote anything.
+    async fn aside_with_epoch<T>(
+        &self,
+        work: impl AsyncFnMut(&Transaction) -> Outcome<T>,
+    ) -> Outcome<(T, Option<Epoch>)> {
         self.aside_noting_doubt(work, &mut false).await
     }
 
@@ -183,7 +191,7 @@ impl Services {
         &self,
         mut work: impl AsyncFnMut(&Transaction) -> Outcome<T>,
         is_in_doubt: &mut bool,
-    ) -> Outcome<T> {
+    ) -> Outcome<(T, Option<Epoch>)> {
         let mut attempt = 0;
         loop {
             let transaction = self.database.begin_errand();
@@ -197,7 +205,7 @@ impl Services {
                             *is_in_doubt = true;
                             break Err(transaction::Error::Unavailable("a commit").into());
                         }
-                        committed => break committed.map(|_| result).map_err(Into::into),
+                        committed => break committed.map(|epoch| (result, epoch)).map_err(Into::into),
                     },
                 }
             };
@@ -223,10 +231,10 @@ impl Services {
         for _ in 0..TIMEOUTS {
             match self.aside_noting_doubt(&mut work, is_in_doubt).await {
                 Err(failure) if failure.is_timeout() => self.database.sleep(Duration::from_millis(100)).await,
-                done => return done,
+                done => return Ok(done?.0),
             }
         }
-        self.aside_noting_doubt(work, is_in_doubt).await
+        Ok(self.aside_noting_doubt(work, is_in_doubt).await?.0)
     }
 
     /// Waits before another attempt, unless there have been enough.

@@ -298,6 +298,7 @@ impl<'a> Binder<'a> {
         parser::refuse([(self.unsettled_arrays > 0, "this use of TG_ARGV, which counts from 0,")])?;
         let (calls_volatile, may_rewrite) = (self.calls_volatile(), self.may_rewrite(&query));
         let nesting = Nesting {
+            may_find_rows_again: false,
             calls_volatile,
             calls_stable: self.calls_stable,
             has_effects: self.has_effects,

@@ -161,3 +161,37 @@ fn a_checker_that_fails_as_a_lock_is_taken_makes_no_deadlock() {
         assert_eq!(answers, [""; 3], "after {micros} microseconds");
     }
 }
+
+#[test]
+fn a_rollback_frees_a_transactions_lock_that_the_session_also_held() {
+    let caught = "DO 'begin PERFORM pg_advisory_xact_lock(1); RAISE ''no''; EXCEPTION WHEN others THEN END'";
+    for (work, is_free) in [
+        ("SAVEPOINT s; SELECT pg_advisory_xact_lock(1); ROLLBACK TO s", "t"),
+        (caught, "t"),
+        ("SELECT pg_advisory_xact_lock(1); SAVEPOINT s; SELECT pg_advisory_xact_lock(1); ROLLBACK TO s", "f"),
+    ] {
+        tell(
+            "SELECT 1",
+            &format!(
+                "
+                a SELECT pg_advisory_lock(1)
+                a BEGIN; {work}; SELECT pg_advisory_unlock(1)
+                b SELECT pg_try_advisory_lock(1)    => {is_free}
+                a COMMIT                            => COMMIT"
+            ),
+        );
+    }
+}
+
+#[test]
+fn a_statement_may_take_and_free_more_locks_than_a_session_can_hold() {
+    let mut world = World::new();
+    let (mut session, mut other) = (world.connect(), world.connect());
+    let cycle = "SELECT count(*) FROM generate_series(1, 1400) n
+        WHERE CASE WHEN pg_try_advisory_lock(n % 1100) THEN pg_advisory_unlock(n % 1100) END";
+    assert_eq!(world.ask(&mut session, cycle), "1400");
+    let take =
+        |last| format!("SELECT count(*) FROM generate_series(1, {last}) n WHERE pg_try_advisory_lock(n)");
+    assert_eq!(world.ask(&mut other, &take(1024)), "1024");
+    assert_eq!(world.ask(&mut other, &take(1025)), "ERROR 54000");
+}

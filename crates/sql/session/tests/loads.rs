@@ -456,6 +456,17 @@ fn a_rewriting_update_loses_no_other_write() {
 }
 
 #[test]
+fn a_rewrite_locks_just_the_rows_that_it_changes() {
+    for change in ["UPDATE t SET id = -id", "DELETE FROM t"] {
+        let (mut world, mut writer, mut other) = start();
+        world.ask(&mut writer, LOAD);
+        run(&mut world, &mut writer, &format!("BEGIN; {change} WHERE id > 1"));
+        check(&mut world, &mut other, &[("SELECT id FROM t FOR UPDATE SKIP LOCKED", "1")]);
+        check(&mut world, &mut writer, &[("COMMIT", "COMMIT")]);
+    }
+}
+
+#[test]
 fn changes_that_foreign_keys_must_see_are_never_a_rewrite() {
     let (mut world, mut writer, _) = start();
     let children = "CREATE TABLE c (id int PRIMARY KEY, t int REFERENCES t ON DELETE CASCADE);

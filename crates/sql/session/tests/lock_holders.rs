@@ -100,6 +100,45 @@ fn locks_outlast_a_redrawing_of_the_seats_that_leaves_a_checker_without_any() {
     assert_eq!(world.ask(&mut holder, "COMMIT"), "COMMIT");
 }
 
+/// Nothing here confirms a holder in the background, just as if its gateway were late.
+#[test]
+fn old_locks_are_vouched_for_by_the_checker_that_hands_them_over() {
+    for lock in ["FOR UPDATE", "FOR SHARE"] {
+        let mut world = World::new();
+        let mut other =
+            world.set_up(&format!("{SETUP}; INSERT INTO jobs SELECT generate_series(3, 50), 0, ''"));
+        let mut holder = world.connect();
+        world.ask(&mut holder, &format!("BEGIN; SELECT FROM jobs {lock}"));
+        for seats in [1, 2, 1] {
+            world.cluster.block_on(other.wait(1500));
+            world.ask(&mut other, "INSERT INTO done VALUES (1)");
+            world.cluster.rearrange(|topology| topology.checkers = RangeMap::even(vec![None; seats]));
+        }
+        assert_eq!(world.ask(&mut holder, "COMMIT"), "COMMIT", "{lock}");
+    }
+}
+
+#[test]
+fn a_second_run_gives_back_what_its_caught_exception_had_locked() {
+    let shared = "SELECT id FROM jobs ORDER BY id FOR SHARE SKIP LOCKED";
+    for (before, free) in [("NULL", "1; 2"), ("PERFORM FROM jobs WHERE id = 1 FOR SHARE", "2")] {
+        tell_at(
+            "READ COMMITTED",
+            SETUP,
+            &format!(
+                "
+                b BEGIN; UPDATE jobs SET note = 'b' WHERE id = 2
+                a BEGIN; DO $$ begin {before}; begin PERFORM FROM jobs WHERE id = 1 FOR UPDATE; PERFORM FROM jobs WHERE id = 2 FOR UPDATE; RAISE 'no'; EXCEPTION WHEN raise_exception THEN END; END $$ => …
+                b COMMIT
+                a …
+                b {FREE}    => {free}
+                b {shared}  => 1; 2
+                a COMMIT    => COMMIT"
+            ),
+        );
+    }
+}
+
 #[test]
 fn a_caught_exception_gives_back_only_the_locks_of_its_block() {
     let routines = "
@@ -578,6 +617,9 @@ fn a_statement_that_has_waited_keeps_to_the_rows_that_it_found() {
         ("UPDATE jobs SET note = 'a' WHERE id = 1; INSERT INTO jobs VALUES (3)", "DELETE 2"),
         ("DELETE FROM jobs WHERE id = 1; INSERT INTO jobs VALUES (3)", "DELETE 1"),
         ("UPDATE jobs SET id = 3 WHERE id = 1", "DELETE 2"),
+        ("UPDATE jobs SET id = 3 - id", "DELETE 2"),
+        ("DELETE FROM jobs WHERE id = 1; INSERT INTO jobs VALUES (1)", "DELETE 1"),
+        ("SELECT FROM jobs FOR UPDATE; UPDATE jobs SET note = 'a'", "DELETE 2"),
     ];
     for (rival, answer) in cases {
         at_read_committed(
@@ -591,6 +633,75 @@ fn a_statement_that_has_waited_keeps_to_the_rows_that_it_found() {
             ),
         );
     }
+}
+
+#[test]
+fn a_write_that_has_waited_sees_all_other_rows_as_it_did_at_first() {
+    let writes = [
+        "DELETE FROM jobs USING done WHERE job = id",
+        "DELETE FROM jobs WHERE id IN (TABLE done)",
+        "DELETE FROM jobs WHERE EXISTS (SELECT FROM done WHERE job = id)",
+        "DELETE FROM jobs WHERE is_done(id)",
+        "DELETE FROM jobs j USING jobs k WHERE j.id = k.id AND k.note = '' AND k.id <> 2",
+        "WITH gone AS (DELETE FROM jobs WHERE id <> 2 RETURNING id) SELECT count(*) FROM gone",
+        "DO 'begin INSERT INTO done VALUES (9); DELETE FROM jobs WHERE id <> 2; END'",
+    ];
+    for write in writes {
+        at_read_committed(
+            "INSERT INTO done VALUES (1), (3);
+            CREATE FUNCTION is_done(int) RETURNS bool STABLE LANGUAGE sql AS 'SELECT $1 IN (TABLE done)'",
+            &format!(
+                "
+                a BEGIN; UPDATE jobs SET note = 'a' WHERE id = 1; INSERT INTO jobs VALUES (3, 0, '')
+                a UPDATE done SET job = 2 WHERE job = 1
+                b {write}                           => …
+                a COMMIT                            => COMMIT
+                b …
+                b SELECT id FROM jobs ORDER BY id   => 2; 3"
+            ),
+        );
+    }
+}
+
+#[test]
+fn a_row_that_is_deleted_and_inserted_by_two_rivals_is_a_new_one() {
+    at_read_committed(
+        "INSERT INTO done VALUES (1); CREATE TABLE steps (job int, step int, PRIMARY KEY (job, step));
+        INSERT INTO steps VALUES (1, 1), (1, 2)",
+        "
+        a BEGIN; DELETE FROM steps WHERE step = 1
+        b UPDATE steps SET job = job        => …
+        c DELETE FROM steps WHERE step = 2  => DELETE 1
+        c INSERT INTO steps VALUES (1, 2)   => INSERT 0 1
+        a COMMIT                            => COMMIT
+        b …                                 => UPDATE 0",
+    );
+}
+
+#[test]
+fn a_duplicate_waits_for_a_row_whose_key_is_changing() {
+    at_read_committed(
+        "CREATE TABLE fans (id int PRIMARY KEY, email text UNIQUE); INSERT INTO fans VALUES (1, 'a')",
+        "
+        a BEGIN; UPDATE fans SET id = 2
+        b INSERT INTO fans VALUES (3, 'a')  => …
+        a DELETE FROM fans; COMMIT
+        b …                                 => INSERT 0 1",
+    );
+}
+
+#[test]
+fn the_nullable_side_of_a_join_is_locked_only_if_a_condition_may_rule_out_its_absence() {
+    tell(
+        &format!("{SETUP}; INSERT INTO done VALUES (1)"),
+        "
+        a SELECT id FROM jobs LEFT JOIN done ON job = id FOR UPDATE                         => ERROR 0A000
+        a SELECT id FROM done RIGHT JOIN jobs ON job = id WHERE job IS NULL FOR SHARE       => ERROR 0A000
+        a SELECT id FROM jobs FULL JOIN done ON job = id FOR UPDATE OF jobs                 => ERROR 0A000
+        a SELECT id FROM jobs LEFT JOIN done ON job = id ORDER BY id FOR UPDATE OF jobs     => 1; 2
+        a SELECT id FROM jobs LEFT JOIN done ON job = id WHERE job IS NOT NULL FOR UPDATE   => 1
+        a SELECT k FROM (SELECT job + 1 AS k FROM jobs LEFT JOIN done ON job = id) s WHERE k = 2 FOR UPDATE => 2",
+    );
 }
 
 #[test]

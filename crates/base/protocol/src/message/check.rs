@@ -48,8 +48,20 @@ pub enum ToChecker {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tenure(pub u64);
 
-/// Those who hold one key's lock or wait for it, in order. Each has had its place without a break under these tenures.
-pub type LockQueue = Vec<(TransactionId, ClaimMode, Vec<Tenure>)>;
+/// All that goes with one key's lock to another checker.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LockQueue {
+    /// Those who hold it or wait for it, in order. Each has had its place without a break under these tenures.
+    pub places: Vec<(TransactionId, ClaimMode, Vec<Tenure>)>,
+    pub unchanged: Option<Unchanged>,
+}
+
+/// A stretch of epochs in which a key did not change.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Unchanged {
+    pub after: Epoch,
+    pub through: Epoch,
+}
 
 /// The locks on keys that have moved to another checker.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -88,6 +100,9 @@ pub enum FromChecker {
         to: NodeId,
         transactions: Vec<TransactionId>,
     },
+    /// An [early](Check::is_early) check stands in the way of somebody who will not wait for a lock. Unless its
+    /// transaction has begun to commit, the gateway is to revise it to nothing.
+    Recall(AttemptId),
 }
 
 /// A claim whose reply a checker is holding back.
@@ -115,6 +130,8 @@ pub struct Check {
     pub transaction: TransactionId,
     pub deadline: Epoch,
     pub footprint: Footprint,
+    /// It was sent before COMMIT, so the transaction may never do what it says.
+    pub is_early: bool,
 }
 
 /// A checker's promise about a footprint: no commit that conflicts with it is ordered after `snapshot` and by
@@ -337,14 +354,16 @@ pub enum Question {
     Ping,
     /// Has the transaction held these locks without a break since it was granted them, under `tenure`?
     Holds { transaction: TransactionId, tenure: Tenure, keys: Vec<Key> },
+    /// Which of these keys are known to have been deleted after `from`? It is answered once the stream has reached `to`.
+    Deleted { keys: Vec<Key>, from: Epoch, to: Epoch },
 }
 
 impl Question {
-    /// The keys whose locks it is about.
+    /// The keys whose locks it is about, or that are about to be locked.
     pub fn locked_keys(&self) -> &[Key] {
         match self {
             Question::Claim { claim, .. } | Question::Pick { claim, .. } => &claim.keys,
-            Question::Holds { keys, .. } => keys,
+            Question::Holds { keys, .. } | Question::Deleted { keys, .. } => keys,
             Question::Refresh { .. } | Question::Ping => &[],
         }
     }
@@ -369,11 +388,19 @@ pub enum ClaimMode {
     Exclusive,
     /// As `Exclusive` for those who wait, but no client has asked for it, so nobody is refused for its sake.
     Hint,
+    /// As `Exclusive`, on every row that a table has in one bucket. The key has no columns. It is only ever picked, so
+    /// nobody waits to get it.
+    Table,
 }
 
 impl ClaimMode {
     pub fn conflicts_with(self, other: ClaimMode) -> bool {
-        self != other || matches!(self, ClaimMode::Exclusive | ClaimMode::Hint)
+        self != other || matches!(self, ClaimMode::Exclusive | ClaimMode::Hint | ClaimMode::Table)
+    }
+
+    /// Whether one who holds a key in this mode need not ask for it in the `other`.
+    pub fn includes(self, other: ClaimMode) -> bool {
+        self == other || matches!(self, ClaimMode::Exclusive | ClaimMode::Table)
     }
 }
 
@@ -410,6 +437,7 @@ pub enum Reply {
     Held(Result<Tenure, Key>),
     /// A key's locks are another checker's or on their way, or there is no room for them. Ask its checker again soon.
     Moved,
+    Deleted(Vec<Key>),
 }
 
 /// What a transaction needs to run its statement again without asking anyone.

@@ -5,17 +5,21 @@
 //!
 //! A gateway that has stopped renewing may only be busy. So its places go only once somebody else wants them.
 
-use super::{Claim, Claimant, Claims};
+use super::{Claim, Claimant, Claims, tables};
+use crate::history::History;
 use crate::intents::Intents;
 use crate::keys::{Keys, Slot};
 use protocol::message::check::{FromChecker, LockQueue, Reply, Tenure};
-use protocol::{Context, HashSet, Key, KeyRange, Time, TransactionId, timing};
+use protocol::{Context, HashSet, Key, KeyRange, Time, TransactionId, limits, timing};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
 /// After this long, a silent claimant's places go even though nobody wants them.
 const LONGEST_SILENCE: Duration = timing::IDLE_TIMEOUT;
+
+/// A sweep looks at no more of a claimant's places. Whoever waits at another evicts it on asking again.
+const MOST_SWEPT: usize = limits::KEYS_PER_TURN;
 
 impl Claimant {
     /// Those through which its place at `key` has lasted.
@@ -62,6 +66,8 @@ impl Claims {
 
     /// Finds the leases that have run out.
     pub(super) fn sweep(&mut self, intents: &Intents, now: Time) {
+        let places = self.claimants.values().map(|claimant| claimant.slots.len());
+        self.places_in_bulk = places.filter(|&count| count > MOST_SWEPT).sum::<usize>() as u32;
         let overdue = self.claimants.iter().filter(|(_, claimant)| now - claimant.renewed >= self.lease);
         self.silent = overdue.map(|(transaction, _)| *transaction).collect();
         if self.silent.is_empty() {
@@ -74,7 +80,9 @@ impl Claims {
         for transaction in self.silent.clone() {
             let claimant = &self.claimants[&transaction];
             let is_wanted = |slot: &Rc<Slot>| slot.queue.borrow().has_rival_of(transaction);
-            if is_crowded || now - claimant.renewed >= LONGEST_SILENCE || claimant.slots.iter().any(is_wanted)
+            if is_crowded
+                || now - claimant.renewed >= LONGEST_SILENCE
+                || claimant.slots.iter().take(MOST_SWEPT).any(is_wanted)
             {
                 self.evict(transaction);
             }
@@ -95,6 +103,14 @@ impl Claims {
         }
     }
 
+    /// Has every queue keep what `history` knows of its key, since the next may reach back only a second.
+    pub fn note_unchanged(&self, history: &History) {
+        for slot in self.claimants.values().flat_map(|claimant| &claimant.slots) {
+            let unchanged = history.unchanged(slot).map(Box::new);
+            slot.queue.borrow_mut().unchanged = unchanged;
+        }
+    }
+
     /// Every queue that has anybody in it.
     pub fn queues(&mut self) -> BTreeMap<Key, LockQueue> {
         self.finish_leaving();
@@ -103,8 +119,11 @@ impl Claims {
             let with_tenures = |&(transaction, mode): &(TransactionId, _)| {
                 (transaction, mode, self.claimants[&transaction].tenures_at(&slot.key).collect())
             };
-            let queue = || slot.queue.borrow().places.iter().map(with_tenures).collect();
-            queues.entry(slot.key.clone()).or_insert_with(queue);
+            let queue = slot.queue.borrow();
+            queues.entry(slot.key.clone()).or_insert_with(|| LockQueue {
+                places: queue.places.iter().map(with_tenures).collect(),
+                unchanged: queue.unchanged.as_deref().copied(),
+            });
         }
         queues
     }
@@ -116,7 +135,8 @@ impl Claims {
             if !slot.queue.borrow().places.is_empty() {
                 continue;
             }
-            for (transaction, mode, tenures) in queue {
+            slot.queue.borrow_mut().unchanged = queue.unchanged.map(Box::new);
+            for (transaction, mode, tenures) in queue.places {
                 let claimant = self.admit(0, transaction, now);
                 if claimant.earlier_tenures.insert(key.clone(), tenures).is_none() {
                     claimant.slots.push(slot.clone());
@@ -129,7 +149,7 @@ impl Claims {
     /// Drops the claims on all other keys. Should those come back, another checker has had them meanwhile.
     pub fn keep_only(&mut self, ranges: &[KeyRange], context: &mut Context) {
         self.begin_tenure();
-        let is_gone = |key: &Key| !ranges.iter().any(|range| range.contains(key));
+        let is_gone = |key: &Key| !ranges.iter().any(|range| tables::concerns(key, range));
         let mut losses = Vec::new();
         for (transaction, claimant) in &mut self.claimants {
             if let Some(waiting) = claimant.stop_waiting_for(is_gone) {

@@ -12,7 +12,7 @@ use crate::stream::Stream;
 use crate::{Config, Trace};
 use flow::{Backoff, Latency};
 use protocol::message::append::{Appended, Entry, Verdict};
-use protocol::message::check::{Footprint, Grant, Refusal, ToChecker};
+use protocol::message::check::{Check, Footprint, Grant, Refusal, ToChecker};
 use protocol::message::cut::Cut;
 use protocol::{
     AttemptId, Changes, Context, Epoch, Generation, HashMap, JournalId, NodeId, Position, Throttled, Time,
@@ -117,6 +117,11 @@ impl Attempts {
 
     pub fn close_early(&mut self, id: AttemptId) -> Option<Grants> {
         self.early.remove(&id).map(|(grants, _)| grants)
+    }
+
+    /// The answer to a checker's recall, unless the attempt has reached COMMIT.
+    pub fn take_back_early(&mut self, id: AttemptId, checker: NodeId) -> Option<Check> {
+        self.early.get_mut(&id)?.0.take_back(checker)
     }
 
     /// Tells `sender` of the next answer to an early check.

@@ -85,6 +85,14 @@ impl Grants {
         self.revise(checker, Some(footprint.clone()), footprint, Epoch::default())
     }
 
+    /// The check that takes back what `checker` was asked before COMMIT. To abandon the attempt there instead could
+    /// overtake a later check of it.
+    pub fn take_back(&mut self, checker: NodeId) -> Option<Check> {
+        let asked = self.parts.iter().find(|part| part.checker == checker)?.expected.as_ref()?;
+        let (generation, snapshot) = (asked.generation, asked.snapshot);
+        Some(self.ask_early(checker, Footprint { generation, snapshot, ..Footprint::default() }))
+    }
+
     /// At COMMIT: no grant will do that names another tenure.
     pub fn require_tenures(&mut self, tenures: Tenures) {
         self.tenures = tenures;
@@ -179,10 +187,17 @@ impl Grants {
         deadline: Epoch,
     ) -> Check {
         self.last_revision += 1;
-        let revision = self.last_revision;
+        let (revision, is_early) = (self.last_revision, expected.is_some());
         self.parts.retain(|part| part.checker != checker);
         self.parts.push(Part { checker, revision, expected, needed: None, answer: Answer::Awaited });
-        Check { attempt: self.attempt, revision, transaction: self.transaction, deadline, footprint }
+        Check {
+            attempt: self.attempt,
+            revision,
+            transaction: self.transaction,
+            deadline,
+            footprint,
+            is_early,
+        }
     }
 }
 

@@ -223,7 +223,7 @@ impl Transaction {
     fn hold_for_a_while(&self, key: &Key, wish: Wish) {
         let (state, has_lapsed) = (&mut *self.state(), Rc::default());
         let Some(checker) = state.places.checker_of(key) else { return };
-        state.places.raise(key, Standing::Hint);
+        state.places.raise(key, Standing::Hint, ClaimMode::Hint);
         let lapse = Lapse {
             time: self.database.now() + LIFETIME,
             transaction: state.id,

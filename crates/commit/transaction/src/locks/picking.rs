@@ -28,8 +28,8 @@ pub(crate) enum Skipping {
 
 /// What became of some candidates, by their indexes.
 #[derive(Default)]
-struct Picked {
-    taken: Vec<usize>,
+pub(super) struct Picked {
+    pub taken: Vec<usize>,
     /// Nobody holds these, but they have changed since the snapshot.
     changed: Vec<usize>,
 }
@@ -54,12 +54,12 @@ impl Transaction {
             let batch = &open[..open.len().min(MOST_KEYS_AT_ONCE)];
             let firsts: Vec<_> = batch.iter().map(|&row| rows[row].as_ref().first()).collect();
             let (wanted, firsts) =
-                (want - taken.len(), self.pick_some(&firsts, want - taken.len(), mode).await?);
+                (want - taken.len(), self.pick_some(&firsts, want - taken.len(), mode.claim_mode()).await?);
             let others = |&place: &usize| {
                 rows[batch[place]].as_ref().iter().skip(1).map(move |key| (place, Some(key)))
             };
             let (owners, others): (Vec<_>, Vec<_>) = firsts.taken.iter().flat_map(others).unzip();
-            let others = self.pick_some(&others, others.len(), mode).await?;
+            let others = self.pick_some(&others, others.len(), mode.claim_mode()).await?;
             let missed = (0..owners.len()).filter(|index| others.taken.binary_search(index).is_err());
             let failed: BTreeSet<usize> = missed.map(|index| owners[index]).collect();
             taken.extend(
@@ -97,7 +97,7 @@ impl Transaction {
 
     /// Takes `key` as a [hint](Self::hint) to write it, unless somebody has it or has changed it since the snapshot.
     pub async fn hint_if_free(&self, key: &Key) -> Result<bool> {
-        let is_taken = !self.pick_some(&[Some(key)], 1, LockMode::Write).await?.taken.is_empty();
+        let is_taken = !self.pick_some(&[Some(key)], 1, ClaimMode::Exclusive).await?.taken.is_empty();
         if is_taken {
             self.state().note(Reading::Columns(Columns::ALL), || Target::Key(key.clone()));
             self.note_locked(key, LockMode::Write, Standing::Hint);
@@ -130,7 +130,12 @@ impl Transaction {
     }
 
     /// Holds the first `want` candidates that are free, provisionally. One that is `None` needs no lock.
-    async fn pick_some(&self, candidates: &[Option<&Key>], want: usize, mode: LockMode) -> Result<Picked> {
+    pub(super) async fn pick_some(
+        &self,
+        candidates: &[Option<&Key>],
+        want: usize,
+        mode: ClaimMode,
+    ) -> Result<Picked> {
         let needs_lock = |key: &&Key| !self.state().staged.contains(key);
         let keyed =
             (0..candidates.len()).filter_map(|index| Some((index, candidates[index].filter(needs_lock)?)));
@@ -143,8 +148,7 @@ impl Transaction {
         }
         let (mut open, mut seem_free, mut paused) = (Vec::from_iter(0..keys.len()), false, Duration::ZERO);
         while picked.taken.len() < want && !open.is_empty() {
-            let picks =
-                self.pick(&keys, &open, want - picked.taken.len(), seem_free, mode.claim_mode()).await?;
+            let picks = self.pick(&keys, &open, want - picked.taken.len(), seem_free, mode).await?;
             if picks.values().any(Option::is_none) {
                 self.database.pause_for_move(&mut paused).await?;
             }

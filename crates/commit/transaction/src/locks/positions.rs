@@ -1,7 +1,7 @@
 //! The queues in which a transaction stands, and leaving them.
 //!
 //! Invariant: a [lock](Standing::Lock) is given back only at the transaction's end, or by a rollback to a savepoint
-//! from before it was granted.
+//! from before it became a lock.
 
 use crate::Transaction;
 use crate::locks::request::Inquiry;
@@ -10,10 +10,10 @@ use crate::state::buffer::Write;
 use protocol::message::check::{Claim, ClaimMode, Tenure};
 use protocol::{Epoch, Key, NodeId, TableId};
 use smallvec::SmallVec;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// The most keys in one message about locks, so that no checker is kept from its other work for long.
-pub(super) const MOST_KEYS_AT_ONCE: usize = 16_384;
+pub(crate) const MOST_KEYS_AT_ONCE: usize = 16_384;
 
 /// What a key is held as.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -37,8 +37,16 @@ pub struct Places {
     held_of_system: usize,
     /// The keys that have been asked for since [`Transaction::leave_unwanted_places`] last looked.
     asked: SmallVec<[Key; 2]>,
-    /// Each grant's number and key, oldest first. The place may have been left since.
+    /// The number and key of each grant to the running statement, oldest first. The place may have been left since.
     granted: SmallVec<[(u64, Key); 2]>,
+    /// What the transaction has come to rely on, oldest first. A second run may rely on what the first was granted.
+    reliances: SmallVec<[Reliance; 2]>,
+    /// How many of those stay if the statement is undone.
+    pub reliances_before_statement: usize,
+    /// See [`Transaction::borrow_lock`].
+    borrowed: BTreeSet<Key>,
+    /// The keys that are held as [`ClaimMode::Table`], each with an epoch after which nobody else has had its rows.
+    pub tables: BTreeMap<Key, Epoch>,
     has_lease: bool,
     is_committing: bool,
     /// It has been granted a row that changed while it waited.
@@ -46,6 +54,8 @@ pub struct Places {
     /// How many locks have been granted so far, upgrades included.
     grants: u64,
     grants_before_statement: u64,
+    /// Some grant to the running statement was an upgrade.
+    has_upgraded: bool,
     pub ahead: Option<Ahead>,
     /// See [`Transaction::note_lock_is_asked_for`].
     pub is_any_asked_for: bool,
@@ -55,6 +65,20 @@ pub struct Places {
     pub has_met_deadlock: bool,
     /// See [`super::turns`].
     pub presence: Option<Key>,
+}
+
+/// A step that a rollback takes back.
+enum Reliance {
+    /// With what the key was held as before.
+    Raised(Key, Standing, ClaimMode),
+    Borrowed(Key),
+}
+
+/// The locks of a savepoint.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Locked {
+    grants: u64,
+    reliances: usize,
 }
 
 /// A claim that was made before the statement got to its lock: beside the read of its rows, or
@@ -108,7 +132,8 @@ struct Place {
 struct Hold {
     standing: Standing,
     mode: ClaimMode,
-    first_mode: ClaimMode,
+    /// It may have been granted more than it has come to rely on.
+    needed_mode: ClaimMode,
     /// The last under which it is known to have been held ever since it was granted.
     tenure: Tenure,
     /// That from which the key was unchanged when it was first granted.
@@ -124,7 +149,11 @@ impl Place {
     }
 
     fn awaits_upgrade(&self) -> bool {
-        self.hold.is_some_and(|hold| hold.mode != self.wanted && hold.mode != ClaimMode::Exclusive)
+        self.hold.is_some_and(|hold| !hold.mode.includes(self.wanted))
+    }
+
+    fn is_stronger_than_needed(&self) -> bool {
+        self.hold.is_some_and(|hold| hold.mode != hold.needed_mode)
     }
 
     fn is_first_granted_after(&self, mark: u64) -> bool {
@@ -138,6 +167,20 @@ impl Places {
         self.grants
     }
 
+    pub fn savepoint(&self) -> Locked {
+        Locked { grants: self.grants, reliances: self.reliances.len() }
+    }
+
+    /// Has an undo of the statement leave what it relies on so far.
+    pub fn keep_reliances(&mut self) {
+        self.reliances_before_statement = self.reliances.len();
+    }
+
+    /// The key of the table that it holds in place of `row`, if it does.
+    pub fn table_over(&self, row: &Key) -> Option<(&Key, &Epoch)> {
+        self.tables.range::<Key, _>(..=row).next_back().filter(|(table, _)| row.starts_with(table))
+    }
+
     fn hold_of(&self, key: &Key) -> Option<Hold> {
         self.places.get(key)?.hold
     }
@@ -149,14 +192,29 @@ impl Places {
 
     /// Nobody has been told of the keys that the statement has taken. If it wants them again, it finds them held.
     pub fn undo_statement(&mut self) {
-        let mark = self.grants_before_statement;
-        for key in Vec::from_iter(self.granted_since(mark)) {
-            let hold = self.places.get_mut(&key).and_then(|place| place.hold.as_mut());
-            if let Some(hold) = hold.filter(|hold| hold.first_grant > mark && hold.mode != ClaimMode::Hint) {
-                self.locks -= usize::from(hold.standing == Standing::Lock);
-                hold.standing = Standing::Provisional;
+        self.stop_relying_since(self.reliances_before_statement);
+    }
+
+    /// Returns the keys that are now needed less than they were.
+    fn stop_relying_since(&mut self, count: usize) -> Vec<Key> {
+        let mut keys = Vec::new();
+        self.reliances_before_statement = self.reliances_before_statement.min(count);
+        for reliance in self.reliances.drain(count.min(self.reliances.len())..).rev() {
+            match reliance {
+                Reliance::Borrowed(key) => _ = self.borrowed.remove(&key),
+                Reliance::Raised(key, standing, mode) => {
+                    // A hint may have been left since, and the key taken anew.
+                    let hold = self.places.get_mut(&key).and_then(|place| place.hold.as_mut());
+                    let Some(hold) = hold.filter(|hold| hold.standing != Standing::Provisional) else {
+                        continue;
+                    };
+                    self.locks -= usize::from(hold.standing == Standing::Lock && standing != Standing::Lock);
+                    (hold.standing, hold.needed_mode) = (standing, mode);
+                    keys.push(key);
+                }
             }
         }
+        keys
     }
 
     /// Whether the running statement is the first to hold the key, or to queue for it.
@@ -168,6 +226,7 @@ impl Places {
 
     /// Whether the lock on `key` was granted, or upgraded, after `mark`.
     pub fn is_granted_since(&self, key: &Key, mark: u64) -> bool {
+        let key = self.table_over(key).map_or(key, |(table, _)| table);
         self.hold_of(key).is_some_and(|hold| hold.last_grant > mark)
     }
 
@@ -180,12 +239,18 @@ impl Places {
         self.hold_of(key).map(|hold| hold.tenure)
     }
 
-    /// Has the key count as `standing` at least, if it is held.
-    pub fn raise(&mut self, key: &Key, standing: Standing) {
-        if let Some(hold) = self.places.get_mut(key).and_then(|place| place.hold.as_mut()) {
-            assert!(standing != Standing::Lock || hold.mode != ClaimMode::Hint, "{key:?} may be another's");
-            self.locks += usize::from(standing == Standing::Lock && hold.standing != Standing::Lock);
-            hold.standing = hold.standing.max(standing);
+    /// Has the key count as `standing` at least, if it is held in `mode`.
+    pub fn raise(&mut self, key: &Key, standing: Standing, mode: ClaimMode) {
+        let hold = self.places.get_mut(key).and_then(|place| place.hold.as_mut());
+        let Some(hold) = hold.filter(|hold| hold.mode.includes(mode)) else { return };
+        assert!(standing != Standing::Lock || hold.mode != ClaimMode::Hint, "{key:?} may be another's");
+        let before = (hold.standing, hold.needed_mode);
+        self.locks += usize::from(standing == Standing::Lock && hold.standing != Standing::Lock);
+        let is_only_mode = hold.standing == Standing::Provisional || hold.needed_mode == mode;
+        hold.needed_mode = if is_only_mode { mode } else { hold.mode };
+        hold.standing = hold.standing.max(standing);
+        if before != (hold.standing, hold.needed_mode) && hold.mode != ClaimMode::Hint {
+            self.reliances.push(Reliance::Raised(key.clone(), before.0, before.1));
         }
     }
 
@@ -244,7 +309,7 @@ impl Places {
     }
 
     pub fn holds(&self, key: &Key, mode: ClaimMode) -> bool {
-        self.hold_of(key).is_some_and(|hold| hold.mode == mode || hold.mode == ClaimMode::Exclusive)
+        self.hold_of(key).is_some_and(|hold| hold.mode.includes(mode))
     }
 
     pub fn queue(&mut self, key: &Key, checker: NodeId, wanted: ClaimMode) {
@@ -271,6 +336,7 @@ impl Places {
             self.places.get_mut(key).unwrap_or_else(|| panic!("a turn at {key:?} has outlived its place"));
         self.grants += 1;
         self.granted.push((self.grants, key.clone()));
+        self.has_upgraded |= place.hold.is_some();
         self.holds_contested_row |= place.changes_seen > 0;
         place.hold = Some(match place.hold {
             // The checker makes an exclusive lock of two modes together. The first tenure stays, or a loss would be hidden.
@@ -282,7 +348,7 @@ impl Places {
                 Hold {
                     standing,
                     mode,
-                    first_mode: mode,
+                    needed_mode: mode,
                     tenure,
                     snapshot,
                     first_grant,
@@ -303,6 +369,7 @@ impl Places {
         self.queued -= usize::from(place.hold.is_none());
         self.locks -= usize::from(place.is(Standing::Lock));
         self.held_of_system -= usize::from(place.hold.is_some() && is_of_system(key));
+        self.tables.remove(key);
         // Its reply would be taken for a turn that is no longer ours.
         self.ahead.take_if(|ahead| ahead.has(key));
         Some(place.checker)
@@ -326,6 +393,7 @@ impl State {
         let is_own = |key| {
             self.places.holds(key, mode)
                 || self.staged.contains(key)
+                || self.places.table_over(key).is_some()
                 || is_write
                     && matches!(self.writes.get(key), Some(Write::Put(_)))
                     && !self.places.places.contains_key(key)
@@ -352,6 +420,18 @@ impl Transaction {
             }
         }
         locks
+    }
+
+    /// Notes that it relies on a lock that is its session's. A rollback takes that back as it would a lock of its own.
+    pub fn borrow_lock(&self, key: &Key) {
+        let places = &mut self.state().places;
+        if places.borrowed.insert(key.clone()) {
+            places.reliances.push(Reliance::Borrowed(key.clone()));
+        }
+    }
+
+    pub fn has_borrowed(&self, key: &Key) -> bool {
+        self.state().places.borrowed.contains(key)
     }
 
     /// Whether its end has to give back any lock.
@@ -410,6 +490,11 @@ impl Transaction {
         state.places.has_met_deadlock = false;
         let mark = std::mem::replace(&mut state.places.grants_before_statement, state.places.grants);
         self.leave_provisional_places(state, mark);
+        let granted = std::mem::take(&mut state.places.granted);
+        if std::mem::take(&mut state.places.has_upgraded) {
+            self.downgrade_if(state, granted.into_iter().map(|(_, key)| key), Place::is_stronger_than_needed);
+        }
+        state.places.keep_reliances();
     }
 
     /// Leaves the keys that have been granted since `mark`, and are neither locks nor hints.
@@ -422,17 +507,19 @@ impl Transaction {
         }
     }
 
-    /// After a rollback to the savepoint at `mark`: gives back what was first granted since, and a lock that was shared
-    /// then is shared again. The claim that tells others "in progress" stays.
-    pub(crate) fn leave_places_since(&self, state: &mut State, mark: u64) {
-        let first = state.places.granted.partition_point(|(number, _)| *number <= mark);
-        let newer: Vec<Key> = state.places.granted.drain(first..).map(|(_, key)| key).collect();
-        let is_upgraded = |hold: Hold| hold.first_grant <= mark && hold.last_grant > mark;
-        self.downgrade_if(state, newer.iter().cloned(), |place| place.hold.is_some_and(is_upgraded));
-        self.leave_if(state, newer, |key, place| is_row(key) && place.is_first_granted_after(mark));
+    /// After a rollback to `savepoint`: gives back what it did not rely on then, and a lock that was shared then is shared
+    /// again. The claim that tells others "in progress" stays.
+    pub(crate) fn leave_places_since(&self, state: &mut State, savepoint: Locked) {
+        let mut newer = state.places.stop_relying_since(savepoint.reliances);
+        newer.extend(state.places.granted_since(savepoint.grants));
+        for key in newer.iter().filter(|key| !is_row(key)) {
+            state.places.raise(key, Standing::Hint, ClaimMode::Exclusive);
+        }
+        self.leave_if(state, newer.iter().cloned(), |_, place| place.is(Standing::Provisional));
+        self.downgrade_if(state, newer, Place::is_stronger_than_needed);
     }
 
-    /// Puts some locks back in the mode in which they were first held.
+    /// Puts some locks back in the mode in which they are needed.
     fn downgrade_if(
         &self,
         state: &mut State,
@@ -445,7 +532,8 @@ impl Transaction {
                 continue;
             };
             let hold = place.hold.as_mut().expect("only a lock that is held is upgraded");
-            (hold.mode, place.wanted, hold.last_grant) = (hold.first_mode, hold.first_mode, hold.first_grant);
+            (hold.mode, place.wanted, hold.last_grant) =
+                (hold.needed_mode, hold.needed_mode, hold.first_grant);
             downgraded.entry(place.checker).or_default().push((key, hold.mode));
         }
         for (checker, keys) in downgraded {

@@ -34,13 +34,18 @@ impl Transaction {
                 self.state().hold(key, ClaimMode::Share, tenure);
             }
         }
-        self.state().places.raise(key, Standing::Lock);
+        self.state().places.raise(key, Standing::Lock, ClaimMode::Share);
         Ok(())
     }
 
     /// Fails with [`Error::Rerun`], having moved the snapshot to `to`, if any of the keys may have changed by then.
     pub async fn catch_up_if_changed(&self, keys: &[Key], to: Epoch) -> Result<()> {
-        if !self.may_have_changed(keys, self.snapshot().await?, to).await? {
+        self.catch_up_if_changed_after(keys, Epoch::default(), to).await
+    }
+
+    /// The same, where it is known that no change up to `from` matters.
+    pub async fn catch_up_if_changed_after(&self, keys: &[Key], from: Epoch, to: Epoch) -> Result<()> {
+        if !self.may_have_changed(keys, from.max(self.snapshot().await?), to).await? {
             return Ok(());
         }
         let rerun = self.restart_statement();

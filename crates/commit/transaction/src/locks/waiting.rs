@@ -106,7 +106,7 @@ impl Transaction {
     /// Queues for one key, as a hint. Returns the news if the row changed meanwhile.
     pub(crate) async fn queue_for_key(&self, key: &Key, mode: ClaimMode, wait: Wait) -> Result<Option<News>> {
         let news = self.claim(key, mode, wait).await?;
-        self.state().places.raise(key, Standing::Hint);
+        self.state().places.raise(key, Standing::Hint, mode);
         Ok(news)
     }
 

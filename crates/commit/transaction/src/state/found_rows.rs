@@ -1,24 +1,42 @@
-//! Which rows an `UPDATE` or a `DELETE` is about, when it has had to wait and is run again at a newer snapshot.
+//! Which rows an `UPDATE` or a `DELETE` is about, when it has had to wait and looks again at a newer snapshot.
 //!
-//! Under READ COMMITTED it keeps to those that it found first, as in PostgreSQL. But a row that was given another key
-//! meanwhile cannot be told from a new one. So whoever moves a row touches a marker, and after that every row counts.
+//! Under READ COMMITTED it keeps to those that it found first, as in PostgreSQL. A row that was deleted and inserted
+//! again is not one of them. But a row that was given another key meanwhile cannot be told from a new one. So whoever
+//! moves a row touches a marker, and after that every row counts.
 //!
 //! Invariant: a statement does not go on finding new rows without end.
 
-use crate::{Error, Isolation, Result, Transaction};
-use protocol::{Epoch, Key};
+use super::buffer::Write;
+use super::{existence_key, row_beside};
+use crate::locks::positions::MOST_KEYS_AT_ONCE;
+use crate::read::holds::InUse;
+use crate::{Error, Isolation, LockMode, Result, Transaction, Wait};
+use protocol::message::check::{Question, Reply};
+use protocol::{Epoch, Key, Node};
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 /// A statement that has found new rows in this many runs is up against a stream of them, and fails.
 const MOST_GROWTHS: u32 = 32;
 
-/// The rows of a statement's earlier run.
-pub(crate) struct FoundRows {
+/// The rows of a statement's last look.
+pub struct FoundRows {
     keys: BTreeSet<Key>,
     snapshot: Epoch,
-    /// Whether the present run takes other rows too, once that is known.
+    /// That of its first look.
+    first_snapshot: Epoch,
+    _in_use: InUse,
+    /// Those that have been deleted since are no longer among `keys`.
+    is_sifted: bool,
+    /// Whether the present look takes other rows too, once that is known.
     takes_newcomers: Option<bool>,
     growths: u32,
+}
+
+impl FoundRows {
+    pub fn first_snapshot(&self) -> Epoch {
+        self.first_snapshot
+    }
 }
 
 impl Transaction {
@@ -27,33 +45,91 @@ impl Transaction {
         self.state().writes.touch_shared(marker);
     }
 
-    /// Says that the statement had found these rows at `snapshot`, and is to be run again.
-    pub fn note_found_rows(&self, keys: Vec<Key>, snapshot: Epoch) {
-        let found = &mut self.state().statements.found;
-        let growths = found.as_ref().map_or(0, |found| found.growths);
-        *found =
-            Some(FoundRows { keys: keys.into_iter().collect(), snapshot, takes_newcomers: None, growths });
+    /// Must come before a new row is put at `key`, which would hide from those who wait that its last was deleted.
+    pub fn note_new_row(&self, key: &Key) -> Result<()> {
+        let is_deleted = matches!(self.state().writes.get(key), Some(Write::Delete));
+        if is_deleted { self.retire(key) } else { Ok(()) }
     }
 
-    /// Whether the statement is being run again, and did not find this row before.
-    #[inline]
-    pub fn is_newcomer(&self, key: &Key) -> bool {
-        self.state().statements.found.as_ref().is_some_and(|found| !found.keys.contains(key))
-    }
-
-    /// Whether the statement is to change such a row. `marker` is that of its table.
-    pub async fn takes_newcomer(&self, key: &Key, marker: Key) -> Result<bool> {
-        let known =
-            self.state().statements.found.as_ref().map(|found| (found.snapshot, found.takes_newcomers));
-        let from = match known {
-            Some((from, None)) => from,
-            known => return Ok(known.is_none_or(|(_, takes)| takes == Some(true))),
+    /// Under READ COMMITTED: as [`Self::lock`], but where that would have the statement run again, only the snapshot
+    /// moves, and this returns false. The caller must then find its rows again.
+    pub async fn lock_or_move_on(&self, keys: &[Key], mode: LockMode, wait: Wait) -> Result<bool> {
+        assert_eq!(self.isolation(), Isolation::ReadCommitted, "only this level has several snapshots");
+        let start = {
+            let state = &mut *self.state();
+            let start =
+                (state.statement_reads, state.statement_writes, state.places.reliances_before_statement);
+            (state.statement_reads, state.statement_writes) = (state.reads.mark(), state.writes.mark());
+            state.places.keep_reliances();
+            start
         };
-        let takes = self.isolation() != Isolation::ReadCommitted
-            || self.may_have_changed(&[marker], from, self.snapshot().await?).await?;
+        let locked = self.lock(keys, mode, wait).await;
         let state = &mut *self.state();
-        let found = state.statements.found.as_mut().expect("it was there before the question");
+        (state.statement_reads, state.statement_writes, state.places.reliances_before_statement) = start;
+        match locked {
+            Err(Error::Rerun) => Ok(false),
+            locked => locked.map(|()| true),
+        }
+    }
+
+    /// For a statement that has found these `keys` at `snapshot`, and has to look again.
+    pub fn found_rows(&self, keys: Vec<Key>, snapshot: Epoch, earlier: Option<FoundRows>) -> FoundRows {
+        let (first_snapshot, growths) = earlier.map_or((snapshot, 0), |it| (it.first_snapshot, it.growths));
+        FoundRows {
+            keys: keys.into_iter().collect(),
+            snapshot,
+            first_snapshot,
+            _in_use: self.database.use_snapshot(first_snapshot),
+            is_sifted: self.isolation() != Isolation::ReadCommitted,
+            takes_newcomers: None,
+            growths,
+        }
+    }
+
+    /// Keeps `found` for the next run of the statement, and returns what its last run has left.
+    pub fn swap_found_rows(&self, found: Option<FoundRows>) -> Option<FoundRows> {
+        std::mem::replace(&mut self.state().statements.found, found)
+    }
+
+    /// Whether the statement is to change a row that it meets on looking again. `marker` is that of its table.
+    pub async fn is_about(&self, found: &mut FoundRows, key: &Key, marker: Key) -> Result<bool> {
+        if !std::mem::replace(&mut found.is_sifted, true) {
+            self.leave_out_deleted(found).await?;
+        }
+        if found.keys.contains(key) {
+            return Ok(true);
+        }
+        if let Some(takes) = found.takes_newcomers {
+            return Ok(takes);
+        }
+        let takes = self.isolation() != Isolation::ReadCommitted
+            || self.may_have_changed(&[marker], found.snapshot, self.snapshot().await?).await?;
         (found.takes_newcomers, found.growths) = (Some(takes), found.growths + u32::from(takes));
         if found.growths > MOST_GROWTHS { Err(Error::Conflict(key.clone())) } else { Ok(takes) }
+    }
+
+    async fn leave_out_deleted(&self, found: &mut FoundRows) -> Result<()> {
+        let (from, to, mut paused) = (found.snapshot, self.snapshot().await?, Duration::ZERO);
+        let asked = Vec::from_iter(found.keys.iter().flat_map(|key| [key.clone(), existence_key(key)]));
+        let mut rest = &asked[..];
+        while let Some(first) = rest.first() {
+            let topology = self.database.seated_topology().await?;
+            let (range, seat) = topology.checkers.get(first);
+            let count = rest.partition_point(|key| range.contains(key)).min(MOST_KEYS_AT_ONCE);
+            let question = Question::Deleted { keys: rest[..count].to_vec(), from, to };
+            match self.database.inquire(seat.expect("every partition has a checker").node, question).await {
+                Some(Reply::Deleted(keys)) => {
+                    for key in keys {
+                        _ = found.keys.remove(&key) || found.keys.remove(&row_beside(&key));
+                    }
+                    rest = &rest[count..];
+                }
+                None if self.database.topology().generation == topology.generation => {
+                    return Err(Error::Unavailable("a checker"));
+                }
+                _ => self.database.pause_for_move(&mut paused).await?,
+            }
+        }
+        Ok(())
     }
 }

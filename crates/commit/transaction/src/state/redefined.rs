@@ -43,7 +43,7 @@ impl State {
         let columns = match reading {
             Reading::Columns(columns) => columns,
             Reading::Untracked => Columns::ALL,
-            Reading::Required(_) | Reading::Schema => return Some(target),
+            Reading::Required(_) | Reading::Schema | Reading::Earlier(_) => return Some(target),
         };
         if self.reads.mark() < MOST_EXACT_READS {
             self.reads.push(Read::new(target, columns, true));

@@ -78,6 +78,13 @@ impl Transaction {
         self.guard(table, true);
     }
 
+    /// Whether `table` may have changed between the caller's catalog and the snapshot, so that to use it would fail.
+    pub fn has_outrun_definition(&self, table: TableId) -> bool {
+        let state = self.state();
+        let epochs = state.schema.catalog_epoch.zip(state.snapshot);
+        epochs.is_some_and(|(from, to)| self.database.may_have_changed(table, from, to))
+    }
+
     fn guard(&self, table: TableId, required: bool) {
         let State { snapshot, schema, statements, .. } = &mut *self.state();
         // The snapshot will go on to the newest that it has been at, with no further look at the guards.

@@ -206,6 +206,9 @@ pub async fn write(
                 if locks_keys && matches!(&row_keys, [Some(old), Some(new)] if old != new) {
                     transaction.note_move(&table_locks::marker_of_moves(layout.table.oid));
                 }
+                if let (true, [None, Some(new)]) = (locks_keys, &row_keys) {
+                    transaction.note_new_row(new)?;
+                }
             }
             // A row with a new primary key may have slipped past the scan that fills the index.
             let is_exact = definition.ready && !layout.indexes[index].is_unsteady();
@@ -226,6 +229,8 @@ pub async fn write(
             if index == 0 {
                 puts.push((after.key, layout.encode(new, &mut scratch)));
             } else if moves || row_keys[0] != row_keys[1] {
+                // A duplicate waits to see what becomes of a row that is getting another key.
+                vacated.extend((locks_keys && !moves && after.unique).then(|| after.key.clone()));
                 puts.push((after.key, Layout::encode_entry(row_key)));
             }
         }

@@ -15,9 +15,8 @@ use crate::failure::Outcome;
 /// A lock on a further new row is taken for one on an old row, which costs a run of the statement.
 const MOST_INSERTED_KEYS: usize = 1 << 14;
 
-/// `FOR UPDATE` and `FOR SHARE` fail where a transaction would hold more keys than this. The locks that go with writes are
-/// bounded by the size of those.
-const MOST_LOCKS: usize = 1 << 21;
+/// `FOR UPDATE` and `FOR SHARE` fail where a transaction would hold more keys than this. A write then takes the table instead.
+pub(super) const MOST_LOCKS: usize = 1 << 21;
 
 /// Fewer locks than this are not worth leaving out of a statement's account.
 const FEWEST_UNCHARGED: usize = 1024;
@@ -30,6 +29,30 @@ pub(super) async fn lock_rows(
     wait: Wait,
 ) -> transaction::Result<()> {
     uncharged_if_many(keys, pin!(transaction.lock(keys, mode, wait))).await
+}
+
+/// The same for rows that are to be written. Where the transaction would hold more than `most` keys, it escalates.
+pub(crate) async fn lock_rows_to_write(
+    transaction: &Transaction,
+    keys: &[Key],
+    mode: LockMode,
+    wait: Wait,
+    most: usize,
+) -> transaction::Result<()> {
+    escalate_beyond(most, transaction, keys).await?;
+    lock_rows(transaction, keys, mode, wait).await
+}
+
+pub(super) async fn escalate_beyond(
+    most: usize,
+    transaction: &Transaction,
+    keys: &[Key],
+) -> transaction::Result<()> {
+    if transaction.locks_held() + keys.len() > most {
+        Box::pin(transaction.escalate(keys)).await
+    } else {
+        Ok(())
+    }
 }
 
 /// The places in the queues of `keys` do not count against the statement's memory: its rows do, and bound them.

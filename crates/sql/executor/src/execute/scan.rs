@@ -115,7 +115,8 @@ impl Execution<'_> {
     pub(super) async fn reader(&self, scan: &Scan, sharing: usize) -> Outcome<Reader> {
         self.use_definitions(&scan.layout);
         let access = &scan.access;
-        let mut reader = Reader::new(scan.reading);
+        let mut reader = Reader::new(self.reading_of(scan));
+        self.has_read.set(true);
         reader.past = self.past.clone();
         (reader.order, reader.indirect) = (access.ordered.then_some(access.reverse), access.index != 0);
         let whole = [KeyBounds::default()];

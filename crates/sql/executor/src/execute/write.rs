@@ -7,7 +7,7 @@ use std::rc::Rc;
 use catalog::{Column, Event, corrupt};
 use futures_util::future::LocalBoxFuture;
 use planner::expression::{Comparison, Expr, Op};
-use planner::plan::{Action, Counter, KeyValues, Layout, LockScope, Node, OnConflict, Plan, Update, Write};
+use planner::plan::{Action, Counter, Layout, OnConflict, Plan, Update, Write};
 use protocol::row::{self, Cell, Columns};
 use protocol::{HashSet, Key};
 use transaction::{Addition, Isolation, LockMode, existence_key};
@@ -20,7 +20,6 @@ use super::trigger::Operation;
 use super::{Execution, pace};
 use crate::failure::{Failure, Outcome};
 use crate::replication::trail;
-use crate::table_locks;
 
 /// Keeps sums of counters and their bounds far from overflow.
 const LARGEST_MANTISSA: i128 = 10i128.pow(36);
@@ -102,79 +101,47 @@ impl Execution<'_> {
     }
 
     /// Such a table is never rewritten, so its statement goes on for as long as one commit can hold it.
-    fn is_watched(&self, write: &Write) -> bool {
+    pub(super) fn is_watched(&self, write: &Write) -> bool {
         trail::is_watched(self.context, self.transaction, &write.layout.table)
     }
 
     async fn change_rows(&self, write: &Write, update: Option<&Update>, input: &Plan) -> Outcome<()> {
-        let (layout, mut scratch) = (&write.layout, Vec::new());
         let event = if update.is_some() { Event::Update } else { Event::Delete };
-        let operation = self.begin_operation(layout, event, || write.assigned()).await?;
-        let (mut cursor, mut rows, mut keys) = (self.open(input), self.spool(&input.live), Vec::new());
-        // A join may find a row twice, and two parts of a statement may. It is changed once.
-        let may_repeat = !input.inputs.is_empty() || !self.program.ctes.is_empty();
-        let (mut memory, keeps_to_rows) = (self.reservation(), self.keeps_to_its_rows(input));
+        let operation = self.begin_operation(&write.layout, event, || write.assigned()).await?;
+        if self.program.nesting.changes_row_by_row {
+            return Box::pin(self.change_row_by_row(write, operation.as_ref(), update, input)).await;
+        }
+        let mut rows = self.spool(&input.live);
+        let keys = self.find_and_lock(write, input, &mut rows).await?;
+        self.change_found(write, operation.as_ref(), update, &rows, keys).await
+    }
+
+    async fn change_row_by_row(
+        &self,
+        write: &Write,
+        operation: Watched<'_>,
+        update: Option<&Update>,
+        input: &Plan,
+    ) -> Outcome<()> {
+        let (layout, mut scratch, mut memory) = (&write.layout, Vec::new(), self.reservation());
+        let (mut cursor, mut rows) = (self.open(input), self.spool(&input.live));
         while cursor.next().await? {
-            let key = layout.row_key(&self.frame.borrow()[write.first..], &mut scratch);
-            if keeps_to_rows && self.transaction.is_newcomer(&key) {
-                let marker = table_locks::marker_of_moves(layout.table.oid);
-                if !Box::pin(self.transaction.takes_newcomer(&key, marker)).await? {
-                    continue;
-                }
-            }
-            if !may_repeat || self.changed.borrow_mut().insert(key.clone()) {
-                keys.push(key);
+            let found = self.frame.borrow()[layout.slots(write.first)].to_vec();
+            let keys = vec![layout.row_key(&found, &mut scratch)];
+            memory.add_row(&found)?;
+            if self.is_first_change(input, &keys[0]) {
                 rows.push()?;
-            }
-            if self.program.nesting.changes_row_by_row {
-                let found = self.frame.borrow()[layout.slots(write.first)].to_vec();
-                memory.add_row(&found)?;
-                Box::pin(self.change_found(
-                    write,
-                    operation.as_ref(),
-                    update,
-                    &rows,
-                    std::mem::take(&mut keys),
-                ))
-                .await?;
+                self.lock_found(write, &keys, false).await?;
+                self.change_found(write, operation, update, &rows, keys).await?;
                 rows.clear();
                 // A join goes on from the row as it was found.
                 self.set_row(write.first, &found);
-            } else if self.may_rewrite
-                && rows.outgrows(self.context.services.bulk.changed_bytes)
-                && !self.is_watched(write)
-            {
-                return Err(Failure::TooManyRows);
             }
         }
-        let snapshot = self.transaction.working_snapshot().await?;
-        let is_read_committed = self.transaction.isolation() == Isolation::ReadCommitted;
-        let found = (keeps_to_rows && (is_read_committed || keys.len() > 1))
-            .then(|| governor::uncharged(|| keys.clone()));
-        let changed = self.change_found(write, operation.as_ref(), update, &rows, keys).await;
-        if let Some(found) = found.filter(|_| changed.as_ref().is_err_and(Failure::is_rerun)) {
-            self.transaction.note_found_rows(found, snapshot);
-        }
-        changed
+        Ok(())
     }
 
-    /// Whether a second run of the statement may leave out the rows that the first did not find. Not so if other rows
-    /// decide which it is about, since those are read afresh.
-    fn keeps_to_its_rows(&self, input: &Plan) -> bool {
-        let Node::Scan(scan) = &input.node else { return false };
-        let bounds = scan.access.ranges.iter().flat_map(|bounds| {
-            let prefix = bounds.prefix.iter().filter_map(|values| match values {
-                KeyValues::One(value) | KeyValues::Any(value) => Some(value),
-                KeyValues::Null => None,
-            });
-            prefix.chain(bounds.limits.iter().map(|limit| &limit.1)).chain(&bounds.pattern)
-        });
-        let is_alone = self.caller.is_none() && self.program.ctes.is_empty();
-        let is_plain = |condition: &Expr| !condition.waits() && !condition.is_volatile();
-        is_alone && !self.program.nesting.changes_row_by_row && scan.filter.iter().chain(bounds).all(is_plain)
-    }
-
-    /// Locks and changes `rows`, which have these `keys`.
+    /// Changes `rows`, which have these `keys` and have been locked.
     async fn change_found(
         &self,
         write: &Write,
@@ -183,14 +150,6 @@ impl Execution<'_> {
         rows: &Spool<'_>,
         keys: Vec<Key>,
     ) -> Outcome<()> {
-        let wait = self.context.lock_wait();
-        if update.is_none() && self.context.locks_keys() && !keys.is_empty() {
-            // Asked for at once, a row is given back if whoever shares its key turns out to wait for it.
-            let keys = self.in_scope(keys.clone(), LockScope::Both);
-            Box::pin(lock_rows(self.transaction, &keys, LockMode::Update, wait)).await?;
-        } else if !keys.is_empty() && update.is_none_or(|update| update.counters.is_empty()) {
-            lock_rows(self.transaction, &keys, LockMode::Write, wait).await?;
-        }
         let mut new_rows = self.reservation();
         for (place, key) in keys.into_iter().enumerate() {
             pace(1);

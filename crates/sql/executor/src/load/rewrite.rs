@@ -9,13 +9,13 @@ use parser::Syntax;
 use planner::bind;
 use planner::plan::{Action, Node, Program};
 use protocol::{Key, KeyRange, TableId};
-use transaction::{Error, Transaction};
+use transaction::{Error, LockMode, Transaction};
 use types::Value;
 
 use super::with_new_storage;
 use crate::context::Context;
 use crate::ddl;
-use crate::execute::{Execution, complete_update};
+use crate::execute::{Execution, complete_update, lock_rows_to_write};
 use crate::failure::Outcome;
 use crate::replication::trail::is_watched;
 use crate::stage::Stage;
@@ -23,6 +23,10 @@ use crate::table_locks::{self, Mode};
 
 /// A statement that may be about a small part of a table rewrites no larger table than this.
 const LARGEST_TABLE_BYTES: u64 = 16 << 30;
+
+/// Beyond so many locks it takes the table instead, since a rewrite is to need little memory.
+const MOST_LOCKS: usize = 1 << 18;
+const LOCKED_AT_ONCE: usize = 1 << 14;
 
 /// False if copying `storage` might take far longer than the client expects of its statement.
 pub(super) async fn is_worth_copying(transaction: &Transaction, storage: TableId) -> Outcome<bool> {
@@ -65,11 +69,23 @@ pub async fn rewrite_table(
     stage.watch(old_storage);
     let execution = Execution::new(context, transaction, &query, parameters);
     let (mut cursor, mut row, mut count) = (execution.start(), Vec::new(), 0);
-    let assigned = write.assigned();
+    let (assigned, mut keys, mut scratch) = (write.assigned(), Vec::new(), Vec::new());
+    let mut old = vec![Value::Null; layout.table.columns.len()];
+    let lock = async |keys: Vec<Key>| {
+        Ok(lock_rows_to_write(transaction, &keys, LockMode::Write, context.lock_wait(), MOST_LOCKS).await?)
+    };
     while stage.alongside(cursor.next()).await? {
         stage.alongside(execution.output(&mut row)).await?;
-        if row.pop() == Some(Value::Bool(true)) {
+        let applies = row.pop() == Some(Value::Bool(true));
+        let old_key = row.drain(old.len()..);
+        write.layout.key.iter().zip(old_key).for_each(|(&place, value)| old[place] = value);
+        if applies {
             count += 1;
+            // Otherwise it has the table's own lock.
+            keys.extend((!context.locks_keys()).then(|| write.layout.row_key(&old, &mut scratch)));
+            if keys.len() == LOCKED_AT_ONCE {
+                stage.alongside(lock(std::mem::take(&mut keys))).await?;
+            }
             if matches!(write.action, Action::Delete) {
                 continue;
             }
@@ -77,6 +93,7 @@ pub async fn rewrite_table(
         }
         stage.push(&row).await?;
     }
+    stage.alongside(lock(keys)).await?;
     stage.finish().await?;
     execution.finish().await?;
     ddl::adopt_new_storage(context, transaction, catalog).map(|()| count)

@@ -9,7 +9,7 @@
 //! that was committed under it before.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::future::poll_fn;
 use std::rc::Rc;
 use std::time::Duration;
@@ -29,10 +29,13 @@ const LEASE_EPOCHS: i128 = 15_000;
 const PULSE_EVERY: Duration = Duration::from_secs(3);
 /// How often a waiter looks again, and a gateway looks for locks to give up.
 const LOOK_EVERY: Duration = Duration::from_millis(50);
-/// One more is an error.
+/// To hold one more is an error.
 const MOST_LOCKS: usize = 1024;
 /// A transaction that holds this many locks on names, tables and numbers gets an error for another advisory one.
 const MOST_LOCKS_OF_A_TRANSACTION: usize = 32_768;
+
+/// A statement that has given locks up before its end may find them changed in every run, so it fails after this many.
+const MOST_RUNS: u32 = 16;
 
 /// One session's locks.
 #[derive(Default)]
@@ -43,6 +46,10 @@ pub struct Locks {
     entries: RefCell<BTreeMap<Key, Entry>>,
     /// What the running statement does to the counts, once it is sure not to be run again.
     tally: RefCell<Vec<(Key, i64)>>,
+    /// The locks that it has taken and then had to give up before its end, each with the epoch at which that was done.
+    freed: RefCell<BTreeMap<Key, Epoch>>,
+    /// How often it has been run again since it first did so.
+    runs: Cell<u32>,
     /// The session has ended. Until then it gives up its rows itself.
     is_abandoned: Cell<bool>,
     /// The last transaction changed a count, which no rollback undoes, so it cannot be run again.
@@ -55,10 +62,25 @@ pub struct Locks {
 struct Entry {
     /// How often it is held.
     count: i64,
+    /// The sum of its changes in the tally.
+    pending: i64,
     /// Its row is known to have been written for the session.
     is_taken: bool,
     /// Whatever the count, the open transaction commits only under this lock.
     is_kept: bool,
+    /// The same, for as long as the transaction [says so](Transaction::has_borrowed).
+    is_borrowed: bool,
+}
+
+impl Entry {
+    fn binds_transaction(&self) -> bool {
+        self.is_kept || self.is_borrowed
+    }
+
+    /// As the running statement has left it so far.
+    fn is_held(&self) -> bool {
+        self.count + self.pending > 0 || self.binds_transaction()
+    }
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -177,7 +199,10 @@ pub async fn call(
             (locks.entries.borrow().keys().map(|key| (key.clone(), -locks.count(key))).collect(), "".into())
         }
     };
-    locks.tally.borrow_mut().extend(changes.into_iter().filter(|change| change.1 != 0));
+    for (key, change) in changes.into_iter().filter(|change| change.1 != 0) {
+        locks.edit(&key, |entry| entry.pending += change);
+        locks.tally.borrow_mut().push((key, change));
+    }
     Ok(answer)
 }
 
@@ -195,8 +220,14 @@ async fn acquire(
     transaction.note_lock_is_asked_for();
     if locks.has_already(services, key).await? {
         // To queue would be to wait behind those who wait for the session.
-        locks.edit(key, |entry| entry.is_kept |= kind != Kind::Session);
+        if kind != Kind::Session {
+            locks.edit(key, |entry| entry.is_borrowed = true);
+            transaction.borrow_lock(key);
+        }
         return Ok(true);
+    }
+    if kind == Kind::Session {
+        locks.make_room(services, key).await?;
     }
     let limit = if waits { caller.lock_timeout } else { Some(Duration::ZERO) };
     let deadline = limit.map_or(Time::NEVER, |limit| services.database.now() + limit);
@@ -212,8 +243,10 @@ async fn acquire(
     // The snapshot must show what earlier holders did. A turn proves nothing of that, since a new checker gives turns
     // before it has heard of any change.
     let keys = [row_key(key), key.clone()];
+    // To run the statement again for what it has itself done to the row would never end.
+    let freed_at = locks.freed.borrow().get(key).copied().unwrap_or_default();
     if kind == Kind::Session {
-        transaction.catch_up_if_changed(&keys, free_at).await?;
+        transaction.catch_up_if_changed_after(&keys, freed_at, free_at).await?;
         let taken = async {
             locks.take(services, key).await?;
             // Otherwise a transaction may have found the lock free before the row was there.
@@ -229,7 +262,7 @@ async fn acquire(
         transaction.give_turn_back(key);
         transaction.set_presence(locks.presence());
     } else {
-        transaction.catch_up_if_changed(&keys[..1], free_at).await?;
+        transaction.catch_up_if_changed_after(&keys[..1], freed_at, free_at).await?;
         transaction.lock(&keys[1..], mode, Wait::Forever).await?;
         // It is a real write, which is judged, and which the next holder meets, even if the transaction makes no other.
         if kind == Kind::Transaction {
@@ -297,7 +330,7 @@ impl Locks {
 
     /// The session's locks for `pg_locks`, each with whether it is held or else waited for.
     pub(crate) fn report(&self) -> Vec<(Key, bool)> {
-        let held = self.keys(|entry| entry.count > 0 || entry.is_kept);
+        let held = self.keys(|entry| entry.count > 0 || entry.binds_transaction());
         let awaited = self.awaited.borrow().clone().filter(|key| !held.contains(key));
         held.into_iter().map(|key| (key, true)).chain(awaited.map(|key| (key, false))).collect()
     }
@@ -316,8 +349,8 @@ impl Locks {
 
     /// How often the lock is held, as the running statement has left it so far.
     fn count(&self, key: &Key) -> i64 {
-        let tally = self.tally.borrow();
-        self.entry(key).count + tally.iter().filter(|it| it.0 == *key).map(|it| it.1).sum::<i64>()
+        let entry = self.entry(key);
+        entry.count + entry.pending
     }
 
     #[inline]
@@ -326,11 +359,20 @@ impl Locks {
     }
 
     pub(crate) fn go_back_to(&self, mark: usize) {
-        self.tally.borrow_mut().truncate(mark);
+        let tally = &mut *self.tally.borrow_mut();
+        for (key, change) in tally.drain(mark.min(tally.len())..) {
+            self.edit(&key, |entry| entry.pending -= change);
+        }
+        self.runs.update(|runs| runs + u32::from(!self.freed.borrow().is_empty()));
     }
 
     /// The statement has ended, with an error or without. If it `is_undone`, only its unlocks count.
-    pub fn settle(&self, is_undone: bool) {
+    pub fn settle(&self, transaction: Option<&Transaction>, is_undone: bool) {
+        for (key, entry) in &mut *self.entries.borrow_mut() {
+            (entry.pending, entry.is_borrowed) = (0, transaction.is_some_and(|it| it.has_borrowed(key)));
+        }
+        self.freed.take();
+        self.runs.take();
         let mut changes = BTreeMap::<Key, i64>::new();
         self.tally.take().into_iter().for_each(|(key, change)| *changes.entry(key).or_default() += change);
         for (key, change) in changes.into_iter().filter(|(_, change)| !is_undone || *change < 0) {
@@ -341,7 +383,10 @@ impl Locks {
 
     #[inline]
     pub fn end_transaction(&self) {
-        self.entries.borrow_mut().values_mut().for_each(|entry| entry.is_kept = false);
+        self.entries
+            .borrow_mut()
+            .values_mut()
+            .for_each(|entry| (entry.is_kept, entry.is_borrowed) = (false, false));
     }
 
     pub fn unlock_all(&self) {
@@ -379,7 +424,7 @@ impl Locks {
         if !entry.is_taken || self.is_ours_now(services, key).await? {
             return Ok(entry.is_taken);
         }
-        if self.count(key) > 0 || entry.is_kept {
+        if entry.is_held() {
             // The error may be caught, and the transaction must not commit even then.
             self.edit(key, |entry| (entry.count, entry.is_kept) = (0, true));
             return Err(lost());
@@ -388,11 +433,28 @@ impl Locks {
         Ok(false)
     }
 
-    /// Makes the lock's row name this session. The caller has the turn at its key, and has found it free.
-    async fn take(self: &Rc<Locks>, services: &Services, key: &Key) -> Outcome<()> {
-        if self.entries.borrow().len() >= MOST_LOCKS {
+    /// Comes before the session takes another lock. If it has too many rows, it gives up those that the running statement
+    /// has taken and unlocked again, which otherwise last until that ends.
+    async fn make_room(&self, services: &Services, key: &Key) -> Outcome<()> {
+        if self.runs.get() > MOST_RUNS {
+            self.have_changed.set(true);
+            return Err(transaction::Error::Conflict(key.clone()).into());
+        }
+        if self.entries.borrow().len() < MOST_LOCKS {
+            return Ok(());
+        }
+        if self.entries.borrow().values().filter(|entry| entry.is_held()).count() >= MOST_LOCKS {
             return Err(too_many());
         }
+        let spare = self.keys(|entry| entry.count == 0 && !entry.is_held());
+        if let Some(epoch) = self.remove_rows(services, &spare, true).await {
+            self.freed.borrow_mut().extend(spare.into_iter().map(|key| (key, epoch)));
+        }
+        Ok(())
+    }
+
+    /// Makes the lock's row name this session. The caller has the turn at its key, and has found it free.
+    async fn take(self: &Rc<Locks>, services: &Services, key: &Key) -> Outcome<()> {
         // Noted first, since the row may be written even if we never hear that it was.
         self.entries.borrow_mut().entry(key.clone()).or_default();
         services.lock_holders.borrow_mut().insert(self.token, self.clone());
@@ -411,10 +473,11 @@ impl Locks {
     /// Makes the commit depend on every lock under which the transaction may have worked.
     pub async fn fence(&self, services: &Services, transaction: &Transaction) -> Outcome<()> {
         let writes = transaction.changes_anything();
+        let tallied = BTreeSet::from_iter(self.tally.borrow().iter().map(|(key, _)| key.clone()));
         for key in self.keys(|entry| entry.is_taken) {
-            let (entry, is_in_tally) = (self.entry(&key), self.tally.borrow().iter().any(|it| it.0 == key));
+            let (entry, is_in_tally) = (self.entry(&key), tallied.contains(&key));
             // A statement that only locks or unlocks has done nothing under the lock.
-            let is_needed = entry.is_kept || if is_in_tally { writes } else { entry.count > 0 };
+            let is_needed = entry.binds_transaction() || if is_in_tally { writes } else { entry.count > 0 };
             if !is_needed {
                 continue;
             }
@@ -438,30 +501,36 @@ impl Locks {
     ///
     /// A transaction that `is_open` may have worked under them. It is let off only for those that have lasted until now.
     pub async fn give_up(&self, services: &Services, is_open: bool) {
-        let keys = self.keys(|entry| entry.count == 0 && !entry.is_kept);
-        if keys.is_empty() {
-            return;
-        }
-        // A caller that is dropped meanwhile leaves them to the gateway.
-        let removed =
-            self.change_ours(services, &keys, async |transaction, key| remove(transaction, key)).await;
-        for key in keys {
-            if is_open && self.entry(&key).is_taken && !removed.contains(&key) {
-                self.edit(&key, |entry| entry.is_kept = true);
-            } else {
-                self.entries.borrow_mut().remove(&key);
-            }
-        }
+        let keys = self.keys(|entry| entry.count == 0 && !entry.binds_transaction());
+        self.remove_rows(services, &keys, is_open).await;
     }
 
-    /// Returns the keys for which it is known to have done so.
+    /// Returns the epoch of the removal, if there was one.
+    async fn remove_rows(&self, services: &Services, keys: &[Key], is_open: bool) -> Option<Epoch> {
+        if keys.is_empty() {
+            return None;
+        }
+        // A caller that is dropped meanwhile leaves them to the gateway.
+        let (removed, epoch) =
+            self.change_ours(services, keys, async |transaction, key| remove(transaction, key)).await;
+        for key in keys {
+            if is_open && self.entry(key).is_taken && !removed.contains(key) {
+                self.edit(key, |entry| entry.is_kept = true);
+            } else {
+                self.entries.borrow_mut().remove(key);
+            }
+        }
+        epoch
+    }
+
+    /// Returns the keys for which it is known to have done so, and when.
     async fn change_ours(
         &self,
         services: &Services,
         keys: &[Key],
         change: impl AsyncFn(&Transaction, &Key) -> Outcome<()>,
-    ) -> Vec<Key> {
-        let changed = services.aside(async |transaction| {
+    ) -> (Vec<Key>, Option<Epoch>) {
+        let changed = services.aside_with_epoch(async |transaction| {
             let mut ours = Vec::new();
             for key in keys {
                 if self.holder(transaction, key).await? == Holder::Us {

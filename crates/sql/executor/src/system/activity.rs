@@ -102,7 +102,7 @@ pub(super) fn pg_locks(lock: &LockReport, rows: &mut Rows) {
         ClaimMode::Share => "ShareLock",
         // Like that mode, it goes with itself and not with the other two.
         ClaimMode::Add => "RowExclusiveLock",
-        ClaimMode::Exclusive | ClaimMode::Hint => "ExclusiveLock",
+        ClaimMode::Exclusive | ClaimMode::Hint | ClaimMode::Table => "ExclusiveLock",
     };
     row!(rows; locktype: lock_type(lock.target), database: lock.database, pid: lock.process_id, mode: mode,
         granted: lock.is_granted, fastpath: false);

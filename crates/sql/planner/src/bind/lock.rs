@@ -11,8 +11,8 @@ use protocol::LockMode;
 use types::{Error, Result};
 
 use super::Binder;
-use crate::plan::expression::Slot;
-use crate::plan::{Layout, Limit, Lock, LockScope, LockWait, Node, Plan, RowUse};
+use crate::plan::expression::{Expr, Op, Slot};
+use crate::plan::{JoinKind, Layout, Limit, Lock, LockScope, LockWait, Node, Plan, RowUse, Slots};
 
 /// What a locking clause would lock of a view, a subquery or a join with an alias.
 #[derive(Clone, Default)]
@@ -54,10 +54,44 @@ impl Lockable {
     }
 }
 
+/// Whether an outer join may give a row without one of the tables that begin at the `locked` slots. A condition above
+/// it may rule that out, so a side counts only if none of its slots is `tested` for more than being NULL.
+fn may_lack_a_row(plan: &mut Plan, mut tested: Slots, locked: &Slots) -> bool {
+    governor::work(1);
+    let test = |conjuncts: &[Expr], tested: &mut Slots| {
+        let tests = conjuncts.iter().filter(|conjunct| !matches!(conjunct.op, Op::IsNull));
+        tests.for_each(|conjunct| conjunct.add_slots_to(tested));
+    };
+    match &plan.node {
+        Node::Filter(conjuncts) => test(conjuncts, &mut tested),
+        Node::Project(values) => {
+            for (slot, value) in values.iter().rev() {
+                if tested.contains(slot) {
+                    value.add_slots_to(&mut tested);
+                }
+            }
+        }
+        Node::Join(join) => {
+            let first_nullable = match join.kind {
+                JoinKind::Full => 0,
+                JoinKind::Left => 1,
+                _ => 2,
+            };
+            let mut sides = plan.inputs[first_nullable..].iter_mut().map(Plan::written);
+            if sides.any(|side| !side.is_disjoint(locked) && side.is_disjoint(&tested)) {
+                return true;
+            }
+            test(&join.condition, &mut tested);
+        }
+        _ => {}
+    }
+    plan.inputs.iter_mut().any(|input| may_lack_a_row(input, tested.clone(), locked))
+}
+
 impl Binder<'_> {
     pub(super) fn lock(
         &mut self,
-        plan: Plan,
+        mut plan: Plan,
         clause: &ast::LockingClause,
         limit: Option<Limit>,
     ) -> Result<Plan> {
@@ -97,6 +131,10 @@ impl Binder<'_> {
         }
         if tables.is_empty() {
             return Ok(plan);
+        }
+        if may_lack_a_row(&mut plan, Slots::new(), &tables.iter().map(|table| table.1).collect()) {
+            let message = "a locking clause cannot be applied to the nullable side of an outer join";
+            return Err(Error::new(types::code::FEATURE_NOT_SUPPORTED, message));
         }
         for Use { object, role } in uses {
             role.map_or(Ok(()), |role| self.context.require(self.catalog, role, Privileges::UPDATE, object))?;

@@ -8,6 +8,7 @@ use crate::plan::expression::Expr;
 use crate::plan::{Action, JoinMethod, Node, Plan, Program};
 
 pub fn arrange(program: &mut Program) {
+    program.nesting.may_find_rows_again = program.changes_rows && may_find_rows_again(program);
     if !program.nesting.calls_volatile {
         return;
     }
@@ -21,6 +22,20 @@ pub fn arrange(program: &mut Program) {
         }
     });
     program.nesting.changes_row_by_row = is_needed;
+}
+
+/// Not so where the rows are themselves locked or written, or are chosen by chance.
+fn may_find_rows_again(program: &mut Program) -> bool {
+    let (mut changes, mut is_calm) = (0, true);
+    each_operator(program, &mut |plan| match &plan.node {
+        Node::Write(write) if matches!(write.action, Action::Update(_) | Action::Delete) => {
+            changes += 1;
+            is_calm &= !plan.inputs[0].is_volatile();
+        }
+        Node::Lock(_) => is_calm = false,
+        _ => {}
+    });
+    is_calm && changes == 1
 }
 
 fn has_volatile_expression(plan: &mut Plan) -> bool {

@@ -29,6 +29,8 @@ pub struct Nesting {
     pub is_interleaved: bool,
     /// Such a routine may decide which rows are changed, so each is changed before the next is judged.
     pub changes_row_by_row: bool,
+    /// It has one `UPDATE` or `DELETE` at most, whose rows can be found a second time with no other effect.
+    pub may_find_rows_again: bool,
     /// [`super::Program::writes`] is set only on account of its routines or its notifications.
     pub only_routines_write: bool,
     /// It changes or locks rows itself.

@@ -22,7 +22,7 @@ impl Session {
 
     /// A statement that `is_undone` is one that the client is asked to send again, so it keeps no lock that it has taken.
     pub(super) async fn settle_advisory_locks(&self, is_undone: bool) {
-        self.context.locks.settle(is_undone);
+        self.context.locks.settle(self.open.as_ref().map(|open| &*open.transaction), is_undone);
         self.context.locks.give_up(&self.context.services, self.open.is_some()).await;
     }
 }

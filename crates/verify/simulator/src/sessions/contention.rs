@@ -464,7 +464,9 @@ impl Tally {
                     FromChecker::Checked { .. } => "refusals",
                     FromChecker::Reply { reply: Reply::Turn(_), .. } => "turns",
                     FromChecker::Reply { reply: Reply::Changed(_), .. } => "news",
-                    FromChecker::Reply { .. } | FromChecker::Transferred { .. } => "other replies",
+                    FromChecker::Reply { .. } | FromChecker::Transferred { .. } | FromChecker::Recall(_) => {
+                        "other replies"
+                    }
                     FromChecker::Wanted { .. } => "requests for previews",
                     FromChecker::Preview { .. } => "previews",
                 };

@@ -417,7 +417,7 @@ impl<'a> Audited<'a> {
             Reading::Columns(columns) => (columns, false),
             Reading::Required(columns) => (columns, true),
             Reading::Untracked if conduct.serializable => (Columns::ALL, false),
-            Reading::Untracked | Reading::Schema => return,
+            Reading::Untracked | Reading::Schema | Reading::Earlier(_) => return,
         };
         let at = conduct.snapshot;
         // A required read is promised every row, whatever its filters. And a stored row cannot be judged by them

@@ -1,0 +1,25 @@
+# An advisory lock outlasted its savepoint
+
+## How it showed
+
+A session held an advisory lock, its transaction took the same, and rolled back to a savepoint. After the session's unlock, others still could not have it.
+
+## Cause
+
+The session only noted that its transaction relied on the lock, in a place that no rollback reached.
+
+## Fix
+
+The note is in [the transaction's own list](a-second-run-keeps-its-locks.md) of what it relies on.
+
+## Tests
+
+`a_rollback_frees_a_transactions_lock_that_the_session_also_held` in `crates/sql/session/tests/advisory_locks.rs`, and its reproduction in `tests/bugs/locks`.
+
+## Attempts to break it
+
+None yet.
+
+## Cost
+
+None.

@@ -1,0 +1,25 @@
+# A rewrite locked no rows
+
+## How it showed
+
+An `UPDATE` or a `DELETE` so large that it copies its table left its rows to `FOR UPDATE NOWAIT`, and one of the two transactions then failed.
+
+## Cause
+
+The copy took another path than an ordinary write, and nothing on that path locked.
+
+## Fix
+
+It locks the rows that it changes as it goes. Beyond 262,144 it [takes the table](millions-of-locks-unseat-a-checker.md), so that it still needs little memory.
+
+## Tests
+
+`a_rewrite_locks_just_the_rows_that_it_changes` in `crates/sql/session/tests/loads.rs`, and two reproductions in `tests/bugs/locks`.
+
+## Attempts to break it
+
+None yet.
+
+## Cost
+
+Up to 90 MB at the gateway. A rewrite now waits for the holders of its rows, and fails with 40001 if a checker that has its locks fails.
