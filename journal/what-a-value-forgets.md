@@ -67,7 +67,7 @@ One of the 84, a NULL from `current_schema()` in `temp.sql`, did not come again,
 | Collations or modifiers that disagree, where we take the first or the database's | 5 |
 | Looser syntax or rules of DDL, and an error that depends on the order of rows | 11 |
 
-None of them stores a row that breaks a constraint. Outside the scripts we know of these, and only the first is a statement that PostgreSQL answers:
+None of them stores a row that breaks a constraint. Outside the scripts we knew of these, and only the first is a statement that PostgreSQL answers. The first three have [since](bugs/small-differences-were-admitted.md) been mended:
 
 - A column of `JOIN … USING` has its left side's domain, even if the right side has none.
 - A domain is not checked in a `%TYPE` variable, or in a table's row that is read from text or JSON, until the value is stored.

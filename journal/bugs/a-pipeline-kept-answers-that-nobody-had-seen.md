@@ -11,12 +11,13 @@ A replay had to give the first run's answers, even if those were all still in th
 ## Fix
 
 If an answer differs and none has been sent, `session/replay.rs` takes the output back, and writes it again with the new answers in place of the old.
-If a statement now fails, the output ends there. That is not done once a later message has made or closed a named statement or portal, which
-that error should have skipped, or if rows were fetched in parts.
+If a statement now fails, the output ends there. Each step finds the prepared statements as they were when it first ran, so a Parse or a Close after a step that now fails is undone.
+The answers stay once a message has made or closed a named portal, or if rows were fetched in parts.
 
 ## Tests
 
-In `tests/bugs/outcomes`: `a_pipeline_that_has_told_nothing_needs_no_retry`, `a_pipeline_that_has_told_nothing_gets_its_second_answers`.
+In `tests/bugs/outcomes`: `a_pipeline_that_has_told_nothing_needs_no_retry`, `a_pipeline_that_has_told_nothing_gets_its_second_answers`,
+`a_pipeline_that_names_a_statement_needs_no_retry`. In `crates/sql/session/tests/outcomes.rs`: `a_replay_finds_each_prepared_statement_as_it_was`.
 
 ## Attempts to break it
 

@@ -11,18 +11,21 @@ Conditions were tested at the statement's end, and foreign keys were always enfo
 ## Fix
 
 A condition is tested as the row changes. Triggers whose names sort before PostgreSQL's own for foreign keys fire before the keys are
-enforced, at each level of a cascade. They fire for all of a statement's rows first, where PostgreSQL goes row by row.
+enforced, at each level of a cascade. Where a key has an action to take, triggers and actions go row by row (`foreign/turns.rs`), then come the table's
+triggers for the statement, and then its children. The conditions of those for the statement are tested before any AFTER trigger fires.
+
+In such a statement the keys are checked last. So if a trigger mends a key in time, it may succeed where PostgreSQL fails.
 
 ## Tests
 
 `an_after_triggers_condition_is_tested_as_the_row_changes.py` and `a_trigger_named_before_ri_fires_before_a_cascade.py` in
-`tests/bugs/queries`.
+`tests/bugs/queries`, with `a_trigger_and_a_cascade_take_turns_row_by_row.py`. `triggers.sql` and `volatile.sql` in `crates/sql/session/tests/scripts`.
 
 ## Attempts to break it
 
-A second engineer, who did not write the fix, tried a trigger that counts the children of several deleted parents. It still differs, as
-`a_trigger_and_a_cascade_take_turns_row_by_row.py` shows.
+A second engineer, who did not write the fix, tried a trigger that counts the children of several deleted parents. The first fix fired it for all
+rows before any cascade. Only its author has tried the present one.
 
 ## Cost
 
-None.
+The children of all rows are still read at once. If a trigger or another key changes their table meanwhile, or that has a BEFORE trigger, each parent takes a search of its own.

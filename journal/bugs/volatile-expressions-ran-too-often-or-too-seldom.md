@@ -24,7 +24,7 @@ both, or is volatile and has a collation.
 
 ## Tests
 
-`crates/sql/session/tests/scripts/volatile.sql` counts the calls of a function in 41 positions, against PostgreSQL's counts. Eight
+`crates/sql/session/tests/scripts/volatile.sql` counts the calls of a function in some seventy positions, and those of `set_config` in triggers' conditions, against PostgreSQL's counts. Eight
 reproductions in `tests/bugs/queries`, such as `a_subquery_that_sets_several_columns_runs_once_for_a_row.py`.
 
 ## Attempts to break it
@@ -35,8 +35,9 @@ function computed it again, and so sorted by other values than it showed. The tw
 which only their author has tried.
 
 A third tried the grouping sets in twenty more queries. In a subquery they were made too seldom, which
-`grouping_sets_in_a_subquery_run_again_for_each_outer_row.py` shows. They are now made again at each run of their query, which only its author has tried. Still open are
-`a_window_function_computes_its_argument_when_it_needs_it.py` and `a_null_test_that_a_constant_decides_calls_nothing.py`.
+`grouping_sets_in_a_subquery_run_again_for_each_outer_row.py` shows. They are now made again at each run of their query, which only its author has tried. They also found
+`a_window_function_computes_its_argument_when_it_needs_it.py` and `a_null_test_that_a_constant_decides_calls_nothing.py`. A window function now computes
+a volatile argument at each use and a frame's offset once, and a row's `IS NULL` goes field by field. Two window functions still take their turns one after the other, and not row by row.
 
 ## Cost
 

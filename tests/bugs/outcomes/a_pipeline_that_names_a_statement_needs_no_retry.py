@@ -4,7 +4,6 @@ Seen on 30d06bb. Answers that have not been sent are taken back and given afresh
 fetched rows in parts (`History::note_name` in crates/sql/session/src/session/replay.rs): an earlier error would have skipped that message.
 Fix: undo those messages when a step fails in the second run.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 from _sessions import *
 

@@ -3,7 +3,6 @@
 Seen on 5f342bb5 by tests/promises. The same statement succeeds once the gateway answers again. At 95cb781 nobody was asked.
 Cause: `exported_snapshot` in crates/sql/executor/src/context/exports.rs. Fix: say 40001.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 with cluster() as c:

@@ -4,7 +4,6 @@ Observed at fe4cc4d. The answer is the same. PostgreSQL drops the call while it 
 
 Fix: decide a row's test by its constants first.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 with server() as s:

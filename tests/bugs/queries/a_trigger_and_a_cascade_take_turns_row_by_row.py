@@ -4,7 +4,6 @@ Observed at 776396c. PostgreSQL fires each row's triggers, those of foreign keys
 
 Fix: enforce foreign keys row by row if such a trigger exists.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 with server() as s:

@@ -4,7 +4,6 @@ Observed at fe4cc4d. The arguments are computed with the rows, before the window
 
 Fix: compute a volatile argument when the window function reads it, or refuse these.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 with server() as s:

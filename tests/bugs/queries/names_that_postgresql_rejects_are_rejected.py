@@ -2,7 +2,6 @@
 
 Observed at fe4cc4d.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 with server() as s:

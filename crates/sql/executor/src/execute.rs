@@ -211,6 +211,9 @@ impl<'a> Execution<'a> {
         for cte in (0..self.program.ctes.len()).filter(|&cte| self.program.ctes[cte].writes) {
             Box::pin(self.cte_rows(cte)).await?;
         }
+        if !self.agenda.is_empty() {
+            self.end_operations()?;
+        }
         let changes = self.changes.take();
         if self.context.locks_keys() {
             self.note_inserted_keys(&changes)?;

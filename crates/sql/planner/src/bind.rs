@@ -26,6 +26,7 @@ mod rewrite;
 mod routine;
 mod row_type;
 mod scope;
+mod shape;
 mod stored;
 mod trigger;
 mod typing;
@@ -36,7 +37,7 @@ mod volatile;
 mod window;
 mod write;
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
@@ -58,7 +59,9 @@ use self::cte::CteName;
 use self::scope::Level;
 use crate::optimize;
 use crate::plan::expression::{Expr, Slot};
-use crate::plan::{Cte, Layout, Nesting, OutputColumn, PinnedSettings, Plan, Program, RowUse, Statistics};
+use crate::plan::{
+    Cte, Layout, Nesting, OutputColumn, PinnedSettings, Plan, Program, RowUse, Statistics, TimeLiterals,
+};
 
 /// The most slots and operators in a statement, which nested views could otherwise multiply without end.
 const MAX_SIZE: usize = 1 << 18;
@@ -119,6 +122,9 @@ pub struct Binder<'a> {
     takes_advisory_lock: bool,
     row_uses: Vec<(Oid, RowUse)>,
     needs_literals: bool,
+    time_literals: Cell<TimeLiterals>,
+    /// Literals such as `'now'` are read at once.
+    is_for_this_moment: bool,
     allow_deltas: bool,
     made_deltas: bool,
 
@@ -164,6 +170,7 @@ struct SlotInfo {
     collation: collation::Derived,
     /// Its fields, if it is a record of a known shape.
     fields: &'static [(&'static str, Type)],
+    shapes: shape::Shapes,
 }
 
 /// A plan, and the columns to compute from each of its rows.
@@ -181,19 +188,34 @@ pub struct Output {
 
 /// Binds and optimizes a SELECT, INSERT, UPDATE, DELETE, MERGE, CALL or DO.
 pub fn compile(statement: &Syntax, parameters: &[Type], context: &dyn BindContext) -> Result<Program> {
-    Ok(compile_with(statement, parameters, None, context)?.0)
+    Ok(compile_with(statement, parameters, None, false, context)?.0)
+}
+
+/// The same, with `'now'` and its kin read once and for all. The plan must not be shared.
+pub fn compile_for_this_moment(
+    statement: &Syntax,
+    parameters: &[Type],
+    context: &dyn BindContext,
+) -> Result<Program> {
+    Ok(compile_with(statement, parameters, None, true, context)?.0)
 }
 
 fn compile_with(
     statement: &Syntax,
     parameters: &[Type],
     scope: Option<Scope>,
+    is_for_this_moment: bool,
     context: &dyn BindContext,
 ) -> Result<(Program, Vec<Reference>)> {
     let catalog = context.catalog();
     let compile = |allow_deltas| {
-        let mut binder =
-            Binder { parameters: parameters.to_vec(), allow_deltas, scope, ..Binder::new(context, &catalog) };
+        let mut binder = Binder {
+            parameters: parameters.to_vec(),
+            allow_deltas,
+            scope,
+            is_for_this_moment,
+            ..Binder::new(context, &catalog)
+        };
         let query = binder.statement(statement)?;
         let references = binder.references.clone();
         let has_effects = binder.notifies || binder.takes_advisory_lock;
@@ -245,6 +267,8 @@ impl<'a> Binder<'a> {
             takes_advisory_lock: false,
             row_uses: Vec::new(),
             needs_literals: false,
+            time_literals: Cell::default(),
+            is_for_this_moment: false,
             allow_deltas: false,
             made_deltas: false,
 
@@ -326,6 +350,7 @@ impl<'a> Binder<'a> {
             changes_rows: self.changes_rows,
             row_uses: self.row_uses,
             needs_literals: self.needs_literals,
+            time_literals: self.time_literals.get(),
             without_deltas: None,
             may_rewrite,
             nesting,
@@ -350,13 +375,14 @@ impl<'a> Binder<'a> {
     fn describe(&self, output: &Output) -> OutputColumn {
         let (table, attribute) = output.value.as_slot().map_or((0, 0), |slot| self.slots[slot].origin);
         let modifier = self.modifier(&output.value);
-        let (domain, collation) =
-            (self.domain_of(&output.value), self.derive(&output.value).unwrap_or_default().declared());
+        let (domain, derived) =
+            (self.domain_of(&output.value), self.derive(&output.value).unwrap_or_default());
         OutputColumn {
             table,
             attribute,
             domain,
-            collation,
+            collation: derived.declared(),
+            has_two_collations: output.value.ty.is_collatable() && derived == collation::Derived::Conflicting,
             ..OutputColumn::new(output.name.clone(), output.value.ty, modifier)
         }
     }
@@ -370,6 +396,7 @@ impl<'a> Binder<'a> {
             domain: None,
             collation: Default::default(),
             fields: &[],
+            shapes: Default::default(),
         });
         self.slots.len() - 1
     }
@@ -379,6 +406,7 @@ impl<'a> Binder<'a> {
         let slot = self.new_slot(output.name.clone());
         self.slots[slot].modifier = self.modifier(&output.value);
         self.slots[slot].domain = self.domain_of(&output.value);
+        self.slots[slot].shapes = self.shapes([&output.value]);
         self.slots[slot].collation =
             self.derive(&output.value).map_or(collation::Derived::Conflicting, |it| it.weakened());
         if let Some(source) = output.value.as_slot() {

@@ -39,9 +39,22 @@ pub struct OutputColumn {
     /// A client is told only of the base type, but a table that is made from the result gets the domain.
     pub domain: Option<catalog::Oid>,
     pub collation: Option<Collation>,
+    /// It is text that is made from columns whose collations differ.
+    pub has_two_collations: bool,
 }
 
 impl OutputColumn {
+    /// Fails unless a table or a view can be given this column.
+    pub fn require_collation(&self) -> types::Result<()> {
+        if !self.has_two_collations {
+            return Ok(());
+        }
+        let message =
+            format!("no collation was derived for column \"{}\" with collatable type {}", self.name, self.ty);
+        Err(types::Error::new(types::code::INDETERMINATE_COLLATION, message)
+            .with_hint("Use the COLLATE clause to set the collation explicitly."))
+    }
+
     /// One that comes straight from no table.
     pub fn new(name: impl Into<Text>, ty: Type, modifier: i32) -> OutputColumn {
         OutputColumn {
@@ -52,6 +65,7 @@ impl OutputColumn {
             attribute: 0,
             domain: None,
             collation: None,
+            has_two_collations: false,
         }
     }
 
@@ -94,6 +108,7 @@ pub struct Program {
     pub row_uses: Vec<(catalog::Oid, RowUse)>,
     /// Literals in place of its parameters might match an index, or take more than one type.
     pub needs_literals: bool,
+    pub time_literals: TimeLiterals,
     /// The same statement without deltas, for when a counter's value turns out to matter.
     pub without_deltas: Option<Box<Program>>,
     /// It is an UPDATE or a DELETE that could be done by writing its whole table afresh.
@@ -101,6 +116,17 @@ pub struct Program {
     pub nesting: Nesting,
     /// Empty if keys alone decide the plan, which then never changes.
     pub assumptions: Vec<Assumption>,
+}
+
+/// Whether a statement has literals whose meaning depends on when and where they are read.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum TimeLiterals {
+    #[default]
+    None,
+    /// Dates or times, which are read by the time zone and the order of dates.
+    Absolute,
+    /// Such as `'now'`. The plan reads those as it runs.
+    Relative,
 }
 
 /// What a statement does to the rows of a table, besides reading them.
@@ -520,6 +546,7 @@ impl Program {
             changes_rows: false,
             row_uses: Vec::new(),
             needs_literals: false,
+            time_literals: TimeLiterals::None,
             without_deltas,
             may_rewrite: false,
             nesting: Nesting::default(),

@@ -9,6 +9,7 @@ mod control;
 mod engine;
 mod limits;
 mod listen;
+mod literals;
 mod login;
 mod overtaken;
 mod pacing;
@@ -28,7 +29,7 @@ mod trace;
 mod utility;
 
 use std::any::Any;
-use std::cell::{Cell, OnceCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::ops::Range;
 use std::rc::Rc;
 
@@ -40,13 +41,14 @@ use executor::services::TIMEOUTS;
 use executor::settings::{REPORTED, Settings};
 use executor::survey::{Runner, Status};
 use parser::{Syntax, syntax_error};
-use planner::plan::Program;
+use planner::plan::{Program, TimeLiterals};
 use protocol::{HashMap, Time};
 use types::{Error, Result, Text, Type, Value, code};
 
 use self::alarm::Alarm;
 use self::control::Open;
 pub use self::engine::Engine;
+use self::literals::Literals;
 pub use self::login::Login;
 use self::portal::{Portal, Progress};
 use self::replay::History;
@@ -96,8 +98,8 @@ pub(crate) struct Prepared {
     statement: Option<Rc<Statement>>,
     parameters: Vec<Type>,
     columns: Option<Rc<[OutputColumn]>>,
-    /// Those under which it was prepared. Its literals are always read in their time zone and order of dates.
-    settings: Rc<Settings>,
+    /// Present if it has literals of dates or times. It is then not shared.
+    literals: RefCell<Option<Rc<Literals>>>,
     /// It has yet to be planned at a snapshot, and `parameters` are only those that the client declared.
     is_deferred: bool,
     /// For a template: the types that its literals have been read as. A plan that wants others cannot use the values.
@@ -107,29 +109,28 @@ pub(crate) struct Prepared {
 impl Prepared {
     /// One copy for all of a thread's sessions stays in the processor's cache.
     fn shared(self) -> Rc<Prepared> {
-        let Some(statement) = self.statement.clone().filter(|_| !self.is_deferred) else {
+        let is_private = self.is_deferred || self.literals.borrow().is_some();
+        let Some(statement) = self.statement.clone().filter(|_| !is_private) else {
             return Rc::new(self);
         };
-        let is_same = |known: &Rc<Prepared>| {
-            known.parameters == self.parameters
-                && known.columns == self.columns
-                && known.settings.read_literals_as(&self.settings)
-        };
+        let is_same =
+            |known: &Rc<Prepared>| known.parameters == self.parameters && known.columns == self.columns;
         let prepared = statement.prepared.take().upgrade().filter(is_same).unwrap_or_else(|| Rc::new(self));
         statement.prepared.set(Rc::downgrade(&prepared));
         prepared
     }
 
-    /// The plan under the session's catalog and settings, but with literals read as they were at first.
+    /// The plan under the session's catalog and settings, but with literals as they were last read.
     fn plan(&self, statement: &Statement, context: &Context) -> Result<Rc<Program>> {
-        if self.settings.read_literals_as(&context.settings()) {
+        let Some(literals) = self.literals.borrow().clone() else {
             return statement.plan(&self.parameters, context);
+        };
+        if let Some(program) = literals.plan(statement, &self.parameters, context)? {
+            return Ok(program);
         }
-        let settings = context.settings().for_literals_of(&self.settings)?;
-        let current = std::mem::replace(&mut context.state.borrow_mut().settings, Rc::new(settings));
-        let program = statement.plan(&self.parameters, context);
-        context.state.borrow_mut().settings = current;
-        program
+        let program = statement.plan(&self.parameters, context)?;
+        self.literals.replace(Literals::of(&program, context));
+        Ok(program)
     }
 
     /// Fails if the statement's result no longer has the columns that the client was told of.
@@ -297,6 +298,8 @@ impl Session {
         self.is_in_script = statements.len() > 1;
         // The statement that began the transaction, if it is in this script, where its output starts, and the session then.
         let (mut restart, mut attempt, mut next) = (None::<(usize, u64, Mark)>, 0, 0);
+        // The statement that last met a conflict, and the time that it had left.
+        let mut interrupted = None;
         while let Some(statement) = statements.get(next) {
             // In PostgreSQL, each of these statements runs in the unnamed portal.
             self.check_not_failed(statement)?;
@@ -319,7 +322,10 @@ impl Session {
                     next += 1;
                     if next < statements.len() {
                         self.check_between_statements()?;
-                        self.begin_limits();
+                        match interrupted.take_if(|(place, _)| *place == next) {
+                            Some((_, micros_left)) => self.resume_limits(micros_left),
+                            None => self.begin_limits(),
+                        }
                     }
                 }
                 (Err(Failure::LiteralsOutdated), _) => {
@@ -334,6 +340,10 @@ impl Session {
                 {
                     self.rollback();
                     self.context.go_back_between_transactions(beginning);
+                    if first < next {
+                        interrupted = Some((next, self.micros_left()));
+                        self.begin_limits();
+                    }
                     next = first;
                     if prepared.is_some() {
                         // The conflict may have been with a change of the types that its literals were read as.
@@ -382,12 +392,11 @@ impl Session {
     ) -> Outcome<()> {
         statement.iter().try_for_each(|statement| self.check_not_failed(statement))?;
         check_room(self.prepared.len(), "prepared statements")?;
-        let settings = self.context.settings().clone();
         let mut prepared = Prepared {
             statement,
             parameters,
             columns: None,
-            settings,
+            literals: RefCell::default(),
             is_deferred: false,
             literal_types: Vec::new(),
         };
@@ -398,25 +407,27 @@ impl Session {
             && prepared
                 .statement
                 .as_ref()
-                .is_some_and(|it| it.has_current_plan(&prepared.parameters, &self.context));
+                .and_then(|it| it.current_plan(&prepared.parameters, &self.context))
+                .is_some_and(|program| program.time_literals == TimeLiterals::None);
         let prepared = if prepared.is_deferred { Rc::new(prepared) } else { self.analyze(&prepared).await? };
         if self.prepared.contains_key(name) {
             let message = format!("prepared statement \"{name}\" already exists");
             return Err(Error::new(code::DUPLICATE_PREPARED_STATEMENT, message).into());
         }
-        self.history.iter_mut().for_each(|history| history.note_statement(name));
-        self.prepared.insert(name.into(), prepared);
+        self.name_statement(name, Some(prepared));
         Ok(())
     }
 
     /// Works out the types of a statement's parameters and of its result, as things now stand.
     async fn analyze(&mut self, prepared: &Prepared) -> Outcome<Rc<Prepared>> {
-        let (mut parameters, mut columns) = (prepared.parameters.clone(), None);
+        let (mut parameters, mut columns, mut literals) = (prepared.parameters.clone(), None, None);
         if let Some(statement) = &prepared.statement {
             if statement.query().is_some() {
                 self.preview_catalog().await?;
                 let program = prepared.plan(statement, &self.context)?;
                 (parameters, columns) = (program.parameters.clone(), program.columns.clone());
+                literals =
+                    prepared.literals.borrow().clone().or_else(|| Literals::of(&program, &self.context));
             }
             if let Syntax::ExecuteStmt(execute) = &statement.syntax
                 && self.prepared.get(&*execute.name).is_some_and(|other| other.is_deferred)
@@ -425,12 +436,11 @@ impl Session {
             }
             columns = self.result_columns(statement, columns);
         }
-        let (statement, settings) = (prepared.statement.clone(), prepared.settings.clone());
         Ok(Prepared {
-            statement,
+            statement: prepared.statement.clone(),
             parameters,
             columns,
-            settings,
+            literals: RefCell::new(literals),
             is_deferred: false,
             literal_types: Vec::new(),
         }
@@ -582,8 +592,7 @@ impl Session {
     }
 
     pub fn close_statement(&mut self, name: &str) {
-        self.history.iter_mut().for_each(|history| history.note_statement(name));
-        self.prepared.remove(name);
+        self.name_statement(name, None);
     }
 
     fn conclude<T>(&mut self, done: Outcome<T>) -> Result<T> {

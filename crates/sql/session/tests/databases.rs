@@ -170,3 +170,26 @@ fn temporary_tables_last_as_long_as_their_session_and_its_gateway() {
     world.ask(&mut cut_off, "DISCARD TEMP");
     assert_eq!(world.ask(&mut cut_off, "TABLE t"), "shared");
 }
+
+#[test]
+fn a_databases_locale_orders_the_strings_within_jsonb() {
+    let mut world = World::new();
+    world.set_up("CREATE DATABASE english LOCALE_PROVIDER icu ICU_LOCALE 'en'");
+    let mut session = world.connect_to("english", "ledgerline").unwrap();
+    world.ask(
+        &mut session,
+        r#"CREATE TABLE t (id int, body jsonb PRIMARY KEY);
+        INSERT INTO t VALUES (1, '"a"'), (2, '"B"'), (3, '7'), (4, '["b"]'), (5, '["C"]'), (6, '{"a": "b"}'),
+            (7, '{"a": "C"}'), (8, '{"B": 1}'), (9, '{"z": 1, "aa": 2}'), (10, '{"Z": 1, "aa": 1}')"#,
+    );
+    for (query, answer) in [
+        ("SELECT id FROM t ORDER BY body LIMIT 20", "1; 2; 3; 4; 5; 6; 7; 8; 9; 10"),
+        ("SELECT array_agg(id ORDER BY ARRAY[body] DESC) FROM t", "{10,9,8,7,6,5,4,3,2,1}"),
+        ("SELECT array_agg(id ORDER BY ROW(body)) FROM t", "{1,2,3,4,5,6,7,8,9,10}"),
+        (r#"SELECT id FROM t WHERE body < '"b"'"#, "1"),
+        (r#"SELECT id FROM t WHERE body = '"B"'"#, "2"),
+        (r#"SELECT greatest('"a"'::jsonb, '"B"')"#, r#""B""#),
+    ] {
+        assert_eq!(world.ask(&mut session, query), answer, "{query}");
+    }
+}

@@ -342,3 +342,65 @@ fn a_commit_whose_attempts_are_void_heeds_its_time_limit() {
     world.cluster.block_on(client.wait(5000));
     assert_eq!(world.ask(&mut client, "SELECT count(*) FROM orders"), "0");
 }
+
+#[test]
+fn each_statement_of_a_second_run_has_its_own_timeout() {
+    // The second run of the read takes `again` seconds. That of the write adds to its first.
+    for (again, write, answers) in [(0.9, 0.3, "t; UPDATE 1"), (0.9, 0.7, "t; 57014"), (2.0, 0.3, "57014")] {
+        let read = format!(
+            "SELECT pg_sleep(CASE balance WHEN 100 THEN 0.9 ELSE {again} END) IS NOT NULL FROM wallets WHERE id = 1"
+        );
+        let write = format!("{WRITE} AND (SELECT pg_sleep({write})) IS NOT NULL");
+        for is_pipeline in [false, true] {
+            let mut world = World::new();
+            let (mut rival, mut client) =
+                (world.set_up(WALLETS), world.set_up("SET statement_timeout = '1s'"));
+            let mut out = Transcript::default();
+            let run = async {
+                let session = &mut client.session;
+                match is_pipeline {
+                    true => pipe(session, &[&read, &write], &mut out).await,
+                    false => {
+                        session.simple(&format!("{read}; {write}"), &mut out).await.map_err(|it| it.code)
+                    }
+                }
+            };
+            let interfere = async {
+                rival.wait(500).await;
+                rival.run("UPDATE wallets SET balance = 150 WHERE id = 1").await.unwrap();
+            };
+            let error = world.cluster.block_on(join(run, interfere)).0.err();
+            let given = out
+                .lines
+                .iter()
+                .map(String::as_str)
+                .filter(|line| ["t", "UPDATE 1"].contains(line))
+                .chain(error.as_ref().map(|code| code.as_str()));
+            assert_eq!(
+                given.collect::<Vec<_>>().join("; "),
+                answers,
+                "{read}; {write}, in a pipeline: {is_pipeline}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_replay_finds_each_prepared_statement_as_it_was() {
+    let mut world = World::new();
+    let (mut rival, mut client, mut out) = (world.set_up(WALLETS), world.connect(), Transcript::default());
+    world.cluster.block_on(async {
+        let session = &mut client.session;
+        session.prepare("order", "INSERT INTO orders VALUES (1)", &[]).await.unwrap();
+        session.sync(&mut out).await.unwrap();
+        pipe(session, &["EXECUTE \"order\"", "SELECT balance > 0 FROM wallets WHERE id = 1"], &mut out)
+            .await
+            .unwrap();
+        session.close_statement("order");
+        session.prepare("order", "INSERT INTO orders VALUES (2)", &[]).await.unwrap();
+        rival.run("UPDATE wallets SET balance = 150 WHERE id = 1").await.unwrap();
+        pipe(session, &[WRITE, "EXECUTE \"order\""], &mut out).await.unwrap();
+        session.sync(&mut out).await.unwrap();
+        assert_eq!(client.ask("SELECT id FROM orders ORDER BY id").await, "1; 2");
+    });
+}

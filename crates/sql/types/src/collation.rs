@@ -16,7 +16,7 @@ use icu_collator::{CollatorBorrowed, CollatorPreferences};
 use icu_locale_core::Locale;
 use icu_locale_core::subtags::{Language, Region, Script};
 
-use crate::{Category, Error, Field, Result, Type, Value, array, code};
+use crate::{Category, Error, Field, Json, Result, Type, Value, array, code};
 
 /// ISO 639-1.
 const LANGUAGES: &str = "af ak am ar as az be bg bm bn bo br bs ca ce cs cy da de dz ee el en eo es et eu fa ff fi fo \
@@ -176,13 +176,34 @@ impl Collation {
                 let text = text.to_owned();
                 governor::offload(8 * text.len(), move || weighed(&collator, &text)).into()
             }
+            Value::Json(json) => self.json_key(json)?.into(),
             Value::Array(_) => array::map(value, &mut |element| self.sort_key(element))?,
             Value::Record(fields) => {
-                let field = |field: &Field| match field.ty.is_collatable() || field.ty.is_record() {
+                let field = |field: &Field| match field.ty.is_collatable()
+                    || field.ty.is_record()
+                    || field.ty.element_or_self() == Type::JSONB
+                {
                     true => Ok(Field { value: self.sort_key(&field.value)?, ..field.clone() }),
                     false => Ok(field.clone()),
                 };
                 Value::Record(fields.iter().map(field).collect::<Result<_>>()?)
+            }
+            other => other.clone(),
+        })
+    }
+
+    /// An object keeps its members in the order of their names' bytes, so its key has numbers for names.
+    fn json_key(self, json: &Json) -> Result<Json> {
+        let string = |text: &str| Ok(Json::String(self.sort_key(&text.into())?.text().into()));
+        Ok(match json {
+            Json::String(text) => string(text)?,
+            Json::Array(_) => {
+                Json::Array(json.children().map(|it| self.json_key(it)).collect::<Result<_>>()?)
+            }
+            Json::Object(members) => {
+                let parts = members.iter().flat_map(|(name, value)| [string(name), self.json_key(value)]);
+                let numbered = parts.enumerate().map(|(place, part)| Ok((place.to_string().into(), part?)));
+                Json::Object(numbered.collect::<Result<_>>()?)
             }
             other => other.clone(),
         })

@@ -76,7 +76,7 @@ impl Context {
             Some(_) => Err(Error::unsupported("importing a snapshot from a different database")),
             None if survey.silent.is_empty() => Err(invalid()),
             None => Err(Error::new(
-                code::OBJECT_NOT_IN_PREREQUISITE_STATE,
+                code::SERIALIZATION_FAILURE,
                 "the gateway that exported the snapshot did not answer",
             )),
         }

@@ -237,6 +237,7 @@ pub async fn create_table_as(
     editor.note_on_commit(&table, into.on_commit())?;
     let mut names = strings(&into.col_names)?.into_iter();
     for column in query.columns.as_deref().unwrap_or_default() {
+        column.require_collation()?;
         let column = Column { name: names.next().unwrap_or(&column.name).into(), ..column.to_column() };
         editor.check_storable(&column)?;
         let place = push_column(&mut table, column)?;

@@ -33,6 +33,7 @@ pub struct Changes {
     pub rows: Vec<Change>,
 }
 
+#[derive(Clone)]
 pub enum Change {
     Row { old: Option<Vec<Value>>, new: Option<Vec<Value>> },
     Add { key: Key, additions: Vec<Addition> },

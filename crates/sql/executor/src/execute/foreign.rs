@@ -7,6 +7,8 @@
 //! Where [keys are locked](Context::locks_keys), a child also shares a lock on its parent's existence, which
 //! the parent's removal takes for itself. One side then waits, instead of failing at commit.
 
+mod turns;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
@@ -88,17 +90,28 @@ pub(super) async fn enforce(
 ) -> Outcome<()> {
     let Execution { context, transaction, .. } = *statement;
     let catalog = context.catalog();
-    let (mut done, wait) = (0, wait.filter(|_| context.locks_keys()));
+    let (mut done, own, wait) = (0, changes.len(), wait.filter(|_| context.locks_keys()));
+    let has_actions =
+        !statement.agenda.is_empty() && changes.iter().any(|it| turns::has_actions(&catalog, it));
     while done < changes.len() {
-        statement.fire_early_triggers().await?;
-        for (child, key) in catalog.references_to(changes[done].layout.table.oid) {
-            if let Some(wait) = wait {
-                keep_out_children(statement, key, &changes[done], wait).await?;
+        let (level, table) = (&changes[done], changes[done].layout.table.oid);
+        let (is_cascading, fires) = (has_actions || done >= own, statement.has_firings(table));
+        let cascaded = if is_cascading && fires && !turns::hands_keys_on(&catalog, level) {
+            Box::pin(turns::act_in_turns(statement, level, wait)).await?
+        } else {
+            if fires || !is_cascading {
+                statement.fire_early_triggers().await?;
             }
-            let cascaded = act(statement, child, key, &changes[done], wait).await;
-            changes.extend(cascaded.map_err(|failure| without_hidden_values(context, child, failure))?);
-        }
+            act_at_once(statement, level, wait).await?
+        };
+        changes.extend(cascaded);
         done += 1;
+        // A table's triggers for the statement come before anything that its children's changes call for.
+        let is_over =
+            !statement.has_firings(table) && changes[done..].iter().all(|it| it.layout.table.oid != table);
+        if has_actions && is_over && done < changes.len() {
+            Box::pin(statement.fire_for_statement(Some(table))).await?;
+        }
     }
     for changes in &changes {
         let table = &changes.layout.table;
@@ -132,6 +145,23 @@ pub(super) async fn enforce(
         }
     }
     Ok(())
+}
+
+/// Takes the actions for all of `changes`, key by key. Returns what those have changed.
+async fn act_at_once(
+    statement: &Execution<'_>,
+    changes: &Changes,
+    wait: Option<Wait>,
+) -> Outcome<Vec<Changes>> {
+    let (catalog, mut cascaded) = (statement.context.catalog(), Vec::new());
+    for (child, key) in catalog.references_to(changes.layout.table.oid) {
+        if let Some(wait) = wait {
+            keep_out_children(statement, key, changes, wait).await?;
+        }
+        let changed = act(statement, child, key, changes, None, wait).await;
+        cascaded.extend(changed.map_err(|failure| without_hidden_values(statement.context, child, failure))?);
+    }
+    Ok(cascaded)
 }
 
 /// Waits for those who are adding children to the keys that `changes` remove, and keeps others from doing so.
@@ -377,21 +407,28 @@ fn without_hidden_values(context: &Context, child: &Table, mut failure: Failure)
     failure
 }
 
+/// The keys that `changes` take away from parents and that call for an action, each with the key that replaces it.
+fn parents_acted_on(changes: &Changes, key: &ForeignKey) -> BTreeMap<Vec<Value>, Option<Vec<Value>>> {
+    let moved = moves(changes, &key.parent_columns).filter_map(|[old, new]| Some((old?, new)));
+    let has_action = |new: &Option<_>| {
+        (if new.is_some() { key.on_update } else { key.on_delete }) != ReferentialAction::NoAction
+    };
+    moved.filter(|(old, new)| has_action(new) && !old.iter().any(Value::is_null)).collect()
+}
+
 /// Changes the children of the parents in `changes` that were deleted or given another key. As in PostgreSQL, that is
-/// done as their table's owner, whose triggers, defaults and checks it runs.
+/// done as their table's owner, whose triggers, defaults and checks it runs. The children may be `known` already.
 async fn act(
     statement: &Execution<'_>,
     child: &Rc<Table>,
     key: &ForeignKey,
     changes: &Changes,
+    known: Option<Vec<Vec<Value>>>,
     wait: Option<Wait>,
 ) -> Outcome<Option<Changes>> {
     let Execution { context, transaction, .. } = *statement;
     let action = |new: &Option<Vec<Value>>| if new.is_some() { key.on_update } else { key.on_delete };
-    let moved = moves(changes, &key.parent_columns).filter_map(|[old, new]| Some((old?, new)));
-    let moved: BTreeMap<_, _> = moved
-        .filter(|(old, new)| action(new) != ReferentialAction::NoAction && !old.iter().any(Value::is_null))
-        .collect();
+    let moved = parents_acted_on(changes, key);
     if moved.is_empty() {
         return Ok(None);
     }
@@ -399,8 +436,10 @@ async fn act(
         table_locks::lock_for_writing(context, transaction, child.oid).await?;
     }
     let catalog = context.catalog();
-    let (layout, found) =
-        children(context, transaction, child, key, &moved.keys().cloned().collect()).await?;
+    let (layout, found) = match known {
+        Some(known) => (Binder::new(context, &catalog).layout(child)?, known),
+        None => children(context, transaction, child, key, &moved.keys().cloned().collect()).await?,
+    };
     // What an action does could not be undone if the key then failed to be added. So the writer has to come again.
     let changes_child =
         |row: &Vec<Value>| action(&moved[&key_of(&key.columns, row)]) != ReferentialAction::Restrict;

@@ -2,12 +2,14 @@
 //!
 //! BEFORE triggers run as the statement goes. AFTER triggers run at its end, once its rows have been written and
 //! its foreign keys enforced: first those for each row, then those for the statement. In PostgreSQL a foreign key is
-//! itself a trigger, so those whose names sort before that one's run before the keys are enforced.
+//! itself a trigger, so those whose names sort before that one's run before the keys are enforced. Where a key has an
+//! action to take, the two go row by row: see `foreign::turns`.
 
 use std::cell::RefCell;
+use std::collections::VecDeque;
 use std::rc::Rc;
 
-use catalog::{Event, Generated, Timing, Trigger};
+use catalog::{Event, Generated, Oid, Timing, Trigger};
 use planner::plan::Layout;
 use types::{Result, Value};
 
@@ -38,18 +40,31 @@ pub(super) struct Firing<'a> {
 /// What AFTER triggers have yet to be told of.
 #[derive(Default)]
 pub(super) struct Agenda {
-    operations: RefCell<Vec<Rc<Operation>>>,
+    operations: RefCell<Vec<Begun>>,
     rows: RefCell<Vec<ChangedRow>>,
     /// For the triggers that come before foreign keys.
     early_rows: RefCell<Vec<ChangedRow>>,
 }
 
-struct ChangedRow {
+/// An operation whose BEFORE triggers for the statement have fired.
+struct Begun {
+    operation: Rc<Operation>,
+    /// The places of its AFTER triggers for the statement that have yet to fire. `None` until their conditions are tested.
+    due: Option<Vec<usize>>,
+}
+
+pub(super) struct ChangedRow {
     operation: Rc<Operation>,
     old: Option<Vec<Value>>,
     new: Option<Vec<Value>>,
     /// The places of the triggers whose conditions it met when it was changed.
     triggers: Result<Vec<usize>>,
+}
+
+impl ChangedRow {
+    fn is_of(&self, table: Oid) -> bool {
+        self.operation.layout.table.oid == table
+    }
 }
 
 impl Agenda {
@@ -83,11 +98,12 @@ impl Execution<'_> {
         }
         let operation = Rc::new(Operation { layout: layout.clone(), event, assigned: assigned() });
         // A cascade may come back to a table, whose triggers for the statement still fire only once.
-        let is_same =
-            |known: &Rc<Operation>| (known.layout.table.oid, known.event) == (layout.table.oid, event);
+        let is_same = |known: &Begun| {
+            (known.operation.layout.table.oid, known.operation.event) == (layout.table.oid, event)
+        };
         if !self.agenda.operations.borrow().iter().any(is_same) {
-            self.agenda.operations.borrow_mut().push(operation.clone());
-            Box::pin(self.notify(&operation, Timing::Before)).await?;
+            self.agenda.operations.borrow_mut().push(Begun { operation: operation.clone(), due: None });
+            Box::pin(self.announce(&operation)).await?;
         }
         Ok(Some(operation))
     }
@@ -158,7 +174,31 @@ impl Execution<'_> {
         if rows.is_empty() { Ok(()) } else { Box::pin(self.fire_for(rows)).await }
     }
 
-    async fn fire_for(&self, rows: Vec<ChangedRow>) -> Outcome<()> {
+    /// Whether triggers have yet to fire for rows of this table.
+    pub(super) fn has_firings(&self, table: Oid) -> bool {
+        let is_in = |queue: &RefCell<Vec<ChangedRow>>| queue.borrow().iter().any(|row| row.is_of(table));
+        is_in(&self.agenda.early_rows) || is_in(&self.agenda.rows)
+    }
+
+    /// Takes those rows off the agenda: for the triggers that come before foreign keys, and for the others.
+    pub(super) fn take_firings(&self, table: Oid) -> [VecDeque<ChangedRow>; 2] {
+        [&self.agenda.early_rows, &self.agenda.rows]
+            .map(|queue| queue.borrow_mut().extract_if(.., |row| row.is_of(table)).collect())
+    }
+
+    pub(super) fn put_firings_back(&self, [early, late]: [VecDeque<ChangedRow>; 2]) {
+        self.agenda.early_rows.borrow_mut().splice(..0, early);
+        self.agenda.rows.borrow_mut().splice(..0, late);
+    }
+
+    /// Fires the triggers of the first of `rows`, if that is the one of `change`.
+    pub(super) async fn fire_if_next(&self, rows: &mut VecDeque<ChangedRow>, change: &Change) -> Outcome<()> {
+        let is_same = |row: &ChangedRow| matches!(change, Change::Row { old, new } if (old, new) == (&row.old, &row.new));
+        let is_next = rows.front().is_some_and(is_same);
+        self.fire_for(is_next.then(|| rows.pop_front()).flatten()).await
+    }
+
+    async fn fire_for(&self, rows: impl IntoIterator<Item = ChangedRow>) -> Outcome<()> {
         for ChangedRow { operation, old, new, triggers } in rows {
             for place in triggers? {
                 self.call_trigger(operation.firing(place, old.as_deref(), new.as_deref())).await?;
@@ -199,19 +239,49 @@ impl Execution<'_> {
     pub(super) async fn fire_after_triggers(&self) -> Outcome<()> {
         self.fire_early_triggers().await?;
         self.fire_for(self.agenda.rows.take()).await?;
+        self.fire_for_statement(None).await?;
+        self.agenda.operations.take();
+        Ok(())
+    }
+
+    /// Tests the conditions of the AFTER triggers for the statement. That is due before any AFTER trigger fires.
+    pub(super) fn end_operations(&self) -> Result<()> {
         // An upsert begins with its insert, and ends with it too. A MERGE likewise ends in reverse.
-        let mut operations = self.agenda.operations.take();
-        let is_merge = self.program.tag == "MERGE";
-        operations.sort_by_key(|it| (it.event == Event::Insert, is_merge && it.event == Event::Update));
-        for operation in operations {
-            self.notify(&operation, Timing::After).await?;
+        let (mut operations, is_merge) = (self.agenda.operations.borrow_mut(), self.program.tag == "MERGE");
+        operations.sort_by_key(|it| {
+            (it.operation.event == Event::Insert, is_merge && it.operation.event == Event::Update)
+        });
+        for Begun { operation, due } in operations.iter_mut().filter(|it| it.due.is_none()) {
+            let if_met = |place| {
+                self.meets_condition(place, operation.firing(place, None, None))
+                    .map(|met| met.then_some(place))
+            };
+            let met = operation.triggers(Timing::After, false).map(if_met).filter_map(Result::transpose);
+            *due = Some(met.collect::<Result<_>>()?);
         }
         Ok(())
     }
 
-    /// Fires the triggers for the whole statement.
-    async fn notify(&self, operation: &Operation, timing: Timing) -> Outcome<()> {
-        for place in operation.triggers(timing, false) {
+    /// Fires the AFTER triggers for the statement, of one table or of all.
+    pub(super) async fn fire_for_statement(&self, table: Option<Oid>) -> Outcome<()> {
+        self.end_operations()?;
+        let mut firings = Vec::new();
+        for Begun { operation, due } in &mut *self.agenda.operations.borrow_mut() {
+            if table.is_none_or(|oid| operation.layout.table.oid == oid) {
+                firings.extend(
+                    due.replace(Vec::new()).into_iter().flatten().map(|place| (operation.clone(), place)),
+                );
+            }
+        }
+        for (operation, place) in firings {
+            self.call_trigger(operation.firing(place, None, None)).await?;
+        }
+        Ok(())
+    }
+
+    /// Fires the BEFORE triggers for the statement.
+    async fn announce(&self, operation: &Operation) -> Outcome<()> {
+        for place in operation.triggers(Timing::Before, false) {
             let firing = operation.firing(place, None, None);
             if self.meets_condition(place, firing)? {
                 self.call_trigger(firing).await?;

@@ -1,7 +1,10 @@
 //! Window functions, one partition at a time.
+//!
+//! As a rule the arguments are computed once for each row. If any is volatile, each is computed whenever it is needed.
 
 use std::ops::Range;
 
+use planner::expression::Expr;
 use planner::plan::{FrameEdge, FrameUnit, Plan, SortKey, Window, WindowFunction};
 use types::{Accumulator, Error, Result, Value, code};
 
@@ -18,6 +21,12 @@ struct Partition<'a> {
     groups: Vec<usize>,
     /// The first row whose first argument is not NULL. `ntile` reads no other, and starts counting there.
     first_with_argument: Option<usize>,
+}
+
+/// Where a function other than an aggregate gets its value.
+enum Source {
+    Known(Value),
+    Argument { row: usize, argument: usize },
 }
 
 struct Row {
@@ -47,6 +56,7 @@ impl Execution<'_> {
 
     async fn emit_partition(&self, window: &Window, rows: &Spool<'_>, length: usize) -> Outcome<()> {
         let order = among(&window.order, rows.slots);
+        let is_lazy = window.arguments.iter().chain(&window.filter).any(Expr::is_volatile);
         let mut partition =
             Partition { window, rows: Vec::new(), groups: Vec::new(), first_with_argument: None };
         for place in 0..length {
@@ -55,10 +65,7 @@ impl Execution<'_> {
                 partition.groups.push(place);
             }
             let (mut arguments, mut offsets) = (Vec::new(), [Value::Null, Value::Null]);
-            let passes_filter = self.passes(window.filter.as_slice()).await?;
-            if passes_filter {
-                self.evaluate_all(&window.arguments, &mut arguments).await?;
-            }
+            let passes_filter = !is_lazy && self.window_arguments(window, &mut arguments).await?;
             for (value, edge) in offsets.iter_mut().zip([&window.frame.start, &window.frame.end]) {
                 if let FrameEdge::Offset { offset, .. } = edge {
                     *value = self.evaluate(offset).await?;
@@ -82,35 +89,78 @@ impl Execution<'_> {
                         .filter(|(_, last)| !has_gaps && last.start == frame.start && last.end <= frame.end);
                     let (mut accumulator, done) =
                         grown.unwrap_or((function.accumulator(), frame.start..frame.start));
-                    let added = partition
-                        .without_excluded(place, done.end..frame.end)
-                        .map(|other| &partition.rows[other]);
-                    for row in added.filter(|row| row.passes_filter) {
-                        accumulator.add(&row.arguments, self.context)?;
+                    for other in partition.without_excluded(place, done.end..frame.end) {
+                        let row = &mut partition.rows[other];
+                        if is_lazy {
+                            rows.restore(other);
+                            row.passes_filter = self.window_arguments(window, &mut row.arguments).await?;
+                        }
+                        if row.passes_filter {
+                            accumulator.add(&row.arguments, self.context)?;
+                        }
                         pace(1);
                     }
                     running.insert((accumulator, frame)).0.finish(self.context)?
                 }
-                _ => partition.value(place)?,
+                _ if is_lazy => Box::pin(self.lazy_value(&mut partition, rows, place)).await?,
+                _ => match partition.source(place)? {
+                    Source::Known(value) => value,
+                    Source::Argument { row, argument } => partition.rows[row].arguments[argument].clone(),
+                },
             };
             rows.restore(place);
             self.emit_row(&[window.slot], &[value]).await;
         }
         Ok(())
     }
+
+    /// Computes the arguments for the row in the frame. False if it fails the filter.
+    async fn window_arguments(&self, window: &Window, arguments: &mut Vec<Value>) -> Outcome<bool> {
+        let passes_filter = self.passes(window.filter.as_slice()).await?;
+        if passes_filter {
+            self.evaluate_all(&window.arguments, arguments).await?;
+        }
+        Ok(passes_filter)
+    }
+
+    /// Computes the argument that says which row is meant, and then the one that gives the value.
+    async fn lazy_value(
+        &self,
+        partition: &mut Partition<'_>,
+        rows: &Spool<'_>,
+        place: usize,
+    ) -> Outcome<Value> {
+        let (window, own) = (partition.window, &mut partition.rows[place].arguments);
+        own.resize(window.arguments.len(), Value::Null);
+        rows.restore(place);
+        if let Some(count) = window.arguments.get(1) {
+            own[1] = self.evaluate(count).await?;
+        } else if let (WindowFunction::Ntile, None) = (&window.function, partition.first_with_argument) {
+            own[0] = self.evaluate(&window.arguments[0]).await?;
+            partition.first_with_argument = own[0].non_null().map(|_| place);
+        }
+        match partition.source(place)? {
+            Source::Known(value) => Ok(value),
+            Source::Argument { row, argument } => {
+                rows.restore(row);
+                self.evaluate(&window.arguments[argument]).await
+            }
+        }
+    }
 }
 
 impl Partition<'_> {
-    fn value(&self, place: usize) -> Result<Value> {
+    fn source(&self, place: usize) -> Result<Source> {
         let (Row { arguments, group, .. }, length) = (&self.rows[place], self.rows.len());
         let peers = self.groups[*group]..self.groups[group + 1];
-        let value_at =
-            |place: Option<usize>| place.map_or(Value::Null, |place| self.rows[place].arguments[0].clone());
+        let value_at = |row: Option<usize>| {
+            Ok(row.map_or(Source::Known(Value::Null), |row| Source::Argument { row, argument: 0 }))
+        };
         let positive = |count: i64, code, name| {
             let invalid = || Error::new(code, format!("argument of {name} must be greater than zero"));
             usize::try_from(count).ok().filter(|&count| count > 0).ok_or_else(invalid)
         };
-        Ok(match (&self.window.function, &arguments[..]) {
+        Ok(Source::Known(match (&self.window.function, &arguments[..]) {
             (_, [_, Value::Null, ..]) => Value::Null,
             (WindowFunction::RowNumber, _) => (place as i64 + 1).into(),
             (WindowFunction::Rank, _) => (peers.start as i64 + 1).into(),
@@ -119,7 +169,7 @@ impl Partition<'_> {
             (WindowFunction::CumulativeDistribution, _) => (peers.end as f64 / length as f64).into(),
             (WindowFunction::Ntile, _) => {
                 let Some(first) = self.first_with_argument.filter(|&first| first <= place) else {
-                    return Ok(Value::Null);
+                    return value_at(None);
                 };
                 let tiles = self.rows[first].arguments[0].int();
                 let tiles = positive(tiles, code::INVALID_ARGUMENT_FOR_NTILE_FUNCTION, "ntile")?;
@@ -136,22 +186,24 @@ impl Partition<'_> {
                 } else {
                     distance
                 });
-                match other.filter(|&other| other < length) {
-                    None => arguments.get(2).cloned().unwrap_or_default(),
+                return match other.filter(|&other| other < length) {
+                    None if arguments.len() > 2 => Ok(Source::Argument { row: place, argument: 2 }),
                     other => value_at(other),
-                }
+                };
             }
             (WindowFunction::FirstValue, _) => {
-                value_at(self.without_excluded(place, self.frame(place)?).next())
+                return value_at(self.without_excluded(place, self.frame(place)?).next());
             }
             (WindowFunction::LastValue, _) => {
-                value_at(self.without_excluded(place, self.frame(place)?).next_back())
+                return value_at(self.without_excluded(place, self.frame(place)?).next_back());
             }
-            (WindowFunction::NthValue, _) => value_at(self.without_excluded(place, self.frame(place)?).nth(
-                positive(arguments[1].int(), code::INVALID_ARGUMENT_FOR_NTH_VALUE_FUNCTION, "nth_value")? - 1,
-            )),
+            (WindowFunction::NthValue, _) => {
+                let nth =
+                    positive(arguments[1].int(), code::INVALID_ARGUMENT_FOR_NTH_VALUE_FUNCTION, "nth_value")?;
+                return value_at(self.without_excluded(place, self.frame(place)?).nth(nth - 1));
+            }
             (WindowFunction::Aggregate(_), _) => unreachable!("the caller keeps an aggregate's state"),
-        })
+        }))
     }
 
     /// Those of `rows` that the frame of the row at `place` does not exclude.

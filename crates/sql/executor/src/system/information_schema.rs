@@ -99,7 +99,7 @@ impl Sight<'_> {
             ("tables", _) => {
                 let is_table = matches!(relation, Relation::Table(_));
                 start(rows, "table");
-                row!(rows + table_type: if is_table { "BASE TABLE" } else { "VIEW" }, is_insertable_into: yes(is_table));
+                row!(rows + table_type: if is_table { "BASE TABLE" } else { "VIEW" }, is_insertable_into: yes(is_table || self.writable_columns(relation).is_some_and(|it| it.contains(&true))));
                 if self.catalog.is_temporary(relation.identity().1) {
                     row!(rows + table_type: "LOCAL TEMPORARY");
                 }
@@ -107,13 +107,19 @@ impl Sight<'_> {
             ("views", Relation::View(view)) => {
                 start(rows, "table");
                 row!(rows + view_definition: self.owns(oid).then(|| self.view_definition(view)));
+                let is_writable = yes(self.writable_columns(relation).is_some_and(|it| it.contains(&true)));
+                row!(rows + is_updatable: is_writable, is_insertable_into: is_writable);
             }
             ("columns", _) => {
+                let writable = self.writable_columns(relation).unwrap_or_default();
                 for (number, column) in
                     self.attributes(relation).iter().filter(|it| it.1.state == ColumnState::Visible)
                 {
                     start(rows, "table");
                     row!(rows + column_name: column.name.as_str(), ordinal_position: *number);
+                    if let Relation::View(_) = relation {
+                        row!(rows + is_updatable: yes(writable.get(*number as usize - 1) == Some(&true)));
+                    }
                     self.describe_column(relation, column, rows);
                 }
             }
@@ -135,6 +141,12 @@ impl Sight<'_> {
             }
             _ => {}
         }
+    }
+
+    /// For a view through which a write can go, whether each column takes one.
+    fn writable_columns(&self, relation: Relation) -> Option<Vec<bool>> {
+        let Relation::View(view) = relation else { return None };
+        planner::bind::Binder::new(self.context, &self.catalog).unrestricted().writable_columns(view)
     }
 
     fn describe_column(&self, relation: Relation, column: &Column, rows: &mut Rows) {

@@ -62,7 +62,7 @@ impl Sight<'_> {
             prosecdef: routine.security_definer, proleakproof: hints.leakproof, proisstrict: routine.strict,
             proretset: routine.returns_set, provolatile: &volatility_word(routine)[..1],
             proparallel: hints.parallel.as_deref().map_or("u", |word| &word[..1]),
-            pronargs: routine.inputs().count() as i64, proargtypes: inputs, prorettype: routine.result.oid(),
+            pronargs: routine.inputs().count() as i64, proargtypes: inputs, prorettype: routine.row_of.map_or(routine.result, Type::composite).oid(),
             pronargdefaults: all().filter(|it| it.default.is_some()).count() as i64,
             prosrc: routine.body.as_str(), proacl: self.routine_access_list(routine.oid));
         if routine.outputs().next().is_some() {

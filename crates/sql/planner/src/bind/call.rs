@@ -358,6 +358,7 @@ impl Binder<'_> {
             }
             self.settle(&mut key)?;
             check_comparable(key.ty)?;
+            self.require_one_shape([&key])?;
             let place = arguments.iter().position(|argument| argument.is_same(&key));
             if place.is_none() && call.agg_distinct {
                 let message =
@@ -377,10 +378,9 @@ impl Binder<'_> {
             order.push(crate::plan::SortKey::ascending(arguments.len()));
             arguments.push(key);
         }
-        arguments
-            .iter()
-            .filter(|_| call.agg_distinct)
-            .try_for_each(|argument| check_comparable(argument.ty))?;
+        arguments.iter().filter(|_| call.agg_distinct).try_for_each(|argument| {
+            check_comparable(argument.ty).and_then(|()| self.require_one_shape([argument]))
+        })?;
         let filter = self.condition("FILTER", &call.agg_filter)?;
         let filter = (!filter.is_empty()).then(|| Expr::test(Op::And, filter));
         Ok(AggregateCall {

@@ -152,6 +152,9 @@ impl Binder<'_> {
 
     /// The collation by which these values are ordered, unless their bytes give the same order.
     pub(super) fn ordering_of(&self, values: &[Expr]) -> Result<Option<Collation>> {
+        if values.iter().any(|value| is_jsonb(value.ty)) {
+            return Ok(self.catalog.default_collation()?.if_it_orders());
+        }
         if !values.iter().any(|value| has_text(value.ty)) {
             return Ok(None);
         }
@@ -173,6 +176,11 @@ impl Binder<'_> {
 
 fn has_text(ty: Type) -> bool {
     ty.is_collatable() || has_fields(ty)
+}
+
+/// Its strings are always ordered by the database's collation.
+pub(super) fn is_jsonb(ty: Type) -> bool {
+    ty.element_or_self() == Type::JSONB
 }
 
 fn has_fields(ty: Type) -> bool {

@@ -52,6 +52,7 @@ impl Binder<'_> {
     pub(super) fn declare_like(&mut self, slot: Slot, values: &[&Expr]) -> types::Result<()> {
         self.slots[slot].modifier = self.common_modifier(values.iter().copied());
         self.slots[slot].domain = self.common_domain(values.iter().copied());
+        self.slots[slot].shapes = self.shapes(values.iter().copied());
         self.derive_slot(slot, values.iter().copied())
     }
 
@@ -96,7 +97,7 @@ pub(super) fn is_null_if(expr: &Expr) -> bool {
 }
 
 /// The values among which CASE, COALESCE, GREATEST or LEAST chooses. Any other expression has none.
-fn branches(expr: &Expr) -> impl Iterator<Item = &Expr> {
+pub(super) fn branches(expr: &Expr) -> impl Iterator<Item = &Expr> {
     let expr = if matches!(expr.op, Op::Let) { &expr.arguments[1] } else { expr };
     let is_branch = move |(place, _): &(usize, &Expr)| match expr.op {
         Op::Case => place % 2 == 1 || place + 1 == expr.arguments.len(),

@@ -185,6 +185,9 @@ impl Binder<'_> {
         let value = self.operand(&test.arg)?;
         let wants_null = test.nulltesttype() == ast::NullTestType::IsNull;
         Ok(match value.ty {
+            _ if matches!(value.op, Op::Record(_)) && value.is_volatile() => {
+                self.test_each_field(value, wants_null)
+            }
             ty if ty.is_record() => Expr::test(Op::FieldsAreNull(wants_null), vec![value]),
             _ if wants_null => Expr::test(Op::IsNull, vec![value]),
             _ => Expr::test(Op::IsNull, vec![value]).negated(),
@@ -238,6 +241,7 @@ impl Binder<'_> {
         let ty = self.unify(construct, choices.iter_mut().collect())?;
         if let Op::Extreme(wanted) = op {
             check_comparable(ty)?;
+            self.require_one_shape(&choices)?;
             if let Some(collation) = self.ordering_of(&choices)? {
                 return Ok(Expr::new(Op::CollatedExtreme(wanted, collation), choices, ty));
             }

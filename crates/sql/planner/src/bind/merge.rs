@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use catalog::Privileges;
 use parser::{Syntax, ast, node, refuse, required, syntax_error, unpack};
-use types::Result;
+use types::{Error, Result, code};
 
 use super::{Binder, Query};
 use crate::plan::expression::Slot;
@@ -46,6 +46,11 @@ impl Binder<'_> {
     fn merge_source(&mut self, item: &ast::Node) -> Result<Plan> {
         let source = self.hiding(1, |binder| binder.source(item))?;
         let relations = self.level().relations.split_off(1);
+        let target = self.level().relations[0].name.clone();
+        if relations.iter().any(|relation| relation.name == target) {
+            let message = format!("name \"{target}\" specified more than once");
+            return Err(Error::new(code::DUPLICATE_ALIAS, message));
+        }
         relations.into_iter().try_for_each(|relation| self.add_relation(relation))?;
         Ok(source)
     }

@@ -47,7 +47,9 @@ impl Binder<'_> {
 
     pub(super) fn operator(&mut self, name: &str, operands: Vec<Expr>) -> Result<Expr> {
         let function = Function::operator(name, &types_of(&operands))?;
-        self.check_alike(&operands)?;
+        if function.result == Type::BOOL {
+            self.check_alike(&operands)?;
+        }
         let mut op = operator_op(function.clone());
         let mut call = self.apply(function, operands)?;
         if Comparison::from_symbol(name).is_some_and(Comparison::orders) {
@@ -172,7 +174,7 @@ impl Binder<'_> {
             {
                 Err(Error::new(code::DATATYPE_MISMATCH, "cannot compare records with dissimilar columns"))
             }
-            _ => Ok(()),
+            _ => self.require_one_shape(operands),
         }
     }
 
@@ -272,6 +274,7 @@ impl Binder<'_> {
         if function.collation.is_some() {
             function.collation = Some(self.collation_of(&sides)?);
         }
+        self.require_one_shape(&sides)?;
         let orders = Comparison::from_symbol(function.name).is_some_and(Comparison::orders);
         let collation = if orders { self.ordering_of(&sides)? } else { None };
         Ok((operator_op(function), sides.map(|side| self.fold(side.sort_key(collation)))))

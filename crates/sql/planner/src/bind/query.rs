@@ -249,6 +249,7 @@ impl Binder<'_> {
     pub(super) fn key_slot(&mut self, key: &mut Expr, projected: &mut Vec<(Slot, Expr)>) -> Result<Slot> {
         self.settle(key)?;
         check_comparable(key.ty)?;
+        self.require_one_shape([&*key])?;
         if let Some(slot) =
             key.as_slot().or(projected.iter().find(|known| known.1 == *key).map(|known| known.0))
         {
@@ -455,6 +456,7 @@ impl Binder<'_> {
             let ty = self.unify(construct, vec![first, second])?;
             if compares {
                 check_comparable(ty)?;
+                self.require_one_shape([&*first, &*second])?;
             }
             let slot = self.new_slot(name.clone());
             self.declare_like(slot, &[first, second])?;

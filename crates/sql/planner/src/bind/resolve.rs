@@ -95,7 +95,8 @@ impl<'a> Binder<'a> {
         let has_rows_of_table = self.callees.borrow().iter().any(|routine| routine.row_of.is_some());
         refuse([(has_rows_of_table, "a view of a function that returns a table's rows")])?;
         self.settle_outputs(&mut query)?;
-        Ok(query.outputs.iter().map(|output| self.describe(output).to_column()).collect())
+        let columns = query.outputs.iter().map(|output| self.describe(output));
+        columns.map(|column| column.require_collation().map(|()| column.to_column())).collect()
     }
 }
 

@@ -86,6 +86,13 @@ pub struct Home {
     pub location: i32,
 }
 
+impl Home {
+    /// That of the table to which an expression belongs.
+    pub fn unwritten(schema: &str) -> Home {
+        Home { schema: schema.into(), is_written: false, location: -1 }
+    }
+}
+
 impl Relation {
     /// Two of one name may stand side by side only if they are of different schemas.
     fn clashes_with(&self, other: &Relation) -> bool {
@@ -223,7 +230,8 @@ impl Binder<'_> {
         let is_in_schema =
             |it: &Relation| it.home.as_ref().is_some_and(|home| Some(home.schema.as_str()) == schema);
         let mut found = innermost(&|it| schema.is_none() || is_in_schema(it))?;
-        if found.is_none() && self.is_in_stored_text() {
+        let is_new_in_table = self.row_width.is_some() && self.is_noting() && !self.is_lenient();
+        if found.is_none() && self.is_in_stored_text() && !is_new_in_table {
             // The name was right when it was written. Its table has since been moved, or its schema renamed.
             found =
                 innermost(&|it| it.home.as_ref().map_or(self.levels.len() == 1, |home| !home.is_written))?;

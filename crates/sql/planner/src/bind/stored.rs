@@ -10,7 +10,7 @@ use parser::{ast, malformed, refuse};
 use protocol::TableId;
 use types::{Error, Result, Type, Volatility, code};
 
-use super::scope::Relation;
+use super::scope::{Home, Relation};
 use super::typing::check_comparable;
 use super::{Binder, Output};
 use crate::plan::expression::{Effect, Expr, Op};
@@ -144,6 +144,7 @@ impl Binder<'_> {
         binder.level().relations.push(Relation {
             name: table.name.as_str().into(),
             columns,
+            home: Some(Home::unwritten(self.catalog.schema_name(table.schema))),
             ..Relation::default()
         });
         binder
@@ -230,6 +231,8 @@ impl Binder<'_> {
             let collation = match key.collation {
                 // The operator classes for patterns order by bytes.
                 _ if key.operator_class.is_some() => None,
+                // So it serves equality, but no order other than that of the bytes.
+                _ if super::collation::is_jsonb(value.ty) => None,
                 Some(collation) => collation.if_it_orders(),
                 None => self.ordering_of(std::slice::from_ref(&value))?,
             };

@@ -10,6 +10,7 @@ use types::{
 };
 
 use super::Binder;
+use crate::plan::TimeLiterals;
 use crate::plan::expression::{Expr, Op};
 
 /// PostgreSQL has these, so they are refused rather than unknown.
@@ -143,7 +144,12 @@ impl Binder<'_> {
                     ["now", "today", "tomorrow", "yesterday"].iter().any(|word| text.contains(word))
                 };
                 // In stored SQL they stand for the moment at which it was written.
-                let waits = !self.is_noting() && self.has_moment(cast.to) && is_relative();
+                let is_moment = !self.is_noting() && self.has_moment(cast.to);
+                let waits = is_moment && !self.is_for_this_moment && is_relative();
+                if is_moment {
+                    let kind = if waits { TimeLiterals::Relative } else { TimeLiterals::Absolute };
+                    self.time_literals.update(|known| known.max(kind));
+                }
                 match value {
                     Err(error)
                         if [code::STRING_DATA_RIGHT_TRUNCATION, code::STRING_DATA_LENGTH_MISMATCH]

@@ -86,7 +86,7 @@ pub fn compile_in(
     statement: &Syntax,
     context: &dyn BindContext,
 ) -> Result<(Program, Vec<Reference>)> {
-    compile_with(statement, &[], Some(scope), context)
+    compile_with(statement, &[], Some(scope), false, context)
 }
 
 impl Scope<'_> {

@@ -69,6 +69,15 @@ impl Binder<'_> {
         ))
     }
 
+    /// For each column of a view, whether it can be written. `None` if no write goes through the view.
+    pub fn writable_columns(mut self, view: &View) -> Option<Vec<bool>> {
+        let columns = self.within_level(|binder| {
+            binder.view_as_target(Privileges::NONE, view)?;
+            Ok(binder.level().written_view.take().map(|view| view.columns))
+        });
+        Some(columns.ok()??.iter().map(|column| column.1.is_some()).collect())
+    }
+
     /// The place in `table` of the column that a write names.
     pub(super) fn target_place(&mut self, table: &Table, name: &str) -> Result<usize> {
         let Some(view) = &self.level().written_view else { return table.place_of(name) };

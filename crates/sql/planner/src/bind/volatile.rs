@@ -8,7 +8,7 @@ use types::Type;
 
 use super::window::PendingWindow;
 use super::{Binder, Output, Query};
-use crate::plan::expression::{Expr, Op, Slot};
+use crate::plan::expression::{Expr, Op, Slot, SubqueryKind};
 use crate::plan::{AggregateCall, Cte, Node, Plan, Slots, Window};
 
 impl Binder<'_> {
@@ -37,6 +37,18 @@ impl Binder<'_> {
         self.sealed(join(rows, calls), Vec::new(), None)
     }
 
+    /// `IS NULL` or `IS NOT NULL` of a row that is written out. Its constants decide first, and then the first field that can.
+    pub(super) fn test_each_field(&mut self, row: Expr, wants_null: bool) -> Expr {
+        self.needs_literals = true;
+        let test = |field| match Expr::test(Op::IsNull, vec![field]) {
+            is_null if wants_null => is_null,
+            is_null => is_null.negated(),
+        };
+        let (constants, others): (Vec<_>, _) =
+            row.arguments.into_iter().partition(|field| field.as_constant().is_some());
+        Expr::test(Op::And, constants.into_iter().chain(others).map(test).collect())
+    }
+
     /// The slots from outside that `plan` and `outputs` read, and whose values can change within a statement.
     pub(super) fn varying_slots(&self, plan: &mut Plan, outputs: &[Expr]) -> Vec<Slot> {
         let is_fixed = |slot: &Slot| self.cte_names.iter().any(|it| it.is_fixed && it.generation == *slot);
@@ -49,6 +61,20 @@ impl Binder<'_> {
         if subquery.is_volatile() && !subquery.reads(|slot| slot >= first_slot) {
             once_for_each(subquery, &[self.run_of_level()]);
         }
+    }
+
+    /// Has a volatile `value` that reads no column computed once for each run of this level's query.
+    pub(super) fn computed_once(&mut self, value: Expr) -> Expr {
+        if !value.is_volatile() {
+            return value;
+        }
+        let ty = value.ty;
+        let mut once = self.subquery(SubqueryKind::Scalar, Query::default(), value, ty);
+        if let Op::Subquery(subquery) = &mut once.op {
+            subquery.volatile = true;
+        }
+        self.once_for_each_run(&mut once);
+        once
     }
 
     /// The slot that has a new value each time that this level's query runs.

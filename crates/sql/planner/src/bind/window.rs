@@ -200,6 +200,7 @@ impl Binder<'_> {
                     "a frame's offset must not contain variables",
                 ));
             }
+            let offset = self.computed_once(offset);
             let offset = match (unit, order) {
                 (FrameUnit::Range, [key]) => {
                     self.range_edge(keys[key.slot].clone(), offset, preceding != key.descending)?

@@ -75,10 +75,18 @@ impl Session {
     pub(super) fn begin_limits(&self) {
         let settings = self.context.settings();
         let timeout = settings.statement_timeout.into_iter().chain(settings.statement_time_limit).min();
+        self.resume_limits(timeout.map(|time| time.as_micros() as i64));
+    }
+
+    /// How long the statement may yet take. Its clock stops while earlier statements are run again, each under its own.
+    pub(super) fn micros_left(&self) -> Option<i64> {
+        Some(self.governor.limits().deadline_micros? - self.context.services.host.now_micros())
+    }
+
+    pub(super) fn resume_limits(&self, micros_left: Option<i64>) {
         self.governor.begin_statement(Limits {
-            deadline_micros: timeout
-                .map(|time| self.context.services.host.now_micros() + time.as_micros() as i64),
-            memory_bytes: settings.statement_memory_bytes,
+            deadline_micros: micros_left.map(|left| self.context.services.host.now_micros() + left),
+            memory_bytes: self.context.settings().statement_memory_bytes,
         });
         self.governor.count_kept(|| self.kept_bytes());
     }
@@ -92,8 +100,10 @@ impl Session {
         let statements =
             prepared().filter_map(|it| Some(it.statement.as_ref()?.bytes() / Rc::strong_count(it)));
         let lasting_settings = self.context.state.borrow().lasting_settings.clone();
-        let all_settings = prepared().map(|it| &it.settings).chain([&lasting_settings]);
-        let distinct_settings: HashMap<_, _> = all_settings.map(|it| (Rc::as_ptr(it), it)).collect();
+        let all_settings = prepared()
+            .filter_map(|it| Some(it.literals.borrow().as_ref()?.settings.clone()))
+            .chain([lasting_settings]);
+        let distinct_settings: HashMap<_, _> = all_settings.map(|it| (Rc::as_ptr(&it), it)).collect();
         let settings = distinct_settings.into_values().map(|it| it.bytes());
         statements.chain(settings).chain(cursors().map(Portal::stored_bytes)).sum()
     }

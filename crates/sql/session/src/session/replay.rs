@@ -10,7 +10,8 @@ use std::rc::Rc;
 use executor::context::Mark;
 use executor::failure::{Failure, Outcome};
 use parser::{Syntax, ast};
-use types::{Value, code};
+use protocol::HashMap;
+use types::{Text, Value, code};
 
 use super::rest::Rest;
 use super::run::can_repeat;
@@ -20,6 +21,8 @@ use crate::{Client, Completion, Formats};
 
 /// A longer pipeline is not run again: its conflict goes to the client.
 const LONGEST_HISTORY: usize = 4096;
+/// The same, for its messages that make or close a statement. A Parse may do both.
+const MOST_NAMINGS: usize = 4 * LONGEST_HISTORY;
 
 /// What a pipeline's transaction has run.
 pub struct History {
@@ -29,7 +32,17 @@ pub struct History {
     first_lock: Option<u64>,
     /// Some message has done what other answers, or an earlier error, would have to undo.
     has_fixed_answers: bool,
-    has_new_unnamed_statement: bool,
+    namings: Vec<Naming>,
+    /// How many of those are in force. All are, but during a second run.
+    namings_done: usize,
+}
+
+/// A message that has made or closed a prepared statement.
+struct Naming {
+    steps_before: usize,
+    name: Text,
+    /// What the name stood for before. While the message is undone, what it stood for after.
+    other: Option<Rc<Prepared>>,
 }
 
 /// A statement of a pipeline, and what it gave.
@@ -48,20 +61,31 @@ impl History {
         self.first_lock.is_none_or(|position| client.sent_position() <= position)
     }
 
+    /// Whether the client may yet be given other answers.
+    fn is_unseen(&self, client: &dyn Client) -> bool {
+        !self.has_fixed_answers
+            && self.steps.first().is_some_and(|it| client.sent_position() <= it.answer.start)
+    }
+
+    /// Has the names of statements mean what they did when `step` ran.
+    fn name_as_at(&mut self, step: usize, statements: &mut HashMap<Text, Rc<Prepared>>) {
+        let wanted = self.namings.partition_point(|naming| naming.steps_before <= step);
+        let done = std::mem::replace(&mut self.namings_done, wanted);
+        for place in (wanted..done).rev().chain(done..wanted) {
+            let Naming { name, other, .. } = &mut self.namings[place];
+            *other = rename(statements, name, other.take());
+        }
+    }
+
     /// Where the first step's answer starts, and all the output from there on.
     fn take_answers_back(&self, client: &mut dyn Client) -> Option<(u64, Vec<u8>)> {
         let start = self.steps.first().filter(|_| !self.has_fixed_answers)?.answer.start;
         Some((start, client.take_back(start)?))
     }
 
-    /// To be called when a statement or a portal of this name is made or closed.
+    /// To be called when a portal of this name is made, fetched from or closed.
     pub fn note_name(&mut self, name: &str) {
         self.has_fixed_answers |= !name.is_empty();
-    }
-
-    pub fn note_statement(&mut self, name: &str) {
-        self.note_name(name);
-        self.has_new_unnamed_statement |= name.is_empty();
     }
 
     /// To be called once the last step's answer is whole.
@@ -70,7 +94,29 @@ impl History {
     }
 }
 
+/// Gives `name` a statement, or none. Returns the one that it had.
+fn rename(
+    statements: &mut HashMap<Text, Rc<Prepared>>,
+    name: &str,
+    statement: Option<Rc<Prepared>>,
+) -> Option<Rc<Prepared>> {
+    match statement {
+        Some(statement) => statements.insert(name.into(), statement),
+        None => statements.remove(name),
+    }
+}
+
 impl Session {
+    /// Makes or closes a prepared statement, in a way that a second run can undo.
+    pub(super) fn name_statement(&mut self, name: &str, statement: Option<Rc<Prepared>>) {
+        let other = rename(&mut self.prepared, name, statement);
+        self.history.take_if(|history| history.namings.len() >= MOST_NAMINGS);
+        if let Some(History { steps, namings, namings_done, .. }) = &mut self.history {
+            namings.push(Naming { steps_before: steps.len(), name: name.into(), other });
+            *namings_done = namings.len();
+        }
+    }
+
     /// Runs a statement of the extended protocol, whose earlier results cannot be taken back.
     pub(super) async fn run_in_pipeline(
         &mut self,
@@ -88,7 +134,8 @@ impl Session {
                 steps: Vec::new(),
                 first_lock: None,
                 has_fixed_answers: false,
-                has_new_unnamed_statement: false,
+                namings: Vec::new(),
+                namings_done: 0,
             });
         }
         let mut history = history.filter(|it| it.steps.len() < LONGEST_HISTORY && can_repeat(call.statement));
@@ -165,37 +212,45 @@ impl Session {
             self.context.go_back_between_transactions(&history.beginning);
             self.begin();
             self.context.transaction_time.set(time);
-            if let Some((start, output)) = &taken_back {
-                match self.answer_afresh(history, output, client).await {
-                    Ok(()) => self.portals = portals,
-                    Err(failure) if failure.is_conflict() && client.rewind(*start) => continue,
-                    // To the client this step has failed, and the messages after it have been skipped.
-                    Err(failure) => {
-                        if history.has_new_unnamed_statement {
-                            self.close_statement("");
-                        }
-                        self.portals.extend(portals.into_iter().filter(|portal| portal.committed));
-                        return Err(failure);
-                    }
-                }
-                return Ok(());
+            let (micros_left, is_unseen, mut reached) = (self.micros_left(), history.is_unseen(client), 0);
+            let repeated = match &taken_back {
+                Some((_, output)) => self.answer_afresh(history, output, client).await.map(|()| true),
+                None => self.repeat(history, &mut reached, client).await,
+            };
+            // A client that has had the earlier answers counts all of this as the present statement's time.
+            if is_unseen || taken_back.is_some() {
+                self.resume_limits(micros_left);
             }
-            self.context.note_replay(true);
-            let repeated = self.repeat(&history.steps, client).await;
-            self.context.note_replay(false);
-            match repeated {
-                Ok(true) => {
+            let is_stop =
+                |failure: &Failure| matches!(failure, Failure::Sql(it) if it.code == code::QUERY_CANCELED);
+            match (repeated, &taken_back) {
+                (Ok(true), _) => {
+                    history.name_as_at(usize::MAX, &mut self.prepared);
                     self.portals = portals;
                     return Ok(());
                 }
-                Err(failure) if failure.is_conflict() => continue,
-                Err(Failure::Sql(error)) if error.code == code::QUERY_CANCELED => conflict = error.into(),
+                (Err(failure), None) if failure.is_conflict() => continue,
+                (Err(failure), Some((start, _))) if failure.is_conflict() && client.rewind(*start) => {
+                    continue;
+                }
+                // To the client this step has failed, and the messages after it have been skipped.
+                (Err(failure), _)
+                    if taken_back.is_some()
+                        || is_unseen
+                            && is_stop(&failure)
+                            && client.rewind(history.steps[reached].answer.start) =>
+                {
+                    self.portals.extend(portals.into_iter().filter(|portal| portal.committed));
+                    return Err(failure);
+                }
+                (Err(failure), _) if is_stop(&failure) => conflict = failure,
                 _ => taken_back = history.take_answers_back(client),
             }
             if taken_back.is_none() {
                 break;
             }
         }
+        history.name_as_at(usize::MAX, &mut self.prepared);
         taken_back.iter().for_each(|(_, output)| client.put_back(output));
         if let Some(as_told) = as_told {
             // The client must not be able to roll back to a savepoint of the unfinished replay, and commit that.
@@ -216,7 +271,10 @@ impl Session {
     ) -> Outcome<()> {
         let (start, mut results) = (history.steps[0].answer.start, Vec::new());
         let mut copied = 0;
-        for Step { prepared, parameters, formats, answer, .. } in &history.steps {
+        for place in 0..history.steps.len() {
+            history.name_as_at(place, &mut self.prepared);
+            self.begin_limits();
+            let Step { prepared, parameters, formats, answer, .. } = &history.steps[place];
             client.put_back(&output[copied..(answer.start - start) as usize]);
             copied = (answer.end - start) as usize;
             let statement = prepared.statement.as_ref().expect("an empty query is never run");
@@ -233,14 +291,28 @@ impl Session {
         Ok(())
     }
 
-    /// Runs `steps` without a word to the client. False as soon as one gives something else than it did.
-    async fn repeat(&mut self, steps: &[Step], client: &mut dyn Client) -> Outcome<bool> {
-        let formats = Formats::default();
-        for Step { prepared, parameters, result, .. } in steps {
+    /// Runs the steps without a word to the client. False as soon as the one that it has `reached` gives something else.
+    async fn repeat(
+        &mut self,
+        history: &mut History,
+        reached: &mut usize,
+        client: &mut dyn Client,
+    ) -> Outcome<bool> {
+        let (formats, is_unseen) = (Formats::default(), history.is_unseen(client));
+        for place in 0..history.steps.len() {
+            *reached = place;
+            history.name_as_at(place, &mut self.prepared);
+            if is_unseen {
+                self.begin_limits();
+            }
+            let Step { prepared, parameters, result, .. } = &history.steps[place];
             let statement = prepared.statement.as_ref().expect("an empty query is never run");
             let call = Call { statement, prepared: Some(prepared), parameters, is_last: false };
             let mut sink = Sink::mute(client, &formats);
-            if (self.run(call, &mut sink).await?, sink.digest) != *result {
+            self.context.note_replay(true);
+            let completion = self.run(call, &mut sink).await;
+            self.context.note_replay(false);
+            if (completion?, sink.digest) != *result {
                 return Ok(false);
             }
         }

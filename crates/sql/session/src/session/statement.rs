@@ -110,12 +110,7 @@ impl Statement {
         self.plans.borrow().iter().rfind(fits).map(|plan| plan.program.clone())
     }
 
-    /// Whether it has been planned under the newest schema that this thread has heard of.
-    pub fn has_current_plan(&self, parameters: &[Type], context: &Context) -> bool {
-        self.current_plan(parameters, context).is_some()
-    }
-
-    /// Its plan under that schema, if one has been made.
+    /// Its plan under the newest schema that this thread has heard of, if one has been made.
     pub fn current_plan(&self, parameters: &[Type], context: &Context) -> Option<Rc<Program>> {
         let engine = &context.services;
         let catalog = engine

@@ -60,12 +60,11 @@ impl Session {
         };
         let values =
             stoppable(|| Ok(literals.iter().zip(&program.parameters).map(value).collect::<Option<_>>()))?;
-        let settings = self.context.settings().clone();
         let prepared = Prepared {
             statement: None,
             parameters: types,
             columns: None,
-            settings,
+            literals: Default::default(),
             is_deferred: false,
             literal_types: program.parameters.clone(),
         };

@@ -397,7 +397,7 @@ impl Session {
             statement: Some(Statement::copy_of(&call.statement.syntax, call.statement.fingerprint)),
             parameters: Vec::new(),
             columns,
-            settings: self.context.settings().clone(),
+            literals: Default::default(),
         });
         let progress = Progress::Fetching(rest, completion);
         self.add_portal(&declare.portalname, prepared, Formats::default(), progress, held);

@@ -123,3 +123,50 @@ SELECT check_clause::text FROM information_schema.table_constraints NATURAL JOIN
 --> check_clause:text
 --> id IS NOT NULL
 --> name IS NOT NULL
+
+-- Which views can be written, and what a function returns.
+CREATE SCHEMA sights;
+--> CREATE SCHEMA
+CREATE TABLE sights.base (id int, n int);
+--> CREATE TABLE
+CREATE VIEW sights.plain AS SELECT id, n + 1 AS next FROM sights.base WHERE n > 0;
+--> CREATE VIEW
+CREATE VIEW sights.nested AS SELECT next, id FROM sights.plain;
+--> CREATE VIEW
+CREATE VIEW sights.computed AS SELECT next FROM sights.plain;
+--> CREATE VIEW
+CREATE VIEW sights.grouped AS SELECT id FROM sights.base GROUP BY id;
+--> CREATE VIEW
+CREATE VIEW sights.joined AS SELECT id FROM sights.base JOIN sights.plain USING (id);
+--> CREATE VIEW
+CREATE FUNCTION sights.bases() RETURNS SETOF sights.base LANGUAGE sql AS 'TABLE sights.base';
+--> CREATE FUNCTION
+SELECT table_name::text, is_updatable::text, is_insertable_into::text FROM information_schema.views WHERE table_schema = 'sights';
+--> table_name:text | is_updatable:text | is_insertable_into:text
+--> computed | NO | NO
+--> grouped | NO | NO
+--> joined | NO | NO
+--> nested | YES | YES
+--> plain | YES | YES
+SELECT table_name::text, is_insertable_into::text FROM information_schema.tables WHERE table_schema = 'sights';
+--> table_name:text | is_insertable_into:text
+--> base | YES
+--> computed | NO
+--> grouped | NO
+--> joined | NO
+--> nested | YES
+--> plain | YES
+SELECT table_name::text, column_name::text, is_updatable::text FROM information_schema.columns WHERE table_schema = 'sights';
+--> table_name:text | column_name:text | is_updatable:text
+--> base | id | YES
+--> base | n | YES
+--> computed | next | NO
+--> grouped | id | NO
+--> joined | id | NO
+--> nested | id | YES
+--> nested | next | NO
+--> plain | id | YES
+--> plain | next | NO
+SELECT prorettype::regtype::text, typname::text FROM pg_proc JOIN pg_type t ON t.oid = prorettype WHERE proname = 'bases';
+--> prorettype:text | typname:text
+--> sights.base | base

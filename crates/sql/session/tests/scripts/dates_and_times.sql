@@ -117,3 +117,54 @@ SELECT t, count(*) OVER (ORDER BY t RANGE '25 hours' PRECEDING), count(*) OVER (
 --> 00:10:00 | 1 | 1
 --> 02:30:00 | 2 | 1
 --> 03:00:00 | 3 | 2
+
+-- A prepared statement's literals are read anew only when one of its tables, or the search path, has changed.
+CREATE TABLE moments (n int);
+--> CREATE TABLE
+CREATE TABLE unrelated (n int);
+--> CREATE TABLE
+INSERT INTO moments VALUES (1);
+--> INSERT 0 1
+SET timezone = 'UTC';
+--> SET
+PREPARE midnight AS SELECT extract(epoch FROM '2020-01-01'::timestamptz)::bigint FROM moments;
+--> PREPARE
+SET timezone = 'Asia/Tokyo';
+--> SET
+ALTER TABLE unrelated ADD other int;
+--> ALTER TABLE
+EXECUTE midnight;
+--> extract:int8
+--> 1577836800
+ALTER TABLE moments ADD other int;
+--> ALTER TABLE
+EXECUTE midnight;
+--> extract:int8
+--> 1577804400
+SET timezone = 'UTC';
+--> SET
+EXECUTE midnight;
+--> extract:int8
+--> 1577804400
+SET search_path = pg_catalog, public;
+--> SET
+EXECUTE midnight;
+--> extract:int8
+--> 1577836800
+PREPARE is_now AS SELECT 'now'::timestamptz = now() FROM moments;
+--> PREPARE
+SELECT pg_sleep(0.01);
+--> pg_sleep:void
+-->
+EXECUTE is_now;
+--> ?column?:bool
+--> f
+BEGIN;
+--> BEGIN
+ALTER TABLE moments DROP other;
+--> ALTER TABLE
+EXECUTE is_now;
+--> ?column?:bool
+--> t
+COMMIT;
+--> COMMIT

@@ -158,3 +158,14 @@ ROLLBACK;
 --> ROLLBACK
 DO 'DECLARE r t; BEGIN PERFORM pg_typeof(r); END';
 --> ERROR 0A000
+-- PostgreSQL fails only if it comes to two fields that differ in type.
+SELECT x = y FROM (SELECT ROW(0) x, ROW(date '2000-01-01') y OFFSET 0) s;
+--> ERROR 0A000
+SELECT ROW(0) INTERSECT SELECT ROW(date '2000-01-01');
+--> ERROR 0A000
+SELECT DISTINCT x FROM (VALUES (ROW(1, ROW(0))), (ROW(1, ROW(true)))) s (x);
+--> ERROR 0A000
+SELECT count(DISTINCT CASE WHEN n = 1 THEN ROW(0) ELSE ROW(false) END) FROM generate_series(1, 2) n;
+--> ERROR 0A000
+SELECT ARRAY[ROW(0)] = ARRAY[ROW(date '2000-01-01')];
+--> ERROR 0A000

@@ -117,3 +117,56 @@ DROP INDEX CONCURRENTLY tended_name;
 --> ERROR 25001
 ROLLBACK;
 --> ROLLBACK
+
+-- Names that must not be taken for others.
+CREATE SCHEMA live;
+--> CREATE SCHEMA
+CREATE SCHEMA gone;
+--> CREATE SCHEMA
+CREATE TABLE live.seats (n int);
+--> CREATE TABLE
+CREATE TABLE gone.seats (n int);
+--> CREATE TABLE
+MERGE INTO live.seats USING gone.seats ON true WHEN MATCHED THEN DELETE;
+--> ERROR 42712
+MERGE INTO live.seats USING gone.seats other ON true WHEN MATCHED THEN DELETE;
+--> MERGE 0
+CREATE TABLE live.prices (n int CHECK (gone.prices.n > 0));
+--> ERROR 42P01
+CREATE TABLE live.prices (n int CHECK (live.prices.n > 0), twice int GENERATED ALWAYS AS (2 * live.prices.n) STORED);
+--> CREATE TABLE
+CREATE INDEX ON live.prices (n) WHERE gone.prices.n > 0;
+--> ERROR 42P01
+CREATE INDEX ON live.prices (n) WHERE live.prices.n > 0;
+--> CREATE INDEX
+ALTER TABLE live.prices SET SCHEMA gone;
+--> ALTER TABLE
+INSERT INTO gone.prices VALUES (0);
+--> ERROR 23514
+CREATE TABLE live.copied (LIKE gone.prices INCLUDING ALL);
+--> CREATE TABLE
+CREATE TEMP TABLE passing (n int CHECK (pg_temp.passing.n > 0));
+--> CREATE TABLE
+
+-- Records of different shapes, and text of two collations.
+CREATE FUNCTION any_row(n int) RETURNS record LANGUAGE plpgsql AS $$ BEGIN IF n = 0 THEN RETURN ROW(0); END IF; RETURN ROW(date '2000-01-01'); END $$;
+--> CREATE FUNCTION
+SELECT any_row(0) = any_row(1);
+--> ERROR 42804
+SELECT any_row(0) IS DISTINCT FROM any_row(1);
+--> ERROR 42804
+SELECT any_row(0) = any_row(0);
+--> ?column?:bool
+--> t
+SELECT x = y FROM (SELECT ROW(1, 2) x, ROW(1, 2) y OFFSET 0) s;
+--> ?column?:bool
+--> t
+SELECT count(*) FROM (SELECT ROW(0) UNION ALL SELECT ROW(date '2000-01-01')) s;
+--> count:int8
+--> 2
+CREATE TABLE two_collations AS SELECT x || y FROM (SELECT 'a' COLLATE "C" x, 'b' COLLATE "en-x-icu" y) s;
+--> ERROR 42P22
+CREATE VIEW two_collations AS SELECT x || y FROM (SELECT 'a' COLLATE "C" x, 'b' COLLATE "en-x-icu" y) s;
+--> ERROR 42P22
+CREATE VIEW two_collations AS SELECT (x || y) COLLATE "C" AS z, length(x || y) FROM (SELECT 'a' COLLATE "C" x, 'b' COLLATE "en-x-icu" y) s;
+--> CREATE VIEW

@@ -254,3 +254,60 @@ DROP TABLE queue;
 --> DROP TABLE
 DROP FUNCTION count_ahead, close_up;
 --> DROP FUNCTION
+
+-- A row's triggers and cascades come before the next row's, and those of its children after the last row's.
+CREATE SCHEMA turns;
+--> CREATE SCHEMA
+SET search_path = turns;
+--> SET
+CREATE TABLE orders (id int PRIMARY KEY);
+--> CREATE TABLE
+CREATE TABLE lines (id int PRIMARY KEY, parent int REFERENCES orders ON DELETE CASCADE ON UPDATE CASCADE, other int REFERENCES orders ON DELETE SET NULL ON UPDATE CASCADE);
+--> CREATE TABLE
+CREATE TABLE parts (line int REFERENCES lines ON DELETE CASCADE);
+--> CREATE TABLE
+CREATE TABLE seen (place serial, what text);
+--> CREATE TABLE
+CREATE FUNCTION look() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+  INSERT INTO seen (what) SELECT concat_ws(' ', TG_NAME, OLD.id, count(*), sum(parent), count(other), (SELECT count(*) FROM parts)) FROM lines; RETURN NULL; END $$;
+--> CREATE FUNCTION
+CREATE FUNCTION after(query text) RETURNS SETOF text LANGUAGE plpgsql AS $$ BEGIN
+  DELETE FROM orders; DELETE FROM seen; INSERT INTO orders VALUES (1), (2), (3);
+  INSERT INTO lines VALUES (1, 1, 3), (2, 2, NULL), (3, 3, 1); INSERT INTO parts VALUES (1), (2), (3);
+  EXECUTE query; RETURN QUERY SELECT string_agg(what, ', ' ORDER BY place) FROM seen; END $$;
+--> CREATE FUNCTION
+CREATE TRIGGER late AFTER UPDATE OR DELETE ON orders FOR EACH ROW EXECUTE FUNCTION look();
+--> CREATE TRIGGER
+SELECT after('DELETE FROM orders');
+--> after:text
+--> late 1 2 5 0 3, late 2 1 3 0 3, late 3 0 0 3
+CREATE TRIGGER "Early" AFTER UPDATE OR DELETE ON orders FOR EACH ROW WHEN (OLD.id <> 2) EXECUTE FUNCTION look();
+--> CREATE TRIGGER
+CREATE TRIGGER line AFTER DELETE ON lines FOR EACH ROW EXECUTE FUNCTION look();
+--> CREATE TRIGGER
+SELECT after('DELETE FROM orders');
+--> after:text
+--> Early 1 3 6 2 3, late 1 2 5 0 3, late 2 1 3 0 3, Early 3 1 3 0 3, late 3 0 0 3, line 1 0 0 2, line 2 0 0 1, line 3 0 0 0
+CREATE TRIGGER whole AFTER DELETE ON orders EXECUTE FUNCTION look();
+--> CREATE TRIGGER
+CREATE TRIGGER all_lines AFTER DELETE ON lines EXECUTE FUNCTION look();
+--> CREATE TRIGGER
+SELECT after('DELETE FROM orders WHERE id = 2');
+--> after:text
+--> late 2 2 4 2 3, whole 2 4 2 3, line 2 2 4 2 2, all_lines 2 4 2 2
+SELECT after('UPDATE orders SET id = id + 10');
+--> after:text
+--> Early 1 3 6 2 3, late 1 3 16 2 3, late 2 3 26 2 3, Early 3 3 26 2 3, late 3 3 36 2 3
+CREATE FUNCTION adopt() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN UPDATE lines SET parent = 3 WHERE parent = OLD.id + 1; RETURN NULL; END $$;
+--> CREATE FUNCTION
+CREATE TRIGGER adopting AFTER DELETE ON orders FOR EACH ROW EXECUTE FUNCTION adopt();
+--> CREATE TRIGGER
+SELECT after('DELETE FROM orders WHERE id < 3');
+--> ERROR 23503
+SELECT * FROM lines;
+--> id:int4 | parent:int4 | other:int4
+--> 1 | 11 | 13
+--> 2 | 12 | NULL
+--> 3 | 13 | 11
+RESET search_path;
+--> RESET

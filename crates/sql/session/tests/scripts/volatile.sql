@@ -267,3 +267,157 @@ DO $$ DECLARE n int; BEGIN FOR n IN SELECT 1 / (g - 500) FROM generate_series(1,
 --> DO
 DO $$ DECLARE n int; BEGIN FOR n IN SELECT 1 / (g - 500) FROM generate_series(1, 1000) g LOOP END LOOP; END $$;
 --> ERROR 22012
+
+-- A window function computes a volatile argument whenever it needs it.
+SELECT calls('SELECT lag(tick()) OVER (ORDER BY id) FROM t');
+--> calls:int4
+--> 6
+SELECT calls('SELECT lead(tick(), 2) OVER (PARTITION BY kind ORDER BY id) FROM t');
+--> calls:int4
+--> 1
+SELECT calls('SELECT lag(id, 1, tick()) OVER (ORDER BY id) FROM t');
+--> calls:int4
+--> 1
+SELECT calls('SELECT lag(tick(), nullif(tick() * 0 + kind, 1), tick()) OVER (ORDER BY id) FROM t');
+--> calls:int4
+--> 10
+SELECT calls('SELECT first_value(tick()) OVER (ORDER BY id) FROM t');
+--> calls:int4
+--> 7
+SELECT calls('SELECT last_value(tick()) OVER (ORDER BY id ROWS BETWEEN 3 PRECEDING AND 2 PRECEDING) FROM t');
+--> calls:int4
+--> 5
+SELECT calls('SELECT nth_value(tick(), 3) OVER (ORDER BY id) FROM t');
+--> calls:int4
+--> 5
+SELECT calls('SELECT ntile(tick() + 1) OVER (PARTITION BY kind) FROM t');
+--> calls:int4
+--> 4
+SELECT calls('SELECT sum(tick()) OVER () FROM t');
+--> calls:int4
+--> 7
+SELECT calls('SELECT sum(tick()) OVER (ORDER BY kind) FROM t');
+--> calls:int4
+--> 7
+SELECT calls('SELECT sum(tick()) OVER (ORDER BY id ROWS 1 PRECEDING) FROM t');
+--> calls:int4
+--> 12
+SELECT calls('SELECT sum(tick()) OVER (ORDER BY kind GROUPS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING) FROM t');
+--> calls:int4
+--> 15
+SELECT calls('SELECT sum(tick()) OVER (ORDER BY id ROWS UNBOUNDED PRECEDING EXCLUDE CURRENT ROW) FROM t');
+--> calls:int4
+--> 21
+SELECT calls('SELECT count(*) FILTER (WHERE tick() > 2) OVER (ORDER BY id ROWS 2 PRECEDING) FROM t');
+--> calls:int4
+--> 15
+SELECT calls('SELECT sum(tick()) FILTER (WHERE kind = 1) OVER (ORDER BY id RANGE 1 PRECEDING) FROM t');
+--> calls:int4
+--> 6
+SELECT calls('SELECT sum(id) OVER (PARTITION BY kind ORDER BY id ROWS tick() PRECEDING) FROM t');
+--> calls:int4
+--> 1
+SELECT calls('SELECT sum(id) OVER (ORDER BY id RANGE BETWEEN tick() PRECEDING AND tick() FOLLOWING) FROM t');
+--> calls:int4
+--> 2
+SELECT calls('SELECT (SELECT max(s) FROM (SELECT sum(t.id) OVER (ROWS tick() PRECEDING) s FROM t u) x) FROM t');
+--> calls:int4
+--> 7
+SELECT calls('SELECT (tick(), 1) IS NULL FROM t');
+--> calls:int4
+--> 0
+SELECT calls('SELECT (NULL, tick()) IS NOT NULL FROM t');
+--> calls:int4
+--> 0
+SELECT calls('SELECT (tick(), tick()) IS NULL FROM t');
+--> calls:int4
+--> 7
+SELECT calls('SELECT (tick(), NULL) IS NULL FROM t');
+--> calls:int4
+--> 7
+SELECT calls('SELECT (tick(), tick()) IS NOT NULL FROM t');
+--> calls:int4
+--> 14
+UPDATE tally SET n = 0;
+--> UPDATE 1
+SELECT id, sum(10 * tick() + id) OVER (ORDER BY id ROWS 1 PRECEDING) FROM t ORDER BY id;
+--> id:int4 | sum:int8
+--> 1 | 11
+--> 2 | 33
+--> 3 | 75
+--> 4 | 117
+--> 5 | 159
+--> 6 | 201
+--> 7 | 243
+SELECT id, lag(10 * tick() + id, 2, -tick()) OVER (ORDER BY id) FROM t ORDER BY id;
+--> id:int4 | lag:int4
+--> 1 | -13
+--> 2 | -14
+--> 3 | 151
+--> 4 | 162
+--> 5 | 173
+--> 6 | 184
+--> 7 | 195
+
+-- A trigger's condition can call no function of a user's, so here a setting counts.
+CREATE TABLE watched (id int PRIMARY KEY, n int);
+--> CREATE TABLE
+CREATE TABLE followers (id int REFERENCES watched ON DELETE CASCADE);
+--> CREATE TABLE
+CREATE TABLE fired (place serial, what text);
+--> CREATE TABLE
+CREATE FUNCTION fire() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+  INSERT INTO fired (what) VALUES (TG_NAME || ' ' || current_setting('test.calls')); RETURN coalesce(NEW, OLD); END $$;
+--> CREATE FUNCTION
+CREATE FUNCTION firings(query text) RETURNS text LANGUAGE plpgsql AS $$ BEGIN
+  DELETE FROM fired; PERFORM set_config('test.calls', '0', false); EXECUTE query;
+  RETURN (SELECT concat(current_setting('test.calls'), ': ', string_agg(what, ', ' ORDER BY place)) FROM fired); END $$;
+--> CREATE FUNCTION
+CREATE TRIGGER before_all BEFORE INSERT OR UPDATE OR DELETE ON watched FOR EACH STATEMENT
+  WHEN (set_config('test.calls', (current_setting('test.calls')::int + 1)::text, false)::int % 3 > 0) EXECUTE FUNCTION fire();
+--> CREATE TRIGGER
+CREATE TRIGGER before_row BEFORE INSERT OR UPDATE OR DELETE ON watched FOR EACH ROW
+  WHEN (set_config('test.calls', (current_setting('test.calls')::int + 1)::text, false)::int % 3 > 0) EXECUTE FUNCTION fire();
+--> CREATE TRIGGER
+CREATE TRIGGER after_row AFTER INSERT OR DELETE ON watched FOR EACH ROW
+  WHEN (set_config('test.calls', (current_setting('test.calls')::int + 1)::text, false)::int % 3 > 0) EXECUTE FUNCTION fire();
+--> CREATE TRIGGER
+CREATE TRIGGER after_n AFTER UPDATE OF n ON watched FOR EACH ROW
+  WHEN (NEW.n > 0 AND set_config('test.calls', (current_setting('test.calls')::int + 1)::text, false)::int % 3 > 0) EXECUTE FUNCTION fire();
+--> CREATE TRIGGER
+CREATE TRIGGER after_all AFTER INSERT OR UPDATE OR DELETE ON watched FOR EACH STATEMENT
+  WHEN (set_config('test.calls', (current_setting('test.calls')::int + 1)::text, false)::int % 3 > 0) EXECUTE FUNCTION fire();
+--> CREATE TRIGGER
+CREATE TRIGGER follower AFTER DELETE ON followers FOR EACH ROW
+  WHEN (set_config('test.calls', (current_setting('test.calls')::int + 1)::text, false)::int % 3 > 0) EXECUTE FUNCTION fire();
+--> CREATE TRIGGER
+SELECT firings('INSERT INTO watched SELECT generate_series(1, 4), 0');
+--> firings:text
+--> 10: before_all 1, before_row 2, before_row 4, before_row 8, after_row 10, after_row 10, after_all 10
+SELECT firings('UPDATE watched SET n = 0');
+--> firings:text
+--> 6: before_all 1, before_row 2, before_row 4, before_row 5
+SELECT firings('UPDATE watched SET n = 1');
+--> firings:text
+--> 10: before_all 1, before_row 2, before_row 4, before_row 8, after_n 10, after_n 10, after_all 10
+SELECT firings('UPDATE watched SET id = id');
+--> firings:text
+--> 6: before_all 1, before_row 2, before_row 4, before_row 5
+SELECT firings('UPDATE watched SET n = 2 WHERE false');
+--> firings:text
+--> 2: before_all 1, after_all 2
+SELECT firings('INSERT INTO watched VALUES (1, 1), (9, 1) ON CONFLICT (id) DO UPDATE SET n = 3');
+--> firings:text
+--> 9: before_all 1, before_all 2, before_row 4, after_n 9, after_row 9, after_all 9
+SELECT firings('INSERT INTO watched VALUES (1, 1), (10, 1) ON CONFLICT DO NOTHING');
+--> firings:text
+--> 5: before_all 1, before_row 2, after_row 5, after_all 5
+SELECT firings('MERGE INTO watched USING (VALUES (2), (11)) s (m) ON id = m WHEN MATCHED THEN UPDATE SET n = 4 WHEN NOT MATCHED THEN INSERT VALUES (m)');
+--> firings:text
+--> 8: before_all 1, before_all 2, before_row 5, after_n 8, after_all 8, after_all 8
+SELECT firings('INSERT INTO followers SELECT id FROM watched');
+--> firings:text
+--> 0:
+SELECT firings('DELETE FROM watched');
+--> firings:text
+--> 23: before_all 1, before_row 2, before_row 4, before_row 8, before_row 10, before_row 14, after_row 18, after_row 19, after_row 21, after_row 22, after_all 23, follower 23, follower 23, follower 23, follower 23, follower 23

@@ -112,6 +112,7 @@ impl<'a, 'e> Evaluator<'a, 'e> {
             return Ok(value.clone());
         }
         if let (Op::Compare(comparison), [left, right]) = (&expr.op, &expr.arguments[..])
+            && left.ty != types::Type::RECORD
             && let (Some(left), Some(right)) = (self.at_hand(left), self.at_hand(right))
         {
             return Ok(compare(*comparison, left, right));
@@ -137,7 +138,9 @@ impl<'a, 'e> Evaluator<'a, 'e> {
             Op::Call(function) => function.call(&self.values(arguments)?, self.environment)?,
             Op::Cast(cast) => cast.apply(self.value(&arguments[0])?, self.environment)?,
             Op::Compare(comparison) => {
-                compare(*comparison, &self.value(&arguments[0])?, &self.value(&arguments[1])?)
+                let (left, right) = (self.value(&arguments[0])?, self.value(&arguments[1])?);
+                require_alike(&expr.arguments[0], &left, &right)?;
+                compare(*comparison, &left, &right)
             }
             Op::CompareRows(comparison) => {
                 compare_rows(*comparison, &self.value(&arguments[0])?, &self.value(&arguments[1])?)
@@ -150,7 +153,11 @@ impl<'a, 'e> Evaluator<'a, 'e> {
                 Value::Record(fields) => fields.iter().all(|field| field.value.is_null() == *wanted).into(),
                 _ => (*wanted).into(),
             },
-            Op::IsDistinct => (self.value(&arguments[0])? != self.value(&arguments[1])?).into(),
+            Op::IsDistinct => {
+                let (left, right) = (self.value(&arguments[0])?, self.value(&arguments[1])?);
+                require_alike(&expr.arguments[0], &left, &right)?;
+                (left != right).into()
+            }
             Op::Case => {
                 let (otherwise, branches) = arguments.split_last().expect("CASE has an ELSE");
                 for branch in branches.chunks(2) {
@@ -312,6 +319,21 @@ fn compare(comparison: Comparison, left: &Value, right: &Value) -> Value {
         Value::Null
     } else {
         Value::Bool(comparison.holds(left.cmp(right)))
+    }
+}
+
+/// Fails if these are anonymous records, and their comparison comes to two fields that differ in type.
+#[inline]
+fn require_alike(operand: &Expr, left: &Value, right: &Value) -> Result<()> {
+    let (types::Type::RECORD, Value::Record(left), Value::Record(right)) = (operand.ty, left, right) else {
+        return Ok(());
+    };
+    let mut pairs = left.iter().zip(right.iter());
+    match pairs.find(|(left, right)| left.ty != right.ty || left.value != right.value) {
+        Some((left, right)) if left.ty != right.ty => {
+            Err(Error::new(types::code::DATATYPE_MISMATCH, "cannot compare records with dissimilar columns"))
+        }
+        _ => Ok(()),
     }
 }
 

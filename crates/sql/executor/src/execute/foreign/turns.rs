@@ -1,0 +1,127 @@
+//! The actions of foreign keys on a table whose rows also fire AFTER triggers.
+//!
+//! Invariant: as in PostgreSQL, a row's triggers and actions all come before the next row's, and those of the children
+//! that they change come after the last row's.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use catalog::{Catalog, ForeignKey, Table, Timing};
+use protocol::{Epoch, TableId};
+use transaction::{Past, Wait};
+use types::Value;
+
+use super::{act, children, keep_out_children, key_of, parents_acted_on, without_hidden_values};
+use crate::execute::{Changes, Execution, pace};
+use crate::failure::Outcome;
+use crate::table_locks;
+
+type Row = Vec<Value>;
+
+/// The children of all the rows by one key. They are read at once, since each search may be of a whole table.
+struct Children<'a> {
+    table: &'a Rc<Table>,
+    key: &'a ForeignKey,
+    /// `None` once anything else may have changed them.
+    known: Option<Known>,
+}
+
+struct Known {
+    by_parent: BTreeMap<Row, Vec<Row>>,
+    /// When that was last true.
+    snapshot: Epoch,
+    past: Past,
+}
+
+/// Whether any foreign key acts on `changes`.
+pub fn has_actions(catalog: &Catalog, changes: &Changes) -> bool {
+    catalog.references_to(changes.layout.table.oid).any(|(_, key)| !parents_acted_on(changes, key).is_empty())
+}
+
+/// Whether one row takes the key that another gives up. Row by row, their children would be moved twice.
+pub fn hands_keys_on(catalog: &Catalog, changes: &Changes) -> bool {
+    catalog.references_to(changes.layout.table.oid).any(|(_, key)| {
+        let moved = parents_acted_on(changes, key);
+        moved.iter().any(|(old, new)| new.as_ref().is_some_and(|new| new != old && moved.contains_key(new)))
+    })
+}
+
+/// Fires the triggers of each row, and takes its actions among them. Returns what those have changed.
+pub async fn act_in_turns(
+    statement: &Execution<'_>,
+    changes: &Changes,
+    wait: Option<Wait>,
+) -> Outcome<Vec<Changes>> {
+    let (catalog, layout) = (statement.context.catalog(), &changes.layout);
+    let (mut all_children, mut cascaded) = (Vec::new(), Vec::<Changes>::new());
+    if let Some(wait) = wait {
+        for (_, key) in catalog.references_to(layout.table.oid) {
+            keep_out_children(statement, key, changes, wait).await?;
+        }
+    }
+    for (table, key) in catalog.references_to(layout.table.oid) {
+        all_children.push(Children::find(statement, table, key, changes, wait).await?);
+    }
+    let [mut early, mut late] = statement.take_firings(layout.table.oid);
+    for change in &changes.rows {
+        pace(1);
+        statement.fire_if_next(&mut early, change).await?;
+        let parent = Changes { layout: layout.clone(), rows: vec![change.clone()] };
+        for children in &mut all_children {
+            let Some(changed) = children.follow(statement, &parent, wait).await? else { continue };
+            match cascaded.iter_mut().find(|known| known.layout.table.oid == children.table.oid) {
+                Some(known) => known.rows.extend(changed.rows),
+                None => cascaded.push(changed),
+            }
+        }
+        statement.fire_if_next(&mut late, change).await?;
+    }
+    statement.put_firings_back([early, late]);
+    Ok(cascaded)
+}
+
+impl<'a> Children<'a> {
+    async fn find(
+        statement: &Execution<'_>,
+        table: &'a Rc<Table>,
+        key: &'a ForeignKey,
+        parents: &Changes,
+        wait: Option<Wait>,
+    ) -> Outcome<Children<'a>> {
+        let Execution { context, transaction, .. } = *statement;
+        let moved = parents_acted_on(parents, key);
+        // Such a trigger may change other children in the middle of an action.
+        if moved.is_empty() || table.triggers.iter().any(|trigger| trigger.timing == Timing::Before) {
+            return Ok(Children { table, key, known: None });
+        }
+        if wait.is_some() {
+            table_locks::lock_for_writing(context, transaction, table.oid).await?;
+        }
+        let mut by_parent = BTreeMap::<_, Vec<_>>::new();
+        let snapshot = transaction.snapshot().await?;
+        for row in children(context, transaction, table, key, &moved.into_keys().collect()).await?.1 {
+            by_parent.entry(key_of(&key.columns, &row)).or_default().push(row);
+        }
+        Ok(Children { table, key, known: Some(Known { by_parent, snapshot, past: transaction.past() }) })
+    }
+
+    /// Takes the action for one parent.
+    async fn follow(
+        &mut self,
+        statement: &Execution<'_>,
+        parent: &Changes,
+        wait: Option<Wait>,
+    ) -> Outcome<Option<Changes>> {
+        let (transaction, storage) = (statement.transaction, TableId(self.table.indexes[0].storage));
+        let snapshot = transaction.snapshot().await?;
+        self.known.take_if(|known| {
+            known.snapshot != snapshot || transaction.has_replaced_any_since(&known.past, storage)
+        });
+        let old = parents_acted_on(parent, self.key).into_keys().next();
+        let found =
+            self.known.as_mut().zip(old).map(|(known, old)| known.by_parent.remove(&old).unwrap_or_default());
+        let changed = act(statement, self.table, self.key, parent, found, wait).await;
+        self.known.iter_mut().for_each(|known| known.past = transaction.past());
+        changed.map_err(|failure| without_hidden_values(statement.context, self.table, failure))
+    }
+}

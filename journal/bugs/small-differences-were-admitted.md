@@ -1,0 +1,38 @@
+# Small differences from PostgreSQL were admitted, and not mended
+
+## How it showed
+
+- `ROW(0)` equalled `ROW(date '2000-01-01')`, once the two came out of a subquery.
+- Strings within `jsonb` were ordered by their bytes, whatever the database's collation.
+- A prepared statement kept the time zone of its literals for ever, and read `'now'` at each run.
+- No view was called updatable, and a function that returns a table's rows had the type `record` in `pg_proc`.
+- A table or a view could be made from text of two collations.
+- `MERGE` took two tables of one name, and a check could give its own table a wrong schema.
+
+## Cause
+
+The causes are separate. Each was a shortcut, and the documents listed most of them.
+
+## Fix
+
+- The binder follows the shapes of anonymous records (`bind/shape.rs`), and refuses to compare those that differ. An operator also checks them as it runs.
+- A `jsonb` value has a sort key under the database's collation. Its indexes keep their stored form, and so serve no such order.
+- `session/literals.rs` keeps what a statement's literals were read under, until one of its tables or the search path changes.
+- The catalogs ask the binder whether a write can go through a view. The rest is rejected with PostgreSQL's errors.
+
+Records of unlike shapes that only a function's result reveals are still sorted and grouped, where PostgreSQL may fail.
+
+## Tests
+
+`admitted_small_differences_are_mended_or_refused.py` and `names_that_postgresql_rejects_are_rejected.py` in `tests/bugs/queries`.
+`catalog.sql`, `dates_and_times.sql`, `rejections.sql` and `own_differences.sql` in `crates/sql/session/tests/scripts`, and
+`a_databases_locale_orders_the_strings_within_jsonb` in `crates/sql/session/tests/databases.rs`.
+
+## Attempts to break it
+
+None yet.
+
+## Cost
+
+In a database with a language's order, `ORDER BY` and `<` on `jsonb` use no index. A prepared statement with a literal of a date or a time is not shared among
+sessions, and one that says `'now'` is planned at each run.
