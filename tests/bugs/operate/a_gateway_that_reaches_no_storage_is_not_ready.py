@@ -7,7 +7,6 @@ It does not count whether storage, checkers or journals answer.
 Fix: call a gateway ready only if it has lately heard from a replica of every range, from the checkers and from an open journal, by the way that its statements take.
 Mind that a fault which all gateways share should not empty the balancer.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 from rig import *
 from _namespaces import *

@@ -13,6 +13,7 @@
 //! Invariant: a caller can close only connections that come from its own address, and none in a transaction.
 
 mod probe;
+mod reach;
 mod share;
 mod weight;
 
@@ -27,6 +28,7 @@ use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 
 use crate::worker::Crew;
+pub use reach::Reach;
 use share::ServerState;
 pub use weight::Weight;
 
@@ -39,13 +41,19 @@ pub async fn serve(
     listener: Option<std::net::TcpListener>,
     crew: &Arc<Crew>,
     weight: Rc<RefCell<Weight>>,
+    reach: Rc<RefCell<Reach>>,
 ) -> io::Result<()> {
     let Some(listener) = listener else { return Ok(()) };
-    runtime::listen(runtime::register(listener)?, |socket| answer(socket, crew, &weight)).await;
+    runtime::listen(runtime::register(listener)?, |socket| answer(socket, crew, &weight, &reach)).await;
     Ok(())
 }
 
-async fn answer(socket: TcpStream, crew: &Crew, weight: &RefCell<Weight>) -> io::Result<()> {
+async fn answer(
+    socket: TcpStream,
+    crew: &Crew,
+    weight: &RefCell<Weight>,
+    reach: &RefCell<Reach>,
+) -> io::Result<()> {
     let balancer = socket.peer_addr()?.ip();
     let (mut socket, mut first_line) = (BufReader::new(socket), Vec::new());
     (&mut socket).take(MAX_LINE_BYTES).read_until(b'\n', &mut first_line).await?;
@@ -55,7 +63,7 @@ async fn answer(socket: TcpStream, crew: &Crew, weight: &RefCell<Weight>) -> io:
     }
     http::answer(&first_line, socket, |request| {
         let header = request.headers().get(ServerState::HEADER).and_then(|value| value.to_str().ok());
-        let is_ready = crew.is_ready() && !crew.is_stopping();
+        let is_ready = crew.is_ready() && !crew.is_stopping() && !reach.borrow().is_cut_off();
         let excess = header.and_then(ServerState::from_header).map_or(0, |state| state.excess(is_ready));
         if excess > 0 {
             crew.shed(balancer, excess.min(MAX_SHED_PER_CHECK));

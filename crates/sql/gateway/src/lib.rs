@@ -32,7 +32,7 @@ use router::Proxy;
 use runtime::Endpoint;
 pub use tokio_rustls::TlsAcceptor;
 
-use crate::balancing::Weight;
+use crate::balancing::{Reach, Weight};
 pub use crate::connections::MOST_SESSIONS;
 use crate::socket::Caller;
 use crate::worker::survey::{self, Surveyor};
@@ -95,9 +95,10 @@ pub fn run(mut config: Config) -> Fatal {
             Ok(started) => started,
             Err(error) => return error.into(),
         };
-        let weight = Rc::<RefCell<Weight>>::default();
+        let (weight, reach) = <(Rc<RefCell<Weight>>, Rc<RefCell<Reach>>)>::default();
         let member = Member {
             weight: weight.clone(),
+            reach: reach.clone(),
             crew: crew.clone(),
             surveyor: Surveyor::new(crew.clone(), survey_events),
             proxy: Proxy::new(config.seed.clone(), router::Config::default()),
@@ -108,7 +109,7 @@ pub fn run(mut config: Config) -> Fatal {
             fatal = runtime::drive(member, config.endpoint) => fatal,
             Err(error) = accept_remote(config.client_listener, &crew) => error.into(),
             Err(error) = accept_local(config.local_listener, &crew) => error.into(),
-            Err(error) = balancing::serve(config.balancer_listener, &crew, weight) => error.into(),
+            Err(error) = balancing::serve(config.balancer_listener, &crew, weight, reach) => error.into(),
             Some(fatal) = failures.recv() => fatal,
             fatal = cache_failure => fatal.unwrap_or_else(|_| Fatal("the cache's thread has ended".into())),
         }
@@ -152,6 +153,7 @@ struct Member {
     surveyor: Surveyor,
     proxy: Proxy,
     weight: Rc<RefCell<Weight>>,
+    reach: Rc<RefCell<Reach>>,
     cache_report: caching::Published,
     /// When to look for a newer topology among the workers.
     review_at: Time,
@@ -163,8 +165,12 @@ impl Node for Member {
             Message::Admin(Admin::Stop) => self.crew.stop(),
             Message::Admin(Admin::Report { report, .. }) if !from.is_visitor() => {
                 self.weight.borrow_mut().hear_peer(from, &report, context.now);
+                self.reach.borrow_mut().hear_peer(from, &report);
             }
-            Message::Admin(Admin::Pong(ping)) => self.weight.borrow_mut().hear_pong(ping, context),
+            Message::Admin(Admin::Pong(ping)) => {
+                self.weight.borrow_mut().hear_pong(ping, context);
+                self.reach.borrow_mut().hear_pong(from);
+            }
             Message::Survey(message) => self.surveyor.receive(from, message, context),
             message => self.proxy.receive(from, message, context),
         }
@@ -186,7 +192,8 @@ impl Node for Member {
         let rest = Duration::from_millis(if self.crew.is_stopping() { 10 } else { 1000 });
         let next_survey = self.surveyor.tick(&self.topology(), context);
         let next_probe = self.weight.borrow_mut().tick(&self.topology(), context);
-        Ok(self.proxy.tick(context)?.min(next_survey).min(next_probe).min(context.now + rest))
+        let next_round = self.reach.borrow_mut().tick(&self.topology(), context);
+        Ok(self.proxy.tick(context)?.min(next_survey).min(next_probe).min(next_round).min(context.now + rest))
     }
 
     fn disconnected(&mut self, peer: NodeId, context: &mut Context) {
@@ -202,7 +209,7 @@ impl Node for Member {
         let reports: Vec<_> = self.crew.statuses().map(|status| status.report.clone()).collect();
         let mut metrics = BTreeMap::from([("gateway_connections".to_owned(), self.crew.clients() as u64)]);
         metrics.insert("gateway_allocated_bytes".to_owned(), governor::process_bytes() as u64);
-        metrics.extend(self.weight.borrow().metrics());
+        metrics.extend(self.weight.borrow().metrics().chain([self.reach.borrow().metric()]));
         metrics.extend(self.crew.rankings().metrics());
         metrics.extend(self.proxy.report().metrics);
         metrics.extend(self.cache_report.lock().iter().flat_map(|report| report.metrics.clone()));
@@ -210,7 +217,7 @@ impl Node for Member {
             *metrics.entry(name.clone()).or_default() += value;
         }
         Report {
-            ready: self.crew.is_ready(),
+            ready: self.crew.is_ready() && !self.reach.borrow().is_cut_off(),
             leader: false,
             epoch: reports.iter().map(|report| report.epoch).min().flatten(),
             metrics: metrics.into_iter().collect(),

@@ -57,9 +57,7 @@ impl Weight {
         }
         if context.now >= self.ask_at {
             self.ask_at = context.now + ASK_EVERY;
-            let mut peers: Vec<_> = topology.nodes_in(Role::Gateway).filter(|it| *it != context.me).collect();
-            peers.sort_by_key(|peer| (*peer < context.me, *peer));
-            peers.into_iter().take(PEERS).for_each(|peer| context.send(peer, Admin::Inspect));
+            peers(topology, context.me).for_each(|peer| context.send(peer, Admin::Inspect));
         }
         self.prober.tick(topology, context).min(self.ask_at)
     }
@@ -108,6 +106,13 @@ impl Weight {
         }
         (self.penalty, self.reviewed_at) = (penalty, now);
     }
+}
+
+/// The gateways with which `me` compares itself.
+pub fn peers(topology: &Topology, me: NodeId) -> impl Iterator<Item = NodeId> + use<> {
+    let mut peers: Vec<_> = topology.nodes_in(Role::Gateway).filter(|it| *it != me).collect();
+    peers.sort_by_key(|peer| (*peer < me, *peer));
+    peers.into_iter().take(PEERS)
 }
 
 #[cfg(test)]
