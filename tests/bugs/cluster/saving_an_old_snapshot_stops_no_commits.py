@@ -3,7 +3,6 @@
 Seen on 95cb781 and fce66e0 by `check wide` of tests/promises. All storage processes seem to save the snapshot at the same moment
 (crates/commit/storage/src/holds.rs). Whether separate machines would notice is not known. Fix: have each save it at a time of its own.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long, judges a time, takes gigabytes.
 from rig import *
 

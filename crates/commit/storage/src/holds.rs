@@ -9,7 +9,8 @@
 use crate::Config;
 use crate::engine::{Engine, Result};
 use crate::version::Version;
-use protocol::{Epoch, Time};
+use protocol::{Context, Epoch, Time};
+use rand::Rng;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -38,7 +39,8 @@ pub struct Holds<E: Engine> {
     config: Config,
     holds: BTreeMap<Epoch, Hold<E::Snapshot>>,
     saving: Option<Epoch>,
-    /// Saving flushes the engine, so it is done no more often than flushing is.
+    /// Saving flushes the engine, so it is done seldom. Every node is asked to hold a snapshot at the same moment, so
+    /// each has its own chances to begin, which come at random whether or not there is anything to save.
     next_saving: Time,
     /// Snapshots up to here were let go to free the disk, and are not held again.
     evicted: Option<Epoch>,
@@ -81,23 +83,35 @@ impl<E: Engine> Holds<E> {
     }
 
     /// Lets go of the holds that have lapsed, and saves the others, oldest first.
-    pub fn tick(&mut self, applied: Epoch, engine: &mut E, now: Time) {
+    pub fn tick(&mut self, applied: Epoch, engine: &mut E, context: &mut Context) {
         self.finish_saving(engine);
+        let now = context.now;
         let Config { hold_lease, snapshot_lifetime, .. } = self.config;
         let lapsed = self.holds.iter_mut().filter_map(|(epoch, hold)| {
             let is_abandoned = now - *hold.renewed.get_or_insert(now) > hold_lease;
             (is_abandoned || applied.since(*epoch) > snapshot_lifetime).then_some(*epoch)
         });
         lapsed.collect::<Vec<_>>().into_iter().for_each(|epoch| self.release(epoch, engine));
+        if now >= self.next_saving {
+            self.next_saving = now + self.saving_age().mul_f64(context.random.random_range(0.25..0.5));
+            self.save_oldest(applied, engine);
+        }
+    }
 
+    /// Most holds end before their snapshot is this old, and are not worth saving. It is early in the retention.
+    fn saving_age(&self) -> Duration {
+        self.config.flush_interval.min(self.config.retention / 15)
+    }
+
+    fn save_oldest(&mut self, applied: Epoch, engine: &mut E) {
         if self.saving.is_none()
-            && now >= self.next_saving
             && self.saved() < MOST_SAVED
             && let Some((&epoch, hold)) = self.holds.iter().find(|(_, hold)| hold.state == State::InMemory)
+            && applied.since(epoch) >= self.saving_age()
         {
             let (version, most_deleted_singly) = (hold.version.clone(), self.config.most_rows_deleted_singly);
             engine.start_saving(epoch, move |fork| version.rewind(epoch, most_deleted_singly, fork));
-            (self.saving, self.next_saving) = (Some(epoch), now + self.config.flush_interval / 2);
+            self.saving = Some(epoch);
         }
     }
 

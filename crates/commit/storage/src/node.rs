@@ -121,7 +121,7 @@ impl<E: Engine> Storage<E> {
         let reads = self.reader.tick(&self.store, context)?;
         self.store.learn_from_reads()?;
         self.store.sweep(self.config.swept_blocks_per_turn);
-        self.tend_disk(context.now);
+        self.tend_disk(context);
         self.take_stock(context.now);
         Ok(writes.min(reads))
     }
@@ -281,9 +281,10 @@ impl<E: Engine> Storage<E> {
     }
 
     /// Bounds what the past takes of the disk.
-    fn tend_disk(&mut self, now: Time) {
+    fn tend_disk(&mut self, context: &mut Context) {
+        let now = context.now;
         let (applied, Store { engine, holds, log, .. }) = (self.store.applied(), &mut self.store);
-        holds.tick(applied, engine, now);
+        holds.tick(applied, engine, context);
         log.trim(applied, self.config.change_log_retention, self.config.change_log_bytes, engine);
         if now >= self.next_space_poll {
             (self.space, self.next_space_poll) = (engine.space(), now + SPACE_POLL);

@@ -103,7 +103,7 @@ impl Default for Config {
             most_exact_reads: 16_384,
             row_piece_bytes: 128 << 10,
             renew_claims_every: timing::STALL,
-            hold_after: Duration::from_secs(20),
+            hold_after: timing::IDLE_TIMEOUT,
             renew_holds_every: timing::IDLE_TIMEOUT,
             confirm_statements_after: Duration::from_millis(500),
         }

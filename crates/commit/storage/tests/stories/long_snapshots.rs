@@ -71,6 +71,21 @@ fn a_held_snapshot_survives_on_rocksdb() {
 }
 
 #[test]
+fn nodes_that_are_asked_together_save_at_times_of_their_own() {
+    let (mut world, _) = stocked();
+    let old = world.commit([(1, Put(1))]);
+    world.run_millis(2_000);
+    (0..3).for_each(|node| world.send(node, Hold { snapshot: old }));
+    let mut counts = Vec::new();
+    for _ in 0..100 {
+        world.run_millis(5);
+        counts.push((0..3).map(|node| world.metric(node, "storage_snapshots_saved")).sum::<u64>());
+    }
+    counts.dedup();
+    assert_eq!(counts, [0, 1, 2, 3]);
+}
+
+#[test]
 fn a_hold_ends_at_the_lifetime_however_often_it_is_renewed() {
     let (mut world, disks) = stocked();
     world.config.snapshot_lifetime = Duration::from_secs(15);
