@@ -3,7 +3,6 @@
 Placement counts the restarts of storage, and moves its ranges if it can. `status` (crates/operate/console/src/status.rs) sees only
 the present life. The supervisor knows how many came before, and could have the process report that.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 from rig import *
 from _machines import *

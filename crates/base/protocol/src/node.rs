@@ -135,6 +135,12 @@ impl Report {
     pub const LATENESS: &str = "machine_lateness_microseconds";
     /// The metric that is 1 while a replica's disk does not finish a sync.
     pub const DISK_HANGS: &str = "raft_disk_hangs";
+    /// The metric that says how many of a process's lives in a row have ended unasked, each before it had settled.
+    pub const CRASHES: &str = "process_recent_crashes";
+    /// A process that has lived this long has settled, and its crashes are forgotten.
+    pub const SETTLING_TIME: Duration = Duration::from_secs(30);
+    /// One that has crashed this often is not healthy, although it answers.
+    pub const MOST_CRASHES: u32 = 8;
     /// A machine that is this late is *starved*: its host has too little processor time for it.
     pub const STARVED: Duration = Duration::from_micros(400);
 

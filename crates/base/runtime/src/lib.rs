@@ -32,7 +32,7 @@ pub use call::Call;
 pub use driver::{Endpoint, drive};
 pub use exposition::{Exposition, Labels, METRICS_CONTENT_TYPE, is_counter};
 pub use listener::{listen, register};
-pub use metrics::{resident_bytes, watch_disk};
+pub use metrics::{note_crashes, resident_bytes, watch_disk};
 pub use security::{Security, tls_for_clients};
 pub use switch::{Switch, SwitchAddress};
 pub use transport::Transport;

@@ -6,7 +6,9 @@ use crate::lateness::{self, RunQueue};
 use crate::transport::Stream;
 use protocol::Report;
 use std::io;
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Instant;
 
 /// The metric whose label says which release a process runs.
 const RELEASE: &str = concat!("release{version=\"", env!("CARGO_PKG_VERSION"), "\"}");
@@ -17,6 +19,13 @@ static MESSAGES_SENT: AtomicU64 = AtomicU64::new(0);
 /// Zero unless a disk is being watched.
 static DISK_TOTAL_BYTES: AtomicU64 = AtomicU64::new(0);
 static DISK_FREE_BYTES: AtomicU64 = AtomicU64::new(0);
+/// How many crashes came before this life, and when it began.
+static CRASHES: OnceLock<(u32, Instant)> = OnceLock::new();
+
+/// Has this process report the crashes that led up to it, until it has settled.
+pub fn note_crashes(count: u32) {
+    CRASHES.get_or_init(|| (count, Instant::now()));
+}
 
 /// Has this process report the room in the file system of `path`. A thread of its own asks, since a disk may hang.
 pub fn watch_disk(path: std::path::PathBuf) -> io::Result<()> {
@@ -49,12 +58,20 @@ pub(crate) fn of_process() -> impl Iterator<Item = (String, u64)> {
         ("process_resident_bytes", resident_bytes() as u64),
     ];
     let lateness = lateness::mean().map(|mean| (Report::LATENESS, mean.as_micros() as u64));
+    let crashes = CRASHES.get().map(|&(count, born)| {
+        (Report::CRASHES, if born.elapsed() < Report::SETTLING_TIME { count.into() } else { 0 })
+    });
     let disk = [
         ("log_disk_total_bytes", DISK_TOTAL_BYTES.load(Relaxed)),
         ("log_disk_free_bytes", DISK_FREE_BYTES.load(Relaxed)),
     ];
     let disk = disk.into_iter().filter(move |_| disk[0].1 > 0);
-    metrics.into_iter().chain(lateness).chain(disk).map(|(name, value)| (name.to_owned(), value))
+    metrics
+        .into_iter()
+        .chain(lateness)
+        .chain(crashes)
+        .chain(disk)
+        .map(|(name, value)| (name.to_owned(), value))
 }
 
 /// The memory that this process has, as the system counts it.

@@ -120,6 +120,7 @@ impl Monitor {
             unwell.entry((process.role, process.state)).or_default().push(process);
         }
         problems.extend(unwell.values().map(|alike| describe(alike)));
+        problems.extend(processes.values().filter(|it| !it.is_spare(topology)).filter_map(crashing));
         let processes: Vec<_> = processes.into_values().collect();
         let epoch = processes.iter().filter_map(|process| process.epoch).max();
         Status {
@@ -166,6 +167,12 @@ fn describe(alike: &[&Process]) -> String {
         count @ ..=MAX_NAMED => format!("{count} {role} processes are {state}: {names}"),
         count => format!("{count} {role} processes are {state}: {names}, …"),
     }
+}
+
+/// A process that keeps crashing looks well for most of the time.
+fn crashing(Process { role, node, machine, metrics, .. }: &Process) -> Option<String> {
+    let crashes = metrics.get(Report::CRASHES).filter(|count| **count >= Report::MOST_CRASHES.into())?;
+    Some(format!("{role} {node} on {machine} keeps crashing: {crashes} times in a row"))
 }
 
 /// Names the ranges whose writes the sequencer holds back.

@@ -18,12 +18,16 @@ pub struct Arguments {
     node: u64,
     #[arg(long)]
     supervisor: i32,
+    /// How many of its lives in a row have just ended unasked
+    #[arg(long, default_value_t = 0)]
+    crashes: u32,
     #[command(flatten)]
     directory: Directory,
 }
 
-pub fn run(Arguments { role, node, supervisor, directory }: Arguments) -> Result<()> {
+pub fn run(Arguments { role, node, supervisor, crashes, directory }: Arguments) -> Result<()> {
     crate::supervisor::depend_on(supervisor)?;
+    runtime::note_crashes(crashes);
     let me = NodeId(node);
     let _span = tracing::error_span!("node", id = %me, %role).entered();
     let fatal = serve(me, &directory).with_context(|| format!("{role} {me} cannot start"))?;

@@ -9,7 +9,7 @@ use crate::{machine, ports, restart};
 use anyhow::{Context, Result, bail, ensure};
 use console::Monitor;
 use futures_util::future::join_all;
-use protocol::{Fatal, Node, NodeId, Role, Topology, timing};
+use protocol::{Fatal, Node, NodeId, Report, Role, Topology, timing};
 use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::process::{Pid, Signal};
 use std::collections::BTreeMap;
@@ -53,6 +53,8 @@ struct Child {
     back_off: Duration,
     /// The codes with which its last two processes ended, the latest first.
     exits: [Option<i32>; 2],
+    /// How many of its lives in a row have ended unasked, with no settled one between them.
+    crashes: u32,
     /// A gateway's port stays open while it restarts, so that clients wait and are not refused.
     /// A journal or a sequencer is given memory instead, for the [`consensus::Witness`] that it leaves its next life.
     inheritance: Option<OwnedFd>,
@@ -187,7 +189,15 @@ impl Supervisor {
                 let (start, back_off) = (Instant::now(), Duration::ZERO);
                 self.children.insert(
                     node,
-                    Child { role: spec.role, process: None, start, back_off, exits: [None; 2], inheritance },
+                    Child {
+                        role: spec.role,
+                        process: None,
+                        start,
+                        back_off,
+                        exits: [None; 2],
+                        crashes: 0,
+                        inheritance,
+                    },
                 );
             }
         }
@@ -251,7 +261,8 @@ impl Child {
             None => Stdio::null(),
         };
         let arguments = ["node", &self.role.to_string(), &node.0.to_string()];
-        let process = command(&arguments, directory)?.stdin(inheritance).spawn()?;
+        let crashes = format!("--crashes={}", self.crashes);
+        let process = command(&arguments, directory)?.arg(crashes).stdin(inheritance).spawn()?;
         self.start = Instant::now();
         Ok(self.process.insert(process).id())
     }
@@ -276,6 +287,8 @@ impl Child {
         if !was_stopped {
             tracing::warn!(%node, role = %self.role, %exit, "restarting a process in {:?}", self.back_off);
         }
+        let earlier = if self.start.elapsed() < Report::SETTLING_TIME { self.crashes } else { 0 };
+        self.crashes = if was_stopped { 0 } else { earlier.saturating_add(1) };
         self.process = None;
         self.start = Instant::now() + self.back_off;
         self.back_off = (self.back_off * 2).clamp(REVIEW_INTERVAL, MAX_BACK_OFF);

@@ -11,8 +11,6 @@ use std::time::Duration;
 /// A replica's durable epoch trails by its flush interval. One that trails by far more has started
 /// over and not yet flushed what it has replayed.
 const MOST_UNFLUSHED: Duration = Duration::from_secs(120);
-/// A storage process that restarts this often, with no calm in between, counts as dead although it answers.
-const MOST_RESTARTS: u32 = 8;
 /// For this many rounds after a storage node has lost its last range, gateways may yet ask it to hold their snapshots.
 const ROUNDS_FOR_READERS: u32 = 3;
 
@@ -122,7 +120,7 @@ impl Survey {
                 contact.restarts = 0;
             }
             contact.suspicion = match contact.word {
-                _ if contact.restarts >= MOST_RESTARTS => self.rounds_until_dead,
+                _ if contact.restarts >= Report::MOST_CRASHES => self.rounds_until_dead,
                 Some(_) if !contact.disk_hangs => contact.suspicion.saturating_sub(2),
                 _ if contact.is_in_maintenance => 0,
                 _ => self.rounds_until_dead.min(contact.suspicion + 1),
