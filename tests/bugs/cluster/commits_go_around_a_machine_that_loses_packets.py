@@ -7,7 +7,6 @@ within 250 ms, which it does above all if a router is beside it. Nobody judges t
 Placement moves seats only off a machine that its *host* starves. Have gateways report the checkers that answer them late, and unseat those.
 It shows within a few rounds as a rule, and is given twenty.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long, judges a time.
 from rig import *
 from _namespaces import *

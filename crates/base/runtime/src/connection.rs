@@ -342,5 +342,8 @@ fn tune(socket: &TcpStream) -> io::Result<()> {
     socket.set_tcp_nodelay(true)?;
     #[cfg(target_os = "linux")]
     socket.set_tcp_user_timeout(Some(SILENCE_TIME))?;
+    // A few packets that are lost in a row would otherwise cost 200, 400 and then 800 ms.
+    #[cfg(target_os = "linux")]
+    socket.set_tcp_thin_linear_timeouts(true)?;
     socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(IDLE_TIME).with_interval(SILENCE_TIME))
 }

@@ -24,6 +24,7 @@ use intents::{Intent, Intents};
 use keys::{Footprint, Keys};
 use lock_transfer::Incoming;
 use protocol::message::check::{Check, FromChecker, Grant, Question, Refusal, Reply, Tenure, ToChecker};
+use protocol::message::detour::Detour;
 use protocol::{
     AttemptId, Changes, Context, Detours, Epoch, Fatal, Generation, Key, KeyRange, Message, Meter, Node,
     NodeId, Report, Time, Topology, TransactionId, limits, timing,
@@ -458,6 +459,10 @@ fn turn_away(check: Option<Box<Check>>, context: &mut Context) {
 
 impl Node for Checker {
     fn receive(&mut self, from: NodeId, message: Message, context: &mut Context) {
+        if matches!(message, Message::Detour(Detour::Ping)) && !from.is_visitor() {
+            // The sequencer's leader must not take our backlog for a bad network.
+            return self.answer(from, 0, Question::Ping, context);
+        }
         let Some((from, message)) = self.detours.receive(from, message, context) else { return };
         let message = match message {
             Message::ToChecker(message) => message,

@@ -118,6 +118,10 @@ impl Leader {
         self.watermark.hear(router, holdings, topology, now);
     }
 
+    pub fn hear_pong(&mut self, from: NodeId, is_behind: bool) {
+        self.seating.paths.hear_pong(from, is_behind, self.clock.now);
+    }
+
     pub fn hear_journal(&mut self, replica: NodeId, journal: JournalId, position: Position) {
         let topology = &self.proposed.topology;
         // A replica that is being replaced is no longer listed with its journal, but may still lead it.
@@ -167,7 +171,7 @@ impl Leader {
     ) -> Result<Time, Fatal> {
         let now = self.clock.now;
         if now >= self.review_at {
-            self.review();
+            self.review(context);
         }
         if now >= self.notify_at {
             self.notify_journals(group, history, context)?;
@@ -181,7 +185,7 @@ impl Leader {
         Ok(self.clock.run_until(if is_busy { next_cut.min(now + BUSY_SLEEP) } else { next_cut }))
     }
 
-    fn review(&mut self) {
+    fn review(&mut self, context: &mut Context) {
         let (now, State { cut, topology }) = (self.clock.now, &self.proposed);
         self.review_at = now + Cut::IDLE_INTERVAL / 4;
         self.tick = self.config.tick.unwrap_or_else(|| topology.tick());
@@ -199,6 +203,7 @@ impl Leader {
         if self.watermark.streamed(topology, now).is_none() {
             self.seating.excuse_the_healthy(&self.config, now);
         }
+        self.seating.review_paths(topology, &self.config, now, context);
         if let Some(seats) = self.seating.review(self.next_topology.as_ref().unwrap_or(topology), now) {
             self.next_topology.get_or_insert_with(|| Topology::clone(topology)).checkers = seats;
         }

@@ -15,6 +15,7 @@ mod clock;
 mod config;
 mod history;
 mod leader;
+mod paths;
 mod proposal;
 mod retention;
 mod seating;
@@ -27,7 +28,9 @@ use consensus::{Disk, Event, Group};
 use history::{History, State, decode};
 use leader::{Leader, MOST_CUTS_IN_FLIGHT};
 use protocol::message::admin::Admin;
+use protocol::message::check::{FromChecker, Reply};
 use protocol::message::cut::{Cut, FromSequencer, ReadIndex, ToSequencer};
+use protocol::message::detour::Detour;
 use protocol::message::stream::{FromRouter, ToRouter};
 use protocol::{
     Context, Detours, Difference, Epoch, Fatal, Message, Node, NodeId, NodeSpec, Position, Report, Role,
@@ -202,8 +205,21 @@ impl Sequencer {
     }
 }
 
+/// If it answers a ping: whether its sender is behind with its work.
+fn as_pong(message: &Message) -> Option<bool> {
+    match message {
+        Message::Detour(Detour::Pong) => Some(false),
+        Message::FromChecker(FromChecker::Reply { reply: Reply::Pong { is_behind }, .. }) => Some(*is_behind),
+        _ => None,
+    }
+}
+
 impl Node for Sequencer {
     fn receive(&mut self, from: NodeId, message: Message, context: &mut Context) {
+        if let (Some(is_behind), Some(leader)) = (as_pong(&message), &mut self.leader) {
+            leader.clock.advance(context.now);
+            return leader.hear_pong(from, is_behind);
+        }
         let Some((from, message)) = self.detours.receive(from, message, context) else { return };
         match message {
             Message::Admin(Admin::Stop) => self.group.hand_over(),

@@ -6,8 +6,9 @@
 //! Placement may name a seat's next checker. It gets the seat if it is fit, like any that has one.
 
 use crate::Config;
+use crate::paths::Paths;
 use protocol::message::cut::Cut;
-use protocol::{CheckerSeat, Epoch, NodeId, RangeMap, Role, Succession, Time, Topology, timing};
+use protocol::{CheckerSeat, Context, Epoch, NodeId, RangeMap, Role, Succession, Time, Topology, timing};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -36,6 +37,7 @@ pub struct Seating {
     checkers: BTreeMap<NodeId, Checker>,
     /// That of the newest cut when this leader took office.
     first_epoch: Epoch,
+    pub paths: Paths,
 }
 
 impl Seating {
@@ -67,6 +69,7 @@ impl Seating {
         Seating {
             checkers: topology.checkers.values().flatten().map(|seat| (seat.node, checker(seat))).collect(),
             first_epoch,
+            paths: Paths::default(),
         }
     }
 
@@ -123,6 +126,12 @@ impl Seating {
         }
     }
 
+    /// Pings the checkers that seem well. One that has asked for grace is expected to be late.
+    pub fn review_paths(&mut self, topology: &Topology, config: &Config, now: Time, context: &mut Context) {
+        let well = self.checkers.iter().filter(|(_, it)| now <= it.healthy_until && it.grace.is_zero());
+        self.paths.review(well.map(|(node, _)| *node).collect(), topology, config, now, context);
+    }
+
     /// The seats as they should be, if that is not as they are.
     pub fn review(&self, topology: &Topology, now: Time) -> Option<RangeMap<Option<CheckerSeat>>> {
         let is_fit = |node: &NodeId| {
@@ -132,6 +141,10 @@ impl Seating {
         };
         let mut loads: BTreeMap<NodeId, usize> =
             self.checkers.keys().copied().filter(is_fit).map(|node| (node, 0)).collect();
+        // One that is hard to reach is still better than none.
+        if !loads.keys().all(|node| self.paths.is_blamed(*node, now)) {
+            loads.retain(|node, _| !self.paths.is_blamed(*node, now));
+        }
         let mut owners: Vec<_> = topology.checkers.values().map(|seat| seat.map(|seat| seat.node)).collect();
         owners.iter().flatten().for_each(|owner| _ = loads.entry(*owner).and_modify(|load| *load += 1));
 
@@ -166,6 +179,7 @@ impl Seating {
         let is_well = |seat: &CheckerSeat| {
             let checker = self.checkers.get(&seat.node).filter(|it| it.incarnation == seat.incarnation);
             checker.is_some_and(|checker| now <= checker.healthy_until + checker.grace)
+                && !self.paths.is_blamed(seat.node, now)
         };
         let mut well: Vec<_> = current.checkers.values().flatten().copied().filter(is_well).collect();
         well.sort_by_key(|seat| seat.node);

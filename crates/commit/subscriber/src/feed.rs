@@ -5,14 +5,19 @@
 //!
 //! The main session, at the home router, is always open. When the stream falls silent it is hedged: a backup is
 //! opened beside it, and closed once the main one has drawn level again. So a false alarm costs three messages.
+//! But a router that loses packets draws level time and again, so after its second lapse the backup stays for a while.
 
 use crate::restarts::Restarts;
 use crate::routers::Routers;
 use crate::session::Session;
 use flow::Latency;
 use protocol::message::stream::{Batch, Place, Stride};
-use protocol::{Changes, Context, Epoch, KeyRange, NodeId, Time};
+use protocol::{Changes, Context, Epoch, KeyRange, NodeId, Time, timing};
 use std::collections::VecDeque;
+use std::time::Duration;
+
+/// A silence that is longer than a stall, and shorter than TCP's wait for a lost packet.
+const LAPSE: Duration = timing::STALL.saturating_add(timing::HEARTBEAT);
 
 pub struct Feed {
     /// In order, never empty, and all in one shard.
@@ -27,6 +32,11 @@ pub struct Feed {
     unfinished_bytes: u64,
     main: Option<Session>,
     backup: Option<Session>,
+    /// When the main session last brought a batch.
+    main_heard_at: Time,
+    /// Until then, a lapse of the main session is not its first.
+    distrusted_until: Time,
+    keeps_backup_until: Time,
     /// The router that last moved us on.
     pub serving: Option<NodeId>,
     advanced_at: Time,
@@ -51,6 +61,9 @@ impl Feed {
             unfinished_bytes: 0,
             main: None,
             backup: None,
+            main_heard_at: Time::ZERO,
+            distrusted_until: Time::ZERO,
+            keeps_backup_until: Time::ZERO,
             serving: None,
             advanced_at: Time::ZERO,
             alarm_at: Time::NEVER,
@@ -91,6 +104,9 @@ impl Feed {
         routers.received_bytes += batch.cost_bytes();
         let (router, level) = (session.router, batch.end() >= place);
         let from_main = self.main.as_ref().is_some_and(|main| main.number == batch.session);
+        if from_main {
+            self.hear_main(router, context.now);
+        }
         if batch.end() > place {
             routers.switches += u64::from(!from_main && self.serving != Some(router));
             self.serving = Some(router);
@@ -100,10 +116,20 @@ impl Feed {
         }
         if from_main
             && level
+            && context.now >= self.keeps_backup_until
             && let Some(backup) = self.backup.take()
         {
             routers.close(backup.router, backup.number);
             self.serving = Some(router);
+        }
+    }
+
+    fn hear_main(&mut self, router: NodeId, now: Time) {
+        let silence = now - std::mem::replace(&mut self.main_heard_at, now);
+        let was_overtaken = self.backup.is_some() && self.serving.is_some_and(|serving| serving != router);
+        if was_overtaken && silence >= LAPSE {
+            let is_repeated = now < std::mem::replace(&mut self.distrusted_until, now + timing::MAX_DELAY);
+            self.keeps_backup_until = if is_repeated { self.distrusted_until } else { now };
         }
     }
 

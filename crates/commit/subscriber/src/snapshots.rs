@@ -10,7 +10,7 @@ use crate::Config;
 use crate::routers::Routers;
 use flow::{Backoff, ReplicaSelector};
 use protocol::message::stream::ToRouter;
-use protocol::{Context, NodeId, Time, limits};
+use protocol::{Context, NodeId, Time, limits, timing};
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -155,8 +155,10 @@ impl Snapshots {
         config.patience(self.selector.usual())
     }
 
+    /// The first router that is tried may be gone too, so it is tried after a stall at the latest.
     fn next_hedge(&self, config: &Config, now: Time) -> Time {
-        now + Backoff { first: self.patience(config), longest: config.most_patience }.after_tries(self.misses)
+        let first = self.patience(config).min(timing::STALL);
+        now + Backoff { first, longest: config.most_patience }.after_tries(self.misses)
     }
 
     fn next_number(&mut self, context: &mut Context) -> u64 {

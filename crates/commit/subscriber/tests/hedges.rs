@@ -1,10 +1,12 @@
 //! Whom a subscriber asks when a router does not answer.
 
-use protocol::message::stream::ToRouter;
-use protocol::{Context, Message, NodeId, NodeSpec, RangeMap, Role, Topology};
+use protocol::message::stream::{Batch, FromRouter, ToRouter};
+use protocol::{Context, Epoch, KeyRange, Message, NodeId, NodeSpec, RangeMap, Role, Time, Topology};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::task::Waker;
-use subscriber::{Config, Subscriber};
+use std::time::Duration;
+use subscriber::{Config, Event, Subscriber};
 
 #[test]
 fn a_hedge_goes_to_another_machine() {
@@ -24,4 +26,43 @@ fn a_hedge_goes_to_another_machine() {
         asked.extend(context.outbox.drain(..).find(is_request).map(|(router, _)| router.0));
     }
     assert_eq!(asked, [0, 3]);
+}
+
+/// Cuts come every 10 ms. The home router passes on what it has only every 200 ms, and its twin at once.
+#[test]
+fn a_router_that_keeps_lapsing_holds_up_its_subscriber_only_at_first() {
+    let mut topology = Topology::empty(1);
+    let twins = ["a", "b"].map(|machine| topology.add_node(NodeSpec::new(Role::Router, "", machine)));
+    topology.shards = RangeMap::even(vec![twins.into()]);
+    let mut subscriber = Subscriber::new(Arc::new(topology), Config::default());
+    subscriber.subscribe(vec![KeyRange::all()], Some(Epoch(0)));
+    let mut context = Context::new(NodeId(6), 0, Waker::noop().clone());
+    let (mut sessions, mut position, mut longest_lag) = (BTreeMap::new(), Epoch(0), 0);
+    for millis in (0..3_000).step_by(10) {
+        context.now = Time::ZERO + Duration::from_millis(millis);
+        for (&session, (router, sent)) in &mut sessions {
+            if *router != twins[0] || millis % 200 == 0 {
+                let (after, through) = (std::mem::replace(sent, Epoch(millis)), Epoch(millis));
+                let batch = Batch { session, after, through, ..Batch::default() };
+                subscriber.receive(*router, FromRouter::Batch(batch), &mut context);
+            }
+        }
+        while let Some(event) = subscriber.poll() {
+            if let Event::Batch { through, .. } = event {
+                position = through;
+            }
+        }
+        longest_lag = if millis < 1_000 { 0 } else { longest_lag.max(millis - position.0) };
+        subscriber.tick(&mut context);
+        for (router, message) in context.outbox.drain(..) {
+            match message {
+                Message::ToRouter(ToRouter::Subscribe(it)) => {
+                    sessions.entry(it.session).or_insert((router, it.after.epoch));
+                }
+                Message::ToRouter(ToRouter::Unsubscribe { session }) => _ = sessions.remove(&session),
+                _ => {}
+            }
+        }
+    }
+    assert_eq!(longest_lag, 0);
 }

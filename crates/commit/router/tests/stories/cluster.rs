@@ -2,6 +2,7 @@
 
 use consensus::MemoryDisk;
 use protocol::message::append::{Append, AppendReply, Entry};
+use protocol::message::detour::Detour;
 use protocol::message::stream::RangeReport;
 use protocol::message::stream::ToRouter;
 use protocol::*;
@@ -268,6 +269,8 @@ impl Cluster {
             }
             // Real storage would answer, so routers get no help here that they could lean on.
             (None, Message::ToRouter(ToRouter::GetTopology { .. })) => {}
+            // A real checker answers the pings of the sequencer's leader too.
+            (None, Message::Detour(Detour::Ping)) => context.send(from, Detour::Pong),
             (None, message) => {
                 assert!(matches!(message, Message::AppendReply(AppendReply::Durable { .. })), "{message:?}")
             }

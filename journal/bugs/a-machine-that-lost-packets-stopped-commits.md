@@ -1,0 +1,33 @@
+# A machine that lost packets stopped commits
+
+## How it showed
+
+While a seated checker's machine lost a fifth of its packets, a healthy gateway fell from 400 commits a second to under 10, with gaps of over a second. The checker kept its seat.
+
+## Cause
+
+TCP repeats a lost packet after 200 ms, and doubles that each time. A checker was judged by its reports, which go by two routers and so still arrived.
+A subscriber gave up its second stream as soon as the first drew level, so a router on that machine held it up again and again.
+
+## Fix
+
+- The sequencer's leader pings each checker through the switches, one ping at a time. An answer that takes 150 ms is a lapse, and so is each further 250 ms.
+  After two lapses within a second the checker loses its seats, as if it had failed, provided that some third machine has had none and that another checker can take them.
+  One that says that it is behind with its work is excused.
+- A subscriber whose router has twice been overtaken during a silence of 150 ms keeps its second stream for two seconds.
+- Connections between nodes ask TCP not to double its wait while few packets are in flight.
+- A request for a snapshot is hedged after 100 ms at the latest, and not 250. The simulator's `failover` had met two such waits in a row, with seed 180.
+
+## Tests
+
+Those in `crates/commit/sequencer/src/paths.rs`, `a_router_that_keeps_lapsing_holds_up_its_subscriber_only_at_first`, and `tests/bugs/cluster/commits_go_around_a_machine_that_loses_packets.py`.
+
+## Attempts to break it
+
+None yet.
+
+## Cost
+
+The leader sends up to 40 pings a second to each checker and to its two followers, from the thread that makes the cuts. No message has changed.
+A checker also loses its seats, and its locks, when only its link to the leader's machine is cut, or when it alone stalls twice for 150 ms within a second.
+After two pauses of a router, of 150 ms each, its subscribers get their streams twice for two seconds.
