@@ -16,7 +16,10 @@ The other way was to judge each role by its users' path, and move it. That takes
 
 ## Tests
 
-`a_link_goes_around_either_switch_while_it_is_frozen_or_dead_and_then_comes_back` in `crates/base/runtime/tests/network.rs`. In `tests/bugs/cluster`, `commits_go_on_without_a_checkers_switch.py`, `commits_go_on_without_a_journal_leaders_switch.py` and `commits_stay_quick_without_the_leaders_switch.py`. The simulator still has no switches.
+`a_link_goes_around_either_switch_while_it_is_frozen_or_dead_and_then_comes_back` in `crates/base/runtime/tests/network.rs`. In `tests/bugs/cluster`, `commits_go_on_without_a_checkers_switch.py`, `commits_go_on_without_a_journal_leaders_switch.py` and `commits_stay_quick_without_the_leaders_switch.py`.
+
+The simulator has a model of the switches, which follows production's rules in `crates/base/runtime/src/silence.rs`. Its storms kill, pause and cut them, and its scenario `lost-switch` times
+the recovery. Three mutants take those rules away. The sockets and cells of the real switch are outside it.
 
 ## Attempts to break it
 

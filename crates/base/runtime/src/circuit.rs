@@ -6,7 +6,7 @@
 use crate::cell::{Cell, MAX_DATA_BYTES};
 use crate::connection::{Connection, KEPT_BUFFER_BYTES};
 use crate::frame::invalid;
-use crate::silence::{ROUND, Silence};
+use crate::silence::{BROKEN, ROUND, Silence};
 use crate::transport::Transport;
 use protocol::{HashMap, limits};
 use std::cell::RefCell;
@@ -16,9 +16,6 @@ use std::pin::Pin;
 use std::rc::Rc;
 use std::task::{Context, Poll, Waker, ready};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-
-/// How a circuit fails when a switch is to blame.
-pub const BROKEN: io::ErrorKind = io::ErrorKind::NetworkDown;
 
 const WINDOW_BYTES: usize = 4 * limits::FULL_BUFFER_BYTES;
 

@@ -22,7 +22,7 @@ mod mailbox;
 mod metrics;
 mod pace;
 mod security;
-mod silence;
+pub mod silence;
 mod switch;
 mod tasks;
 mod transport;

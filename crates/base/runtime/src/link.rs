@@ -5,10 +5,10 @@
 //!
 //! A link whose way through the switches is broken takes a *bypass*, a connection of its own, until that way is whole again.
 
-use crate::circuit::{BROKEN, Line};
+use crate::circuit::Line;
 use crate::connection::{Connection, Hello, Offer};
 use crate::tasks::Tasks;
-use crate::{Access, Route, frame, machine};
+use crate::{Access, Route, frame, machine, silence};
 use protocol::{HashMap, Message, NodeId, Report, Role, Topology, limits, timing};
 use std::cell::{Cell, RefCell};
 use std::future::poll_fn;
@@ -237,7 +237,7 @@ impl Tender {
             }
         } else if matches!(access.route, Route::Switch(_)) && !direct_roles.contains(&spec.role) {
             match self.dial_by_switches(&spec.address, hello).await {
-                Err(error) if error.kind() == BROKEN => way = Way::Bypass,
+                Err(error) if silence::calls_for_bypass(error.kind()) => way = Way::Bypass,
                 dialled => return Ok((dialled?, way)),
             }
         }

@@ -1,16 +1,24 @@
 //! Notices that a switch has stopped carrying, so that nodes can go around it.
 //!
-//! A switch answers whatever arrives on a line within a round, with [`Cell::Alive`] if it has nothing else to say.
+//! A switch answers whatever arrives on a line within a round, if only to say that it is alive.
 //! Silence is counted in rounds that the listener has itself been awake for, so its own stall accuses nobody.
 //!
-//! [`Cell::Alive`]: crate::cell::Cell::Alive
+//! These rules do no I/O, so the simulator's switches follow them too.
 
 use protocol::timing;
+use std::io;
 use std::time::Duration;
 
+/// How a circuit fails when a switch is to blame.
+pub const BROKEN: io::ErrorKind = io::ErrorKind::NetworkDown;
 pub const ROUND: Duration = timing::HEARTBEAT;
 /// The first round may come at once.
 const MOST_ROUNDS: u32 = (timing::FAILURE_TIMEOUT.as_millis() / ROUND.as_millis()) as u32 + 1;
+
+/// Whether a link is to dial its peer directly, after its call through the switches has failed in this way.
+pub fn calls_for_bypass(failure: io::ErrorKind) -> bool {
+    failure == BROKEN
+}
 
 /// For how many rounds the switch at a line's other end has owed an answer, if it does.
 #[derive(Default)]

@@ -11,7 +11,7 @@ use crate::trace::Trace;
 use crate::world::{Device, World};
 use futures_util::future::LocalBoxFuture;
 use protocol::message::stream::ToRouter;
-use protocol::{Fatal, Node, NodeId, Report, Role, Time, Topology};
+use protocol::{Fatal, Node, NodeId, NodeSpec, Report, Role, Time, Topology};
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::pin::pin;
@@ -239,6 +239,8 @@ impl Cluster {
                 let device = log.map(|disk| Rc::new(disk.clone()) as Rc<dyn Device>);
                 let lateness = self.lateness.entry(seed.nodes[&id].machine.clone()).or_default().clone();
                 self.world.start(id, Box::new(Inspectable { node, lateness }), device);
+                let NodeSpec { role, machine, .. } = &seed.nodes[&id];
+                self.world.switches.attach(id, machine, Some(*role), runtime::direct_peers(*role));
                 self.start_planner(id, seed);
             }
             Err(fatal) => self.world.stopped.push((id, fatal.0)),
@@ -257,6 +259,7 @@ impl Cluster {
             let id = planner_of(host);
             self.planners.insert(host, id);
             self.visitors_machines.insert(id, seed.nodes[&host].machine.clone());
+            self.world.switches.attach(id, &seed.nodes[&host].machine, None, &[]);
             self.world.start(id, Box::new(placement::Placement::new(host, seed, config)), None);
         }
     }
@@ -290,6 +293,10 @@ impl Cluster {
     ) -> (NodeId, Database) {
         let id = self.visitor_id();
         self.visitors_machines.extend(machine.map(|machine| (id, machine.to_owned())));
+        if let Some(machine) = machine {
+            self.world.switches.attach(id, machine, None, runtime::direct_peers(Role::Gateway));
+            self.world.switches.attach(feeder_of(id), machine, None, &[]);
+        }
         let topology = self.topology();
         let proxy = topology.nodes_in(Role::Gateway).find(|id| Some(&*topology.nodes[id].machine) == machine);
         let cache = self.plan.settings.cache.clone().map(cache::Cache::new);

@@ -1,4 +1,4 @@
-//! How long clients go unserved when one machine, process or link is lost, with the settings as shipped.
+//! How long clients go unserved when one machine, process, link or switch is lost, with the settings as shipped.
 //!
 //! Simulated time is exact, so unlike a timed test this can hold a limit and never be flaky. It
 //! sees what timeouts and elections cost, and nothing of what processors do.
@@ -35,6 +35,15 @@ impl Run {
     pub fn go_around(&mut self) {
         self.get_busy();
         self.cut_a_link();
+        self.time_recovery(&[], LIMIT);
+    }
+
+    /// Even the gateway on that machine must go on, and it must when its links go back to the switch.
+    pub fn do_without_a_switch(&mut self) {
+        self.get_busy();
+        self.strike_a_switch(Time::NEVER);
+        self.time_recovery(&[], LIMIT);
+        self.mend_everything();
         self.time_recovery(&[], LIMIT);
     }
 

@@ -4,7 +4,7 @@
 //! or a real source of randomness.
 //!
 //! ```text
-//! seed ──▶ plan ──▶ Cluster ─── World: nodes, disks, network, time ◀── nemesis
+//! seed ──▶ plan ──▶ Cluster ─── World: nodes, disks, network, switches, time ◀── nemesis
 //!            │                      │ every message
 //!            └────▶ workload ──▶ oracle: the one true order
 //! ```
@@ -28,6 +28,7 @@ mod oracle;
 mod plan;
 mod run;
 mod sessions;
+mod switches;
 mod trace;
 mod workload;
 mod world;

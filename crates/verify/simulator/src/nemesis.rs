@@ -5,6 +5,7 @@
 //! empty, old or corrupt, until it has caught up again ([`Damage`]).
 
 mod ambush;
+mod switches;
 
 use crate::cluster::{feeder_of, metric, planner_of};
 use crate::dice::Dice;
@@ -107,6 +108,7 @@ impl Run {
         // Sometimes the first fault comes while the cluster is being born.
         let opening = self.dice.millis(20..=600);
         self.pass(opening);
+        let switch_percent = self.cluster.world.switches.dice.pick(&[0, 0, 0, 30, 80]);
         for _ in 0..count {
             let (lead, gap) = (self.dice.millis(5..=100), self.dice.millis(5..=longest_gap));
             self.rush();
@@ -116,6 +118,7 @@ impl Run {
             if self.cluster.plan.settings.placement.is_some() && self.dice.percent(40) {
                 self.starve();
             }
+            self.perhaps_strike_a_switch(switch_percent);
             self.pass(lead);
             let fault = self.dice.pick(&faults);
             let longest = if self.dice.percent(5) { 8_000 } else { 1_500 };
@@ -439,6 +442,7 @@ impl Run {
     pub fn mend_everything(&mut self) {
         let now = self.now();
         self.cluster.world.network.mend();
+        self.cluster.world.switches.mend();
         self.repairs.iter_mut().for_each(|(time, _)| *time = now);
         self.supervise();
     }

@@ -2,8 +2,8 @@
 //!
 //! 1. Clients work while the [`crate::nemesis`] strikes.
 //! 2. The faults stop, and every node must become ready again.
-//! 3. Perhaps one machine or one link is then lost, as the promises allow. Every client must finish
-//!    all the same, and every gateway must commit all over the key space.
+//! 3. Perhaps one machine or one link is then lost, as the promises allow, and perhaps a switch. Every client must
+//!    finish all the same, and every gateway must commit all over the key space.
 //! 4. Every replica is read in full, `verify` must pass, and nothing may be left pending.
 
 use crate::cluster::{Cluster, metric};
@@ -54,6 +54,8 @@ pub enum Scenario {
     Failover,
     /// The same limit when two live machines cannot reach each other
     CutLink,
+    /// The same limit when a switch is killed, paused or cut, and when it is back
+    LostSwitch,
     /// Garbled messages, which no node may panic at
     Nonsense,
     /// Garbled SQL, which must get rows or an SQLSTATE
@@ -79,6 +81,7 @@ pub fn simulate(scenario: Scenario, seed: u64, verbosity: Verbosity) -> Result<S
                 Scenario::Storm | Scenario::OnSale | Scenario::Migrations | Scenario::Loads => run.play(),
                 Scenario::Failover => run.fail_over(),
                 Scenario::CutLink => run.go_around(),
+                Scenario::LostSwitch => run.do_without_a_switch(),
                 Scenario::Nonsense => run.talk_nonsense(),
                 Scenario::Twins => run.question_twins(),
                 Scenario::Gibberish => run.talk_gibberish(),
@@ -124,7 +127,7 @@ impl Run {
         let mut dice = Dice::new(seed);
         let (mut plan, mut mix) = (Plan::draw(&mut dice.fork()), Mix::draw(&mut dice.fork()));
         match scenario {
-            Scenario::Failover | Scenario::CutLink => {
+            Scenario::Failover | Scenario::CutLink | Scenario::LostSwitch => {
                 (plan.settings, mix) = (Plan::ordinary().settings, Mix::steady())
             }
             // A change of schema writes 50 KB, which pieces of 30 bytes would never carry in time.
@@ -181,6 +184,7 @@ impl Run {
         self.cluster.world.kill(inspector, true);
         self.recover();
         self.perhaps_destroy_a_machine();
+        self.perhaps_lose_a_switch();
         let lost = self.dice.percent(40).then(|| self.lose_a_machine());
         if lost.is_none() && self.dice.percent(40) {
             self.cut_a_link();
@@ -436,7 +440,8 @@ impl Run {
         let world = &mut self.cluster.world;
         world.running().into_iter().for_each(|id| world.kill(id, false));
         let mut counters = std::mem::take(&mut world.counters);
-        counters.extend(self.stage.tally.take().into_iter().map(|(name, count)| (name.into(), count)));
+        let tallies = self.stage.tally.take().into_iter().chain(std::mem::take(&mut world.switches.counters));
+        counters.extend(tallies.map(|(name, count)| (name.into(), count)));
         counters.insert("simulated_turns_total".into(), world.turns);
         counters.insert("simulated_milliseconds_total".into(), world.now().micros / 1000);
         Summary { fingerprint: world.trace.fingerprint(), counters }

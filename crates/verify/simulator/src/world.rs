@@ -7,8 +7,10 @@
 use crate::clock::{Clock, LocalClock};
 use crate::dice::Dice;
 use crate::network::Network;
+use crate::switches::{Delivery, Switches, Trouble};
 use crate::trace::Trace;
 use protocol::{Context, HashMap, HashSet, Message, Node, NodeId, Report, Time, codec};
+use runtime::silence;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
 use std::rc::Rc;
@@ -28,6 +30,7 @@ pub type Wiretap = Box<dyn FnMut(NodeId, NodeId, &Message)>;
 pub struct World {
     pub clock: Clock,
     pub network: Network,
+    pub(crate) switches: Switches,
     pub trace: Trace,
     pub wiretap: Wiretap,
     /// The nodes that have stopped themselves, with their reasons.
@@ -69,7 +72,13 @@ struct Process {
 enum Event {
     Turn(NodeId),
     Synced(NodeId),
-    Arrive { from: NodeId, to: NodeId, arrival: Arrival },
+    /// It comes only while some switch is in trouble.
+    SwitchRound,
+    Arrive {
+        from: NodeId,
+        to: NodeId,
+        arrival: Arrival,
+    },
 }
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -97,6 +106,7 @@ impl World {
     ) -> World {
         World {
             clock: trace.clock.clone(),
+            switches: Switches::new(Dice::new(!dice.clone().number())),
             network: Network::new(dice.fork(), latency_micros),
             trace,
             stopped: Vec::new(),
@@ -181,6 +191,15 @@ impl World {
         }
     }
 
+    pub(crate) fn afflict_switch(&mut self, machine: usize, trouble: Trouble, until: Time) {
+        if self.switches.are_well() {
+            let first_round = self.now() + self.switches.dice.micros(1..=silence::ROUND.as_micros() as u64);
+            self.schedule(first_round, Event::SwitchRound);
+        }
+        self.switches.afflict(machine, trouble, until);
+        self.transmit_from_switches(self.now());
+    }
+
     pub fn stall_disk(&mut self, id: NodeId, until: Time) {
         if let Some(process) = self.processes.get_mut(&id) {
             process.sync_ends = until;
@@ -227,6 +246,7 @@ impl World {
         match self.agenda.pop() {
             Some(Reverse((_, _, Event::Turn(id)))) => self.turn(id),
             Some(Reverse((_, _, Event::Synced(id)))) => self.finish_sync(id),
+            Some(Reverse((_, _, Event::SwitchRound))) => self.end_switch_round(),
             Some(Reverse((_, _, Event::Arrive { from, to, arrival }))) => self.arrive(from, to, arrival),
             None => {}
         }
@@ -318,7 +338,27 @@ impl World {
                     codec::encode_into(message, &mut encoded);
                     codec::put_bytes(&mut write, &encoded);
                 }
-                self.transmit_at(departure, from, to, Arrival::Write(write));
+                self.switches.carry(departure, from, to, write);
+            }
+        }
+        self.transmit_from_switches(departure);
+    }
+
+    fn end_switch_round(&mut self) {
+        self.switches.end_round(self.now());
+        self.transmit_from_switches(self.now());
+        if !self.switches.are_well() {
+            self.schedule(self.now() + silence::ROUND, Event::SwitchRound);
+        }
+    }
+
+    fn transmit_from_switches(&mut self, departure: Time) {
+        for delivery in std::mem::take(&mut self.switches.deliveries) {
+            match delivery {
+                Delivery::Write { from, to, write } => {
+                    self.transmit_at(departure, from, to, Arrival::Write(write))
+                }
+                Delivery::Hint { node, peer } => self.transmit_at(departure, peer, node, Arrival::Reset),
             }
         }
     }

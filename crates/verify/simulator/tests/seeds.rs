@@ -105,6 +105,11 @@ fn commits_resume_within_a_second_of_any_one_cut_link() {
 }
 
 #[test]
+fn commits_resume_within_a_second_of_any_one_lost_switch() {
+    check(Scenario::LostSwitch, 0..50);
+}
+
+#[test]
 fn no_node_panics_at_nonsense() {
     check(Scenario::Nonsense, 0..60);
 }
