@@ -12,6 +12,7 @@ pub mod graph;
 mod report;
 #[cfg(test)]
 mod tests;
+pub mod time;
 
 use std::collections::{BTreeSet, HashSet};
 use std::fmt;
@@ -38,6 +39,7 @@ pub enum Promise {
     NoLostUpdate,
     FreshReads,
     ReadLimit,
+    Gap,
     OneOrder,
     NeverHalfApplied,
     HonestErrors,

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{BufRead, BufReader, BufWriter, Write};
 use std::ops::Range;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 use std::time::{Instant, SystemTime, UNIX_EPOCH};
 
@@ -75,6 +75,9 @@ pub struct Fault {
     /// Until the cluster was healthy again.
     pub span: Span,
     pub gateways_hit: Vec<usize>,
+    /// It struck no more than one machine or one link, so the other gateways must go on.
+    #[serde(default)]
+    pub is_single: bool,
 }
 
 /// Every table's rows, sorted, at one snapshot after all faults and clients have ended. NULL is 0, and a list's items
@@ -120,6 +123,8 @@ pub enum Event {
         gateway: usize,
         span: Span,
     },
+    /// The recorder's machine was starved of processors or of its disk.
+    Stall(Span),
     Fault(Fault),
     /// One that was plain to see as it happened.
     Violation(Violation),
@@ -133,6 +138,7 @@ pub enum Event {
 pub struct History {
     pub operations: Vec<Operation>,
     pub silences: Vec<(usize, Span)>,
+    pub stalls: Vec<Span>,
     pub faults: Vec<Fault>,
     pub violations: Vec<Violation>,
     pub final_state: Option<Tables>,
@@ -152,6 +158,7 @@ impl History {
                 Event::Start { .. } => {}
                 Event::Operation(operation) => history.operations.push(operation),
                 Event::Silence { gateway, span } => history.silences.push((gateway, span)),
+                Event::Stall(span) => history.stalls.push(span),
                 Event::Fault(fault) => history.faults.push(fault),
                 Event::Violation(violation) => history.violations.push(violation),
                 Event::FinalState(tables) => history.final_state = Some(tables),
@@ -165,6 +172,7 @@ impl History {
 }
 
 pub struct Writer {
+    pub path: PathBuf,
     file: Mutex<BufWriter<File>>,
     start: Instant,
 }
@@ -172,7 +180,8 @@ pub struct Writer {
 impl Writer {
     pub fn create(path: &Path) -> Result<Writer> {
         let file = File::create(path).with_context(|| format!("creating {}", path.display()))?;
-        let writer = Writer { file: Mutex::new(BufWriter::new(file)), start: Instant::now() };
+        let writer =
+            Writer { path: path.to_owned(), file: Mutex::new(BufWriter::new(file)), start: Instant::now() };
         let unix_microseconds = SystemTime::now().duration_since(UNIX_EPOCH)?.as_micros() as u64;
         writer.write(&Event::Start { unix_microseconds })?;
         Ok(writer)

@@ -28,7 +28,13 @@ use history::{History, Writer};
 pub struct Arguments {
     #[command(subcommand)]
     command: Command,
+    /// Leave out the strict verdicts on time, as is wise beside other work
+    #[arg(long, global = true)]
+    untimed: bool,
 }
+
+/// The exit code when nothing was broken but times, which this machine's stalls may explain.
+const COULD_NOT_TELL: i32 = 2;
 
 #[derive(Debug, Subcommand)]
 enum Command {
@@ -55,10 +61,11 @@ enum Command {
 
 /// Blocks until the command is done, so call it outside any async runtime. Fails if a promise was broken.
 pub fn run(arguments: Arguments) -> Result<()> {
+    let is_timed = !arguments.untimed;
     match arguments.command {
         Command::Run(arguments) => {
             nemesis::run(&arguments)?;
-            judge(&arguments.history())
+            judge(&arguments.history(), is_timed)
         }
         Command::Record { seconds, history, clients, urls } => {
             let seconds = Duration::from_secs(seconds.into());
@@ -67,17 +74,21 @@ pub fn run(arguments: Arguments) -> Result<()> {
                 Ok(())
             };
             recorder::record(&urls, &urls, &clients, seconds, &Writer::create(&history)?, wait)?;
-            judge(&history)
+            judge(&history, is_timed)
         }
-        Command::Check { history } => judge(&history),
+        Command::Check { history } => judge(&history, is_timed),
         Command::Adya(arguments) => adya::serve(&arguments),
     }
 }
 
-fn judge(path: &Path) -> Result<()> {
+fn judge(path: &Path, is_timed: bool) -> Result<()> {
     let history = History::read(path)?;
-    let violations = check::check(&history);
-    print!("{}", check::Report { history: &history, violations: &violations });
+    let times = if is_timed { check::time::check(&history) } else { Default::default() };
+    let violations = [check::check(&history), times.violations].concat();
+    print!("{}", check::Report { history: &history, violations: &violations, doubts: &times.doubts });
     ensure!(violations.is_empty(), "{} violations; the evidence is in {}", violations.len(), path.display());
+    if !times.doubts.is_empty() {
+        std::process::exit(COULD_NOT_TELL);
+    }
     Ok(())
 }

@@ -187,6 +187,7 @@ impl Nemesis<'_> {
             detail,
             span,
             gateways_hit,
+            is_single: target.is_single(),
         }))?;
         Ok(recovery.is_ok())
     }

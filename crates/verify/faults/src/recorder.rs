@@ -6,6 +6,7 @@
 mod drivers;
 mod errands;
 mod feed;
+mod stalls;
 
 use std::cell::{Cell, RefCell};
 use std::time::{Duration, Instant};
@@ -124,6 +125,8 @@ impl Recorder<'_> {
             ),
             try_join_all(drivers.into_iter().map(|driver| self.drive(driver))),
             self.do_chores(),
+            self.watch_processors(),
+            self.watch_disk(),
             self.run_errands(),
             async {
                 while !is_over() {

@@ -1,4 +1,5 @@
-//! Short runs of `ledgerline faults`.
+//! Short runs of `ledgerline faults`. They share the machine with other tests, so the strict verdicts on time are left
+//! to `tests/bugs/cluster/no_single_fault_gives_a_gap_of_a_second.py`, which runs alone.
 
 use crate::harness::{Outcome, ledgerline, query};
 use crate::peer::Postgres;
@@ -10,7 +11,7 @@ fn no_promise_is_broken_by(mut test: Command, faults: &str) {
         return eprintln!("SKIPPED, because this machine allows no namespaces: {refusal}");
     }
     let directory = tempfile::tempdir().unwrap();
-    test.args(format!("faults run --machines 3 --clients 6 {faults}").split(' '));
+    test.args(format!("faults run --untimed --machines 3 --clients 6 {faults}").split(' '));
     test.args(["--plan", "--gateways 2 --journals 2 --subscribers 3 --checkers 2"]);
     let report = test.arg("--dir").arg(directory.path().join("run")).succeeds();
     let published = report.lines().find_map(|line| line.strip_prefix("transactions published and checked: "));

@@ -13,6 +13,8 @@ const EXAMPLES_PER_PROMISE: usize = 3;
 pub struct Report<'a> {
     pub history: &'a History,
     pub violations: &'a [Violation],
+    /// Waits that were too long, on a machine that was starved.
+    pub doubts: &'a [String],
 }
 
 impl fmt::Display for Report<'_> {
@@ -30,7 +32,17 @@ impl fmt::Display for Report<'_> {
                 .take(EXAMPLES_PER_PROMISE)
                 .try_for_each(|text| writeln!(formatter, "  - {text}"))?;
         }
-        if by_promise.is_empty() {
+        if !self.doubts.is_empty() {
+            writeln!(
+                formatter,
+                "\nCOULD NOT TELL, since this machine was starved, {} times",
+                self.doubts.len()
+            )?;
+            self.doubts
+                .iter()
+                .take(EXAMPLES_PER_PROMISE)
+                .try_for_each(|text| writeln!(formatter, "  - {text}"))?;
+        } else if by_promise.is_empty() {
             writeln!(formatter, "\nNo promise was broken in {} operations.", self.history.operations.len())?;
         }
         Ok(())
@@ -62,6 +74,7 @@ impl Report<'_> {
         writeln!(formatter, "given up after {} s: {}", OPERATION_LIMIT.as_secs(), abandoned.count())?;
         writeln!(formatter, "backups restored and checked: {}", self.history.backups.len())?;
         writeln!(formatter, "transactions published and checked: {}", self.history.published.len())?;
+        writeln!(formatter, "stalls of this machine's processors or disk: {}", self.history.stalls.len())?;
         let errors: Vec<_> = errors.iter().map(|(code, count)| format!("{count} of {code}")).collect();
         writeln!(formatter, "errors: {}", if errors.is_empty() { "none".into() } else { errors.join(", ") })
     }
@@ -102,10 +115,10 @@ impl Report<'_> {
 
 /// For each gateway, when its probes succeeded: first the one that commits, then the one that reads. Each touches
 /// many partitions, so it stops when any part of the cluster does, and not only when all of it does.
-struct Probes(BTreeMap<usize, [Vec<u64>; 2]>);
+pub(super) struct Probes(BTreeMap<usize, [Vec<u64>; 2]>);
 
 impl Probes {
-    fn of(history: &History) -> Probes {
+    pub(super) fn of(history: &History) -> Probes {
         let mut gateways = BTreeMap::<usize, [Vec<u64>; 2]>::new();
         for operation in
             history.operations.iter().filter(|one| one.probe && one.outcome == Outcome::Committed)
@@ -114,6 +127,15 @@ impl Probes {
             gateways.entry(operation.gateway).or_default()[usize::from(reads)].push(operation.span.end);
         }
         Probes(gateways)
+    }
+
+    /// Each time from one success to the next, with its gateway and what the probe does.
+    pub(super) fn gaps(&self) -> impl Iterator<Item = (usize, &'static str, Span)> {
+        self.0.iter().flat_map(|(&gateway, sides)| {
+            ["commit", "read"].into_iter().zip(sides).flat_map(move |(what, successes)| {
+                successes.windows(2).map(move |pair| (gateway, what, pair[0]..pair[1]))
+            })
+        })
     }
 
     /// Of the gaps that overlap `span`, at any chosen gateway.

@@ -2,7 +2,7 @@
 
 use super::Promise::*;
 use super::*;
-use crate::history::{Fault, Published};
+use crate::history::{Fault, Published, Span};
 use crate::transaction::Level;
 use crate::workloads::lists::{Step, item};
 
@@ -391,12 +391,65 @@ fn a_read_is_answered_in_time_unless_its_own_gateway_is_silent() {
     waiting(10, 0).breaks(&[ReadLimit]);
 }
 
+/// What the strict verdicts on time say of `story`, with a fault from the 10th second to the 20th.
+fn timed(mut story: Story, gateways_hit: &[usize], is_single: bool, stall: Option<Span>) -> String {
+    let ([kind, target, detail], gateways_hit) = (Default::default(), gateways_hit.to_vec());
+    story.0.faults.push(Fault {
+        kind,
+        target,
+        detail,
+        span: 10 * SECOND..20 * SECOND,
+        gateways_hit,
+        is_single,
+    });
+    story.0.stalls.extend(stall);
+    match time::check(&story.0) {
+        time::Verdicts { violations, .. } if !violations.is_empty() => format!("{:?}", violations[0].promise),
+        time::Verdicts { doubts, .. } if !doubts.is_empty() => "could not tell".to_owned(),
+        _ => "held".to_owned(),
+    }
+}
+
+#[test]
+fn a_gap_of_a_second_after_a_single_fault_fails_unless_the_machine_stalled() {
+    let success = |story: Story, at| story.call(at..at, nothing_much()).with(|last| last.probe = true);
+    let gap = |length| success(success(Story::new(), 11 * SECOND), 11 * SECOND + length);
+    assert_eq!(timed(gap(SECOND - 1), &[], true, None), "held");
+    assert_eq!(timed(gap(SECOND), &[1], true, None), "Gap");
+    assert_eq!(timed(gap(12 * SECOND), &[0], true, None), "held");
+    assert_eq!(timed(gap(4 * SECOND), &[], false, None), "held");
+    let stall = || Some(11 * SECOND + SECOND / 2..12 * SECOND);
+    assert_eq!(timed(gap(3 * SECOND / 2), &[], true, stall()), "could not tell");
+    assert_eq!(timed(gap(4 * SECOND), &[], true, stall()), "Gap");
+}
+
+#[test]
+fn only_a_fault_of_its_own_gateway_excuses_a_slow_read() {
+    let read_from = |start: u64| {
+        let span = start * SECOND..(start + 3) * SECOND;
+        let mut story = Story::new().call(span.clone(), nothing_much());
+        story.0.silences.push((0, span.clone()));
+        story.with(|last| last.slowest_read = Some(span))
+    };
+    assert_eq!(timed(read_from(11), &[0], true, None), "held");
+    assert_eq!(timed(read_from(11), &[1], false, None), "ReadLimit");
+    assert_eq!(timed(read_from(1), &[0], true, None), "ReadLimit");
+    assert_eq!(timed(read_from(1), &[0], true, Some(2 * SECOND..3 * SECOND)), "could not tell");
+}
+
 #[test]
 fn a_rolling_restart_gives_an_open_transaction_a_second() {
     let cut_short = |kind: &str, lasted| {
         let mut story = Story::new().call(0..lasted, nothing_much()).with(|last| last.opened = true);
         let (kind, [target, detail]) = (kind.into(), Default::default());
-        story.0.faults.push(Fault { kind, target, detail, span: 0..9 * SECOND, gateways_hit: Vec::new() });
+        story.0.faults.push(Fault {
+            kind,
+            target,
+            detail,
+            span: 0..9 * SECOND,
+            gateways_hit: Vec::new(),
+            is_single: false,
+        });
         story.failing("08006")
     };
     cut_short("kill", 1).breaks(&[]);

@@ -134,6 +134,12 @@ impl fmt::Display for Victim {
 }
 
 impl Target {
+    /// Whether it is no more than one machine.
+    pub fn is_single(self) -> bool {
+        use Target::*;
+        !matches!(self, TwoMachines | WholeSequencer | WholeJournal | WholeRange | Everything)
+    }
+
     pub fn choose(self, status: &Status, cluster: &Cluster, random: &mut SmallRng) -> Result<Victim> {
         let (role, leader) = match self {
             Target::SequencerLeader
