@@ -186,6 +186,7 @@ impl Sessions {
             Question::Statements
             | Question::ResetStatements
             | Question::Lease(_)
+            | Question::CommitsBefore { .. }
             | Question::RecallBlocks { .. } => Answer::Done,
         }
     }

@@ -7,6 +7,7 @@
 //! Invariant: a slot keeps the log from its confirmed position on, and from the first row of every bulk load into its
 //! database that was under way there, since a load's rows are committed long before the transaction that makes them visible.
 
+pub(crate) mod commits;
 mod past;
 pub(crate) mod trail;
 
@@ -285,6 +286,7 @@ impl Context {
             .await?
             .ok_or_else(exists)?;
         let slot = services.find_slot(name).await?;
+        services.await_older_commits(self.database).await;
         let snapshot = services.snapshot_after_older_loads(self.database, slot.kept_after).await?;
         let start = lsn_after(snapshot.export_snapshot().await?);
         let finish = |_: &mut Slot, state: &mut SlotState| {

@@ -330,6 +330,31 @@ fn a_large_write_fails_if_its_table_is_watched_by_the_time_of_its_commit() {
 }
 
 #[test]
+fn a_new_slot_waits_for_a_commit_that_began_without_knowing_of_it() {
+    let mut world = World::new();
+    let mut writer = world.set_up(
+        "CREATE TABLE t (id int PRIMARY KEY, body text); INSERT INTO t VALUES (1);
+         CREATE TABLE till (id int PRIMARY KEY, n int); INSERT INTO till VALUES (1, 0)",
+    );
+    let (mut holder, mut admin) = (world.connect(), world.connect());
+    run_all(&mut world, &mut writer, &["BEGIN"]);
+    run_all(&mut world, &mut writer, &["UPDATE t SET body = repeat('x', 500000)"; 20]);
+    run_all(&mut world, &mut writer, &["UPDATE t SET id = 2, body = ''", "UPDATE till SET n = n + 1 WHERE id = 1"]);
+    run_all(&mut world, &mut holder, &["BEGIN", "SELECT FROM till WHERE id = 1 FOR UPDATE"]);
+    let create = async {
+        admin.wait(300).await;
+        admin.ask(CREATE_SLOT).await
+    };
+    let release = async {
+        holder.wait(900).await;
+        holder.ask("ROLLBACK").await
+    };
+    let (committed, (created, _)) = world.cluster.block_on(join(writer.ask("COMMIT"), join(create, release)));
+    assert_eq!((committed.as_str(), created.as_str()), ("COMMIT", "s"));
+    assert_eq!(consume(&mut world), Ok(Vec::new()));
+}
+
+#[test]
 fn a_large_write_while_a_publication_is_missing_comes_as_its_net_effect() {
     let (mut world, mut writer, _) = loading_world();
     let story = [LOAD, CREATE_PGOUTPUT_SLOT, "UPDATE t SET n = id", "CREATE PUBLICATION p FOR TABLE t"];

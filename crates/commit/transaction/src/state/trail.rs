@@ -244,6 +244,12 @@ impl Transaction {
         self.state().writes.trail.tables_where(Following::is_followed)
     }
 
+    /// Whether it has changed a table whose steps it would not keep for a slot that it has not heard of.
+    #[inline]
+    pub fn has_optional_trail(&self) -> bool {
+        self.state().writes.trail.tables.iter().any(|it| !matches!(it.1, Following::Never | Following::Always))
+    }
+
     /// The tables of which a consumer could be told only the net effect, were the transaction to commit now.
     #[inline]
     pub fn given_up_tables(&self) -> Vec<TableId> {
