@@ -41,7 +41,8 @@ pub struct Definition {
     pub table: Rc<Table>,
     /// The types of its columns, and the schemas of all these.
     pub surroundings: Vec<Object>,
-    /// Only those that its transaction went on to change, without their other tables. `None` if it created one.
+    /// Those that its transaction went on to change, or all if it dropped the table, without their other tables.
+    /// `None` for one that it created.
     pub publications: BTreeMap<Oid, Option<Publication>>,
 }
 
@@ -67,7 +68,8 @@ impl Definition {
         };
         let all = catalog.publications().chain(later.publications());
         let mut publications: BTreeMap<_, _> = all.map(|it| (it.oid, narrowed(catalog, it.oid))).collect();
-        publications.retain(|&oid, then| *then != narrowed(later, oid));
+        // No later remark tells of a table that is gone.
+        publications.retain(|&oid, then| later.get(table.oid).is_none() || *then != narrowed(later, oid));
         let surroundings = found.into_values().collect();
         Some(Definition { database: catalog.database, table: table.clone(), surroundings, publications })
     }
