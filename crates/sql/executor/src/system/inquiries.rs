@@ -181,7 +181,7 @@ impl Sight<'_> {
             (0, _) => "-".into(),
             (oid, _) if self.domain(oid).is_some() => self.object_name(Type::REGTYPE, oid)?,
             // Said to have no length, it must not be read back as `character(1)`.
-            (oid, Some(NO_MODIFIER)) if oid == Type::BPCHAR.oid() => "bpchar".into(),
+            (oid, Some(NO_MODIFIER)) => Type::from_oid(oid).map_or("???".into(), |ty| self.name_for_cast(ty)),
             (oid, _) => Type::from_oid(oid)
                 .map_or("???".into(), |ty| self.format_type(ty, modifier.unwrap_or(NO_MODIFIER))),
         })
