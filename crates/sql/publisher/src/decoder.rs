@@ -73,6 +73,7 @@ impl Commit {
 }
 
 pub enum Event {
+    /// A table may be there several times, under different publications.
     Truncate(Vec<Rc<Table>>),
     /// Up to so many rows were loaded in bulk. The log has them after the epoch `began`.
     Load {

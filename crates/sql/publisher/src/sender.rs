@@ -8,7 +8,7 @@ use catalog::{Catalog, ColumnState, PublishedAction, Table};
 use executor::context::Context;
 use executor::failure::{Failure, Outcome};
 use executor::replication::{HeldSlot, Past, epoch_before, lsn_after};
-use protocol::{Epoch, KeyRange, TableId, Time};
+use protocol::{Epoch, HashSet, KeyRange, TableId, Time};
 use transaction::{Database, LogQuery, RowChange, Tables};
 use types::{Lsn, Result, Value, calendar};
 
@@ -165,8 +165,9 @@ impl<'a> Sender<'a> {
             let mut truncated = Vec::new();
             let is_wanted = match event {
                 Event::Truncate(tables) => {
-                    truncated
-                        .extend(tables.iter().filter(|it| wants(it, PublishedAction::Truncate)).cloned());
+                    let mut seen = HashSet::default();
+                    let wanted = tables.iter().filter(|it| wants(it, PublishedAction::Truncate));
+                    truncated.extend(wanted.filter(|it| seen.insert(it.oid)).cloned());
                     !truncated.is_empty()
                 }
                 Event::Load { table, .. } => wants(table, PublishedAction::Insert),

@@ -391,6 +391,8 @@ fn a_change_is_sent_by_its_publication_as_that_was_then() {
     }
     run_all(&mut world, &mut writer, &["BEGIN", out, all, back, one]);
     assert_eq!(world.ask(&mut writer, "COMMIT"), "ERROR 54000");
+    run_all(&mut world, &mut writer, &["BEGIN", out, "TRUNCATE t", back, "TRUNCATE t", "COMMIT", LOAD]);
+    assert_eq!(count_published(&mut world), [1, 300, 0, 0]);
     let mute = "ALTER PUBLICATION p SET (publish = 'insert')";
     run_all(&mut world, &mut writer, &["BEGIN", one, "DROP TABLE t", mute, "COMMIT"]);
     assert_eq!(count_published(&mut world), [0, 0, 1, 0]);

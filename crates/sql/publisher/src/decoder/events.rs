@@ -115,10 +115,7 @@ impl<'a> Events<'a> {
         // Tables that refer to each other can only be truncated together.
         while let Some(Event::Truncate(tables)) = &mut event {
             match self.take(commit.rank)? {
-                Some(Event::Truncate(mut more)) => {
-                    more.retain(|table| tables.iter().all(|known| known.oid != table.oid));
-                    tables.append(&mut more);
-                }
+                Some(Event::Truncate(more)) => tables.extend(more),
                 other => {
                     self.ahead = other;
                     break;
