@@ -16,6 +16,8 @@ left alone counts as it is at the commit, so nothing is lost if somebody else ha
 ## Tests
 
 `a_change_is_not_sent_while_its_publication_leaves_it_out` in tests/bugs/feed, and `a_change_is_sent_by_its_publication_as_that_was_then` in the session's `replication`.
+`random_migrations_are_sent_as_postgresql_sends_them` compares the stream with PostgreSQL's. It found two faults in the first form of this fix: a table that was dropped
+before its publication changed, and a truncation that followed one which was left out.
 
 ## Attempts to break it
 

@@ -339,7 +339,11 @@ fn a_new_slot_waits_for_a_commit_that_began_without_knowing_of_it() {
     let (mut holder, mut admin) = (world.connect(), world.connect());
     run_all(&mut world, &mut writer, &["BEGIN"]);
     run_all(&mut world, &mut writer, &["UPDATE t SET body = repeat('x', 500000)"; 20]);
-    run_all(&mut world, &mut writer, &["UPDATE t SET id = 2, body = ''", "UPDATE till SET n = n + 1 WHERE id = 1"]);
+    run_all(
+        &mut world,
+        &mut writer,
+        &["UPDATE t SET id = 2, body = ''", "UPDATE till SET n = n + 1 WHERE id = 1"],
+    );
     run_all(&mut world, &mut holder, &["BEGIN", "SELECT FROM till WHERE id = 1 FOR UPDATE"]);
     let create = async {
         admin.wait(300).await;

@@ -247,7 +247,12 @@ impl Transaction {
     /// Whether it has changed a table whose steps it would not keep for a slot that it has not heard of.
     #[inline]
     pub fn has_optional_trail(&self) -> bool {
-        self.state().writes.trail.tables.iter().any(|it| !matches!(it.1, Following::Never | Following::Always))
+        self.state()
+            .writes
+            .trail
+            .tables
+            .iter()
+            .any(|it| !matches!(it.1, Following::Never | Following::Always))
     }
 
     /// The tables of which a consumer could be told only the net effect, were the transaction to commit now.

@@ -55,14 +55,13 @@ impl Services {
     /// Waits for the commits in `database` that began under an older topology than this engine has. A gateway that is
     /// silent or behind is given the time after which an ordinary attempt is void.
     pub(super) async fn await_older_commits(&self, database: Oid) {
-        let question = Question::CommitsBefore { database, topology_version: self.database.topology().version };
+        let question =
+            Question::CommitsBefore { database, topology_version: self.database.topology().version };
         let (give_up_at, mut pause) = (self.database.now() + timing::MAX_DELAY, timing::RESOLUTION);
         loop {
             let survey = self.host.survey(&question).await;
             let is_patient = self.database.now() < give_up_at;
-            let holds_up = |answer: &Answer| {
-                matches!(*answer, Answer::Commits { are_any, is_behind } if are_any || is_behind && is_patient)
-            };
+            let holds_up = |answer: &Answer| matches!(*answer, Answer::Commits { are_any, is_behind } if are_any || is_behind && is_patient);
             if !survey.answers.iter().any(holds_up) && (survey.silent.is_empty() || !is_patient) {
                 return;
             }
