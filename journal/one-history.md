@@ -47,9 +47,10 @@ remember for it. Each replica counts a *pulse*, about once for each heartbeat. E
 - **A message with a lower pulse than has been heard is dropped.** A replica that is told of a higher one than its own stops, loses its witness, and takes the long way.
 - **A pulse rises only once a peer has repeated it.** So a machine that was put back cannot catch up with its former self while it is alone.
 - **Everybody hears.** A leader's heartbeats pass on each follower's pulse to the other. Answers for a snapshot name all three, so a reader notices too.
-- **Nobody forgets.** Pulses are in the witness, and ride along with the log's syncs.
+- **Nobody forgets.** Pulses are in the witness, and ride along with the log's syncs. A replica that has lost its power learns them again from its peers, and repeats none until then.
 
 This needs no clock, and a replica that was only paused or cut off waits for nobody. It works if the peer has heard from the machine, or of it, a few heartbeats after the snapshot or later.
+For a reader, it must have heard so before it replied.
 
 **Beyond that no protocol can go.** Call the machines A, B and C, and compare two runs from one moment on, in which no message reaches C for a while.
 

@@ -24,7 +24,8 @@ None of them resumes a real virtual machine. They put back the disk and the witn
 
 ## Attempts to break it
 
-None yet.
+Only its author has tried. One storm in 3,000 (seed 1495) found that a peer which had lost its power could repeat a stale pulse, and so let it rise again. Only Raft's own messages count now,
+and such a peer learns the pulses again while it rejoins.
 
 ## Cost
 

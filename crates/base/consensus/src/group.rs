@@ -174,7 +174,7 @@ impl Group {
         self.take_roll(from, message.tenure, message.roll, context);
         let is_outdated = message.tenure < self.tenure_of(from);
         if !is_outdated {
-            self.take_pulses(from, message.pulses);
+            self.take_pulses(from, message.pulses, &message.body);
         }
         match message.body {
             Body::Probe { copy_after } => self.answer_probe(from, copy_after, context),

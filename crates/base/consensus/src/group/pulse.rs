@@ -33,8 +33,8 @@ impl Group {
 
     pub(super) fn pulses_for(&self, peer: NodeId, body: &Body) -> Pulses {
         let me = self.config.me;
-        // Followers may have nothing to say to each other.
-        let relays = matches!(body, Body::Raft { message: Raft::Heartbeat { .. }, .. });
+        // Followers may have nothing to say to each other, and a replica that has lost its power must learn them again.
+        let relays = matches!(body, Body::Raft { message: Raft::Heartbeat { .. }, .. } | Body::Status { .. });
         let others = self.latest_voters().iter().filter(|voter| relays && ![me, peer].contains(voter));
         let others = others.map(|voter| (*voter, self.pulse_of(*voter))).collect();
         Pulses { sender: self.pulse_of(me), receiver: self.pulse_of(peer), others }
@@ -44,15 +44,20 @@ impl Group {
     /// Stamps go back with the memory, so this does not wait until they agree.
     pub(super) fn compare_pulses(&mut self, from: NodeId, message: &Replication) -> bool {
         let (own, told) = (self.pulse_of(self.config.me), message.pulses.receiver);
-        if self.recovery.is_none() && first_of_tenure(told) == first_of_tenure(own) {
-            self.pulse.is_repeated |= told == own;
+        let is_current = message.tenure >= self.tenure_of(from);
+        if self.recovery.is_none() && is_current && first_of_tenure(told) == first_of_tenure(own) {
+            // One that has yet to rejoin may have forgotten a higher pulse, which a third remembers.
+            self.pulse.is_repeated |= told == own && matches!(message.body, Body::Raft { .. });
             self.pulse.is_put_back |= told > own;
         }
         message.pulses.sender < self.pulse_of(from)
     }
 
-    pub(super) fn take_pulses(&mut self, from: NodeId, pulses: Pulses) {
-        for (replica, pulse) in pulses.others.into_iter().chain([(from, pulses.sender)]) {
+    pub(super) fn take_pulses(&mut self, from: NodeId, pulses: Pulses, body: &Body) {
+        // Word that came by a quicker way would make us drop the messages of a slow leader.
+        let takes_others = self.recovery.is_some() || !matches!(body, Body::Status { .. });
+        let others = pulses.others.into_iter().filter(|_| takes_others);
+        for (replica, pulse) in others.chain([(from, pulses.sender)]) {
             self.raft.mut_store().raise_pulse(replica, pulse);
         }
     }

@@ -27,6 +27,15 @@ impl Reader {
         Reader { published: last_command(world, u64::MAX), haste, said: BTreeMap::new() }
     }
 
+    /// Whether it holds a reply that another replica gave before it had heard of `node` beyond `pulse`.
+    pub fn has_reply_from_before(&self, node: usize, pulse: u64) -> bool {
+        let id = NodeId(node as u64);
+        let mut others = self.said.iter().filter(|(replica, _)| **replica != id);
+        others.any(|(_, (voters, lives, _))| {
+            voters.iter().zip(lives).any(|(voter, life)| *voter == id && life.1 <= pulse)
+        })
+    }
+
     pub fn listen(&mut self, world: &mut World) {
         world.as_twin(|world, node| self.listen_to(world, node));
         (0..world.processes.len()).for_each(|node| self.listen_to(world, node));

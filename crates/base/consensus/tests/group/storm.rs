@@ -107,8 +107,10 @@ impl Storm {
         };
         if (1..10).contains(&roll)
             && self.damaged.is_none()
-            && let Some((node, image, _)) = self.image.take_if(is_known)
+            && let Some((node, image, pulse)) = self.image.take_if(is_known)
         {
+            // For such a reader, that replica had not heard from it since the image was taken.
+            self.readers.retain(|reader| !reader.has_reply_from_before(node, pulse + 1));
             world.put_back(node, image);
             self.damaged = Some(node);
         }
@@ -265,7 +267,10 @@ fn nor_does_one_in_which_replaced_machines_run_on() {
 #[test]
 fn nor_does_one_in_which_machines_are_put_back_with_their_memory() {
     for drags in [false, true] {
-        check_all(Kind { followers_announce: drags, drags, twins: false, images: true });
+        let kind = Kind { followers_announce: drags, drags, twins: false, images: true };
+        // Its pulse caught up on the word of a peer that had lost its power.
+        check(1495, kind);
+        check_all(kind);
     }
 }
 

@@ -294,3 +294,23 @@ fn it_is_noticed_by_peers_that_have_lost_their_power() {
     world.run(500);
     assert_eq!(world.complaints, [PUT_BACK]);
 }
+
+#[test]
+fn its_pulse_does_not_catch_up_on_the_word_of_a_peer_that_has_lost_its_power() {
+    let mut world = running();
+    world.hung_disk = Some(2);
+    let image = world.image_of(1);
+    world.commit("paid");
+    world.run(200);
+    world.isolate(2);
+    world.restart_process_on(2, world.disks[2].copy());
+    world.hung_disk = None;
+    world.crash(0);
+    world.put_back(1, image);
+    world.start(0);
+    world.run(3000);
+    world.kill(0);
+    world.cut.clear();
+    world.run(3000);
+    assert_eq!((world.leader(), &world.complaints[..]), (None, &[PUT_BACK.to_owned()][..]));
+}

@@ -59,7 +59,7 @@ pub struct Override {
 pub struct Pulses {
     pub sender: u64,
     pub receiver: u64,
-    /// Those of the other voters, in a leader's heartbeat.
+    /// Those of the other voters, in a heartbeat or a status.
     pub others: Vec<(NodeId, u64)>,
 }
 
