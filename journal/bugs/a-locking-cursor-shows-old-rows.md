@@ -10,7 +10,7 @@ All rows of a query that locks are made at once, since a lock may have it run ag
 
 ## Fix
 
-Each row is kept with what the transaction had written to it then, and a fetch passes over it if that has changed. Rows that are not yet fetched are still locked.
+Each row is kept with what the transaction had written to it then, and a fetch passes over it if that has changed.
 
 ## Tests
 
@@ -18,7 +18,7 @@ Each row is kept with what the transaction had written to it then, and a fetch p
 
 ## Attempts to break it
 
-A second engineer, who did not write the fix, tried subqueries, joins, `FOR KEY SHARE`, updates that change nothing, and savepoints, which all agreed with PostgreSQL. With `LIMIT`, a row that is passed over still counts, so too few are returned. That is open: `tests/bugs/locks/a_cursor_for_update_fills_its_limit.py`.
+A second engineer, who did not write the fix, tried subqueries, joins, `FOR KEY SHARE`, updates that change nothing, and savepoints, which all agreed with PostgreSQL. With `LIMIT`, a row that is passed over [still counted](a-cursor-locks-rows-that-are-not-fetched.md), so too few were returned.
 
 ## Cost
 

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-An `UPDATE` or a `DELETE` so large that it copies its table left its rows to `FOR UPDATE NOWAIT`, and one of the two transactions then failed.
+An `UPDATE` or a `DELETE` so large that it copies its table left its rows to `FOR UPDATE NOWAIT`, and one of the two transactions then failed. So did any later statement on a table that had been copied.
 
 ## Cause
 
@@ -11,10 +11,11 @@ The copy took another path than an ordinary write, and nothing on that path lock
 ## Fix
 
 It locks the rows that it changes as it goes. Beyond 262,144 it [takes the table](millions-of-locks-unseat-a-checker.md), so that it still needs little memory.
+Once a table has been copied, by a rewrite, a load or a large transaction, a row of the copy is locked under its key in the original.
 
 ## Tests
 
-`a_rewrite_locks_just_the_rows_that_it_changes` in `crates/sql/session/tests/loads.rs`, and two reproductions in `tests/bugs/locks`.
+`a_rewrite_locks_just_the_rows_that_it_changes` and the test after it in `crates/sql/session/tests/loads.rs`, and two reproductions in `tests/bugs/locks`.
 
 ## Attempts to break it
 

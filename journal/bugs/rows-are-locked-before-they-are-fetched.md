@@ -10,7 +10,7 @@ The locking operator knew only its own `LIMIT`, and a `WITH` query was run to it
 
 ## Fix
 
-A consumer that may stop early says so to the operators below it. A `WITH` query that has one reader, under a `LIMIT`, makes its rows as they are asked for. One that is read twice is still made whole.
+A consumer that may stop early says so to the operators below it. A `WITH` query that has one reader, under a `LIMIT`, makes its rows as they are asked for.
 
 ## Tests
 
@@ -19,7 +19,7 @@ A consumer that may stop early says so to the operators below it. A `WITH` query
 ## Attempts to break it
 
 A second engineer, who did not write the fix, ran about 500 random transactions of locking statements, savepoints and exception blocks beside PostgreSQL 15, and compared after each statement what a rival could lock.
-`EXISTS` and a condition outside a subquery [still locked too much](a-subquery-locks-rows-that-are-not-wanted.md). The `WITH` query that is read twice now has a reproduction, which is open.
+`EXISTS` and a condition outside a subquery [still locked too much](a-subquery-locks-rows-that-are-not-wanted.md). So did [a `WITH` query that is read twice](a-cursor-locks-rows-that-are-not-fetched.md).
 
 ## Cost
 

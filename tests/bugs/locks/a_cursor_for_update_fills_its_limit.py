@@ -5,7 +5,6 @@ PostgreSQL passes over such a row before it counts, and returns the next in its 
 Cause: all rows of a query that locks are made at once, and a fetch drops those that have changed since, when the limit has already counted them.
 Fix: make and lock the rows of such a cursor as they are fetched.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 with server() as s:

@@ -3,7 +3,6 @@
 Cause: `stream` (crates/sql/session/src/session/run.rs) makes all rows of a query that locks at once, since a lock may have it run again.
 Fix: keep the candidates unlocked, and lock each at its fetch, reading it again if it has changed.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 with server() as s:

@@ -4,7 +4,6 @@ Seen at fce66e0.
 Cause: `cte_scan` (crates/sql/executor/src/execute/operators.rs) makes such a query whole before its first row is used.
 Fix: have its readers share one cursor, and keep the rows that it has made so far.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 with server() as s:

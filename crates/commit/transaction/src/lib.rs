@@ -21,6 +21,7 @@ mod trace;
 pub use commit::footprint::Expected;
 pub use commit::outcome::Outcome;
 pub use database::{Config, Database};
+pub use locks::MOST_LOCKS_OF_BULK_WORK;
 pub use locks::Wait;
 pub use locks::positions::RowLock;
 pub use predict::{Shapes, Values};

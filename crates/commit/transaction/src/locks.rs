@@ -25,6 +25,9 @@ use std::time::Duration;
 
 pub(crate) use picking::Skipping;
 
+/// A transaction that copies a table is to need little memory, so it [escalates](Transaction::escalate) beyond this.
+pub const MOST_LOCKS_OF_BULK_WORK: usize = 1 << 18;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Wait {
     Forever,
@@ -68,6 +71,11 @@ impl Transaction {
     /// Waits its turn for rows that the statement has read. Fails with [`Error::Rerun`] if one has
     /// changed and the snapshot could follow, so call it before the client sees any result.
     pub async fn lock(&self, keys: &[Key], mode: LockMode, wait: Wait) -> Result<()> {
+        let originals = self.state().staged.originals_of(keys);
+        let keys = originals.as_deref().unwrap_or(keys);
+        if originals.is_some() && self.locks_held() + keys.len() > MOST_LOCKS_OF_BULK_WORK {
+            Box::pin(self.escalate(keys)).await?;
+        }
         self.await_keys(keys, mode.claim_mode(), mode == LockMode::Write, wait).await?;
         keys.iter().for_each(|key| self.note_locked(key, mode, Standing::Lock));
         Ok(())

@@ -386,6 +386,17 @@ impl Transaction {
         self.settle_places(&mut state);
     }
 
+    /// The places in the read set of what the running statement has read so far.
+    pub fn reads_of_statement(&self) -> std::ops::Range<usize> {
+        let state = self.state();
+        state.statement_reads..state.reads.mark()
+    }
+
+    /// Those reads no longer count. The caller must make them again, and see that all it has told its client still holds.
+    pub fn retract_reads(&self, places: std::ops::Range<usize>) {
+        self.state().reads.retract(places);
+    }
+
     /// Whether the transaction might go on after one of its writes has failed or has been undone.
     pub fn has_made_savepoint(&self) -> bool {
         self.state().has_made_savepoint

@@ -9,6 +9,7 @@
 //! them sooner (see `nesting`).
 
 mod apply;
+mod candidates;
 mod distinct;
 mod effect;
 mod foreign;
@@ -44,7 +45,7 @@ use std::task::Poll;
 
 use futures_util::future::LocalBoxFuture;
 use planner::expression::{Answers, Expr, Slot};
-use planner::plan::{JoinMethod, Lock, Node, Plan, Program, Scan};
+use planner::plan::{JoinMethod, Node, Plan, Program, Scan};
 use protocol::{HashMap, HashSet, Key};
 use transaction::{Past, Transaction};
 use types::Value;
@@ -53,6 +54,7 @@ pub use apply::{
     Change, Changes, apply, complete_copy, complete_row, complete_update, duplicate_in_new_index,
     duplicate_key, unique_violation,
 };
+pub use candidates::{Candidate, Candidates, LockingQuery};
 pub use foreign::{Validation, check_deferred, verify};
 pub(crate) use lock::lock_rows_to_write;
 pub use memory::Reservation;
@@ -98,8 +100,10 @@ pub struct Execution<'a> {
     changes: RefCell<Vec<Changes>>,
     /// The keys of rows that the statement has changed, where it could meet one again.
     changed: RefCell<HashSet<Key>>,
-    /// How many rows some locking operators take at a time, since their consumers may stop early.
-    lock_steps: RefCell<HashMap<*const Lock, usize>>,
+    /// How many rows some operators have locked at a time, since their consumers may stop early.
+    lock_steps: RefCell<HashMap<*const Plan, usize>>,
+    /// The WITH queries that are locked as far as their readers have got.
+    partly_locked: RefCell<HashMap<usize, candidates::Progress>>,
     /// It has begun to read some table.
     has_read: Cell<bool>,
     /// While a write finds its rows again: the first slot of its own table, and the snapshot for all others.
@@ -180,6 +184,7 @@ impl<'a> Execution<'a> {
             changes: RefCell::default(),
             changed: RefCell::default(),
             lock_steps: RefCell::default(),
+            partly_locked: RefCell::default(),
             has_read: Cell::new(false),
             second_look: Cell::new(None),
             lookout: None,
@@ -264,6 +269,9 @@ impl<'a> Execution<'a> {
             Node::With { cte, generation, reads, .. } => {
                 Box::pin(self.with(*cte, *generation, reads, input()))
             }
+            Node::CteScan { cte, slots, .. } if let Some(parts) = self.locked_in_parts(*cte, plan) => {
+                Box::pin(self.scan_in_parts(*cte, parts, slots))
+            }
             Node::CteScan { cte, slots, .. } => Box::pin(self.cte_scan(*cte, slots)),
             Node::Recursive { work, generation, distinct, union } => {
                 Box::pin(self.recursive(*work, *generation, *distinct, union, &plan.inputs))
@@ -286,7 +294,7 @@ impl<'a> Execution<'a> {
             Node::Compare { keep_matches, all, union } => {
                 Box::pin(self.compare(*keep_matches, *all, union, &plan.inputs))
             }
-            Node::Lock(lock) => Box::pin(self.lock(lock, input())),
+            Node::Lock(lock) => Box::pin(self.lock(lock, plan)),
             Node::Write(write) => self.write(write, input()),
         };
         self.cursor(plan, operator)

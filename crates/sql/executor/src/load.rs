@@ -242,6 +242,7 @@ impl<'a> Load<'a> {
             (replacement, layout.indexes[0].storage);
         if old_rows == Some(OldRows::ToBeCopied) {
             transaction.require_table(old_storage);
+            transaction.note_copy(TableId(catalog.table(layout.table.oid).indexes[0].storage), old_storage);
             copy_into(&mut stage, transaction, layout, Reading::Untracked).await?;
         } else {
             replace_empty(context, &mut catalog, layout);

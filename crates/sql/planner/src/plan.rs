@@ -426,6 +426,10 @@ pub struct Lock {
     pub mode: LockMode,
     pub scope: LockScope,
     pub wait: LockWait,
+    /// To make its rows a second time, or more of them than are locked, has no effect.
+    pub has_calm_input: bool,
+    /// The client has asked for its rows in some order.
+    pub is_ordered: bool,
     pub limit: Option<Limit>,
 }
 

@@ -10,6 +10,7 @@ mod engine;
 mod limits;
 mod listen;
 mod literals;
+mod locking;
 mod login;
 mod overtaken;
 mod pacing;

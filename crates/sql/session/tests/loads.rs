@@ -467,6 +467,25 @@ fn a_rewrite_locks_just_the_rows_that_it_changes() {
 }
 
 #[test]
+fn a_row_of_a_copied_table_is_locked_where_others_find_it() {
+    let more = "INSERT INTO t SELECT n, -n FROM generate_series(1001, 3000) n";
+    let copies = [
+        "UPDATE t SET sold = 1 WHERE id > 4".into(),
+        more.into(),
+        in_pieces(&INSERT_PIECE.replace("n, -n", "n + 2000, n")),
+    ];
+    for copy in copies {
+        let (mut world, mut writer, mut other) = start();
+        world.ask(&mut writer, LOAD);
+        run(&mut world, &mut writer, &format!("BEGIN; {copy}; UPDATE t SET sold = 2 WHERE id = 1"));
+        run(&mut world, &mut writer, "SELECT FROM t WHERE id = 2 FOR UPDATE");
+        run(&mut world, &mut writer, "SELECT FROM t WHERE id = 3 FOR UPDATE SKIP LOCKED");
+        check(&mut world, &mut other, &[("SELECT id FROM t WHERE id < 5 FOR UPDATE SKIP LOCKED", "4")]);
+        check(&mut world, &mut writer, &[("COMMIT", "COMMIT")]);
+    }
+}
+
+#[test]
 fn changes_that_foreign_keys_must_see_are_never_a_rewrite() {
     let (mut world, mut writer, _) = start();
     let children = "CREATE TABLE c (id int PRIMARY KEY, t int REFERENCES t ON DELETE CASCADE);

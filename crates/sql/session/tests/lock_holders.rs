@@ -767,3 +767,70 @@ fn a_cursor_that_locks_passes_over_the_rows_that_its_transaction_has_changed_sin
         );
     }
 }
+
+#[test]
+fn a_cursor_locks_each_row_as_it_is_fetched_and_gives_it_as_it_is_then() {
+    for setting in ["SELECT 1", READ_COMMITTED] {
+        tell(
+            &format!("{SETUP}; INSERT INTO jobs SELECT generate_series(3, 9), 0, ''; {setting}"),
+            &format!(
+                "
+                a BEGIN; DECLARE open CURSOR FOR SELECT id, note FROM jobs WHERE n = 0 ORDER BY id LIMIT 4 OFFSET 1 FOR UPDATE
+                b {FREE}                                            => 1; 2; 3; 4; 5; 6; 7; 8; 9
+                a MOVE open; UPDATE jobs SET n = 1 WHERE id = 2; DELETE FROM jobs WHERE id = 5
+                b {FREE}                                            => 3; 4; 6; 7; 8; 9
+                b BEGIN; UPDATE jobs SET note = 'b' WHERE id = 3; UPDATE jobs SET n = 7, note = '' WHERE id = 4
+                a FETCH open                                        => …
+                b COMMIT                                            => COMMIT
+                a …                                                 => 3 | b
+                a UPDATE jobs SET note = 'a' WHERE id = 3           => UPDATE 1
+                b UPDATE jobs SET note = 'c' WHERE id IN (6, 7)     => UPDATE 2
+                a FETCH ALL open                                    => 6 | c; 7 | c
+                b {FREE}                                            => 4; 8; 9
+                a COMMIT                                            => COMMIT"
+            ),
+        );
+    }
+}
+
+#[test]
+fn a_cursor_does_not_move_to_a_snapshot_at_which_it_would_have_begun_otherwise() {
+    for (setting, answer) in [("SELECT 1", "ERROR 40001"), (READ_COMMITTED, "2 | b")] {
+        tell_at(
+            "READ COMMITTED",
+            &format!("{SETUP}; {setting}"),
+            &format!(
+                "
+                a BEGIN; DECLARE open CURSOR FOR SELECT id, note FROM jobs ORDER BY id FOR UPDATE; MOVE open
+                b INSERT INTO jobs VALUES (0, 0, ''); UPDATE jobs SET note = 'b' WHERE id = 2
+                a FETCH ALL open    => {answer}"
+            ),
+        );
+    }
+}
+
+#[test]
+fn a_with_query_is_locked_as_far_as_any_of_its_readers_has_got() {
+    let first = "(SELECT id FROM open LIMIT 1)";
+    let cases = [
+        ("FOR UPDATE", format!("{first}, {first}"), "1 | 1", "2; 3; 4; 5"),
+        ("FOR UPDATE", format!("{first}, (SELECT id FROM open OFFSET 2 LIMIT 1)"), "1 | 3", "4; 5"),
+        ("LIMIT 3 OFFSET 1 FOR UPDATE", format!("{first}, (SELECT count(*) FROM open)"), "2 | 3", "5"),
+        ("FOR SHARE", "EXISTS (TABLE open)".into(), "t", "2; 3; 4; 5"),
+    ];
+    let setup = format!("{SETUP}; INSERT INTO jobs SELECT generate_series(3, 5), 0, ''");
+    for (clause, outputs, answer, free) in cases {
+        let query = format!("WITH open AS (SELECT id FROM jobs ORDER BY id {clause}) SELECT {outputs}");
+        tell(&setup, &format!("a BEGIN\n a {query} => {answer}\n b {FREE} => {free}"));
+    }
+    tell(
+        &setup,
+        &format!(
+            "
+            c BEGIN; SELECT FROM jobs WHERE id IN (1, 2, 3) FOR UPDATE
+            a BEGIN
+            a WITH open AS (SELECT id FROM jobs ORDER BY id LIMIT 2 FOR UPDATE SKIP LOCKED) SELECT {first}, {first} => 4 | 4
+            b {FREE} => 5"
+        ),
+    );
+}

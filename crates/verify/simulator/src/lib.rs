@@ -35,6 +35,7 @@ mod world;
 
 pub use clock::Clock;
 pub use cluster::Cluster;
+pub use dice::Dice;
 pub use mutants::Mutant;
 pub use network::{Disturbance, Effect};
 pub use plan::Settings;

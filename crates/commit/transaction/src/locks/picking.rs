@@ -11,6 +11,7 @@ use futures_util::future::try_join_all;
 use protocol::message::check::{Claim, ClaimMode, Pick, Question, Reply};
 use protocol::row::Columns;
 use protocol::{Key, NodeId};
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -46,7 +47,12 @@ impl Transaction {
         want: usize,
         mode: LockMode,
     ) -> Result<Vec<usize>> {
-        let mut taken = self.state().taken_in_earlier_run(rows, want, mode.claim_mode());
+        let rows = Vec::from_iter(
+            rows.iter()
+                .map(AsRef::as_ref)
+                .map(|row| self.state().staged.originals_of(row).map_or(Cow::Borrowed(row), Cow::Owned)),
+        );
+        let mut taken = self.state().taken_in_earlier_run(&rows, want, mode.claim_mode());
         let (mark, mut changed) = (self.state().places.mark(), Vec::new());
         let mut open: Vec<usize> = (0..rows.len()).collect();
         while taken.len() < want && !open.is_empty() {

@@ -53,7 +53,7 @@ impl Transaction {
     }
 
     /// False if the checkers know that nobody wrote or touched any of the keys between the two epochs.
-    pub(crate) async fn may_have_changed(&self, keys: &[Key], from: Epoch, to: Epoch) -> Result<bool> {
+    pub async fn may_have_changed(&self, keys: &[Key], from: Epoch, to: Epoch) -> Result<bool> {
         let give_up = self.database.now() + self.database.config().read_patience;
         if from >= to || keys.is_empty() {
             return Ok(false);

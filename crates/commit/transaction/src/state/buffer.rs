@@ -393,6 +393,13 @@ impl ReadSet {
         self.reads.truncate(mark);
     }
 
+    /// Marks keep their meaning, since each becomes a read of a key that is never written.
+    pub fn retract(&mut self, places: Range<usize>) {
+        for read in self.reads.iter_mut().take(places.end).skip(places.start).filter(|read| !read.required) {
+            *read = Read::new(Target::Key(Key::new(0, TableId::LANES, &[])), Columns::NONE, false);
+        }
+    }
+
     /// The shared locks that were taken since `mark` have been given back, so their keys may change.
     pub fn forget_locks_since(&mut self, mark: usize) {
         self.reads.iter_mut().skip(mark).for_each(|read| read.required &= !read.is_of_lock);

@@ -4,7 +4,8 @@
 //! the transaction commits and makes the id known.
 //!
 //! Invariant: if the transaction can still commit, a staged table has not changed since the epoch at which it was last
-//! adopted. So it is read at that epoch, whatever the snapshot, and needs neither locks nor a checker's word.
+//! adopted. So it is read at that epoch, whatever the snapshot, and needs no checker's word. Its rows are locked
+//! only where they are copies of rows that others can see.
 
 use super::buffer::{Read, Write};
 use super::{Savepoint, Target};
@@ -23,6 +24,8 @@ pub(crate) struct Staged {
     adopted: BTreeMap<TableId, Adoption>,
     /// For each table that is being copied, the epoch up to which [`Transaction::check_table`] has looked.
     watched: BTreeMap<TableId, Epoch>,
+    /// For each that is a copy, the table in which others still find its rows.
+    originals: BTreeMap<TableId, TableId>,
 }
 
 struct Adoption {
@@ -45,6 +48,15 @@ impl Staged {
     #[inline]
     pub fn contains(&self, key: &Key) -> bool {
         self.epoch_of(key).is_some()
+    }
+
+    /// The keys by which others know these rows, unless those are the same.
+    #[inline]
+    pub fn originals_of(&self, keys: &[Key]) -> Option<Vec<Key>> {
+        let original =
+            |key: &Key| Some(Key::new(key.bucket(), *self.originals.get(&key.table()?)?, key.columns()));
+        let has_any = !self.originals.is_empty() && keys.iter().any(|key| original(key).is_some());
+        has_any.then(|| keys.iter().map(|key| original(key).unwrap_or_else(|| key.clone())).collect())
     }
 
     /// The epoch at which a transaction with this snapshot makes `lookup`.
@@ -118,6 +130,12 @@ impl Transaction {
     pub fn adopt(&self, table: TableId, epoch: Epoch) {
         let adoption = Adoption { epoch, _reader: self.database.begin_reading_at(epoch) };
         self.state().staged.adopted.insert(table, adoption);
+    }
+
+    /// Says that `copy` takes the place of `original`. From now on, to lock a row of the one is to lock it in the other.
+    pub fn note_copy(&self, copy: TableId, original: TableId) {
+        let originals = &mut self.state().staged.originals;
+        originals.insert(copy, originals.get(&original).copied().unwrap_or(original));
     }
 
     /// The commit fails, at any isolation level, if any key of `table` is written first.

@@ -71,25 +71,26 @@ impl Execution<'_> {
     /// Says that no more than so many `rows` of `plan` may be fetched. No row is locked before it is.
     pub(super) fn expect_at_most(&self, plan: &Plan, rows: usize) {
         let rows = match &plan.node {
-            Node::Lock(lock) => {
+            &Node::CteScan { cte, .. } if self.is_read_in_part(cte) => {
+                return self.expect_at_most(&self.program.ctes[cte].plan, rows);
+            }
+            Node::Lock(_) | Node::CteScan { .. } => {
                 let mut steps = self.lock_steps.borrow_mut();
-                let step = steps.entry(lock).or_insert(usize::MAX);
+                let step = steps.entry(plan).or_insert(usize::MAX);
                 *step = rows.clamp(1, *step);
                 1
             }
             Node::Project(_) | Node::With { .. } => rows,
             Node::Limit(_) | Node::Filter(_) | Node::Join(_) | Node::Append(_) => 1,
-            &Node::CteScan { cte, .. } if self.is_read_in_part(cte) => {
-                return self.expect_at_most(&self.program.ctes[cte].plan, rows);
-            }
             _ => return,
         };
         plan.inputs.iter().for_each(|input| self.expect_at_most(input, rows));
     }
 
-    pub(super) async fn lock(&self, lock: &Lock, input: &Plan) -> Outcome<()> {
+    pub(super) async fn lock(&self, lock: &Lock, plan: &Plan) -> Outcome<()> {
+        let input = &plan.inputs[0];
         let mut wanted = self.rows_wanted(&lock.limit).await?;
-        let step = self.lock_steps.borrow().get(&std::ptr::from_ref(lock)).copied().unwrap_or(usize::MAX);
+        let step = self.lock_steps.borrow().get(&std::ptr::from_ref(plan)).copied().unwrap_or(usize::MAX);
         let (queues, table) =
             (&self.context.services.queues, lock.tables.first().map_or(0, |it| it.0.table.oid));
         let (skips, mut skipped) = (lock.wait == LockWait::Skip, 0);
@@ -136,7 +137,12 @@ impl Execution<'_> {
     }
 
     /// Locks up to `wanted` of the rows that have these keys, and returns their places.
-    async fn lock_first(&self, lock: &Lock, rows: &[Vec<Key>], wanted: usize) -> Outcome<Vec<usize>> {
+    pub(super) async fn lock_first(
+        &self,
+        lock: &Lock,
+        rows: &[Vec<Key>],
+        wanted: usize,
+    ) -> Outcome<Vec<usize>> {
         let first = &rows[..rows.len().min(wanted)];
         self.check_room_for_locks(first)?;
         let taken = match lock.wait {
@@ -218,7 +224,7 @@ impl Execution<'_> {
     }
 
     /// A table that an outer join did not match has no row to lock.
-    fn locked_keys(&self, lock: &Lock) -> Vec<Key> {
+    pub(super) fn locked_keys(&self, lock: &Lock) -> Vec<Key> {
         let (frame, mut scratch) = (self.frame.borrow(), Vec::new());
         let matched = lock.tables.iter().filter(|(layout, first)| !frame[first + layout.key[0]].is_null());
         matched.map(|(layout, first)| layout.row_key(&frame[*first..], &mut scratch)).collect()

@@ -94,11 +94,16 @@ impl Execution<'_> {
         reads: &[Slot],
         input: &Plan,
     ) -> Outcome<()> {
+        self.begin_with(cte, generation, reads);
+        self.filter(&[], input).await
+    }
+
+    pub(super) fn begin_with(&self, cte: usize, generation: Slot, reads: &[Slot]) {
         if !reads.is_empty() {
             self.ctes.borrow_mut().remove(&cte);
+            self.partly_locked.borrow_mut().remove(&cte);
         }
         self.new_generation(generation);
-        self.filter(&[], input).await
     }
 
     pub(super) async fn cte_rows(&self, cte: usize) -> Outcome<Rc<Vec<Vec<Value>>>> {

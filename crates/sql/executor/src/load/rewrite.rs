@@ -9,7 +9,7 @@ use parser::Syntax;
 use planner::bind;
 use planner::plan::{Action, Node, Program};
 use protocol::{Key, KeyRange, TableId};
-use transaction::{Error, LockMode, Transaction};
+use transaction::{Error, LockMode, MOST_LOCKS_OF_BULK_WORK, Transaction};
 use types::Value;
 
 use super::with_new_storage;
@@ -24,8 +24,6 @@ use crate::table_locks::{self, Mode};
 /// A statement that may be about a small part of a table rewrites no larger table than this.
 const LARGEST_TABLE_BYTES: u64 = 16 << 30;
 
-/// Beyond so many locks it takes the table instead, since a rewrite is to need little memory.
-const MOST_LOCKS: usize = 1 << 18;
 const LOCKED_AT_ONCE: usize = 1 << 14;
 
 /// False if copying `storage` might take far longer than the client expects of its statement.
@@ -72,7 +70,14 @@ pub async fn rewrite_table(
     let (assigned, mut keys, mut scratch) = (write.assigned(), Vec::new(), Vec::new());
     let mut old = vec![Value::Null; layout.table.columns.len()];
     let lock = async |keys: Vec<Key>| {
-        Ok(lock_rows_to_write(transaction, &keys, LockMode::Write, context.lock_wait(), MOST_LOCKS).await?)
+        Ok(lock_rows_to_write(
+            transaction,
+            &keys,
+            LockMode::Write,
+            context.lock_wait(),
+            MOST_LOCKS_OF_BULK_WORK,
+        )
+        .await?)
     };
     while stage.alongside(cursor.next()).await? {
         stage.alongside(execution.output(&mut row)).await?;
@@ -96,5 +101,6 @@ pub async fn rewrite_table(
     stage.alongside(lock(keys)).await?;
     stage.finish().await?;
     execution.finish().await?;
+    transaction.note_copy(layout.indexes[0].storage, old_storage);
     ddl::adopt_new_storage(context, transaction, catalog).map(|()| count)
 }

@@ -159,6 +159,7 @@ impl Copied {
         let mut stage = Stage::new(context, transaction, layout.clone(), 0..layout.indexes.len());
         if !self.is_empty {
             stage.watch(old.indexes[0].storage);
+            transaction.note_copy(layout.indexes[0].storage, old.indexes[0].storage);
         }
         // The caller has the commit validate the whole table.
         copy_into(&mut stage, transaction, &old, Reading::Schema).await?;

@@ -147,6 +147,8 @@ impl Binder<'_> {
             ast::LockClauseStrength::LcsFornokeyupdate => (LockMode::Update, LockScope::Contents),
             _ => (LockMode::Update, LockScope::Both),
         };
-        Ok(plan.then(Node::Lock(Lock { tables, mode, scope, wait, limit })))
+        let (has_calm_input, mut is_ordered) = (!plan.is_volatile(), false);
+        plan.walk(&mut |plan| is_ordered |= matches!(plan.node, Node::Sort { .. }));
+        Ok(plan.then(Node::Lock(Lock { tables, mode, scope, wait, has_calm_input, is_ordered, limit })))
     }
 }

@@ -25,6 +25,10 @@ impl Overtaken {
             .then(|| Overtaken { past: transaction.past(), program })
     }
 
+    pub fn at(past: Past, program: Rc<Program>) -> Overtaken {
+        Overtaken { past, program }
+    }
+
     /// What the query is to read through. Fails if that cannot undo all that has happened since.
     pub fn past(&self, context: &Context) -> Result<Past> {
         let catalog = context.catalog();

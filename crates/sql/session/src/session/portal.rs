@@ -154,7 +154,7 @@ impl Session {
                     let completion = self.run_in_pipeline(call, &prepared, &mut sink).await?;
                     let Some(rows) = sink.kept.take().filter(|_| prepared.columns.is_some()) else {
                         let rest = sink.rest.take().unwrap_or_default();
-                        if rest.is_running() {
+                        if rest.is_paused() {
                             sink.client.suspended()
                         } else {
                             sink.client.complete(completion)

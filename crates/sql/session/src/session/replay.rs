@@ -156,7 +156,7 @@ impl Session {
             }
         };
         let is_rolled_back = matches!(&call.statement.syntax, Syntax::TransactionStmt(control) if control.kind() == ast::TransactionStmtKind::TransStmtRollbackTo);
-        let is_paused = sink.rest.as_ref().is_some_and(Rest::is_running);
+        let is_paused = sink.rest.as_ref().is_some_and(Rest::is_paused);
         self.history = history.filter(|_| !call.is_last && !is_rolled_back && !is_paused);
         match (&mut self.history, &self.open) {
             (Some(history), Some(open)) if !open.has_started_portals => {

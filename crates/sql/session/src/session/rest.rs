@@ -19,6 +19,7 @@ use planner::plan::Program;
 use transaction::{Past, RowVersion, Transaction};
 use types::{Error, Value, code};
 
+use super::locking::Locking;
 use super::overtaken::Overtaken;
 use super::portal::{Portal, Progress};
 use super::sink::Sink;
@@ -49,6 +50,7 @@ enum Sequel {
         query: LocalBoxFuture<'static, Outcome<()>>,
         row: Rc<Cell<Option<Vec<Value>>>>,
     },
+    Locking(Box<Locking>),
     Failed(Failure),
 }
 
@@ -95,7 +97,12 @@ impl Rest {
         Rest { sequel: Some(Box::new(Sequel::Running { query, row })), ..Rest::default() }
     }
 
-    pub fn is_running(&self) -> bool {
+    /// Whether there may be rows that have yet to be made or locked.
+    pub fn is_paused(&self) -> bool {
+        matches!(self.sequel.as_deref(), Some(Sequel::Running { .. } | Sequel::Locking(_)))
+    }
+
+    fn is_running(&self) -> bool {
         matches!(self.sequel.as_deref(), Some(Sequel::Running { .. }))
     }
 
@@ -113,6 +120,9 @@ impl Rest {
 
     /// Fetched rows count until the last is gone.
     pub fn stored_bytes(&self) -> usize {
+        if let Some(Sequel::Locking(locking)) = self.sequel.as_deref() {
+            return locking.stored_bytes();
+        }
         let size = || self.rows.iter().flatten().map(Value::size_bytes).sum();
         if self.rows.is_empty() { 0 } else { *self.stored_bytes.get_or_init(size) }
     }
@@ -124,7 +134,7 @@ impl Rest {
     /// The next row of the sequel.
     async fn make_row(&mut self) -> Outcome<Option<Vec<Value>>> {
         let made = match self.sequel.as_deref_mut() {
-            None => return Ok(None),
+            None | Some(Sequel::Locking(_)) => return Ok(None),
             Some(Sequel::Failed(failure)) => return Err(std::mem::replace(failure, broken())),
             Some(Sequel::Running { query, row }) => {
                 poll_fn(|task| match governor::stoppable(|| query.as_mut().poll(task)) {
@@ -183,6 +193,13 @@ impl Rest {
         self.check_settings(context)?;
         let total = Cell::new(0);
         let mut memory = Reservation::new(&total, context);
+        if let (Some(Sequel::Locking(locking)), Some(transaction), 1..) =
+            (self.sequel.as_deref_mut(), transaction, most)
+        {
+            let most = most.try_into().unwrap_or(usize::MAX);
+            self.rows = Box::pin(locking.fetch(most, context, transaction)).await?;
+            self.sequel.take_if(|_| self.rows.len() < most);
+        }
         columns.iter().for_each(|columns| sink.begin(columns));
         while *count < most {
             let row = if self.rows.is_empty() { self.make_row().await? } else { self.rows.pop_front() };
@@ -238,6 +255,29 @@ impl Session {
                 let definitions = program.nesting.tables.iter().flat_map(|layout| &layout.definitions);
                 definitions.for_each(|&definition| transaction.use_schema(definition));
             }
+            sink.rest = Some(rest);
+            Ok(count)
+        })
+        .await
+    }
+
+    /// The same for a query that [locks](Locking::suits).
+    pub(super) async fn start_locking_portal(
+        &self,
+        transaction: &Transaction,
+        program: &Rc<Program>,
+        parameters: &[Value],
+        most: u64,
+        sink: &mut Sink<'_>,
+    ) -> Outcome<u64> {
+        sink.kept = None;
+        self.as_statement(transaction, program, async |_| {
+            sink.start_over()?;
+            let locking = Box::new(Locking::open(&self.context, transaction, program, parameters).await?);
+            let (mut rest, mut count) =
+                (Rest { sequel: Some(Box::new(Sequel::Locking(locking))), ..Rest::default() }, 0);
+            rest.take(most, &mut count, program.columns.as_deref(), sink, &self.context, Some(transaction))
+                .await?;
             sink.rest = Some(rest);
             Ok(count)
         })

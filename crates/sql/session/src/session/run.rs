@@ -14,6 +14,7 @@ use transaction::admission::Class;
 use transaction::{Isolation, Transaction};
 use types::{Error, Value, code};
 
+use super::locking::Locking;
 use super::portal::Portal;
 use super::sink::Sink;
 use super::statement::Statement;
@@ -212,6 +213,14 @@ impl Session {
             _ if program.nesting.calls_volatile => Box::pin(self.query_with_routines(call, sink)).await?,
             Some(most) if !program.writes => {
                 Box::pin(self.start_portal(&transaction, &program, call.parameters, most, sink)).await?
+            }
+            Some(most)
+                if !(call.is_last && self.status == Status::Idle)
+                    && sink.past.is_none()
+                    && Locking::suits(&program, &self.context) =>
+            {
+                Box::pin(self.start_locking_portal(&transaction, &program, call.parameters, most, sink))
+                    .await?
             }
             _ => {
                 let lookout = |row: &[Value]| super::predict::predict_from_row(row, &transaction);

@@ -1,0 +1,178 @@
+//! A locking query whose rows are made at once, and locked only as they are asked for.
+//!
+//! Invariant: nobody is given a candidate before it has been locked, and found unchanged.
+
+use planner::expression::{Expr, Slot};
+use planner::plan::{Cte, Lock, LockWait, Node, Plan};
+use protocol::Key;
+use types::Value;
+
+use super::Execution;
+use crate::failure::Outcome;
+
+/// A query of which nothing but its `LIMIT` and its outputs depends on which rows have been locked.
+#[derive(Clone, Copy)]
+pub struct LockingQuery<'a> {
+    plan: &'a Plan,
+    outputs: &'a [Expr],
+    pub lock: &'a Lock,
+}
+
+/// The first rows of such a query, its `LIMIT` aside.
+#[derive(Default)]
+pub struct Candidates {
+    pub rows: Vec<Candidate>,
+    /// No other row comes after them.
+    pub are_all: bool,
+    /// How many of those that get locked are not returned, and how many get locked at most.
+    pub bounds: (usize, usize),
+    pub bytes: usize,
+}
+
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub struct Candidate {
+    /// Those of the rows that it is made of.
+    pub keys: Vec<Key>,
+    pub row: Vec<Value>,
+}
+
+/// How far the readers of a WITH query that locks have got.
+#[derive(Default)]
+pub(super) struct Progress {
+    candidates: Candidates,
+    /// How many of those have been tried.
+    tried: usize,
+    /// The places of those that were locked.
+    taken: Vec<usize>,
+}
+
+impl<'a> LockingQuery<'a> {
+    pub fn of(plan: &'a Plan, outputs: &'a [Expr]) -> Option<LockingQuery<'a>> {
+        let (mut below, mut is_calm) = (plan, !outputs.iter().any(Expr::is_volatile));
+        loop {
+            match &below.node {
+                Node::Lock(lock) => {
+                    return (is_calm && lock.has_calm_input).then_some(LockingQuery { plan, outputs, lock });
+                }
+                Node::Project(values) => is_calm &= !values.iter().any(|(_, value)| value.is_volatile()),
+                Node::Limit(_) => is_calm &= matches!(below.inputs[0].node, Node::Lock(_)),
+                Node::With { volatile: false, .. } => {}
+                _ => return None,
+            }
+            below = &below.inputs[0];
+        }
+    }
+}
+
+impl Execution<'_> {
+    /// Makes as many as the query may return, and `spare` more.
+    pub async fn candidates(&self, query: LockingQuery<'_>, spare: usize) -> Outcome<Candidates> {
+        let (mut plan, mut projections) = (query.plan, Vec::new());
+        while !matches!(plan.node, Node::Lock(_)) {
+            match &plan.node {
+                Node::Project(values) => projections.push(values),
+                Node::With { cte, generation, reads, .. } => self.begin_with(*cte, *generation, reads),
+                _ => {}
+            }
+            plan = &plan.inputs[0];
+        }
+        let bounds = match &query.lock.limit {
+            Some(limit) => self.bounds(limit).await?,
+            None => (0, usize::MAX),
+        };
+        let (mut cursor, mut rows, mut memory) = (self.open(&plan.inputs[0]), Vec::new(), self.reservation());
+        let most = bounds.1.saturating_add(spare);
+        while rows.len() < most && cursor.next().await? {
+            let mut candidate = Candidate { keys: self.locked_keys(query.lock), row: Vec::new() };
+            for values in projections.iter().rev() {
+                self.compute(values).await?;
+            }
+            self.evaluate_all(query.outputs, &mut candidate.row).await?;
+            memory.add_row(&candidate.row)?;
+            rows.push(candidate);
+        }
+        Ok(Candidates { are_all: rows.len() < most, rows, bounds, bytes: memory.bytes() })
+    }
+
+    /// Locks all of `rows`, which were made at `snapshot`. Asks for a second run if one has changed since.
+    pub async fn lock_candidates(
+        &self,
+        lock: &Lock,
+        rows: &[&Candidate],
+        snapshot: protocol::Epoch,
+    ) -> Outcome<()> {
+        let keys = Vec::from_iter(rows.iter().map(|row| self.in_scope(row.keys.clone(), lock.scope)));
+        self.lock_first(lock, &keys, keys.len()).await?;
+        if self
+            .transaction
+            .may_have_changed(&keys.concat(), snapshot, self.transaction.snapshot().await?)
+            .await?
+        {
+            return Err(self.transaction.restart_statement().into());
+        }
+        Ok(())
+    }
+
+    /// The WITH query as one that is locked in parts, if `reader` or an earlier one may not want all of it.
+    pub(super) fn locked_in_parts(&self, cte: usize, reader: &Plan) -> Option<(LockingQuery<'_>, usize)> {
+        let Cte { plan, outputs, .. } = &self.program.ctes[cte];
+        let step = self.lock_steps.borrow().get(&std::ptr::from_ref(reader)).copied();
+        let step = step.or(self.partly_locked.borrow().contains_key(&cte).then_some(usize::MAX))?;
+        let query = LockingQuery::of(plan, outputs).filter(|_| !self.ctes.borrow().contains_key(&cte))?;
+        Some((query, step))
+    }
+
+    /// Gives the rows that earlier readers have locked, and then locks `step` more at a time.
+    pub(super) async fn scan_in_parts(
+        &self,
+        cte: usize,
+        (query, step): (LockingQuery<'_>, usize),
+        slots: &[Slot],
+    ) -> Outcome<()> {
+        for place in 0usize.. {
+            let known = self.partly_locked.borrow_mut().remove(&cte);
+            let mut progress = match known {
+                Some(progress) => progress,
+                None => Progress { candidates: self.candidates(query, 0).await?, ..Progress::default() },
+            };
+            let offset = progress.candidates.bounds.0;
+            let (place, goal) =
+                (place + offset, (place / step + 1).saturating_mul(step).saturating_add(offset));
+            while progress.taken.len() <= place && self.lock_more(query, &mut progress, goal).await? {}
+            let row = progress.taken.get(place).map(|&place| progress.candidates.rows[place].row.clone());
+            self.partly_locked.borrow_mut().insert(cte, progress);
+            let Some(row) = row else { break };
+            self.emit_row(slots, &row).await;
+        }
+        Ok(())
+    }
+
+    /// Locks rows towards a `goal` of so many in all. False if there are no more to be had.
+    async fn lock_more(
+        &self,
+        query: LockingQuery<'_>,
+        progress: &mut Progress,
+        goal: usize,
+    ) -> Outcome<bool> {
+        let Progress { candidates, tried, taken } = progress;
+        let (lock, wanted) = (query.lock, goal.min(candidates.bounds.1) - taken.len());
+        if wanted > 0 && *tried == candidates.rows.len() && !candidates.are_all {
+            *candidates = self.candidates(query, 4 * *tried).await?;
+        }
+        let batch = if lock.wait == LockWait::Skip { wanted.saturating_add(*tried) } else { wanted };
+        let rows = candidates.rows.iter().skip(*tried).take(batch);
+        let keys = Vec::from_iter(rows.map(|row| self.in_scope(row.keys.clone(), lock.scope)));
+        if wanted == 0 || keys.is_empty() {
+            if wanted > 0 && lock.wait == LockWait::Skip {
+                self.transaction.check_none_is_missed()?;
+            }
+            return Ok(false);
+        }
+        let locked = self.lock_first(lock, &keys, wanted).await?;
+        let reached = locked.last().filter(|_| locked.len() == wanted).map_or(keys.len(), |last| last + 1);
+        let is_overtaken = |place: &usize| keys[*place].iter().any(|key| self.is_overtaken_at(key));
+        taken.extend(locked.into_iter().filter(|place| !is_overtaken(place)).map(|place| *tried + place));
+        *tried += reached;
+        Ok(true)
+    }
+}

@@ -1,0 +1,188 @@
+//! A cursor or a portal with `FOR UPDATE` or its kin. Its rows are made when it is opened, and each is locked when it is fetched.
+//!
+//! If one has changed by then, the snapshot moves on and the rows are made again. Under READ COMMITTED the cursor then
+//! keeps to those that it had found. At the other levels it becomes the query at the new snapshot.
+//!
+//! Invariant: at those levels, all that has been fetched is what that query gives, or else the fetch fails.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::rc::Rc;
+
+use executor::context::Context;
+use executor::execute::{Candidate, Candidates, Execution, LockingQuery};
+use executor::failure::{Failure, Outcome};
+use planner::plan::{LockWait, Program};
+use protocol::{Epoch, HashMap, HashSet, Key};
+use transaction::{Isolation, Past, Transaction};
+use types::Value;
+
+use super::overtaken::Overtaken;
+
+/// When the rows of a query with a `LIMIT` are made again, so many more are made at least.
+const FEWEST_SPARE: usize = 64;
+
+pub struct Locking {
+    program: Rc<Program>,
+    parameters: Vec<Value>,
+    /// The transaction when the cursor was opened.
+    past: Past,
+    candidates: Candidates,
+    /// That at which they were made, and what that has put in the transaction's read set.
+    snapshot: Epoch,
+    reads: Range<usize>,
+    /// How many of them are behind the cursor, and how many of those count for its `OFFSET` and `LIMIT`.
+    passed: usize,
+    counted: usize,
+}
+
+fn query_of(program: &Program) -> Option<LockingQuery<'_>> {
+    LockingQuery::of(&program.plan, &program.outputs)
+}
+
+impl Locking {
+    /// Whether the query does nothing but to wait for the rows that it returns.
+    pub fn suits(program: &Program, context: &Context) -> bool {
+        let locks_no_others = |query: LockingQuery| program.row_uses.len() <= query.lock.tables.len();
+        query_of(program).is_some_and(|query| query.lock.wait != LockWait::Skip && locks_no_others(query))
+            && !program.changes_rows
+            && !program.nesting.has_effects
+            && !context.state.borrow().staged.has_rows()
+    }
+
+    pub async fn open(
+        context: &Context,
+        transaction: &Transaction,
+        program: &Rc<Program>,
+        parameters: &[Value],
+    ) -> Outcome<Locking> {
+        let execution = Execution::new(context, transaction, program, parameters);
+        let candidates = execution.candidates(query_of(program).expect("it suits"), 0).await?;
+        Ok(Locking {
+            program: program.clone(),
+            parameters: parameters.to_vec(),
+            past: transaction.past(),
+            candidates,
+            snapshot: transaction.snapshot().await?,
+            reads: transaction.reads_of_statement(),
+            passed: 0,
+            counted: 0,
+        })
+    }
+
+    pub fn stored_bytes(&self) -> usize {
+        self.candidates.bytes
+    }
+
+    /// Locks and returns the next rows. They are fewer than `most` only at the end.
+    pub async fn fetch(
+        &mut self,
+        most: usize,
+        context: &Context,
+        transaction: &Transaction,
+    ) -> Outcome<VecDeque<Vec<Value>>> {
+        let (mut is_outdated, mut may_be_in_own_way) = (false, true);
+        loop {
+            if is_outdated {
+                self.make_again(context, transaction).await?;
+                may_be_in_own_way = false;
+            }
+            match self.try_fetch(most, context, transaction).await {
+                Ok(Some(rows)) => return Ok(rows),
+                Ok(None) => {}
+                Err(failure) if failure.is_rerun() => {}
+                // The snapshot cannot move past a change of what an earlier statement has read, as the cursor's was.
+                Err(Failure::Transaction(error))
+                    if may_be_in_own_way && matches!(*error, transaction::Error::Conflict(_)) => {}
+                Err(failure) => return Err(failure),
+            }
+            is_outdated = true;
+        }
+    }
+
+    /// `None` if too few rows have been made.
+    async fn try_fetch(
+        &mut self,
+        most: usize,
+        context: &Context,
+        transaction: &Transaction,
+    ) -> Outcome<Option<VecDeque<Vec<Value>>>> {
+        let (Candidates { rows, are_all, bounds: (offset, end), .. }, counted) =
+            (&self.candidates, self.counted);
+        let skipped = offset.saturating_sub(counted);
+        let wanted = most.saturating_add(skipped).min(end - counted);
+        // As in PostgreSQL, a row that the transaction has changed meanwhile is passed over.
+        let is_replaced = |key: &Key| transaction.has_replaced_since(&self.past, key);
+        let places = (self.passed..rows.len()).filter(|&place| !rows[place].keys.iter().any(is_replaced));
+        let places = Vec::from_iter(places.take(wanted));
+        if places.len() < wanted && !are_all {
+            return Ok(None);
+        }
+        let chosen = Vec::from_iter(places.iter().map(|&place| &rows[place]));
+        let execution = Execution::new(context, transaction, &self.program, &self.parameters);
+        let lock = query_of(&self.program).expect("it suits").lock;
+        execution.lock_candidates(lock, &chosen, self.snapshot).await?;
+        self.passed = places.last().map_or(self.passed, |last| last + 1);
+        self.counted += chosen.len();
+        Ok(Some(chosen.into_iter().skip(skipped).map(|candidate| candidate.row.clone()).collect()))
+    }
+
+    async fn make_again(&mut self, context: &Context, transaction: &Transaction) -> Outcome<()> {
+        let mut execution = Execution::new(context, transaction, &self.program, &self.parameters);
+        execution.past = Some(Overtaken::at(self.past.clone(), self.program.clone()).past(context)?);
+        transaction.retract_reads(self.reads.clone());
+        let spare = FEWEST_SPARE.max(self.candidates.rows.len());
+        let query = query_of(&self.program).expect("it suits");
+        let mut new = execution.candidates(query, spare).await?;
+        let (passed, ahead) = self.candidates.rows.split_at(self.passed);
+        let rest = match transaction.isolation() {
+            Isolation::ReadCommitted => among_those_found(new.rows, passed, ahead, self.candidates.are_all),
+            _ => after_the_same(new.rows, passed, query.lock.is_ordered)?,
+        };
+        new.rows = passed.iter().cloned().chain(rest).collect();
+        (self.snapshot, self.reads) = (transaction.snapshot().await?, transaction.reads_of_statement());
+        self.candidates = new;
+        Ok(())
+    }
+}
+
+/// How often each item occurs.
+fn count<T: std::hash::Hash + Eq>(items: impl Iterator<Item = T>) -> HashMap<T, usize> {
+    let mut counts = HashMap::default();
+    items.for_each(|item| *counts.entry(item).or_default() += 1);
+    counts
+}
+
+fn count_off(count: Option<&mut usize>) -> bool {
+    count.filter(|count| **count > 0).map(|count| *count -= 1).is_some()
+}
+
+/// Those of the `new` rows that have not been `passed`. If the cursor `had_all`, it takes only those that were `ahead`.
+fn among_those_found(
+    mut new: Vec<Candidate>,
+    passed: &[Candidate],
+    ahead: &[Candidate],
+    had_all: bool,
+) -> Vec<Candidate> {
+    let mut passed = count(passed.iter().map(|row| row.keys.clone()));
+    let ahead = HashSet::from_iter(ahead.iter().map(|row| &row.keys[..]));
+    new.retain(|row| {
+        !count_off(passed.get_mut(&row.keys[..])) && (!had_all || ahead.contains(&row.keys[..]))
+    });
+    new
+}
+
+/// The other `new` rows. Fails unless all that were `passed` are among them, and come first if the query `is_ordered`.
+fn after_the_same(new: Vec<Candidate>, passed: &[Candidate], is_ordered: bool) -> Outcome<Vec<Candidate>> {
+    let (mut missing, mut rest) = (count(passed.iter().cloned()), Vec::new());
+    for candidate in new {
+        let is_too_late = is_ordered && !rest.is_empty();
+        if is_too_late || !count_off(missing.get_mut(&candidate)) {
+            rest.push(candidate);
+        }
+    }
+    match passed.iter().find(|row| missing[row] > 0) {
+        Some(row) => Err(transaction::Error::Conflict(row.keys.first().cloned().unwrap_or_default()).into()),
+        None => Ok(rest),
+    }
+}

@@ -1,0 +1,27 @@
+# A cursor locked rows that it had not fetched
+
+## How it showed
+
+Another worker's `SKIP LOCKED` passed over them. With a `LIMIT`, a row that the transaction then changed still counted, so too few were returned. A `WITH` query that was read twice locked all of its rows too.
+
+## Cause
+
+A lock may have its statement run again, so all rows were made and locked at once.
+
+## Fix
+
+The rows are made at once without locks, and each is locked when it is asked for. If one has changed by its fetch, they are made again at a newer snapshot. Under PostgreSQL's READ COMMITTED the cursor keeps
+to the rows that it had found. At the other levels it goes on only if the query at the new snapshot agrees with all that was fetched.
+
+## Tests
+
+`a_cursor_locks_each_row_as_it_is_fetched_and_gives_it_as_it_is_then` and the two that follow it in `crates/sql/session/tests/lock_holders.rs`, and four reproductions in `tests/bugs/locks`.
+
+## Attempts to break it
+
+None yet.
+
+## Cost
+
+A round trip for each fetch, or two once the snapshot has moved, and the whole query again for a row that has changed. Rivals can now change the rows ahead of a cursor, so except at
+PostgreSQL's READ COMMITTED its transaction can get 40001 where they used to wait.
