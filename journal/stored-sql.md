@@ -16,7 +16,7 @@ text and what it meant to its author.
 | A user's function, type or domain | Its oid |
 | A built-in function | That it is built in. The types of its arguments cannot change, so they choose the same overload again |
 | A literal with a date, a time, a label or an object's name in it | Its type and its value |
-| A field of a table's row type | Its place. For a literal or a `ROW(…)` of that type, the places that it had |
+| A field of a table's row type | Its place. For a literal, a `ROW(…)` or a call in `FROM` of that type, the places that it had |
 | `*`, also in `(record).*` | It is spread out in the text |
 
 A statement writes *drafts*. When it publishes its catalog, the ordinary binder binds each draft under the author's settings and
@@ -51,7 +51,7 @@ believes an entry only after it has looked at the row. `REINDEX` makes a draft o
 
 ## What remains
 
-- A column cannot be dropped while a stored `ROW(…)` is cast to its table's row type. PostgreSQL allows it.
+- `CASCADE` does not reach what names a column as a field of its table's row type, unless that is a view which selects the field. The drop is refused.
 - A new overload that would fit a stored call as well as the function that it means is refused, because a dump could not tell them apart.
   Printing casts on the arguments would lift that.
 - One literal that `BETWEEN` or a row reads as two types is refused, unless both are dates or times, or it means the same in every session.

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-A dump did not restore if the body of a function in a domain's check named a type that pg_dump put after the domain.
+A dump did not restore if the body of a function in a domain's check named a type that pg_dump put after the domain. So it was with a table's check and another table's row type.
 
 ## Cause
 
@@ -10,11 +10,12 @@ A dump did not restore if the body of a function in a domain's check named a typ
 
 ## Fix
 
-It lists the types too.
+It lists the types and the relations too, for tables as for domains.
 
 ## Tests
 
 - tests/bugs/stored/a_dump_orders_a_domain_after_the_types_in_its_functions.py
+- tests/bugs/stored/a_dump_orders_a_table_after_what_its_functions_name.py
 
 ## Attempts to break it
 

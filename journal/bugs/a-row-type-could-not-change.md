@@ -3,6 +3,7 @@
 ## How it showed
 
 Adding or renaming a column was refused with 0A000 if a view had a literal of the table's row type, cast a row to it, or named one of its fields.
+If two columns swapped their names, such a view read the other. One with `ROW((record).*)` gained each new column.
 
 ## Cause
 
@@ -10,8 +11,8 @@ Stored SQL knew those fields by name, so the change would have broken it.
 
 ## Fix
 
-It notes the place of each field that it names, and the places that the type had for a literal or a `ROW(…)`. As in PostgreSQL, a later field is NULL in a row, and in a literal is what the table's old rows show.
-A field of a whole row, as in `(t).name`, is stored as the column. A view depends on the columns whose fields it names.
+It notes the place of each field that it names, and the places that the type had for a literal, a `ROW(…)` or a call in `FROM`. As in PostgreSQL, a later field is NULL in a row, and in a literal is what the table's old rows show.
+A field of a whole row, as in `(t).name`, is stored as the column, and a `*` in a row is spread out. A view depends on the columns whose fields it names.
 
 ## Tests
 
@@ -24,4 +25,4 @@ None yet.
 
 ## Cost
 
-Stored SQL has three new kinds of reference.
+Stored SQL has four new kinds of reference.

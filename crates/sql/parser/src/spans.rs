@@ -62,10 +62,26 @@ impl<'a> Tokens<'a> {
         Ok(start..self.end(if with_columns { self.last_of_list(last) } else { last })?)
     }
 
-    /// Where the alias would go for the call in FROM that starts here. A parenthesis follows if it `is_listed` in ROWS FROM.
+    /// The last token before the alias of the call in FROM that starts here, and of those that are listed with it.
+    fn last_of_source(&self, start: usize, is_listed: bool) -> Result<usize> {
+        let first = self.place(start)?;
+        let last = match is_listed {
+            true => self.depths_from(first).find(|(_, depth)| *depth < 0).ok_or_else(malformed)?.0,
+            false => self.last_of_list(self.last_of_name(first)),
+        };
+        Ok(if self.is(last + 2, Token::Ordinality) { last + 2 } else { last })
+    }
+
+    /// Where the alias would go for the call in FROM that starts here, and which may be listed in ROWS FROM.
     pub fn end_of_source(&self, start: usize, is_listed: bool) -> Result<usize> {
-        let last = self.last_of_list(self.last_of_name(self.place(start)?)) + usize::from(is_listed);
-        self.end(if self.is(last + 2, Token::Ordinality) { last + 2 } else { last })
+        self.end(self.last_of_source(start, is_listed)?)
+    }
+
+    /// The alias that such a call has, with those of its columns and the space before it.
+    pub fn alias_of_source(&self, start: usize, is_listed: bool) -> Result<Range<usize>> {
+        let last = self.last_of_source(start, is_listed)?;
+        let alias = last + 1 + usize::from(self.is(last + 1, Token::As));
+        Ok(self.end(last)?..self.end(self.last_of_list(alias))?)
     }
 
     /// Where the alias would go for the item of a select list that starts here.
@@ -90,11 +106,34 @@ impl<'a> Tokens<'a> {
         Ok(self.text.len())
     }
 
-    /// The parenthesis that closes the row which starts here, with the word ROW or without.
-    pub fn end_of_row(&self, start: usize) -> Result<Range<usize>> {
-        let is_last = |&(place, depth): &(usize, i32)| depth == 0 && self.is(place, Token::Ascii41);
-        let (last, _) = self.depths_from(self.place(start)?).find(is_last).ok_or_else(malformed)?;
-        Ok(self.tokens[last].start as usize..self.end(last)?)
+    /// All that is around the values of the row that starts here: its opening, with the word ROW if it has that, each
+    /// comma with its space, and the closing parenthesis.
+    pub fn frame_of_row(&self, start: usize) -> Result<Vec<Range<usize>>> {
+        let first = self.place(start)?;
+        let opening = first + usize::from(self.is(first, Token::Row));
+        let mut frame = Vec::from_iter(Some(start..self.end(opening)?));
+        for (place, depth) in self.depths_from(opening) {
+            if depth == 0 || depth == 1 && self.is(place, Token::Ascii44) {
+                let space = usize::from(depth == 1 && self.text[self.end(place)?..].starts_with(' '));
+                frame.push(self.tokens[place].start as usize..self.end(place)? + space);
+            }
+            if depth == 0 {
+                break;
+            }
+        }
+        Ok(frame)
+    }
+
+    /// Where the item of a list in parentheses starts that has a token here, outside of its own brackets.
+    pub fn start_of_item(&self, within: usize) -> Result<usize> {
+        let mut depth = 0;
+        let is_before = |&place: &usize| {
+            depth += i32::from(self.is(place, Token::Ascii41) || self.is(place, Token::Ascii93));
+            depth -= i32::from(self.is(place, Token::Ascii40) || self.is(place, Token::Ascii91));
+            depth < 0 || depth == 0 && self.is(place, Token::Ascii44)
+        };
+        let before = governor::paced((0..self.place(within)?).rev()).find(is_before).ok_or_else(malformed)?;
+        Ok(self.tokens[before + 1].start as usize)
     }
 
     /// The name of the field that is selected after `number` others from a value, which has a token here outside of
@@ -121,19 +160,13 @@ impl<'a> Tokens<'a> {
         let first = self.place(start)?;
         let (literal, is_negated) = (&self.text[start..self.end(first)?], self.is(first + 1, Token::Not));
         let (operator, junction) = if is_negated { ("<>", " AND ") } else { ("=", " OR ") };
-        let opening = first + 2 + usize::from(is_negated);
-        let (mut item_start, mut tests) = (self.end(opening)?, Vec::new());
-        for (place, depth) in self.depths_from(opening) {
-            if depth == 0 || depth == 1 && self.is(place, Token::Ascii44) {
-                let item = &self.text[item_start..self.tokens[place].start as usize];
-                tests.push(format!("{literal} {operator} ({item})"));
-                item_start = self.end(place)?;
-            }
-            if depth == 0 {
-                break;
-            }
-        }
-        Ok((start..item_start, format!("({})", tests.join(junction))))
+        let opening = self.tokens.get(first + 2 + usize::from(is_negated)).ok_or_else(malformed)?;
+        let frame = self.frame_of_row(opening.start as usize)?;
+        let test = |pair: &[Range<usize>]| {
+            format!("{literal} {operator} ({})", &self.text[pair[0].end..pair[1].start])
+        };
+        let tests: Vec<_> = frame.windows(2).map(test).collect();
+        Ok((start..frame[frame.len() - 1].end, format!("({})", tests.join(junction))))
     }
 
     /// Each place from `first` on, with how many more brackets and CASEs have been opened than closed up to its end.

@@ -146,8 +146,8 @@ pub struct Binder<'a> {
     unsettled_arrays: usize,
     /// The routines that are called. The binders of defaults add to it too.
     callees: Rc<RefCell<Vec<Rc<Routine>>>>,
-    /// Likewise, the users' types that are named.
-    named_types: Rc<RefCell<Vec<Oid>>>,
+    /// Likewise the users' types that are named, and the relations that strings name.
+    named_objects: Rc<RefCell<Vec<Oid>>>,
     /// Within stored SQL, where each `ROW(…)` is. It is known by the address of the names of its fields.
     rows: Vec<(Rc<[Text]>, i32)>,
     /// A value has been cast to a domain.
@@ -282,7 +282,7 @@ impl<'a> Binder<'a> {
             references: Vec::new(),
             unsettled_arrays: 0,
             callees: Rc::default(),
-            named_types: Rc::default(),
+            named_objects: Rc::default(),
             rows: Vec::new(),
             casts_to_domain: false,
             is_in_default_argument: false,

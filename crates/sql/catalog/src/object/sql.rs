@@ -74,8 +74,19 @@ pub enum Meaning {
         of: Oid,
         places: Vec<usize>,
     },
-    /// The end of a `ROW(…)` that is given such a type. The fields that came later are NULL.
-    EndOfRow(Oid),
+    /// The start of a `ROW(…)` that is given such a type.
+    RowOf(Oid),
+    /// Calls in FROM of which some give rows of such a type. It is noted where they start, and for their alias.
+    Results(Results),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Results {
+    /// What the rest of the query calls them.
+    pub name: String,
+    /// For each call, and for WITH ORDINALITY: the relation whose rows it gives, if any, and what the query calls the
+    /// column in each place.
+    pub calls: Vec<(Option<Oid>, Vec<String>)>,
 }
 
 /// A table, a view or a sequence, as a view sees it.
@@ -198,7 +209,9 @@ impl Sql {
                 | Meaning::Field { of: oid, .. }
                 | Meaning::Shape { of: oid, .. }
                 | Meaning::Key(oid) => oids.push(*oid),
-                Meaning::Literal { .. } => meaning.clone().each_oid(&mut |oid| oids.push(*oid)),
+                Meaning::Literal { .. } | Meaning::Results(_) => {
+                    meaning.clone().each_oid(&mut |oid| oids.push(*oid))
+                }
                 _ => {}
             }
         }
@@ -237,8 +250,11 @@ impl Meaning {
             | Meaning::Type(oid)
             | Meaning::Field { of: oid, .. }
             | Meaning::Shape { of: oid, .. }
-            | Meaning::EndOfRow(oid)
+            | Meaning::RowOf(oid)
             | Meaning::Key(oid) => visit(oid),
+            Meaning::Results(results) => {
+                results.calls.iter_mut().flat_map(|call| &mut call.0).for_each(visit)
+            }
             Meaning::Literal { ty, cell } => {
                 if let Ok(value) = literal_value(*ty, cell) {
                     *self = Meaning::literal(&visit_value(&value, *ty, visit), visit_type(*ty, visit));

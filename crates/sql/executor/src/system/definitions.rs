@@ -147,8 +147,12 @@ impl Sight<'_> {
             KeySource::Expression(sql) => {
                 let text = self.print(sql, Subject::Table(table));
                 let parsed = parse_expression(&text).ok().and_then(|node| node.node);
-                let is_call = parsed.is_some_and(|it| matches!(it, Syntax::FuncCall(_)) && is_closed(&it));
-                if is_call { text } else { format!("({text})") }
+                let is_bare = parsed.is_some_and(|it| match it {
+                    Syntax::FuncCall(_) => is_closed(&it),
+                    Syntax::ColumnRef(_) => !sql.names_row(),
+                    _ => false,
+                });
+                if is_bare { text } else { format!("({text})") }
             }
         }
     }

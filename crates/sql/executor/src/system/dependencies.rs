@@ -68,15 +68,19 @@ impl Sight<'_> {
                 };
                 let extensions =
                     sql.extensions().filter_map(|it| Some((PG_EXTENSION, self.catalog.extension(it)?.1.oid)));
-                let on = sql.foundations().into_iter().filter_map(address).chain(extensions).collect();
+                // The checks of a table or a domain are bound with the bodies of their functions when they are restored.
+                let has_bodies =
+                    matches!(object, Object::Table(_) | Object::Type(_)) && sql.routines().next().is_some();
+                let bound = has_bodies
+                    .then(|| Binder::new(self.context, &self.catalog).objects_bound_with(object, holder));
+                let on = sql
+                    .foundations()
+                    .into_iter()
+                    .chain(bound.into_iter().flatten())
+                    .filter_map(address)
+                    .chain(extensions)
+                    .collect();
                 own.into_iter().zip([on]).for_each(|(own, on)| depend(rows, own, on));
-            }
-            // A domain comes before all that it does not need, and its checks are bound with their functions' bodies.
-            if let Object::Type(ty) = object {
-                let direct = object.named_in_sql();
-                let bound = Binder::new(self.context, &self.catalog).objects_bound_with(object).into_iter();
-                let on = bound.filter(|oid| !direct.contains(oid)).filter_map(|oid| self.address(oid));
-                depend(rows, (PG_TYPE, ty.type_oid()), on.collect());
             }
         }
     }

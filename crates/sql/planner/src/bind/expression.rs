@@ -278,7 +278,12 @@ impl Binder<'_> {
         let mut fields = Vec::new();
         for node in nodes {
             match self.star(node)? {
-                Some(columns) => fields.extend(columns.into_iter().map(|column| column.value)),
+                Some(columns) => {
+                    unpack!(node, AIndirection)
+                        .into_iter()
+                        .for_each(|path| self.note_star_in_row(path, &columns));
+                    fields.extend(columns.into_iter().map(|column| column.value))
+                }
                 None => fields.push(self.expression(node)?),
             }
         }

@@ -41,7 +41,7 @@ impl<'a> Binder<'a> {
         let ((plan, mut relation), alias) = match required(&item.node)? {
             Syntax::JoinExpr(join) => return self.join(join),
             Syntax::RangeVar(name) => (self.named_source(name)?, &None),
-            Syntax::RangeFunction(function) => (self.function_source(function)?, &function.alias),
+            Syntax::RangeFunction(function) => (self.function_source(function)?, &None),
             Syntax::RangeSubselect(subselect) => {
                 let select = unpack!(required(&subselect.subquery)?, SelectStmt)?;
                 let hidden = if subselect.lateral { 0 } else { self.level().relations.len() };
@@ -237,9 +237,11 @@ impl<'a> Binder<'a> {
         Ok(Query { plan: Plan::leaf(Node::Functions { calls, ordinality: None }), outputs })
     }
 
+    /// The relation has its aliases.
     fn function_source(&mut self, source: &ast::RangeFunction) -> Result<(Plan, Relation)> {
         if !source.coldeflist.is_empty() {
-            return self.defined_function_source(source);
+            let (plan, relation) = self.defined_function_source(source)?;
+            return Ok((plan, aliased(relation, &source.alias)?));
         }
         let mut named = Vec::new();
         for item in &source.functions {
@@ -305,7 +307,12 @@ impl<'a> Binder<'a> {
         relation.is_scalar = relation.columns.len() == 1 && !calls[0].spread;
         if let ([only], None) = (&calls[..], ordinality) {
             relation.row_type = only.call.ty.composite_id().map(Type::composite);
+            relation.field_names =
+                relation.row_type.map(|_| relation.columns.iter().map(|it| it.name.clone()).collect());
         }
+        let widths =
+            calls.iter().map(|it| (it.call.ty, it.slots.len())).chain(ordinality.map(|_| (Type::INT8, 1)));
+        let relation = self.name_results(source, relation, &widths.collect::<Vec<_>>())?;
         Ok((Plan::leaf(Node::Functions { calls, ordinality }), relation))
     }
 

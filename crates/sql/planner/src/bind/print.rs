@@ -1,15 +1,17 @@
 //! Stored SQL as text that means the same now, to the session that asks.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use catalog::{
-    Among, Column, ColumnState, Meaning, Object, Oid, Reference, Source, Sql, Table, literal_value, system,
+    Among, Column, ColumnState, Meaning, Object, Oid, Reference, Results, Source, Sql, Table, literal_value,
+    system,
 };
 use parser::{Name, Tokens, replace_spans, split_identifiers};
 use types::{Extension, NO_MODIFIER, Type, quote_identifier, quote_literal};
 
 use super::Binder;
-use super::row_type::{later_fields, reshaped};
+use super::row_type::{fields_of, known_places, reshaped};
 
 /// What the columns in an expression are those of.
 #[derive(Clone, Copy)]
@@ -42,14 +44,16 @@ impl Binder<'_> {
     }
 
     fn print_with(&self, sql: &Sql, subject: Subject, shows_types: bool) -> String {
-        let has_sources = sql.meanings().any(|meaning| matches!(meaning, Meaning::Source(_)));
+        let has_sources =
+            sql.meanings().any(|meaning| matches!(meaning, Meaning::Source(_) | Meaning::Results(_)));
         let words = has_sources.then(|| Tokens::of(&sql.text).ok()).flatten();
         let words = words.map(|tokens| tokens.words()).unwrap_or_default();
         let printer = Printer { binder: self, sql, subject, shows_types, words };
-        let references = governor::paced(sql.references());
+        let references = || governor::paced(sql.references());
+        let names = references().filter_map(|it| Some((it.span.clone(), printer.spell(it)?)));
         replace_spans(
             &sql.text,
-            references.filter_map(|it| Some((it.span.clone(), printer.spell(it)?))).collect(),
+            names.chain(references().filter_map(|it| printer.refit_row(it)).flatten()).collect(),
         )
     }
 }
@@ -89,11 +93,8 @@ impl Printer<'_> {
                 let (_, field) = catalog.get(*of)?.placed_fields()?.find(|(own, _)| own == place)?;
                 Some(quote_identifier(&field.name))
             }
-            (Meaning::EndOfRow(of), _) => {
-                let nulls =
-                    ", NULL".repeat(later_fields(self.sql.references(), catalog.get(*of)?).ok()?.count());
-                let is_empty = self.sql.text[..reference.span.start].ends_with('(');
-                Some(if is_empty { nulls.replacen(", ", "", 1) } else { nulls } + written)
+            (Meaning::Results(results), _) if !written.is_empty() => {
+                self.results(results, reference.span.start)
             }
             (Meaning::Literal { ty, cell }, _) => {
                 let value =
@@ -106,6 +107,48 @@ impl Printer<'_> {
             }
             _ => None,
         }
+    }
+
+    /// The edits that give a `ROW(…)` one value for each field that its type has by now. `None` if it needs none.
+    fn refit_row(&self, reference: &Reference) -> Option<Vec<(Range<usize>, String)>> {
+        let Meaning::RowOf(oid) = reference.meaning else { return None };
+        let relation = self.binder.catalog.get(oid)?;
+        let known = known_places(self.sql.references(), relation);
+        let present = Some(Vec::from_iter(fields_of(relation).map(|it| it.0))).filter(|it| *it != known)?;
+        let frame = Tokens::of(&self.sql.text).ok()?.frame_of_row(reference.span.start).ok()?;
+        let (mut edits, mut kept) = (Vec::new(), 0);
+        for (position, (place, pair)) in known.iter().zip(frame.windows(2)).enumerate() {
+            let is_kept = present.contains(place);
+            let lead = if position == 0 {
+                "ROW("
+            } else if is_kept && kept > 0 {
+                ", "
+            } else {
+                ""
+            };
+            edits.push((pair[0].start..if is_kept { pair[0].end } else { pair[1].start }, lead.into()));
+            kept += usize::from(is_kept);
+        }
+        let nulls = (kept..present.len()).map(|position| if position == 0 { "NULL" } else { ", NULL" });
+        edits.push((frame.last()?.clone(), nulls.chain([")"]).collect()));
+        Some(edits)
+    }
+
+    /// The alias of some calls in FROM, with a list that gives their columns the names that the query knows.
+    fn results(&self, results: &Results, start: usize) -> Option<String> {
+        let mut aliases = Vec::new();
+        for (relation, known) in &results.calls {
+            let Some(relation) = relation else {
+                aliases.extend_from_slice(known);
+                continue;
+            };
+            for (place, field) in fields_of(self.binder.catalog.get(*relation)?) {
+                let unused = || self.unused_name(&field.name, known, (start, aliases.len()));
+                aliases.push(known.get(place).cloned().unwrap_or_else(unused));
+            }
+        }
+        let list: Vec<_> = aliases.iter().map(|alias| quote_identifier(alias)).collect();
+        (!list.is_empty()).then(|| format!(" {}({})", quote_identifier(&results.name), list.join(", ")))
     }
 
     fn qualified(&self, needs_schema: bool, schema: Oid, name: &str) -> String {
@@ -171,7 +214,7 @@ impl Printer<'_> {
         let mut aliases: Vec<_> = visible()
             .map(|(place, column)| match source.columns.get(place) {
                 Some(known) => (known.clone(), &column.name),
-                None => (self.unused_name(&column.name, source, (start, place)), &column.name),
+                None => (self.unused_name(&column.name, &source.columns, (start, place)), &column.name),
             })
             .collect();
         while aliases.pop_if(|(alias, name)| alias == *name).is_some() {}
@@ -186,8 +229,8 @@ impl Printer<'_> {
     }
 
     /// What to call a column that came later than the view, so that nothing in the query can mean it.
-    fn unused_name(&self, name: &str, source: &Source, (start, place): (usize, usize)) -> String {
-        let is_in_use = |name: &str| self.words.contains(name) || source.columns.iter().any(|it| it == name);
+    fn unused_name(&self, name: &str, known: &[String], (start, place): (usize, usize)) -> String {
+        let is_in_use = |name: &str| self.words.contains(name) || known.iter().any(|it| it == name);
         if !is_in_use(name) && !self.words.contains("natural") {
             return name.to_owned();
         }

@@ -6,7 +6,8 @@ use std::rc::Rc;
 
 use catalog::release_0_3::ViewSource;
 use catalog::{
-    Column, ColumnState, Conditions, Meaning, Object, Oid, Reference, Resolution, Source, Sql, literal_value,
+    Column, ColumnState, Conditions, Meaning, Object, Oid, Reference, Resolution, Results, Source, Sql,
+    literal_value,
 };
 use parser::{Name, ast, unpack};
 use types::{Category, Error, Result, Type, Value, code, quote_identifier};
@@ -229,6 +230,17 @@ impl Binder<'_> {
         });
     }
 
+    /// What resolved SQL knows of the calls in FROM that start here.
+    pub(super) fn resolved_results(&self, location: i32) -> Option<&Results> {
+        self.meaning_at(location, |it| if let Meaning::Results(it) = it { Some(it) } else { None })
+    }
+
+    /// Notes the calls in FROM that start here, and may be listed in ROWS FROM.
+    pub(super) fn note_results(&self, location: i32, is_listed: bool, results: Results) {
+        self.note(location, || Meaning::Results(results.clone()));
+        self.with_notes(location, |notes, start| notes.results.push((start, is_listed, results)));
+    }
+
     /// The routine that a resolved call means. `None` if it is built in.
     pub(super) fn resolved_routine(&self, call: &ast::FuncCall) -> Result<Option<Oid>> {
         let oid = self
@@ -240,7 +252,7 @@ impl Binder<'_> {
     pub(super) fn type_object(&self, written: &ast::TypeName) -> Result<Option<&Object>> {
         if !self.is_resolved() {
             let found = self.find_type(Name::from_nodes(&written.names)?)?;
-            self.named_types.borrow_mut().extend(found.map(Object::oid));
+            self.named_objects.borrow_mut().extend(found.map(Object::oid));
             return Ok(found);
         }
         let oid = self

@@ -36,6 +36,8 @@ pub(super) struct Notes {
     pub rival_sources: BTreeSet<usize>,
     /// For each field of a row type: where its record is, and how many fields are selected from that before it.
     pub fields: Vec<(usize, usize, Meaning)>,
+    /// The calls in FROM that give a row type, and whether they are listed in ROWS FROM.
+    pub results: Vec<(usize, bool, catalog::Results)>,
     /// The strings that are read as some type which needs no reference.
     pub plain_literals: BTreeSet<usize>,
     /// The strings that another session would read otherwise.
@@ -51,6 +53,8 @@ pub(super) enum Edit {
     NameSource(String, bool),
     /// Make an output for each of these fields, of the `(record).*` that starts here.
     SpreadFields(Vec<String>),
+    /// Likewise in a row. The `*` comes after so many fields that are selected from the value here.
+    SpreadFieldsInRow(usize, Vec<String>),
     /// Put this column in the place of the whole row that starts here, and of the field that is selected from it.
     FieldAsColumn(String),
     /// Give each item of its IN list a copy of the literal that starts here, so that each copy has one type.
@@ -188,11 +192,11 @@ impl Resolver<'_> {
             let (end, word, name) = match edit {
                 Edit::Replace(text) => return Ok((tokens.name(*start)?, text.clone())),
                 Edit::SpreadFields(names) => {
-                    let span = *start..tokens.end_of_output(*start)?;
-                    let record = sql.text[span.clone()].strip_suffix('*').ok_or_else(malformed)?;
-                    let fields: Vec<_> =
-                        names.iter().map(|name| format!("{record}{}", quote_identifier(name))).collect();
-                    return Ok((span, fields.join(", ")));
+                    return spread(&sql.text, *start..tokens.end_of_output(*start)?, names);
+                }
+                Edit::SpreadFieldsInRow(number, names) => {
+                    let star = tokens.field(*start, *number).ok_or_else(malformed)?;
+                    return spread(&sql.text, tokens.start_of_item(star.start)?..star.end, names);
                 }
                 Edit::FieldAsColumn(column) => {
                     let field = tokens.field(*start, 0).ok_or_else(malformed)?;
@@ -294,7 +298,7 @@ impl Notes {
                 Meaning::WithQuery(_) | Meaning::Key(_) | Meaning::Positions | Meaning::Shape { .. } => {
                     start..start
                 }
-                Meaning::EndOfRow(_) => tokens.end_of_row(start)?,
+                Meaning::RowOf(_) | Meaning::Results(_) => start..start,
                 _ => tokens.name(start)?,
             };
             Ok(Reference { span, meaning })
@@ -309,8 +313,21 @@ impl Notes {
             Ok(Reference { span: tokens.field(start, number).ok_or_else(malformed)?, meaning })
         };
         let others = self.meanings.into_iter().filter(|it| !stays_text(it)).map(reference);
-        others.chain(self.fields.into_iter().map(field)).collect()
+        let alias = |(start, is_listed, results)| {
+            Ok(Reference {
+                span: tokens.alias_of_source(start, is_listed)?,
+                meaning: Meaning::Results(results),
+            })
+        };
+        others.chain(self.fields.into_iter().map(field)).chain(self.results.into_iter().map(alias)).collect()
     }
+}
+
+/// The edit that selects each of these fields, in place of the `(record).*` that has this `span`.
+fn spread(text: &str, span: Range<usize>, names: &[String]) -> Result<(Range<usize>, String)> {
+    let record = text[span.clone()].strip_suffix('*').ok_or_else(malformed)?;
+    let fields: Vec<_> = names.iter().map(|name| format!("{record}{}", quote_identifier(name))).collect();
+    Ok((span, fields.join(", ")))
 }
 
 /// A query or an expression as the deparser writes it.

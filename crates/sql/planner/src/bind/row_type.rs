@@ -3,12 +3,14 @@
 
 use std::rc::Rc;
 
-use catalog::{Catalog, Column, Meaning, Object, Reference};
+use catalog::{Catalog, Column, Meaning, Object, Reference, Results};
 use parser::{Name, Syntax, ast, unpack};
 use types::{Error, Field, Result, Type, Value, code, quote_identifier};
 
-use super::Binder;
+use super::from::aliased;
 use super::resolve::Edit;
+use super::scope::Relation;
+use super::{Binder, Output};
 use crate::plan::expression::{Expr, Op};
 
 impl Binder<'_> {
@@ -82,19 +84,77 @@ impl Binder<'_> {
         }
     }
 
-    /// The values of a record that is given the type `ty`. If it is a `ROW(…)` of stored SQL, there is a NULL for
-    /// each field that came later.
-    pub(super) fn values_for(&self, record: Expr, ty: Type) -> Result<Vec<Expr>> {
+    /// The values of a record that is given the type `ty`. If it is a `ROW(…)` of stored SQL, they are for the fields
+    /// that the type has by now, and NULL for those that came later.
+    pub(super) fn values_for(&self, record: Expr, ty: Type) -> Vec<Expr> {
         let is_it =
             |(own, _): &&(Rc<_>, i32)| matches!(&record.op, Op::Record(names) if Rc::ptr_eq(own, names));
         let location = governor::paced(&self.rows).find(is_it).map(|row| row.1);
-        let mut values = record.arguments;
-        let (Some(location), Some(relation)) = (location, self.relation_of(ty)) else { return Ok(values) };
+        let values = record.arguments;
+        let (Some(location), Some(relation)) = (location, self.relation_of(ty)) else { return values };
         self.note_shape(ty);
-        self.note(location, || Meaning::EndOfRow(relation.oid()));
-        let later = later_fields(self.stored_references(), relation)?;
-        values.extend(later.map(|field| Expr::null(field.ty)));
-        Ok(values)
+        self.note(location, || Meaning::RowOf(relation.oid()));
+        let known = known_places(self.stored_references(), relation);
+        if known.len() != values.len() {
+            return values;
+        }
+        let value = |(place, field): (usize, &Column)| {
+            known.binary_search(&place).map_or(Expr::null(field.ty), |position| values[position].clone())
+        };
+        fields_of(relation).map(value).collect()
+    }
+
+    /// Spreads out a `(record).*` in a `ROW(…)` of a draft.
+    pub(super) fn note_star_in_row(&self, path: &ast::AIndirection, fields: &[Output]) {
+        if let Some((location, number)) =
+            anchor_of(path, path.indirection.len()).filter(|_| !fields.is_empty())
+        {
+            let names = || fields.iter().map(|field| field.name.to_string()).collect();
+            self.note_edit(location, || Edit::SpreadFieldsInRow(number, names()));
+        }
+    }
+
+    /// Gives the `relation` of some calls in FROM its aliases, or in resolved SQL the names that its columns had for
+    /// the author. `widths` has the type of each call, and how many columns that gives.
+    pub(super) fn name_results(
+        &self,
+        source: &ast::RangeFunction,
+        relation: Relation,
+        widths: &[(Type, usize)],
+    ) -> Result<Relation> {
+        let first =
+            unpack!(source.functions[0], List)?.items.first().and_then(|it| unpack!(it, FuncCall).ok());
+        let Some(first) = first.filter(|_| widths.iter().any(|(ty, _)| self.relation_of(*ty).is_some()))
+        else {
+            return aliased(relation, &source.alias);
+        };
+        let places = |&(ty, width): &(Type, usize)| match self.relation_of(ty) {
+            Some(relation) => fields_of(relation).map(|(place, _)| place).collect(),
+            None => Vec::from_iter(0..width),
+        };
+        let places: Vec<Vec<usize>> = widths.iter().map(places).collect();
+        if let Some(known) = self.resolved_results(first.location) {
+            return Ok(as_known(relation, known, &places));
+        }
+        let relation = aliased(relation, &source.alias)?;
+        if source.alias.is_none() {
+            self.note_edit(first.location, || {
+                Edit::NameSource(relation.name.to_string(), source.is_rowsfrom)
+            });
+        }
+        let mut columns = relation.columns.iter();
+        let call = |(places, (ty, _)): (&Vec<usize>, &(Type, usize))| {
+            let mut names = Vec::new();
+            for (&place, column) in places.iter().zip(&mut columns) {
+                names.resize(place, String::new());
+                names.push(column.name.to_string());
+            }
+            (self.relation_of(*ty).map(Object::oid), names)
+        };
+        let results =
+            Results { name: relation.name.to_string(), calls: places.iter().zip(widths).map(call).collect() };
+        self.note_results(first.location, source.is_rowsfrom, results);
+        Ok(relation)
     }
 
     /// Notes which fields a row type has, and the row types among those.
@@ -110,28 +170,30 @@ impl Binder<'_> {
     }
 }
 
-fn fields_of(object: &Object) -> impl Iterator<Item = (usize, &Column)> {
+/// `places` are those of the columns that each call gives by now.
+fn as_known(mut relation: Relation, known: &Results, places: &[Vec<usize>]) -> Relation {
+    let calls = known.calls.iter().zip(places);
+    let names = calls.flat_map(|((_, names), places)| places.iter().map(|&place| names.get(place)));
+    for (name, column) in names.zip(std::mem::take(&mut relation.columns)) {
+        match name {
+            Some(name) => relation.columns.push(Output { name: name.as_str().into(), ..column }),
+            None => relation.later_columns.push(column),
+        }
+    }
+    Relation { name: known.name.as_str().into(), ..relation }
+}
+
+pub(super) fn fields_of(object: &Object) -> impl Iterator<Item = (usize, &Column)> {
     object.placed_fields().into_iter().flatten()
 }
 
 /// The places of the fields that a row type had for the author of some SQL.
-fn known_places(references: &[Reference], object: &Object) -> Vec<usize> {
+pub(super) fn known_places(references: &[Reference], object: &Object) -> Vec<usize> {
     let noted = governor::paced(references).find_map(|it| match &it.meaning {
         Meaning::Shape { of, places } if *of == object.oid() => Some(places.clone()),
         _ => None,
     });
     noted.unwrap_or_else(|| fields_of(object).map(|(place, _)| place).collect())
-}
-
-/// The fields that a row type has gained since some SQL was written. Fails if it has lost any.
-pub(super) fn later_fields<'a>(
-    references: &[Reference],
-    relation: &'a Object,
-) -> Result<impl Iterator<Item = &'a Column> + use<'a>> {
-    let known = known_places(references, relation);
-    let has_all = fields_of(relation).map(|(place, _)| place).take(known.len()).eq(known.iter().copied());
-    parser::refuse([(!has_all, "a ROW of a row type that has lost a field")])?;
-    Ok(fields_of(relation).skip(known.len()).map(|(_, field)| field))
 }
 
 /// A stored literal with the fields that its type has by now. As in PostgreSQL, it is read like an old row of the table.

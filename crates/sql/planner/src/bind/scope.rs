@@ -59,7 +59,7 @@ pub struct Relation {
     pub hidden_column: Option<Output>,
     /// The type of its whole row, unless that is `record`.
     pub row_type: Option<Type>,
-    /// If it is a view: the names of its columns, which no alias changes in a whole row.
+    /// If it is a view, or a call that gives a row type: the names of its columns, which no alias changes in a whole row.
     pub field_names: Option<Rc<[Text]>>,
     /// Its columns are shown through a join, and here only by their qualified names.
     pub qualified_only: bool,

@@ -21,7 +21,7 @@ impl Binder<'_> {
         Binder {
             search_path: self.search_path.clone(),
             callees: self.callees.clone(),
-            named_types: self.named_types.clone(),
+            named_objects: self.named_objects.clone(),
             role: self.role.map(|_| self.context.role()),
             resolving: self.resolving.clone(),
             is_checking: self.is_checking,
@@ -45,11 +45,11 @@ impl Binder<'_> {
             .collect()
     }
 
-    /// The routines and the types that an object's SQL names, also in the bodies that are bound with it.
-    pub fn objects_bound_with(&self, object: &Object) -> Vec<Oid> {
-        let binder = Binder::new(self.context, self.catalog);
-        binder.faults(object);
-        binder.callees.take().iter().map(|routine| routine.oid).chain(binder.named_types.take()).collect()
+    /// The routines, types and relations that a part of an object names, also in the bodies that are bound with it.
+    pub fn objects_bound_with(&self, object: &Object, holder: Holder) -> Vec<Oid> {
+        let binder = Binder { is_checking: true, ..Binder::new(self.context, self.catalog).unrestricted() };
+        _ = binder.bind_part(object, holder);
+        binder.callees.take().iter().map(|routine| routine.oid).chain(binder.named_objects.take()).collect()
     }
 
     pub(super) fn bind_part(&self, object: &Object, holder: Holder) -> Result<()> {

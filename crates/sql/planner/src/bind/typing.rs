@@ -85,7 +85,7 @@ impl Binder<'_> {
         // A literal would be read afresh as each type that it is used as.
         self.needs_literals |= matches!(expr.op, Op::Parameter(place) if self.parameters[place] != to && self.inferred.contains(&place));
         if let (Op::Record(_), Type::RECORD, Some(oid)) = (&expr.op, expr.ty, to.composite_id()) {
-            let values = self.values_for(expr, to)?;
+            let values = self.values_for(expr, to);
             return self.coerce_fields(values, oid, how).map(Some);
         }
         let Some(cast) = Cast::find(expr.ty, to, how) else { return Ok(None) };
@@ -132,6 +132,7 @@ impl Binder<'_> {
             (_, Value::Null) => Ok(Some(Value::Null)),
             (Type::UNKNOWN, Value::Text(name)) if cast.to == Type::REGCLASS => {
                 let oid = system::relation_oid(self.catalog, &self.search_path, name)?;
+                self.named_objects.borrow_mut().push(oid);
                 self.require_nameable(oid).map(|()| Some(oid.into()))
             }
             (Type::UNKNOWN, _) if cast.to.element_or_self().is_object_name() && self.is_lenient() => {

@@ -106,6 +106,53 @@ ALTER TABLE w DROP b CASCADE;
 --> ALTER TABLE
 TABLE of_field;
 --> ERROR 42P01
+-- So does a call in FROM, and so does a star in a row.
+CREATE TABLE pair (a int, b int, c int);
+--> CREATE TABLE
+CREATE VIEW called AS SELECT b, c FROM unnest(ARRAY['(1,2,3)'::pair]);
+--> CREATE VIEW
+CREATE VIEW aliased AS SELECT y, n FROM unnest(ARRAY['(1,2,3)'::pair]) WITH ORDINALITY r (x, y, z, n);
+--> CREATE VIEW
+CREATE VIEW shortened AS SELECT (1, 2, 3)::pair::text AS whole;
+--> CREATE VIEW
+CREATE TABLE single (a int);
+--> CREATE TABLE
+CREATE VIEW starred AS SELECT ROW(0, (NULL::single).*)::text AS whole;
+--> CREATE VIEW
+ALTER TABLE single ADD b int;
+--> ALTER TABLE
+ALTER TABLE pair DROP a;
+--> ALTER TABLE
+ALTER TABLE pair RENAME b TO a;
+--> ALTER TABLE
+ALTER TABLE pair RENAME c TO b;
+--> ALTER TABLE
+ALTER TABLE pair RENAME a TO c;
+--> ALTER TABLE
+ALTER TABLE pair ADD d int;
+--> ALTER TABLE
+TABLE called;
+--> b:int4 | c:int4
+--> 2 | 3
+TABLE aliased;
+--> y:int4 | n:int8
+--> 2 | 1
+TABLE shortened;
+--> whole:text
+--> (2,3,)
+TABLE starred;
+--> whole:text
+--> (0,)
+DO $$ BEGIN EXECUTE 'CREATE VIEW called_again AS ' || pg_get_viewdef('called'); END $$;
+--> DO
+TABLE called_again;
+--> b:int4 | c:int4
+--> 2 | 3
+DO $$ BEGIN EXECUTE 'CREATE VIEW shortened_again AS ' || pg_get_viewdef('shortened'); END $$;
+--> DO
+TABLE shortened_again;
+--> whole:text
+--> (2,3,)
 -- One literal may be read as several types.
 SET timezone = 'UTC';
 --> SET
