@@ -14,7 +14,7 @@ A condition is tested as the row changes. Triggers whose names sort before Postg
 enforced, at each level of a cascade. Where a key has an action to take, triggers and actions go row by row (`foreign/turns.rs`), then come the table's
 triggers for the statement, and then its children. The conditions of those for the statement are tested before any AFTER trigger fires.
 
-In such a statement the keys are checked last. So if a trigger mends a key in time, it may succeed where PostgreSQL fails.
+If a parent leaves children behind, or takes another's key, all actions are taken first. A trigger whose function is not volatile does not see its statement's changes.
 
 ## Tests
 

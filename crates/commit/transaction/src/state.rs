@@ -495,7 +495,7 @@ impl Transaction {
         let mut rows = Vec::with_capacity(keys.len());
         for keys in keys.chunks(LOOKUPS_AT_ONCE) {
             let lookup = |writes: &Writes, key: &Key| {
-                (!writes.visible(past).overwrites(key)).then(|| Lookup::Key(key.clone()))
+                (!writes.visible(past, key).overwrites(key)).then(|| Lookup::Key(key.clone()))
             };
             let answers = self.look_up(keys, lookup, earlier).await?;
             let mut state = self.state();
@@ -518,7 +518,7 @@ impl Transaction {
                 if let Some(row) = stored.as_ref().filter(|_| state.statement_is_writing) {
                     state.row_sizes.note(key, row);
                 }
-                rows.push(state.writes.visible(past).over_row(key, stored));
+                rows.push(state.writes.visible(past, key).over_row(key, stored));
             }
         }
         Ok(rows)
@@ -533,7 +533,7 @@ impl Transaction {
     pub fn read_ahead(&self, key: Key) {
         let mut state = self.state();
         let is_known = state.nearby.contains(&key)
-            || state.writes.visible(None).overwrites(&key)
+            || state.writes.visible(None, &key).overwrites(&key)
             || self.is_cached(&key);
         if let Some(snapshot) = state.snapshot.filter(|_| !is_known) {
             let lookup = Lookup::Key(key.clone());
@@ -562,7 +562,7 @@ impl Transaction {
         let mut pages = Vec::with_capacity(scans.len());
         for scans in scans.chunks(LOOKUPS_AT_ONCE) {
             let lookup = |writes: &Writes, scan: &Scan| {
-                let writes = writes.visible(past);
+                let writes = writes.visible(past, &scan.range.start);
                 let filters = if writes.adds_within(&scan.range) { Vec::new() } else { scan.filters.clone() };
                 // Our own writes can be laid only over whole rows.
                 let reduction = scan.reduction.clone().filter(|_| !writes.any_within(&scan.range));
@@ -582,10 +582,10 @@ impl Transaction {
                     page.rows.iter().for_each(|(key, row)| state.row_sizes.note(key, row));
                 }
                 // Whether a row matches after this transaction's own delta cannot be told from what is stored.
-                let is_selective =
-                    !state.tracking_stopped && !state.writes.visible(past).adds_within(&covered);
+                let is_selective = !state.tracking_stopped
+                    && !state.writes.visible(past, &scan.range.start).adds_within(&covered);
                 let selection = is_selective.then(|| Selection::of_page(scan, &page)).flatten();
-                state.writes.visible(past).over_page(scan, &covered, &mut page);
+                state.writes.visible(past, &scan.range.start).over_page(scan, &covered, &mut page);
                 state.note_filtered(reading, &scan.filters, selection, || Target::Range(covered));
                 pages.push(page);
             }

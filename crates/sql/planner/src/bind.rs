@@ -111,11 +111,14 @@ pub struct Binder<'a> {
     /// The work tables of the recursive queries whose steps are being bound.
     recursing: Vec<usize>,
     subqueries: usize,
+    /// That of the first column of the subquery that was bound last.
+    subquerys_name: Option<Text>,
     operators: usize,
     writes: bool,
     changes_rows: bool,
     has_effects: bool,
     calls_stable: bool,
+    fires_stable: bool,
     /// It calls `pg_notify`, which writes although a read-only transaction may call it.
     notifies: bool,
     /// The same goes for an advisory lock.
@@ -258,11 +261,13 @@ impl<'a> Binder<'a> {
             cte_names: Vec::new(),
             recursing: Vec::new(),
             subqueries: 0,
+            subquerys_name: None,
             operators: 0,
             writes: false,
             changes_rows: false,
             has_effects: false,
             calls_stable: false,
+            fires_stable: false,
             notifies: false,
             takes_advisory_lock: false,
             row_uses: Vec::new(),
@@ -325,6 +330,7 @@ impl<'a> Binder<'a> {
             may_find_rows_again: false,
             calls_volatile,
             calls_stable: self.calls_stable,
+            fires_stable: self.fires_stable,
             has_effects: self.has_effects,
             is_interleaved: calls_volatile || self.has_before_triggers,
             changes_row_by_row: false,

@@ -212,7 +212,8 @@ impl Writes {
     pub fn forget(&mut self, is_forgotten: impl Fn(&Key) -> bool) {
         for past in self.pasts.iter().filter_map(Weak::upgrade) {
             let replaced = &mut *past.borrow_mut();
-            self.note_replaced(replaced);
+            self.note_replaced(replaced.until, |_| true, replaced);
+            (replaced.until, replaced.until_by_table) = (self.mark(), BTreeMap::new());
             for (key, write) in self.rows.iter().filter(|(key, _)| is_forgotten(key)) {
                 replaced.writes.entry(key.clone()).or_insert_with(|| Some(write.clone()));
             }
@@ -240,8 +241,8 @@ impl Writes {
     pub fn undo_to(&mut self, mark: usize) -> Vec<Key> {
         self.trail.undo_to(mark);
         for past in self.pasts.iter().filter_map(Weak::upgrade) {
-            let until = &mut past.borrow_mut().until;
-            *until = mark.min(*until);
+            let Replaced { until, until_by_table, .. } = &mut *past.borrow_mut();
+            until_by_table.values_mut().chain([until]).for_each(|until| *until = mark.min(*until));
         }
         let mut counted = Vec::new();
         for Undo { key, previous, .. } in self.undo.split_off(self.place_of(mark)).into_iter().rev() {
@@ -274,18 +275,24 @@ impl Writes {
     }
 
     pub(super) fn past(&mut self) -> Past {
-        let replaced = Rc::new(RefCell::new(Replaced { writes: BTreeMap::new(), until: self.mark() }));
+        let replaced = Rc::new(RefCell::new(Replaced { until: self.mark(), ..Replaced::default() }));
         self.pasts.retain(|past| past.strong_count() > 0);
         self.pasts.push(Rc::downgrade(&replaced));
         Past(replaced)
     }
 
-    /// Brings a past up to date with the writes that have followed it.
-    pub(super) fn note_replaced(&self, replaced: &mut Replaced) {
-        for Undo { key, previous, .. } in &self.undo[self.place_of(replaced.until)..] {
+    /// Brings a past up to date with the writes to a table that have followed it.
+    pub(super) fn note_replaced_in(&self, table: Option<TableId>, replaced: &mut Replaced) {
+        let from = replaced.until_by_table.insert(table, self.mark()).unwrap_or(replaced.until);
+        self.note_replaced(from, |key| key.table() == table, replaced);
+    }
+
+    fn note_replaced(&self, from: usize, is_meant: impl Fn(&Key) -> bool, replaced: &mut Replaced) {
+        for Undo { key, previous, .. } in
+            self.undo[self.place_of(from)..].iter().filter(|it| is_meant(&it.key))
+        {
             replaced.writes.entry(key.clone()).or_insert_with(|| previous.clone());
         }
-        replaced.until = self.mark();
     }
 }
 

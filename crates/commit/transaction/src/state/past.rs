@@ -12,16 +12,18 @@ use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::rc::Rc;
 
-/// A moment in a transaction. It costs nothing until something is read through it after a write.
+/// A moment in a transaction. It takes memory only for the later writes to tables that are read through it.
 #[derive(Clone)]
 pub struct Past(pub(super) Rc<RefCell<Replaced>>);
 
 /// What later writes have replaced.
+#[derive(Default)]
 pub(super) struct Replaced {
     /// By key: what had been written there at the moment.
     pub writes: BTreeMap<Key, Option<Write>>,
-    /// The mark up to which later writes have been gone through.
+    /// The mark up to which later writes have been gone through for all tables, and further for those that have been read.
     pub until: usize,
+    pub until_by_table: BTreeMap<Option<TableId>, usize>,
 }
 
 /// The writes that one reader sees.
@@ -31,10 +33,10 @@ pub struct Visible<'a> {
 }
 
 impl Writes {
-    /// As they were in the `past`, or else as they are.
+    /// Those of the table that `key` is in, as they were in the `past`, or else as they are.
     #[inline]
-    pub fn visible<'a>(&'a self, past: Option<&'a Past>) -> Visible<'a> {
-        past.inspect(|past| self.note_replaced(&mut past.0.borrow_mut()));
+    pub fn visible<'a>(&'a self, past: Option<&'a Past>, key: &Key) -> Visible<'a> {
+        past.inspect(|past| self.note_replaced_in(key.table(), &mut past.0.borrow_mut()));
         Visible { now: self, replaced: past.map(|past| past.0.borrow()) }
     }
 }
@@ -113,13 +115,13 @@ impl Transaction {
 
     /// Whether the transaction has written the row at `key` since then. See [`Self::has_replaced`].
     pub fn has_replaced_since(&self, past: &Past, key: &Key) -> bool {
-        self.state().writes.visible(Some(past)).has_replaced(key)
+        self.state().writes.visible(Some(past), key).has_replaced(key)
     }
 
     /// The same for any row of a table.
     pub fn has_replaced_any_since(&self, past: &Past, table: TableId) -> bool {
         let state = self.state();
-        let visible = state.writes.visible(Some(past));
+        let visible = state.writes.visible(Some(past), &Key::new(0, table, &[]));
         let mut keys = visible.replaced.iter().flat_map(|it| it.writes.keys());
         keys.any(|key| key.table() == Some(table) && visible.has_replaced(key))
     }

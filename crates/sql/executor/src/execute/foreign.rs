@@ -93,10 +93,14 @@ pub(super) async fn enforce(
     let (mut done, own, wait) = (0, changes.len(), wait.filter(|_| context.locks_keys()));
     let has_actions =
         !statement.agenda.is_empty() && changes.iter().any(|it| turns::has_actions(&catalog, it));
+    let mut takes_turns = true;
     while done < changes.len() {
         let (level, table) = (&changes[done], changes[done].layout.table.oid);
         let (is_cascading, fires) = (has_actions || done >= own, statement.has_firings(table));
-        let cascaded = if is_cascading && fires && !turns::hands_keys_on(&catalog, level) {
+        if is_cascading && fires && takes_turns {
+            takes_turns = Box::pin(turns::prepare(statement, level, wait)).await?;
+        }
+        let cascaded = if is_cascading && fires && takes_turns {
             Box::pin(turns::act_in_turns(statement, level, wait)).await?
         } else {
             if fires || !is_cascading {
@@ -109,7 +113,7 @@ pub(super) async fn enforce(
         // A table's triggers for the statement come before anything that its children's changes call for.
         let is_over =
             !statement.has_firings(table) && changes[done..].iter().all(|it| it.layout.table.oid != table);
-        if has_actions && is_over && done < changes.len() {
+        if has_actions && takes_turns && is_over && done < changes.len() {
             Box::pin(statement.fire_for_statement(Some(table))).await?;
         }
     }

@@ -66,7 +66,7 @@ impl<'a> Execution<'a> {
         let has_own_past = nesting.may_be_overtaken() || pauses && nesting.reads();
         let has_own_past = has_own_past && caller.is_volatile;
         // Written any later, the callers' changes would be hidden from it.
-        if has_own_past && nesting.calls_stable {
+        if has_own_past && (nesting.calls_stable || nesting.fires_stable) {
             outer.write_early(None).await?;
         } else if has_own_past {
             for layout in &nesting.tables {

@@ -292,6 +292,9 @@ impl Binder<'_> {
             function.collation = Some(self.collation_of(&arguments)?);
         }
         let (name, ty) = (function.name, function.result);
+        if matches!(name, "array_position" | "array_positions" | "array_remove" | "array_replace") {
+            self.require_one_shape(&arguments)?;
+        }
         self.accept_vectors(name, Expr::new(Op::Call(Rc::new(function)), arguments, ty))
     }
 

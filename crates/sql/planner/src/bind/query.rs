@@ -148,7 +148,13 @@ impl Binder<'_> {
             }
             let name = if target.name.is_empty() { column_name(node).0 } else { &target.name };
             let names_before = self.names_noted();
-            outputs.push(Output { name: name.into(), value: self.expression(node)? });
+            let value = self.expression(node)?;
+            // What a subquery's `*` stands for is known only now.
+            let is_subquery =
+                unpack!(node, SubLink).is_ok_and(|it| it.sub_link_type() == ast::SubLinkType::ExprSublink);
+            let inner = self.subquerys_name.take().filter(|_| is_subquery && target.name.is_empty());
+            let name = inner.as_deref().unwrap_or(name);
+            outputs.push(Output { name: name.into(), value });
             // It may be named after a function, a type or a field, and would be renamed with that.
             if target.name.is_empty() && name != "?column?" && self.names_noted() > names_before {
                 self.note_edit(target.location, || super::resolve::Edit::NameOutput(name.into()));

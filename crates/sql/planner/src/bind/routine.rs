@@ -110,7 +110,7 @@ impl Binder<'_> {
         if let Some(inline) = self.inline(&routine, collation)? {
             return Ok(Expr::new(Op::Inline(Rc::new(inline)), arguments, routine.result));
         }
-        self.calls_stable |= routine.volatility == types::Volatility::Stable;
+        self.calls_stable |= routine.volatility != types::Volatility::Volatile;
         let ty = routine.row_of.map_or(routine.result, Type::composite);
         let columns = result_columns(self.catalog, &routine);
         Ok(Expr::new(Op::Routine(Rc::new(Callee { routine, columns, collation })), arguments, ty))

@@ -21,8 +21,10 @@ pub struct Callee {
 pub struct Nesting {
     /// It calls a volatile routine, which may do anything.
     pub calls_volatile: bool,
-    /// It calls a stable routine, which may read any table as the statement sees it.
+    /// It calls a routine that is not volatile, which may read any table as the statement sees it.
     pub calls_stable: bool,
+    /// So is the function of one of its triggers, which then does not see the statement's changes.
+    pub fires_stable: bool,
     /// It has an [effect](super::expression::Effect) of its own, such as `nextval`.
     pub has_effects: bool,
     /// A volatile routine or a BEFORE trigger may write while the statement is still reading.
@@ -47,6 +49,6 @@ impl Nesting {
 
     /// Whether its routines may write what it has yet to read.
     pub fn may_be_overtaken(&self) -> bool {
-        self.is_interleaved && self.reads()
+        self.is_interleaved && self.reads() || self.fires_stable
     }
 }

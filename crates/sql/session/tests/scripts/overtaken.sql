@@ -169,3 +169,19 @@ INSERT INTO log (n) SELECT generate_series(1, 3) RETURNING n;
 --> 0
 --> 1
 --> 2
+CREATE FUNCTION noted_once(n int) RETURNS bigint IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN RETURN (SELECT count(*) FROM log); END $$;
+--> CREATE FUNCTION
+SELECT note(n) * 0 + noted_once(n) AS n FROM generate_series(1, 2) n;
+--> n:int8
+--> 3
+--> 3
+CREATE FUNCTION require_empty() RETURNS trigger STABLE LANGUAGE plpgsql AS $$ BEGIN ASSERT NOT EXISTS (TABLE empty); RETURN NULL; END $$;
+--> CREATE FUNCTION
+CREATE TABLE empty (n int);
+--> CREATE TABLE
+CREATE TRIGGER checking AFTER INSERT ON empty FOR EACH ROW EXECUTE FUNCTION require_empty();
+--> CREATE TRIGGER
+INSERT INTO empty VALUES (1);
+--> INSERT 0 1
+INSERT INTO empty VALUES (2);
+--> ERROR P0004

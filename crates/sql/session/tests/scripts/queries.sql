@@ -515,3 +515,11 @@ SELECT k, ntile(v) OVER (ORDER BY k) FROM (VALUES (1, NULL), (2, 3), (3, 1), (4,
 --> 3 | 1
 --> 4 | 2
 --> 5 | 2
+WITH one AS (SELECT 1 AS named) SELECT (SELECT * FROM one), (SELECT one.* FROM one), (SELECT 1), (SELECT * FROM one) + 1;
+--> named:int4 | named:int4 | ?column?:int4 | ?column?:int4
+--> 1 | 1 | 1 | 2
+CREATE VIEW starred AS SELECT (SELECT * FROM (SELECT 1 AS named) one);
+--> CREATE VIEW
+TABLE starred;
+--> named:int4
+--> 1

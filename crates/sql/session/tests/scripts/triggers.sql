@@ -309,5 +309,19 @@ SELECT * FROM lines;
 --> 1 | 11 | 13
 --> 2 | 12 | NULL
 --> 3 | 13 | 11
+CREATE TABLE invoices (parent int REFERENCES orders);
+--> CREATE TABLE
+INSERT INTO invoices VALUES (3);
+--> ERROR 23503
+CREATE FUNCTION forget() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN DELETE FROM invoices; RETURN NULL; END $$;
+--> CREATE FUNCTION
+CREATE TRIGGER too_late AFTER DELETE ON orders FOR EACH ROW EXECUTE FUNCTION forget();
+--> CREATE TRIGGER
+DELETE FROM orders;
+--> ERROR 23503
+ALTER TRIGGER too_late ON orders RENAME TO "In time";
+--> ALTER TRIGGER
+DELETE FROM orders;
+--> ERROR 23503
 RESET search_path;
 --> RESET

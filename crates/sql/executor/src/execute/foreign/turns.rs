@@ -9,11 +9,14 @@ use std::rc::Rc;
 use catalog::{Catalog, ForeignKey, Table, Timing};
 use protocol::{Epoch, TableId};
 use transaction::{Past, Wait};
-use types::Value;
+use types::{Value, code};
 
-use super::{act, children, keep_out_children, key_of, parents_acted_on, without_hidden_values};
+use super::{
+    act, children, keep_out_children, key_of, moves, parents_acted_on, verify, without_hidden_values,
+};
+use crate::context::Side;
 use crate::execute::{Changes, Execution, pace};
-use crate::failure::Outcome;
+use crate::failure::{Failure, Outcome};
 use crate::table_locks;
 
 type Row = Vec<Value>;
@@ -39,11 +42,29 @@ pub fn has_actions(catalog: &Catalog, changes: &Changes) -> bool {
 }
 
 /// Whether one row takes the key that another gives up. Row by row, their children would be moved twice.
-pub fn hands_keys_on(catalog: &Catalog, changes: &Changes) -> bool {
+fn hands_keys_on(catalog: &Catalog, changes: &Changes) -> bool {
     catalog.references_to(changes.layout.table.oid).any(|(_, key)| {
         let moved = parents_acted_on(changes, key);
         moved.iter().any(|(old, new)| new.as_ref().is_some_and(|new| new != old && moved.contains_key(new)))
     })
+}
+
+/// Whether [`act_in_turns`] may follow. Not so if that would fire triggers before a broken key is noticed.
+pub async fn prepare(statement: &Execution<'_>, changes: &Changes, wait: Option<Wait>) -> Outcome<bool> {
+    let (Execution { context, transaction, .. }, catalog) = (statement, statement.context.catalog());
+    for (child, key) in catalog.references_to(changes.layout.table.oid) {
+        if let Some(wait) = wait {
+            keep_out_children(statement, key, changes, wait).await?;
+        }
+        let acted_on = parents_acted_on(changes, key);
+        let left = moves(changes, &key.parent_columns).filter_map(|[old, _]| old);
+        let left = left.filter(|old| !acted_on.contains_key(old) && !context.is_deferred(key)).collect();
+        match verify(context, transaction, child, key, Side::Parent, left, wait).await {
+            Err(Failure::Sql(error)) if error.code == code::FOREIGN_KEY_VIOLATION => return Ok(false),
+            verified => verified?,
+        }
+    }
+    Ok(!hands_keys_on(&catalog, changes))
 }
 
 /// Fires the triggers of each row, and takes its actions among them. Returns what those have changed.
@@ -54,11 +75,6 @@ pub async fn act_in_turns(
 ) -> Outcome<Vec<Changes>> {
     let (catalog, layout) = (statement.context.catalog(), &changes.layout);
     let (mut all_children, mut cascaded) = (Vec::new(), Vec::<Changes>::new());
-    if let Some(wait) = wait {
-        for (_, key) in catalog.references_to(layout.table.oid) {
-            keep_out_children(statement, key, changes, wait).await?;
-        }
-    }
     for (table, key) in catalog.references_to(layout.table.oid) {
         all_children.push(Children::find(statement, table, key, changes, wait).await?);
     }
