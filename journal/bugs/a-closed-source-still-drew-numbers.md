@@ -11,7 +11,7 @@ No trigger fires for `nextval`, and only a superuser may create one for changes 
 ## Fix
 
 Closing also revokes the rights to draw numbers and to create objects, from their owners too. A function in the source gives them back, and opening calls it.
-A superuser is bound by no rights, and can still draw numbers.
+A superuser is bound by no rights, and can still draw numbers: `a_superuser_draws_no_number_from_a_closed_source` is open.
 
 ## Tests
 

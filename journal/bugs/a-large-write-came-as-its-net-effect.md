@@ -17,7 +17,8 @@ If it then changes the table again, and the database has a slot, it fails with 5
 
 A commit may already be on its way when a slot is made, and even a small one then lacks its trail. So a new slot asks all gateways, and starts after those commits.
 A silent gateway is given two seconds, after which an ordinary attempt is void. Two narrow cases still come as a net effect, with no row lost: a very large commit
-of a gateway that stays silent, and one that is on its way while its table is published for an older slot.
+of a gateway that stays silent, and one that is on its way while its table is published for an older slot. So does a very large write while its
+publication is missing: `a_large_write_while_its_publication_is_missing_comes_as_it_was` is open.
 
 ## Tests
 

@@ -12,6 +12,7 @@ The importer set such a table aside, or did not notice that it was gone, and wen
 
 A table that is renamed is followed by its oid, under whichever name the target has. Before each commit the importer asks the source whether another table has taken a
 carried one's name. If so, or if a change cannot be followed for another reason, it commits nothing more until the cut-over is asked for. The target stays at a state that the source had.
+The cut-over itself still catches up before it copies that table: `a_cut_over_that_is_called_off_leaves_no_old_rows_beside_new` is open.
 
 ## Tests
 

@@ -24,4 +24,5 @@ None yet.
 
 ## Cost
 
-A large epoch needs room where the gateway's statements spill. While that disk is full, it stays in memory as before. The head of a trail has another stored form, and changes have other LSNs within their epoch.
+Decoding takes more of the gateway's time: 0.60, 0.61 and 0.60 s for 320,000 short rows in transactions of 100, against 0.34, 0.34 and 0.35 s, both in lightly optimized builds.
+So one stream carries less than it did. A large epoch needs room where the gateway's statements spill. While that disk is full, it stays in memory as before. The head of a trail has another stored form, and changes have other LSNs within their epoch.
