@@ -127,7 +127,7 @@ impl Group {
     fn take_office(&mut self, context: &mut Context) {
         (self.timers.led_term, self.timers.campaigns) = (self.term(), 0);
         self.timers.next = context.now + self.config.timing.heartbeat;
-        self.peers.values_mut().for_each(|peer| (peer.unanswered, peer.steady) = (0, 0));
+        self.peers.values_mut().for_each(|peer| (peer.unanswered, peer.steady, peer.lapses) = (0, 0, [0; 2]));
         self.counters.elections_won += 1;
         tracing::info!(term = self.term(), "elected leader");
     }
@@ -155,11 +155,24 @@ impl Group {
             && progress.is_some_and(|progress| lag(progress.matched) <= self.config.message_bytes)
     }
 
+    /// Whether every follower has lately lapsed, and one of them twice. Then it is likely that our own machine loses
+    /// packets, and that they hear each other better. They are seldom silent at the same time, for all that.
+    fn is_hard_to_reach(&self) -> bool {
+        let lapses = |follower| {
+            self.peers.get(follower).map_or(0, |it| it.lapses.iter().filter(|left| **left > 0).count())
+        };
+        let followers = self.followers();
+        followers.len() > 1
+            && followers.iter().all(|it| lapses(it) > 0)
+            && followers.iter().any(|it| lapses(it) > 1)
+    }
+
     fn beat(&mut self, context: &mut Context) {
         self.timers.next = context.now + self.config.timing.heartbeat;
         let voters = &self.log().members().voters;
-        if 2 * voters.iter().filter(|voter| !self.is_silent(**voter)).count() <= voters.len() {
-            tracing::warn!(term = self.term(), "stepping down: no quorum answers");
+        let is_alone = 2 * voters.iter().filter(|voter| !self.is_silent(**voter)).count() <= voters.len();
+        if is_alone || self.is_hard_to_reach() {
+            tracing::warn!(term = self.term(), is_alone, "stepping down: no quorum answers in time");
             self.followers()
                 .into_iter()
                 .for_each(|follower| self.send(follower, Body::Resign { term: self.term() }, context));
@@ -167,12 +180,18 @@ impl Group {
             self.timers.next = context.now + self.config.timing.election;
             return self.raft.become_follower(self.term(), INVALID_ID);
         }
+        let election = self.config.timing.election;
+        let (lapse, memory) = (self.heartbeats_in(election * 3 / 4), self.heartbeats_in(election * 5));
         for follower in self.followers() {
             let matched = self.raft.prs().get(raft_id(follower)).map_or(0, |progress| progress.matched);
             let is_prompt = self.keeps_up(follower) && matched >= self.timers.committed_at_beat;
             let peer = self.peer(follower);
             peer.steady = if is_prompt { peer.steady.saturating_add(1) } else { 0 };
             peer.unanswered = peer.unanswered.saturating_add(1);
+            peer.lapses = peer.lapses.map(|left| left.saturating_sub(1));
+            if peer.unanswered == lapse {
+                peer.lapses = [memory, peer.lapses[0]];
+            }
         }
         self.timers.committed_at_beat = self.committed();
         self.wanted.heartbeats = self.wanted.heartbeats.saturating_add(1);

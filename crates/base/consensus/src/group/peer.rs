@@ -21,6 +21,8 @@ pub struct Peer {
     /// For a leader: the heartbeats sent since it last answered as a follower. Counting them, and
     /// not time, means that the leader's own stalls are not held against it.
     pub unanswered: u32,
+    /// For a leader: for how many more heartbeats its last two long silences are remembered, the latest first.
+    pub lapses: [u32; 2],
     /// For a leader: for how many heartbeats in a row it has been less than one behind.
     pub steady: u32,
     /// The sum of the tenures that it knows, in this life.

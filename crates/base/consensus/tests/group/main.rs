@@ -366,6 +366,22 @@ fn a_leader_whose_disk_hangs_goes_on_committing_and_then_hands_over() {
 }
 
 #[test]
+fn a_leader_steps_down_if_all_its_followers_keep_lapsing_but_not_for_one() {
+    for (victims, stays) in [([1, 2, 1], false), ([1, 1, 1], true)] {
+        let mut world = running();
+        let term = world.group(0).term();
+        for victim in victims {
+            world.cut = [(victim, 0)].into();
+            world.run(190);
+            world.cut.clear();
+            world.run(40);
+        }
+        assert_eq!(world.group(0).leading() == Some(term), stays, "{victims:?}");
+        world.run_until(|world| world.leader().is_some());
+    }
+}
+
+#[test]
 fn a_leader_that_is_cut_off_steps_down() {
     let mut world = running();
     assert!(world.is_confirmed(0));
