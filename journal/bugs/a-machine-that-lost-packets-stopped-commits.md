@@ -14,13 +14,15 @@ A subscriber gave up its second stream as soon as the first drew level, so a rou
 - The sequencer's leader pings each checker through the switches, one ping at a time. An answer that takes 150 ms is a lapse, and so is each further 250 ms.
   After two lapses within a second the checker loses its seats, as if it had failed, provided that some third machine has had none and that another checker can take them.
   One that says that it is behind with its work is excused.
+- A Raft leader steps down if each follower has been silent for three quarters of an election's timeout within the last five, and one of them twice. It used to stay until both were silent at once.
+  A checker on the machine of the sequencer's last leader starts with one lapse.
 - A subscriber whose router has twice been overtaken during a silence of 150 ms keeps its second stream for two seconds.
 - Connections between nodes ask TCP not to double its wait while few packets are in flight.
 - A request for a snapshot is hedged after 100 ms at the latest, and not 250. The simulator's `failover` had met two such waits in a row, with seed 180.
 
 ## Tests
 
-Those in `crates/commit/sequencer/src/paths.rs`, `a_router_that_keeps_lapsing_holds_up_its_subscriber_only_at_first`, and `tests/bugs/cluster/commits_go_around_a_machine_that_loses_packets.py`.
+Those in `crates/commit/sequencer/src/paths.rs`, `a_leader_steps_down_if_all_its_followers_keep_lapsing_but_not_for_one`, `a_router_that_keeps_lapsing_holds_up_its_subscriber_only_at_first`, and `tests/bugs/cluster/commits_go_around_a_machine_that_loses_packets.py`.
 
 ## Attempts to break it
 

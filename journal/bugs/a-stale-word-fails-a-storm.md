@@ -13,13 +13,16 @@ The check opened its disk with the present ranges, and so asked for all of [64].
 
 If the present range has keys that the word does not claim, the disk is opened with the ranges that it has itself, and must have all that was claimed. Other words are checked as before.
 
+Storm 34000311 later met a second such word. A founder had flushed nothing, and had not heard that its range was taken from it and then given back. It spoke of epoch 0, for which an empty disk is right.
+A word is now passed over if nothing has been flushed and it is from before the last change of the ranges.
+
 ## Tests
 
 That storm passes with the change.
 
 ## Attempts to break it
 
-A second engineer read the change, and found it as strict. Where the present range lies within the word, nothing has changed. Otherwise the disk must now have all that was claimed, which includes the part that was asked for before.
+A second engineer read the change, and found it as strict. Where the present range lies within the word, nothing has changed. Otherwise the disk must now have all that was claimed, which includes the part that was asked for before. The second change has had no such reader yet.
 
 ## Cost
 

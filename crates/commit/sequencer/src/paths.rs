@@ -20,7 +20,6 @@ const FURTHER_LAPSE: Duration = timing::FAILURE_TIMEOUT;
 /// Two lapses within this time are no accident.
 const MEMORY: Duration = timing::STEP_TIMEOUT;
 
-#[derive(Default)]
 pub struct Paths(BTreeMap<NodeId, Path>);
 
 #[derive(Default)]
@@ -55,6 +54,15 @@ impl Path {
 }
 
 impl Paths {
+    /// The last leader may have left for lapses of its own, so the checkers `beside` it start with one.
+    pub fn new(beside: impl Iterator<Item = NodeId>) -> Paths {
+        Paths(
+            beside
+                .map(|checker| (checker, Path { last_lapse: Some(Time::ZERO), ..Path::default() }))
+                .collect(),
+        )
+    }
+
     pub fn hear_pong(&mut self, from: NodeId, is_behind: bool, now: Time) {
         if let Some(path) = self.0.get_mut(&from) {
             path.note_lapse(now);
@@ -120,7 +128,7 @@ mod tests {
         let checkers = ["a", "b"].map(|machine| add(Role::Checker, machine));
         topology.sequencer = ["b", "a", "c"].map(|machine| add(Role::Sequencer, machine)).into();
         let mut context = Context::new(topology.sequencer[0], 0, Waker::noop().clone());
-        let (mut paths, mut pongs) = (Paths::default(), Vec::new());
+        let (mut paths, mut pongs) = (Paths::new([].into_iter()), Vec::new());
         (0..5_000).find(|&millis| {
             let now = Time::ZERO + Duration::from_millis(millis);
             pongs

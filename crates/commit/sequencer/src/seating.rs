@@ -58,6 +58,8 @@ impl Seating {
             let left = config.checker_patience.saturating_sub(beside.map_or(Duration::ZERO, |it| it.silence));
             left.max(timing::HEARTBEAT + timing::JITTER).min(config.checker_patience / 2)
         };
+        let is_beside =
+            |checker: &NodeId| last_leader.is_some_and(|it| machine(it.node) == machine(*checker));
         let checker = |seat: &CheckerSeat| Checker {
             incarnation: seat.incarnation,
             epoch: None,
@@ -69,7 +71,7 @@ impl Seating {
         Seating {
             checkers: topology.checkers.values().flatten().map(|seat| (seat.node, checker(seat))).collect(),
             first_epoch,
-            paths: Paths::default(),
+            paths: Paths::new(topology.nodes_in(Role::Checker).filter(is_beside)),
         }
     }
 

@@ -128,6 +128,10 @@ impl Oracle {
             Message::Detour(Detour::Pass { to, letter }) => {
                 self.hear(from, *to, &Detour::open(from, letter).expect("a letter is a message"));
             }
+            // A founder that has flushed nothing speaks of the empty ranges of epoch 0, which take no disk. If those
+            // have changed since, and it has not heard, placement does not count its word.
+            Message::Load(load)
+                if load.durable == Epoch(0) && load.applied < self.order.topology.ranges_since => {}
             Message::Load(load) => {
                 let is_joining = |keys: &&KeyRange| {
                     self.order.topology.ranges.get(&keys.start).1.joining.iter().any(|join| join.node == from)
