@@ -2,7 +2,6 @@
 import asyncio
 import json
 import shutil
-import time
 from datetime import datetime, timezone
 from time import monotonic as now
 
@@ -81,18 +80,26 @@ async def back_up(c):
     await c.rest(6)
 
 
+def this_moment():
+    return now(), datetime.now(timezone.utc).isoformat(" ")
+
+
 async def follow_for(c, path, seconds):
     """Gives a moment that the backup has passed, by both clocks, or None if the command ended by itself."""
     command, deadline = await Command.start("backup", "--dir", machine(c), "--to", path, "--threads=2", "--follow"), now() + 130
     while "Later commits" not in command.said and not command.has_ended() and now() < deadline:
         await asyncio.sleep(0.1)
     await asyncio.sleep(seconds)
-    moment = now(), datetime.fromtimestamp(time.time(), timezone.utc).isoformat(" ")
+    moment = this_moment()
     while not command.has_ended() and now() < deadline:
         await asyncio.sleep(3)
-        if await (await Command.start("restore", "--check", "--from", path, "--until", moment[1])).end(60):
+        check = await Command.start("restore", "--check", "--from", path, "--until", moment[1])
+        if await check.end(60):
             await command.end()
             return moment
+        if "stood still" in check.said:
+            c.worker.write(kind="time-refused", t0=moment[0], t1=moment[0] + 1, text=check.said)
+            moment = this_moment()
     await command.end()
     c.worker.note("command-failed", verb="follow", text=command.said[-400:])
     return None
@@ -127,6 +134,8 @@ def judge(j):
             for row, turn in copy["turns"]:
                 least, most = floors[row].before(copy["t0"]), ceilings[row].before(copy["t1"])
                 j.require(promise, least <= turn <= most, f"a copy has turn {turn} of seat {row}, where its time allows {least} to {most}", copy)
+    for one in j.record["time-refused"]:
+        j.require("D71", j.weather(one) == "faults", f"a time was refused with no fault: {one['text']}", one)
 
 
 def last(record, way):
@@ -136,4 +145,5 @@ def last(record, way):
 PLANTS = [("D77", "an export is torn", lambda r: last(r, "export").update(sums=[0, TICKETS])),
           ("D70", "a backup is stale", lambda r: last(r, "backup").update(turns=[[row, -1] for row in range(SEATS)])),
           ("D71", "a restore passes its time", lambda r: last(r, "continuous").update(turns=[[row, 10**6] for row in range(SEATS)])),
+          ("D71", "a calm time is refused", lambda r: r["time-refused"].append(dict(t0=0, t1=1, text="planted"))),
           ("D72", "a backup never ends", lambda r: last(r, "backup").pop("sums"))]
