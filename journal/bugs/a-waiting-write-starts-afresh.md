@@ -2,7 +2,7 @@
 
 ## How it showed
 
-Under PostgreSQL's READ COMMITTED, such an `UPDATE` or `DELETE` changed rows that were inserted while it waited.
+Under PostgreSQL's READ COMMITTED, such an `UPDATE` or `DELETE` changed rows that were inserted while it waited. A query `FOR UPDATE` returned them.
 
 ## Cause
 
@@ -10,11 +10,12 @@ The client's whole statement was run again, and only one of a single table could
 
 ## Fix
 
-The write looks again by itself, while the rest of its statement or routine stands. It reads its own table at the newer snapshot and all others at its first, as PostgreSQL does.
+The write or the locking clause looks again by itself, while the rest of its statement or routine stands. It reads its own table at the newer snapshot and all others at its first, as PostgreSQL does.
 
 ## Tests
 
-`a_write_that_has_waited_sees_all_other_rows_as_it_did_at_first` in `crates/sql/session/tests/lock_holders.rs`, and a reproduction in `tests/bugs/locks`.
+`a_write_that_has_waited_sees_all_other_rows_as_it_did_at_first` in `crates/sql/session/tests/lock_holders.rs`, the test after it, and a reproduction in `tests/bugs/locks`.
+Some statements are still run again whole: `a_waiting_statement_of_any_shape_spares_rows_inserted_meanwhile.py` there is open.
 
 ## Attempts to break it
 

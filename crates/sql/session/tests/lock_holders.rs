@@ -664,6 +664,19 @@ fn a_write_that_has_waited_sees_all_other_rows_as_it_did_at_first() {
 }
 
 #[test]
+fn a_locking_query_that_has_waited_keeps_to_the_rows_that_it_found() {
+    at_read_committed(
+        "INSERT INTO jobs VALUES (3, 0, ''); INSERT INTO done VALUES (1), (2), (3), (4)",
+        "
+        a BEGIN; UPDATE jobs SET note = 'a'; DELETE FROM jobs WHERE id = 2; DELETE FROM done WHERE job = 3
+        a INSERT INTO jobs VALUES (2), (4)
+        b SELECT id, note FROM jobs JOIN done ON job = id ORDER BY id FOR UPDATE OF jobs    => …
+        a COMMIT                                                                            => COMMIT
+        b …                                                                                 => 1 | a; 3 | a",
+    );
+}
+
+#[test]
 fn a_row_that_is_deleted_and_inserted_by_two_rivals_is_a_new_one() {
     at_read_committed(
         "INSERT INTO done VALUES (1); CREATE TABLE steps (job int, step int, PRIMARY KEY (job, step));

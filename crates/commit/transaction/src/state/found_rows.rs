@@ -1,4 +1,4 @@
-//! Which rows an `UPDATE` or a `DELETE` is about, when it has had to wait and looks again at a newer snapshot.
+//! Which rows a write or a locking query is about, when it has had to wait and looks again at a newer snapshot.
 //!
 //! Under READ COMMITTED it keeps to those that it found first, as in PostgreSQL. A row that was deleted and inserted
 //! again is not one of them. But a row that was given another key meanwhile cannot be told from a new one. So whoever
@@ -10,7 +10,7 @@ use super::buffer::Write;
 use super::{existence_key, row_beside};
 use crate::locks::positions::MOST_KEYS_AT_ONCE;
 use crate::read::holds::InUse;
-use crate::{Error, Isolation, LockMode, Result, Transaction, Wait};
+use crate::{Error, Isolation, Result, Transaction};
 use protocol::message::check::{Question, Reply};
 use protocol::{Epoch, Key, Node};
 use std::collections::BTreeSet;
@@ -51,9 +51,9 @@ impl Transaction {
         if is_deleted { self.retire(key) } else { Ok(()) }
     }
 
-    /// Under READ COMMITTED: as [`Self::lock`], but where that would have the statement run again, only the snapshot
-    /// moves, and this returns false. The caller must then find its rows again.
-    pub async fn lock_or_move_on(&self, keys: &[Key], mode: LockMode, wait: Wait) -> Result<bool> {
+    /// Under READ COMMITTED: where `locking` would have the statement run again, only the snapshot moves. After
+    /// [`Error::Rerun`] the caller must then find its own rows again, and nothing else.
+    pub async fn lock_apart<T>(&self, locking: impl Future<Output = T>) -> T {
         assert_eq!(self.isolation(), Isolation::ReadCommitted, "only this level has several snapshots");
         let start = {
             let state = &mut *self.state();
@@ -63,13 +63,10 @@ impl Transaction {
             state.places.keep_reliances();
             start
         };
-        let locked = self.lock(keys, mode, wait).await;
+        let locked = locking.await;
         let state = &mut *self.state();
         (state.statement_reads, state.statement_writes, state.places.reliances_before_statement) = start;
-        match locked {
-            Err(Error::Rerun) => Ok(false),
-            locked => locked.map(|()| true),
-        }
+        locked
     }
 
     /// For a statement that has found these `keys` at `snapshot`, and has to look again.

@@ -1,50 +1,79 @@
-//! Finds the rows of an `UPDATE` or a `DELETE`, and locks them.
+//! Finds all the rows of an `UPDATE`, a `DELETE` or a locking clause, and locks them.
 //!
-//! Under READ COMMITTED, a write that has waited for a row looks again by itself, while the rest of its statement or
-//! routine stands. As in PostgreSQL, it then keeps to the rows that it had found, and sees all other rows as it did at first.
+//! Under READ COMMITTED, one that has waited for a row looks again by itself, while the rest of its statement or routine
+//! stands. As in PostgreSQL, it then keeps to the rows that it had found, and sees all other rows as it did at first.
 
-use std::pin::pin;
-
-use planner::expression::Expr;
-use planner::plan::{Action, KeyValues, LockScope, Node, Plan, Scan, Write};
+use planner::expression::{Expr, Slot};
+use planner::plan::{Action, KeyValues, Layout, Lock, LockScope, LockWait, Node, Plan, Scan, Write};
 use protocol::Key;
 use transaction::{FoundRows, Isolation, LockMode, Reading};
 
 use super::Execution;
-use super::lock::{MOST_LOCKS, escalate_beyond, lock_rows, uncharged_if_many};
+use super::lock::{MOST_LOCKS, lock_rows_to_write};
 use super::memory::Spool;
 use crate::failure::{Failure, Outcome};
 use crate::table_locks;
 
+/// What wants the rows of one table.
+#[derive(Clone, Copy)]
+pub(super) enum Finder<'a> {
+    Write(&'a Write),
+    Lock(&'a Lock),
+}
+
+impl<'a> Finder<'a> {
+    fn table(self) -> (&'a Layout, Slot) {
+        match self {
+            Finder::Write(write) => (&write.layout, write.first),
+            Finder::Lock(lock) => (&lock.tables[0].0, lock.tables[0].1),
+        }
+    }
+}
+
 impl Execution<'_> {
+    /// Whether `finder` can look again by itself. What has been read at the old snapshot could not be told from what is
+    /// read at the new, so it must be the first to read.
+    pub(super) fn may_look_again(&self, finder: Finder) -> bool {
+        let is_repeatable = match finder {
+            Finder::Write(_) => self.program.nesting.may_find_rows_again,
+            Finder::Lock(lock) => {
+                let is_only_lock = lock.tables.len() == 1 && self.program.row_uses.len() == 1;
+                is_only_lock
+                    && lock.has_calm_input
+                    && lock.wait != LockWait::Skip
+                    && !self.program.changes_rows
+            }
+        };
+        is_repeatable && self.transaction.isolation() == Isolation::ReadCommitted && !self.has_read.get()
+    }
+
     /// Leaves the rows of `input` in `rows`, and returns their keys.
     pub(super) async fn find_and_lock(
         &self,
-        write: &Write,
+        finder: Finder<'_>,
         input: &Plan,
         rows: &mut Spool<'_>,
     ) -> Outcome<Vec<Key>> {
-        let (transaction, outlasts_run) = (self.transaction, self.is_all_about_its_rows(input));
-        let is_read_committed = transaction.isolation() == Isolation::ReadCommitted;
-        // What was read at the old snapshot could not be told from what is read at the new.
-        let looks_again =
-            is_read_committed && self.program.nesting.may_find_rows_again && !self.has_read.get();
+        let (transaction, looks_again) = (self.transaction, self.may_look_again(finder));
+        let outlasts_run = matches!(finder, Finder::Write(_)) && self.is_all_about_its_rows(input);
         let mut found = if outlasts_run { transaction.swap_found_rows(None) } else { None };
         loop {
-            let keys = self.find(write, input, rows, found.as_mut()).await?;
+            let keys = self.find(finder, input, rows, found.as_mut()).await?;
             let snapshot = transaction.working_snapshot().await?;
-            let locked = self.lock_found(write, &keys, looks_again).await;
+            let locked = match looks_again {
+                true => Box::pin(transaction.lock_apart(self.lock_found(finder, &keys))).await,
+                false => self.lock_found(finder, &keys).await,
+            };
             let is_rerun = locked.as_ref().is_err_and(Failure::is_rerun);
-            if matches!(locked, Ok(false))
-                || is_rerun && outlasts_run && (is_read_committed || keys.len() > 1)
-            {
+            let may_keep_to_them = keys.len() > 1 || transaction.isolation() == Isolation::ReadCommitted;
+            if is_rerun && (looks_again || outlasts_run) && may_keep_to_them {
                 found = Some(governor::uncharged(|| transaction.found_rows(keys.clone(), snapshot, found)));
             }
-            if !matches!(locked, Ok(false)) {
+            if !(is_rerun && looks_again) {
                 if outlasts_run {
                     transaction.swap_found_rows(found);
                 }
-                return locked.map(|_| keys);
+                return locked.map(|()| keys);
             }
             keys.iter().for_each(|key| _ = self.changed.borrow_mut().remove(key));
             self.rescans.take();
@@ -54,29 +83,32 @@ impl Execution<'_> {
 
     async fn find(
         &self,
-        write: &Write,
+        finder: Finder<'_>,
         input: &Plan,
         rows: &mut Spool<'_>,
         mut found: Option<&mut FoundRows>,
     ) -> Outcome<Vec<Key>> {
-        self.second_look.set(found.as_ref().map(|found| (write.first, found.first_snapshot())));
+        let (layout, first) = finder.table();
+        self.second_look.set(found.as_ref().map(|found| (first, found.first_snapshot())));
         let (mut cursor, mut keys, mut scratch) = (self.open(input), Vec::new(), Vec::new());
         while cursor.next().await? {
-            let key = write.layout.row_key(&self.frame.borrow()[write.first..], &mut scratch);
+            let key = layout.row_key(&self.frame.borrow()[first..], &mut scratch);
             if let Some(found) = &mut found {
-                let marker = table_locks::marker_of_moves(write.layout.table.oid);
+                let marker = table_locks::marker_of_moves(layout.table.oid);
                 if !Box::pin(self.transaction.is_about(found, &key, marker)).await? {
                     continue;
                 }
             }
-            if self.is_first_change(input, &key) {
+            let is_wanted = match finder {
+                Finder::Write(_) => self.is_first_change(input, &key),
+                Finder::Lock(_) => !self.is_overtaken_at(&key),
+            };
+            if is_wanted {
                 keys.push(key);
                 rows.push()?;
             }
-            if self.may_rewrite
-                && rows.outgrows(self.context.services.bulk.changed_bytes)
-                && !self.is_watched(write)
-            {
+            let is_too_large = self.may_rewrite && rows.outgrows(self.context.services.bulk.changed_bytes);
+            if is_too_large && matches!(finder, Finder::Write(write) if !self.is_watched(write)) {
                 return Err(Failure::TooManyRows);
             }
         }
@@ -90,32 +122,31 @@ impl Execution<'_> {
         !may_repeat || self.changed.borrow_mut().insert(key.clone())
     }
 
-    /// False if one has changed and the caller `looks_again`. For any other caller the statement is run again.
-    pub(super) async fn lock_found(&self, write: &Write, rows: &[Key], looks_again: bool) -> Outcome<bool> {
+    pub(super) async fn lock_found(&self, finder: Finder<'_>, rows: &[Key]) -> Outcome<()> {
         let both;
-        let (keys, mode) = match &write.action {
-            _ if rows.is_empty() => return Ok(true),
-            Action::Update(update) if !update.counters.is_empty() => return Ok(true),
-            Action::Delete if self.context.locks_keys() => {
+        let (keys, mode) = match finder {
+            _ if rows.is_empty() => return Ok(()),
+            Finder::Lock(lock) => {
+                let keys = [self.in_scope(rows.to_vec(), lock.scope)];
+                return Box::pin(self.lock_first(lock, &keys, 1)).await.map(drop);
+            }
+            Finder::Write(Write { action: Action::Update(update), .. }) if !update.counters.is_empty() => {
+                return Ok(());
+            }
+            Finder::Write(Write { action: Action::Delete, .. }) if self.context.locks_keys() => {
                 // Asked for at once, a row is given back if whoever shares its key turns out to wait for it.
                 both = self.in_scope(rows.to_vec(), LockScope::Both);
                 (&both[..], LockMode::Update)
             }
-            _ => (rows, LockMode::Write),
+            Finder::Write(_) => (rows, LockMode::Write),
         };
-        let (transaction, wait) = (self.transaction, self.context.lock_wait());
-        escalate_beyond(MOST_LOCKS, transaction, keys).await?;
-        if looks_again {
-            let locking = Box::pin(transaction.lock_or_move_on(keys, mode, wait));
-            return Ok(uncharged_if_many(keys, pin!(locking)).await?);
-        }
-        Ok(lock_rows(transaction, keys, mode, wait).await.map(|()| true)?)
+        Ok(lock_rows_to_write(self.transaction, keys, mode, self.context.lock_wait(), MOST_LOCKS).await?)
     }
 
-    /// During a second look, only the table that is written is read at the newer snapshot.
+    /// During a second look, only the table whose rows are wanted is read at the newer snapshot.
     pub(super) fn reading_of(&self, scan: &Scan) -> Reading {
         match self.second_look.get() {
-            Some((written, _)) if written == scan.first => scan.reading,
+            Some((wanted, _)) if wanted == scan.first => scan.reading,
             _ => self.snapshot_of_first_look().map_or(scan.reading, Reading::Earlier),
         }
     }

@@ -10,6 +10,7 @@ use types::{Error, code};
 
 use super::Execution;
 use super::apply::{Change, Changes};
+use super::found_rows::Finder;
 use crate::failure::Outcome;
 
 /// A lock on a further new row is taken for one on an old row, which costs a run of the statement.
@@ -39,20 +40,10 @@ pub(crate) async fn lock_rows_to_write(
     wait: Wait,
     most: usize,
 ) -> transaction::Result<()> {
-    escalate_beyond(most, transaction, keys).await?;
-    lock_rows(transaction, keys, mode, wait).await
-}
-
-pub(super) async fn escalate_beyond(
-    most: usize,
-    transaction: &Transaction,
-    keys: &[Key],
-) -> transaction::Result<()> {
     if transaction.locks_held() + keys.len() > most {
-        Box::pin(transaction.escalate(keys)).await
-    } else {
-        Ok(())
+        Box::pin(transaction.escalate(keys)).await?;
     }
+    lock_rows(transaction, keys, mode, wait).await
 }
 
 /// The places in the queues of `keys` do not count against the statement's memory: its rows do, and bound them.
@@ -91,6 +82,9 @@ impl Execution<'_> {
         let input = &plan.inputs[0];
         let mut wanted = self.rows_wanted(&lock.limit).await?;
         let step = self.lock_steps.borrow().get(&std::ptr::from_ref(plan)).copied().unwrap_or(usize::MAX);
+        if wanted.min(step) == usize::MAX && self.may_look_again(Finder::Lock(lock)) {
+            return Box::pin(self.lock_all(lock, input)).await;
+        }
         let (queues, table) =
             (&self.context.services.queues, lock.tables.first().map_or(0, |it| it.0.table.oid));
         let (skips, mut skipped) = (lock.wait == LockWait::Skip, 0);
@@ -132,6 +126,15 @@ impl Execution<'_> {
         }
         if wanted > 0 && skips {
             self.transaction.check_none_is_missed()?;
+        }
+        Ok(())
+    }
+
+    async fn lock_all(&self, lock: &Lock, input: &Plan) -> Outcome<()> {
+        let mut rows = self.spool(&input.live);
+        self.find_and_lock(Finder::Lock(lock), input, &mut rows).await?;
+        for place in 0..rows.len() {
+            self.emit_row(&input.live, rows.row(place)).await;
         }
         Ok(())
     }

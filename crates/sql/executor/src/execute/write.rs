@@ -14,6 +14,7 @@ use transaction::{Addition, Isolation, LockMode, existence_key};
 use types::{Error, Type, Value, code};
 
 use super::apply::{Change, Changes, complete_row, complete_update};
+use super::found_rows::Finder;
 use super::lock::{lock_rows, uncharged_if_many};
 use super::memory::Spool;
 use super::trigger::Operation;
@@ -112,7 +113,7 @@ impl Execution<'_> {
             return Box::pin(self.change_row_by_row(write, operation.as_ref(), update, input)).await;
         }
         let mut rows = self.spool(&input.live);
-        let keys = self.find_and_lock(write, input, &mut rows).await?;
+        let keys = self.find_and_lock(Finder::Write(write), input, &mut rows).await?;
         self.change_found(write, operation.as_ref(), update, &rows, keys).await
     }
 
@@ -131,7 +132,7 @@ impl Execution<'_> {
             memory.add_row(&found)?;
             if self.is_first_change(input, &keys[0]) {
                 rows.push()?;
-                self.lock_found(write, &keys, false).await?;
+                self.lock_found(Finder::Write(write), &keys).await?;
                 self.change_found(write, operation, update, &rows, keys).await?;
                 rows.clear();
                 // A join goes on from the row as it was found.
