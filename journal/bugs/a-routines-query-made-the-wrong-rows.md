@@ -28,5 +28,5 @@ all rows at once, and refused to leave early if they had written. So it missed l
 
 ## Cost
 
-A loop that may end early locks its rows one or ten at a time, with a round trip for each. One that cannot takes all its locks at once, since
+A loop that may end early locks its rows one at a time, with a round trip for each. One that cannot takes all its locks at once, since
 each wait for a changed row starts the client's statement again.

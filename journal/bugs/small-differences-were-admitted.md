@@ -6,6 +6,7 @@
 - Strings within `jsonb` were ordered by their bytes, whatever the database's collation.
 - A prepared statement kept the time zone of its literals for ever, and read `'now'` at each run.
 - No view was called updatable, and a function that returns a table's rows had the type `record` in `pg_proc`.
+- The column of `(SELECT * FROM …)` was not named after what the star stands for.
 - A table or a view could be made from text of two collations.
 - `MERGE` took two tables of one name, and a check could give its own table a wrong schema.
 
@@ -21,6 +22,7 @@ The causes are separate. Each was a shortcut, and the documents listed most of t
 - The catalogs ask the binder whether a write can go through a view. The rest is rejected with PostgreSQL's errors.
 
 Records of unlike shapes that only a function's result reveals are still sorted and grouped, where PostgreSQL may fail.
+`more_statements_that_postgresql_rejects_are_rejected.py` shows that, and what else is left.
 
 ## Tests
 

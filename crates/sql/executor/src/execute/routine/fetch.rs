@@ -55,7 +55,8 @@ impl<'a> Activation<'a> {
         let execution = self.begin(program, parameters, true).await?;
         // A lock that has to be waited for starts the client's statement again, so those that are sure to come are taken at once.
         if may_leave(each.body) {
-            execution.expect_at_most(&program.plan, first);
+            // One by one, or two such loops could each hold a row of the other's batch.
+            execution.expect_at_most(&program.plan, 1);
         }
         let (mut cursor, mut has_run) = (execution.start(), false);
         loop {
