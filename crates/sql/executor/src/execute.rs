@@ -108,6 +108,8 @@ pub struct Execution<'a> {
     has_read: Cell<bool>,
     /// While a write finds its rows again: the first slot of its own table, and the snapshot for all others.
     second_look: Cell<Option<(Slot, protocol::Epoch)>>,
+    /// The rows that it reads now may never be locked, so they are not to be claimed ahead.
+    makes_candidates: Cell<bool>,
     /// Is shown the first row that any scan finds.
     pub lookout: Option<Lookout<'a>>,
     has_found_a_row: Cell<bool>,
@@ -187,6 +189,7 @@ impl<'a> Execution<'a> {
             partly_locked: RefCell::default(),
             has_read: Cell::new(false),
             second_look: Cell::new(None),
+            makes_candidates: Cell::new(false),
             lookout: None,
             has_found_a_row: Cell::new(false),
             may_rewrite: false,

@@ -847,3 +847,26 @@ fn a_with_query_is_locked_as_far_as_any_of_its_readers_has_got() {
         ),
     );
 }
+
+#[test]
+fn cursors_that_take_the_same_rows_in_one_order_pass_them_on_without_delay() {
+    let mut world = World::new();
+    world.set_up(&format!(
+        "{SETUP}; INSERT INTO jobs SELECT generate_series(3, 6), 0, ''; CREATE INDEX ON jobs (n)"
+    ));
+    let (mut workers, clock) = ([(); 4].map(|()| world.connect()), world.cluster.clock());
+    let began = clock.now();
+    world.cluster.block_on(join_all(workers.iter_mut().map(async |worker| {
+        for _ in 0..10 {
+            worker
+                .ask("BEGIN; DECLARE c CURSOR FOR SELECT id FROM jobs WHERE n = 0 ORDER BY id FOR UPDATE")
+                .await;
+            for id in 1..=6 {
+                assert_eq!(worker.ask("FETCH c").await, id.to_string());
+                worker.ask(&format!("UPDATE jobs SET note = 'done' WHERE id = {id}")).await;
+            }
+            assert_eq!(worker.ask("COMMIT").await, "COMMIT");
+        }
+    })));
+    assert!(clock.now() - began < Duration::from_secs(1), "it took {:?}", clock.now() - began);
+}

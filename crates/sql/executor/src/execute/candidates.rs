@@ -81,7 +81,7 @@ impl Execution<'_> {
             None => (0, usize::MAX),
         };
         let (mut cursor, mut rows, mut memory) = (self.open(&plan.inputs[0]), Vec::new(), self.reservation());
-        let most = bounds.1.saturating_add(spare);
+        let (most, was_making) = (bounds.1.saturating_add(spare), self.makes_candidates.replace(true));
         while rows.len() < most && cursor.next().await? {
             let mut candidate = Candidate { keys: self.locked_keys(query.lock), row: Vec::new() };
             for values in projections.iter().rev() {
@@ -91,6 +91,7 @@ impl Execution<'_> {
             memory.add_row(&candidate.row)?;
             rows.push(candidate);
         }
+        self.makes_candidates.set(was_making);
         Ok(Candidates { are_all: rows.len() < most, rows, bounds, bytes: memory.bytes() })
     }
 

@@ -131,7 +131,7 @@ impl Execution<'_> {
         let wants_most = scan.limit.is_none() && (!reader.indirect || scan.filter.is_empty());
         // Where keys are locked, FOR UPDATE and its kin may want other keys than the rows' own.
         let locks = scan.locks.filter(|&mode| mode == LockMode::Write || !self.context.locks_keys());
-        reader.locks = locks.filter(|_| is_one_row || wants_most);
+        reader.locks = locks.filter(|_| is_one_row || wants_most && !self.makes_candidates.get());
         if !reader.indirect {
             claim_beside_read(self.transaction, &reader.points, reader.locks);
         }
