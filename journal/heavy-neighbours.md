@@ -30,7 +30,7 @@ was a gigabyte of work, four times what any other transaction may cause.
 | option | verdict |
 |---|---|
 | Store deltas, and add them up on reading | Every read of a hot counter would pay, for the sake of rare wide rows. Not built |
-| Apply an epoch over many turns, and answer for the keys that it leaves alone | The real cure, for large write sets too. It needs rows that are stored but not yet visible. Not built |
+| Apply an epoch over many turns, and answer for the keys that it leaves alone | The real cure, for large write sets too. Built [later](bugs/one-large-insert-stopped-everybody.md), for epochs of many bytes |
 | Count a delta as the row that it changes | **Kept.** It then queues for a lane, and meets the limit of 255 MiB, just as an ordinary update of those rows does |
 
 ## Many reads

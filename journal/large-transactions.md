@@ -29,7 +29,7 @@ Covered: any mix of statements, at any isolation level, with triggers, cascades 
 - One statement of over 255 MiB that is not a plain load, `UPDATE` or `DELETE`: an upsert, a `MERGE` or a `DO` block, say.
 - A rollback to a savepoint that has spilled writes after it. Savepoints with none are carried over, so drivers that wrap each statement in one work.
 - The parents of its foreign keys are still judged by the checkers, each once. If their table is busy, the checkers may have forgotten too much by the end.
-- A transaction of under 255 MiB is still one entry, and still stalls others for a second or two.
+- A transaction of under 255 MiB is still one entry, and still [slows others](bugs/one-large-insert-stopped-everybody.md) for a moment.
 - The rows pass through many journals, and not one. Only the last commit decides, and that is in one.
 
 ## Two traps

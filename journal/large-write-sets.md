@@ -80,6 +80,8 @@ A lone `ALTER TABLE` or the like now starts again by itself, but a `COPY` cannot
 
 ## Still missed
 
+Storage has since learned to [answer for other keys](bugs/one-large-insert-stopped-everybody.md) while it applies a large epoch. What follows is from before that.
+
 The design says that a large write set does not hold up the stream. It does: an epoch is applied whole, so
 reads wait while storage applies it. A router also holds about three times its shard's share of the entry
 while it passes, whatever its memory limit. Both shrink as shards and ranges are added. Removing them

@@ -5,7 +5,6 @@ A write of under 200 MiB into a table that others can see is one entry, and chec
 Fix: apply a large epoch over many turns, and answer meanwhile for the keys that it leaves alone. Or stage much smaller writes, or refuse them.
 It depends on the machine's speed, so the same probes run alone first.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long, judges a time, takes gigabytes.
 from rig import *
 

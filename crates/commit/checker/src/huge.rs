@@ -1,11 +1,18 @@
 //! Attempts so large that judging them, and later applying them, silences a checker for seconds.
 //!
 //! The sequencer would give the seat away, which voids the attempt, and so again for every retry.
-//! So such an attempt waits one turn, in which the checker asks for grace.
+//! So such an attempt waits at least one turn, in which the checker asks for grace.
+//!
+//! Most of the work is to find its keys' slots. That changes nothing, so it is spread over many turns, and other
+//! attempts are judged in between. When the attempt commits, the same slots serve again.
 
-use crate::intents::Intents;
+use crate::intents::{Intent, Intents};
+use crate::keys::{Keys, Slot};
 use protocol::AttemptId;
-use protocol::message::check::Check;
+use protocol::message::check::{Access, Check};
+use std::collections::VecDeque;
+use std::iter::Peekable;
+use std::rc::Rc;
 use std::time::Duration;
 
 /// Several times what a key costs on an idle machine.
@@ -15,24 +22,61 @@ pub const GRACE_PER_KEY: Duration = Duration::from_micros(10);
 pub struct Huge {
     /// The grace for each that may still have work in store.
     graces: Vec<(AttemptId, Duration)>,
-    /// Each with whether its turn of waiting has begun.
-    waiting: Vec<(Check, bool)>,
+    /// In order of arrival.
+    waiting: VecDeque<Waiting>,
+}
+
+pub type Slots = Vec<(Rc<Slot>, Access)>;
+
+struct Waiting {
+    check: Check,
+    /// Those of its first keys.
+    slots: Slots,
+    has_waited: bool,
+}
+
+/// The slots of the huge attempts of one epoch, which its changes come to in the same order.
+#[derive(Default)]
+pub struct CommittedSlots(Vec<(AttemptId, Peekable<<Slots as IntoIterator>::IntoIter>)>);
+
+impl CommittedSlots {
+    pub fn add(&mut self, intent: Intent) {
+        self.0.push((intent.attempt, intent.footprint.keys.into_iter().peekable()));
+    }
+
+    pub fn take(&mut self, attempt: AttemptId, key: &[u8]) -> Option<Rc<Slot>> {
+        let (_, slots) = self.0.iter_mut().find(|(other, _)| *other == attempt)?;
+        while slots.next_if(|(slot, _)| *slot.key < *key).is_some() {}
+        slots.next_if(|(slot, _)| *slot.key == *key).map(|(slot, _)| slot)
+    }
 }
 
 impl Huge {
     pub fn hold_back(&mut self, check: Check) {
+        let is_same = |other: &Check| other.attempt == check.attempt && other.revision == check.revision;
+        if self.waiting.iter().any(|waiting| is_same(&waiting.check)) {
+            return;
+        }
         self.graces.push((check.attempt, GRACE_PER_KEY * check.footprint.size() as u32));
-        self.waiting.push((check, false));
+        let slots = Vec::with_capacity(check.footprint.keys.len());
+        self.waiting.push_back(Waiting { check, slots, has_waited: false });
     }
 
     pub fn abandon(&mut self, attempt: AttemptId) {
-        self.waiting.retain(|(check, _)| check.attempt != attempt);
+        self.waiting.retain(|waiting| waiting.check.attempt != attempt);
     }
 
-    /// Called once in each turn. Returns those that arrived in an earlier one.
-    pub fn take_due(&mut self) -> Vec<Check> {
-        let due = self.waiting.extract_if(.., |(_, has_waited)| std::mem::replace(has_waited, true));
-        due.map(|(check, _)| check).collect()
+    /// Called once in each turn, to find up to `most` more slots. Returns a check that has them all, in place of its keys.
+    pub fn take_due(&mut self, keys: &mut Keys, most: usize) -> Option<(Check, Slots)> {
+        let Waiting { check, slots, has_waited } = self.waiting.front_mut()?;
+        let rest = &check.footprint.keys[slots.len()..];
+        slots.extend(rest.iter().take(most).map(|(key, access)| (keys.slot(key), *access)));
+        if !std::mem::replace(has_waited, true) || rest.len() > most {
+            return None;
+        }
+        let Waiting { mut check, slots, .. } = self.waiting.pop_front()?;
+        check.footprint.keys = Vec::new();
+        Some((check, slots))
     }
 
     pub fn waiting(&self) -> usize {
@@ -40,7 +84,7 @@ impl Huge {
     }
 
     pub fn grace(&mut self, intents: &Intents) -> Duration {
-        let is_waiting = |attempt| self.waiting.iter().any(|(check, _)| check.attempt == attempt);
+        let is_waiting = |attempt| self.waiting.iter().any(|waiting| waiting.check.attempt == attempt);
         self.graces.retain(|(attempt, _)| is_waiting(*attempt) || intents.get(*attempt).is_some());
         self.graces.iter().map(|(_, grace)| *grace).sum()
     }

@@ -19,7 +19,7 @@ use backlog::Backlog;
 use claims::{Claim, Claims};
 use following::Prospect;
 use history::{History, Values};
-use huge::Huge;
+use huge::{CommittedSlots, Huge, Slots};
 use intents::{Intent, Intents};
 use keys::{Footprint, Keys};
 use lock_transfer::Incoming;
@@ -174,14 +174,19 @@ impl Checker {
 
     fn apply(&mut self, epoch: Epoch, changes: &Changes) {
         let start = self.history.recent.push(changes);
+        let mut known = CommittedSlots::default();
         for (offset, change) in changes.with_offsets() {
             if change.operation.is_checked() {
-                let slot = self.keys.slot(change.key);
+                let slot =
+                    known.take(change.attempt, change.key).unwrap_or_else(|| self.keys.slot(change.key));
                 self.history.record(epoch, &slot, change.operation, start + offset as u64);
                 self.claims.stir(&slot);
             }
             if let Some(intent) = self.drop_intent(change.attempt) {
                 self.claims.release(intent.transaction, None);
+                if intent.footprint.keys.len() > self.config.huge_keys {
+                    known.add(*intent);
+                }
             }
         }
     }
@@ -248,7 +253,8 @@ impl Checker {
         }
     }
 
-    fn consider(&mut self, check: Check, context: &mut Context) {
+    /// `slots` stand for keys that have been taken out of its footprint.
+    fn consider(&mut self, check: Check, slots: Option<Slots>, context: &mut Context) {
         let Check { attempt, revision, transaction, deadline, mut footprint, is_early } = check;
         if self.intents.get(attempt).is_some_and(|held| held.revision >= revision) {
             return;
@@ -256,6 +262,9 @@ impl Checker {
         self.drop_intent(attempt);
         let allowances = std::mem::take(&mut footprint.allowances);
         let mut footprint = self.keys.look_up(footprint);
+        if let Some(slots) = slots {
+            footprint.keys = slots;
+        }
         for (key, allowance) in allowances {
             let Some((slot, access)) = footprint.keys.iter_mut().find(|(slot, _)| slot.key == key) else {
                 continue;
@@ -333,14 +342,18 @@ impl Checker {
                 FromChecker::Checked { attempt, revision, result: Err(Refusal::NotNow) },
             );
         } else if check.footprint.size() > self.config.huge_keys {
-            self.huge.hold_back(check);
+            if self.intents.get(attempt).is_none_or(|held| held.revision < revision) {
+                self.huge.hold_back(check);
+            }
         } else {
-            self.consider(check, context);
+            self.consider(check, None, context);
         }
     }
 
     fn attend_to_huge(&mut self, context: &mut Context) -> Time {
-        self.huge.take_due().into_iter().for_each(|check| self.consider(check, context));
+        if let Some((check, slots)) = self.huge.take_due(&mut self.keys, self.config.huge_keys) {
+            self.consider(check, Some(slots), context);
+        }
         let for_locks =
             self.incoming.grace(context.now).max(huge::GRACE_PER_KEY * self.claims.places_in_bulk);
         self.subscriber.ask_for_grace(self.huge.grace(&self.intents) + for_locks);

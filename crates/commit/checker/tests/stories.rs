@@ -80,6 +80,20 @@ fn a_refresh_is_not_judged_by_a_row_that_came_after_its_epoch() {
 }
 
 #[test]
+fn others_are_judged_while_the_keys_of_a_huge_attempt_are_looked_up() {
+    World::new(Config { huge_keys: 2, ..Config::default() }).tell(
+        "
+        check a@10 write:p write:q read:r write:s write:t   =>
+        check b@10 write:x                                  => b granted
+        check a@10 write:p write:q read:r write:s write:t   => a granted
+        cut 11 a b                                          =>
+        check c@10 write:t                                  => c changed t
+        check d@10 write:r                                  => d granted
+    ",
+    );
+}
+
+#[test]
 fn only_the_older_of_two_rivals_waits() {
     check(
         "

@@ -65,6 +65,15 @@ pub trait Engine: Sized + 'static {
     /// Applies the writes made since the last commit, all or none, without waiting for the disk.
     fn commit(&mut self) -> Result<Self::Snapshot>;
 
+    /// Begins the next [`Self::commit`] on another thread, with the writes made so far. A crash keeps all of those or none.
+    fn start_commit(&mut self) {}
+    /// Whether [`Self::commit`] would have to wait for that.
+    fn is_committing(&self) -> bool {
+        false
+    }
+    /// Forgets the writes whose commit has not begun.
+    fn discard_staged(&mut self);
+
     /// An empty file, for [`Self::ingest`].
     fn new_file(&mut self) -> Self::File;
     /// Adds the rows of a finished file, for the snapshots of later commits. They are durable at once, whatever becomes

@@ -66,8 +66,14 @@ pub struct Config {
     pub row_log_bytes: u64,
     /// Each trimming of the row log is a range deletion, which the engine does not want many of.
     pub row_log_trim_interval: Duration,
-    /// About the most that is applied between two rounds of reads. An epoch is never divided.
+    /// About the most that is applied between two rounds of reads. Only a large epoch is divided.
     pub apply_bytes_per_turn: usize,
+    /// A larger one takes many turns. Meanwhile the node looks ahead, and answers for the keys that it leaves alone…
+    pub large_epoch_bytes: usize,
+    /// …and for those of a table and bucket in which an epoch changes no more keys than this…
+    pub most_foreseen_keys: usize,
+    /// …until those rows, or the epochs that wait, take this much.
+    pub most_foreseen_bytes: usize,
     /// For the newest rows, besides what the engine uses.
     pub cache_bytes: usize,
     pub cache_block_bytes: usize,
@@ -128,6 +134,9 @@ impl Default for Config {
             row_log_bytes: 16 << 30,
             row_log_trim_interval: timing::IDLE_TIMEOUT,
             apply_bytes_per_turn: 16 << 10,
+            large_epoch_bytes: 4 << 20,
+            most_foreseen_keys: limits::SHORT_LIST,
+            most_foreseen_bytes: 32 << 20,
             cache_bytes: 64 << 20,
             cache_block_bytes: 1024,
             swept_blocks_per_turn: 128,

@@ -7,7 +7,7 @@ use crate::flusher::Flusher;
 use crate::load;
 use crate::log_copier::LogCopier;
 use crate::reader::{Asker, Reader, Subject};
-use crate::store::{Owner, Store};
+use crate::store::{Ahead, LargeEpoch, Owner, Progress, Store};
 use protocol::codec::FORMAT_VERSION;
 use protocol::message::admin::Admin;
 use protocol::message::load::{GetLoad, KeptRange, Load};
@@ -23,6 +23,8 @@ use std::sync::Arc;
 use std::time::Duration;
 use subscriber::{Event, Subscriber, SubscriptionId};
 
+/// An epoch that is just large takes this many turns.
+const TURNS_OF_A_LARGE_EPOCH: usize = 16;
 /// How often the engine is asked whether it is congested.
 const CONGESTION_POLL: Duration = timing::RETRY_INTERVAL;
 /// A node that has applied nothing new for this long does not call itself ready.
@@ -42,6 +44,11 @@ pub struct Storage<E: Engine> {
     is_skipping: bool,
     /// What is left of the batch that is being applied, and the epoch at which it ends.
     batch: Option<(VecDeque<(Epoch, Changes)>, Epoch)>,
+    large: Option<LargeEpoch>,
+    /// From the beginning of a large epoch until the node has caught up. It has been shown `batch` and `later`.
+    ahead: Option<Ahead>,
+    /// What has been taken from the stream for its sake.
+    later: VecDeque<Event>,
     store: Store<E>,
     reader: Reader,
     copier: Copier<E>,
@@ -79,6 +86,9 @@ impl<E: Engine> Storage<E> {
             subscription: None,
             is_skipping: false,
             batch: None,
+            later: VecDeque::new(),
+            large: None,
+            ahead: None,
             space: None,
             next_space_poll: Time::ZERO,
             next_row_log_trim: Time::ZERO,
@@ -118,8 +128,11 @@ impl<E: Engine> Storage<E> {
         }
         // While the engine is congested the stream waits, and reads go on.
         let writes = if self.congestion.0 { self.congestion.1 } else { self.write(context)? };
-        let reads = self.reader.tick(&self.store, context)?;
-        self.store.learn_from_reads()?;
+        self.look_further_ahead()?;
+        let reads = self.reader.tick(&self.store, self.ahead.as_ref(), context)?;
+        if self.large.is_none() {
+            self.store.learn_from_reads()?;
+        }
         self.store.sweep(self.config.swept_blocks_per_turn);
         self.tend_disk(context);
         self.take_stock(context.now);
@@ -128,7 +141,7 @@ impl<E: Engine> Storage<E> {
 
     fn write(&mut self, context: &mut Context) -> Result<Time> {
         let stream = self.follow_stream(context)?;
-        if !self.store.has_begun() {
+        if !self.store.has_begun() || self.large.is_some() {
             return Ok(stream);
         }
         let commits = self.store.commits();
@@ -182,7 +195,9 @@ impl<E: Engine> Storage<E> {
     }
 
     fn start_over(&mut self) {
-        (self.batch, self.is_skipping) = (None, false);
+        (self.batch, self.large, self.ahead, self.is_skipping) = Default::default();
+        // The subscription ends here, and what it has said with it.
+        self.later.retain(|event| matches!(event, Event::Topology(_)));
         self.flusher.start_from(&self.store);
         self.copier.start_over();
         self.log_copier.start_over();
@@ -208,23 +223,79 @@ impl<E: Engine> Storage<E> {
 
     /// Returns when it wants to go on.
     fn follow_stream(&mut self, context: &mut Context) -> Result<Time> {
+        if let Some(large) = self.large.take() {
+            return self.continue_large(large, context.now);
+        }
         let mut budget = self.config.apply_bytes_per_turn;
         while budget > 0 {
             let Some((epochs, through)) = &mut self.batch else {
-                let Some(event) = self.subscriber.poll() else { return Ok(Time::NEVER) };
+                self.ahead.take_if(|ahead| ahead.through <= self.store.applied());
+                let Some(event) = self.later.pop_front().or_else(|| self.subscriber.poll()) else {
+                    return Ok(Time::NEVER);
+                };
                 self.handle(event, context)?;
                 continue;
             };
-            if let Some((epoch, changes)) = epochs.pop_front() {
-                budget = budget.saturating_sub(changes.as_bytes().len());
-                self.rows_written += self.store.apply(epoch, &changes)?;
-                self.copier.note_applied(epoch, changes);
-            } else {
-                self.store.advance(*through, through.before(self.config.retention));
-                (self.batch, self.advanced_at) = (None, Some(context.now));
+            match epochs.pop_front() {
+                Some((epoch, changes)) if changes.as_bytes().len() > self.config.large_epoch_bytes => {
+                    return self.begin_large(epoch, changes).map(|()| context.now);
+                }
+                Some((epoch, changes)) => {
+                    budget = budget.saturating_sub(changes.as_bytes().len());
+                    self.rows_written += self.store.apply(epoch, &changes)?;
+                    self.copier.note_applied(epoch, changes);
+                }
+                None => {
+                    self.store.advance(*through, through.before(self.config.retention));
+                    (self.batch, self.advanced_at) = (None, Some(context.now));
+                }
             }
         }
         Ok(context.now)
+    }
+
+    fn begin_large(&mut self, epoch: Epoch, changes: Changes) -> Result<()> {
+        if self.ahead.is_none() {
+            assert!(self.later.is_empty(), "{epoch} is followed by events that nobody has looked at");
+            let (rest, through) = self.batch.as_mut().expect("an epoch comes in a batch");
+            let mut ahead = self.store.look_ahead();
+            self.store.foresee(&mut ahead, epoch, &changes)?;
+            self.store.foresee_batch(&mut ahead, rest.make_contiguous(), *through)?;
+            self.ahead = Some(ahead);
+        }
+        self.large = Some(self.store.begin_large(epoch, changes));
+        Ok(())
+    }
+
+    fn continue_large(&mut self, mut large: LargeEpoch, now: Time) -> Result<Time> {
+        let progress =
+            self.store.continue_large(&mut large, self.config.large_epoch_bytes / TURNS_OF_A_LARGE_EPOCH)?;
+        if let Progress::Applied = progress {
+            self.rows_written += large.rows_written;
+            self.copier.note_applied(large.epoch, large.changes);
+        } else {
+            self.large = Some(large);
+        }
+        Ok(if let Progress::Committing = progress { now + timing::RESOLUTION } else { now })
+    }
+
+    /// While epochs wait behind a large one, takes in what follows them, until the node's keys change.
+    fn look_further_ahead(&mut self) -> Result<()> {
+        let Some(ahead) = &mut self.ahead else { return Ok(()) };
+        while ahead.is_open
+            && let Some(event) = self.subscriber.poll()
+        {
+            match &event {
+                Event::Batch { after, through, epochs, .. } => {
+                    assert_eq!(*after, ahead.through, "the stream has a gap");
+                    self.store.foresee_batch(ahead, epochs, *through)?;
+                }
+                Event::Topology(topology) if self.store.keeps_its_keys_in(topology) => {}
+                _ => ahead.is_open = false,
+            }
+            self.later.push_back(event);
+        }
+        Ok(())
     }
 
     fn handle(&mut self, event: Event, context: &mut Context) -> Result<()> {
@@ -339,6 +410,8 @@ impl<E: Engine> Storage<E> {
         }
         let (applied, durable) = (self.store.applied(), self.flusher.durable.epoch);
         assert!(durable <= applied, "{durable} is durable, and only {applied} applied");
+        // Or one large epoch would have the writes of all its ranges throttled. Looking ahead has a bound of its own.
+        let applied = self.ahead.as_ref().map_or(applied, |ahead| ahead.through);
         let lost = self.safe_ranges().find(|keys| !self.store.held().covers(keys));
         assert!(lost.is_none(), "{lost:?} would be reported as safe, and is not held");
         let reports = self.safe_ranges().map(|keys| RangeReport { keys: keys.clone(), applied, durable });
@@ -463,6 +536,7 @@ impl<E: Engine> Node for Storage<E> {
             ("storage_reads_total", counters.reads),
             ("storage_reads_waited_total", counters.waited),
             ("storage_reads_sent_elsewhere_total", counters.elsewhere),
+            ("storage_reads_ahead_total", counters.ahead),
             ("storage_reads_too_old_total", counters.too_old),
             ("storage_long_scans_total", counters.long_scans),
             ("storage_reads_from_disk_total", counters.from_disk),

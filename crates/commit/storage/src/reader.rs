@@ -10,13 +10,14 @@ use crate::background::{Background, Done, Work};
 use crate::engine::{Engine, Result, Snapshot};
 use crate::load;
 use crate::scan::{Cursor, Sink};
-use crate::store::{Gap, PageLimit, Store};
+use crate::store::{Ahead, Gap, PageLimit, Store};
 use crate::version::Version;
 use bytes::Bytes;
 use protocol::message::probe::{Contents, Finding, ProbeReply, Question};
 use protocol::message::read::{Answer, Lookup, Page, ReadReply, Scan};
 use protocol::{Context, Epoch, Era, Key, KeyRange, NodeId, Time, limits, timing};
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Bound::{Excluded, Included};
 use std::time::Duration;
 
 /// Shorter answers are not counted against a reader's ration, since it has only thousands in flight.
@@ -43,6 +44,21 @@ fn first_key(lookup: &Lookup) -> &Key {
     match lookup {
         Lookup::Key(key) => key,
         Lookup::Scan(Scan { range, .. }) | Lookup::Size(range) => &range.start,
+    }
+}
+
+/// Whether `ahead` has reached a read's snapshot, and knows the keys that it begins with.
+fn is_answered_ahead(asker: Asker, subject: &Subject, ahead: Option<&Ahead>) -> bool {
+    let Some(Ahead { known, .. }) = ahead.filter(|ahead| asker.snapshot <= ahead.through) else {
+        return false;
+    };
+    match subject {
+        Subject::Read(Lookup::Key(key)) => known.around(key).is_some(),
+        Subject::Read(Lookup::Scan(Scan { range, reverse, .. })) => {
+            let run = if *reverse { known.leading_to(&range.end) } else { known.around(&range.start) };
+            run.is_some() && !range.is_empty()
+        }
+        Subject::Read(Lookup::Size(_)) | Subject::Probe(_) => false,
     }
 }
 
@@ -94,6 +110,7 @@ struct Waiting {
 pub struct Counters {
     pub reads: u64,
     pub waited: u64,
+    pub ahead: u64,
     pub elsewhere: u64,
     pub too_old: u64,
     pub long_scans: u64,
@@ -112,6 +129,8 @@ pub struct Reader {
     /// By the snapshot that they wait for. When there are too many, more are sent elsewhere.
     waiting: BTreeMap<Epoch, Waiting>,
     waiting_count: usize,
+    /// Those that wait for no later snapshot than this could not be answered ahead.
+    foreseen: Epoch,
     /// When there are too many, more are answered with their short beginning.
     long_scans: VecDeque<LongScan>,
     /// Those that wait for a thread in the background. They count as long scans.
@@ -139,6 +158,7 @@ impl Reader {
             turn_bytes: 0,
             waiting,
             waiting_count: 0,
+            foreseen: Epoch(0),
             long_scans,
             bulk_scans: VecDeque::new(),
             background: Background::default(),
@@ -161,15 +181,35 @@ impl Reader {
         self.arrived.push((asker, subject));
     }
 
-    pub fn tick<E: Engine>(&mut self, store: &Store<E>, context: &mut Context) -> Result<Time> {
+    pub fn tick<E: Engine>(
+        &mut self,
+        store: &Store<E>,
+        ahead: Option<&Ahead>,
+        context: &mut Context,
+    ) -> Result<Time> {
         let now = context.now;
         while self.huge_answers.pop_front_if(|(sent, _)| now - *sent >= HUGE_ANSWER_TRAVELS).is_some() {}
         let mut due = std::mem::take(&mut self.arrived);
-        let is_early = |(asker, _): &mut (Asker, _)| asker.snapshot > store.applied();
+        let foreseen = ahead.map_or(store.applied(), |ahead| ahead.through);
+        let is_early = |(asker, subject): &mut (Asker, _)| {
+            asker.snapshot > store.applied() && !is_answered_ahead(*asker, subject, ahead)
+        };
         for (asker, subject) in due.extract_if(.., is_early) {
-            match self.may_wait(asker.snapshot, store.applied()) {
+            match self.may_wait(asker.snapshot, foreseen) {
                 true => self.wait(asker, subject, now),
                 false => self.serve(asker, subject, store, context)?,
+            }
+        }
+        let before = std::mem::replace(&mut self.foreseen, foreseen);
+        if ahead.is_some() && before < foreseen {
+            for (_, Waiting { requests, .. }) in
+                self.waiting.range_mut((Excluded(before), Included(foreseen)))
+            {
+                let count = due.len();
+                due.extend(
+                    requests.extract_if(.., |(asker, subject)| is_answered_ahead(*asker, subject, ahead)),
+                );
+                self.waiting_count -= due.len() - count;
             }
         }
         while let Some(first) = self.waiting.first_entry()
@@ -181,7 +221,7 @@ impl Reader {
         let until = now + self.config.most_lag;
         self.ready.extend(due.drain(..).map(|(asker, subject)| (until, asker, subject)));
         self.arrived = due;
-        self.serve_ready(store, context)?;
+        self.serve_ready(store, ahead, context)?;
         self.tend_disk_reads(store, context)?;
         self.rations_used.clear();
         self.continue_long_scan(store, context)?;
@@ -191,7 +231,12 @@ impl Reader {
         Ok(if self.long_scans.is_empty() && self.ready.is_empty() { expiry } else { now })
     }
 
-    fn serve_ready<E: Engine>(&mut self, store: &Store<E>, context: &mut Context) -> Result<()> {
+    fn serve_ready<E: Engine>(
+        &mut self,
+        store: &Store<E>,
+        ahead: Option<&Ahead>,
+        context: &mut Context,
+    ) -> Result<()> {
         let (mut served, most_bytes) = (0, RATIONS_PER_TURN * self.config.reader_bytes_per_turn);
         self.turn_bytes = 0;
         while let Some((until, ..)) = self.ready.front() {
@@ -204,11 +249,50 @@ impl Reader {
                 (_, asker, Subject::Probe(_)) if is_stale => asker.tell(None, context),
                 (_, asker, subject) => {
                     served += 1;
-                    self.serve(asker, subject, store, context)?;
+                    let is_ahead = asker.era == store.era()
+                        && asker.snapshot > store.applied()
+                        && is_answered_ahead(asker, &subject, ahead);
+                    match (subject, ahead) {
+                        (Subject::Read(lookup), Some(ahead)) if is_ahead => {
+                            self.serve_ahead(asker, lookup, store, ahead, context)?;
+                        }
+                        (subject, _) => self.serve(asker, subject, store, context)?,
+                    }
                 }
             }
         }
         Ok(())
+    }
+
+    /// A scan gets one slice, and its reader asks for the rest.
+    fn serve_ahead<E: Engine>(
+        &mut self,
+        asker: Asker,
+        lookup: Lookup,
+        store: &Store<E>,
+        ahead: &Ahead,
+        context: &mut Context,
+    ) -> Result<()> {
+        self.counters.ahead += 1;
+        let rows = store.rows_ahead(ahead, asker.snapshot);
+        match lookup {
+            _ if self.has_had_huge_answer(asker) => {}
+            _ if self.has_had_its_ration(asker) => asker.answer(Answer::AskAgain, context),
+            Lookup::Key(key) => self.answer_with_row(asker, rows.get(&key)?, context),
+            Lookup::Scan(scan) => {
+                let mut cursor = Cursor::new(scan.clone(), Sink::of(&scan));
+                let keys = cursor.next_keys(&ahead.known).expect("it can be answered ahead");
+                let Config { long_scan_rows_per_turn, page_rows, page_bytes, .. } = self.config;
+                cursor.advance(&rows, &keys, long_scan_rows_per_turn.min(page_rows), page_bytes, None)?;
+                self.end_short_slice(asker, cursor, false, context);
+            }
+            Lookup::Size(_) => unreachable!("a size is not answered ahead"),
+        }
+        Ok(())
+    }
+
+    fn has_had_huge_answer(&self, asker: Asker) -> bool {
+        self.huge_answers.iter().any(|(_, answered)| *answered == asker)
     }
 
     fn may_wait(&self, snapshot: Epoch, applied: Epoch) -> bool {
@@ -233,7 +317,7 @@ impl Reader {
             // One of us has yet to hear of an override, and may mean other commits by that epoch.
             (Subject::Read(_), _) if asker.era != store.era() => asker.answer(Answer::Elsewhere, context),
             (Subject::Probe(_), _) if asker.era != store.era() => asker.tell(None, context),
-            (Subject::Read(_), _) if self.huge_answers.iter().any(|(_, answered)| *answered == asker) => {}
+            (Subject::Read(_), _) if self.has_had_huge_answer(asker) => {}
             (Subject::Read(_), _) if self.has_had_its_ration(asker) => {
                 asker.answer(Answer::AskAgain, context)
             }

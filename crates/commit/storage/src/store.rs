@@ -8,10 +8,14 @@
 //! The engine keeps one plain value for each key. Older versions are the engine's own snapshots,
 //! one for each epoch that changed anything, so they need no encoding and no garbage collector.
 
+mod ahead;
 mod gaps;
+mod large;
 mod logging;
 
+pub use ahead::Ahead;
 pub use gaps::{Gap, PageLimit};
+pub use large::{LargeEpoch, Progress};
 
 use crate::Config;
 use crate::barren::Barren;
@@ -97,6 +101,8 @@ pub struct Store<E: Engine> {
     commits: u64,
     most_rows_deleted_singly: usize,
     logged_bytes_per_commit: usize,
+    most_foreseen_keys: usize,
+    most_foreseen_bytes: usize,
 }
 
 impl<E: Engine> Store<E> {
@@ -120,6 +126,8 @@ impl<E: Engine> Store<E> {
             commits: 0,
             most_rows_deleted_singly: config.most_rows_deleted_singly,
             logged_bytes_per_commit: config.page_bytes,
+            most_foreseen_keys: config.most_foreseen_keys,
+            most_foreseen_bytes: config.most_foreseen_bytes,
         }
     }
 
@@ -191,6 +199,7 @@ impl<E: Engine> Store<E> {
     }
 
     fn unload(&mut self) {
+        self.engine.discard_staged();
         (self.held, self.replicas, self.versions, self.topology_version) = Default::default();
         (self.gaps, self.log, self.row_log) = Default::default();
         self.holds.unload();
@@ -364,6 +373,13 @@ impl<E: Engine> Store<E> {
         if self.row_log.is_wanted() {
             self.log_rows(epoch, changes)?;
         }
+        let written = self.stage_rows(epoch, changes)?;
+        self.stage_bookkeeping(epoch, changes);
+        self.applied = epoch;
+        self.publish(epoch).map(|()| written)
+    }
+
+    fn stage_rows(&mut self, epoch: Epoch, changes: &Changes) -> Result<u64> {
         let (mut written, caches_loads) = (0, self.cache.has_room_for_loads());
         // The last table and bucket that a load has put out of the cache, and whether all of its keys are held.
         let (mut uncached, mut is_held) = (&[][..], false);
@@ -390,6 +406,10 @@ impl<E: Engine> Store<E> {
             }
             written += u64::from(self.write(key, operations, epoch)?);
         }
+        Ok(written)
+    }
+
+    fn stage_bookkeeping(&mut self, epoch: Epoch, changes: &Changes) {
         self.log.append(epoch, changes, &mut self.engine);
         let mut slice = changes.slicer();
         for replica in &mut self.replicas {
@@ -397,8 +417,6 @@ impl<E: Engine> Store<E> {
                 replica.save(&mut self.engine);
             }
         }
-        self.applied = epoch;
-        self.publish(epoch).map(|()| written)
     }
 
     fn newest(&self) -> &E::Snapshot {

@@ -109,6 +109,6 @@ impl<S: Snapshot> Version<S> {
 }
 
 /// What all keys of the same table and bucket begin with.
-fn table_prefix(key: &[u8]) -> &[u8] {
+pub fn table_prefix(key: &[u8]) -> &[u8] {
     key.get(..Key::PREFIX_LENGTH).unwrap_or(key)
 }

@@ -407,7 +407,13 @@ impl Shrinker {
             copy_buffer_bytes: count 256..=4_096,
             copy_file_bytes: count 1..=1_024,
         };
-        storage::Config { most_queued_disk_reads: shrunk.most_waiting_reads, ..shrunk }
+        storage::Config {
+            most_queued_disk_reads: shrunk.most_waiting_reads,
+            large_epoch_bytes: shrunk.apply_bytes_per_turn,
+            most_foreseen_keys: shrunk.short_scan_rows,
+            most_foreseen_bytes: shrunk.copy_buffer_bytes,
+            ..shrunk
+        }
     }
 
     fn admission(&mut self) -> transaction::admission::Config {

@@ -98,6 +98,7 @@ impl Batch {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RangeReport {
     pub keys: KeyRange,
+    /// Or, behind a large epoch, how far the node has looked ahead.
     pub applied: Epoch,
     /// After a crash it would resume from here.
     pub durable: Epoch,

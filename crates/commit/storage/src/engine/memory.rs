@@ -165,6 +165,10 @@ impl Engine for Memory {
         Ok(MemorySnapshot { disk: self.disk.clone(), commit })
     }
 
+    fn discard_staged(&mut self) {
+        self.staged.clear();
+    }
+
     fn new_file(&mut self) -> Self::File {
         Vec::new()
     }

@@ -25,6 +25,7 @@ use std::ops::ControlFlow::{self, Break, Continue};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::mpsc::channel;
+use std::thread::JoinHandle;
 
 type DB = rocksdb::DBWithThreadMode<rocksdb::MultiThreaded>;
 
@@ -62,6 +63,7 @@ pub struct Rocks {
     options: Options,
     unlogged: WriteOptions,
     staged: Staged,
+    committing: Option<JoinHandle<Result<()>>>,
     is_congested: bool,
     memory_bytes: u64,
     /// Started once the store has outgrown its memory.
@@ -100,19 +102,19 @@ impl Rocks {
     }
 
     /// Gives it `threads` for bulk scans.
-    pub fn with_scanners(self, threads: usize) -> Result<Rocks> {
-        Ok(Rocks { scanners: Some(Pool::start("scanner", threads, SCANNERS_NICENESS)?), ..self })
+    pub fn with_scanners(mut self, threads: usize) -> Result<Rocks> {
+        self.scanners = Some(Pool::start("scanner", threads, SCANNERS_NICENESS)?);
+        Ok(self)
     }
 
     fn closed(directory: PathBuf, options: Options, memory_bytes: usize) -> Rocks {
-        let mut unlogged = WriteOptions::new();
-        unlogged.disable_wal(true);
         Rocks {
             database: None,
             saved: Saved::new(directory.parent().unwrap_or(&directory), options.clone()),
             directory,
             options,
-            unlogged,
+            unlogged: unlogged(),
+            committing: None,
             staged: Staged::default(),
             is_congested: false,
             memory_bytes: memory_bytes as u64,
@@ -155,11 +157,18 @@ impl Rocks {
     }
 
     fn close(&mut self) {
-        self.staged = Staged::default();
+        self.discard_staged();
+        // A failure there has left nothing behind.
+        _ = self.await_commit();
         self.saved.wait();
         if let Some(database) = self.database.take() {
             drop(Arc::into_inner(database).expect("every snapshot has been dropped"));
         }
+    }
+
+    fn await_commit(&mut self) -> Result<()> {
+        let panicked = |_| Err(Error::Failed("a commit panicked".into()));
+        self.committing.take().map_or(Ok(()), |thread| thread.join().unwrap_or_else(panicked))
     }
 
     fn database(&self) -> &Arc<DB> {
@@ -212,6 +221,19 @@ impl Rocks {
         let database = self.database.as_ref().expect("an engine that failed to erase is not used again");
         (&mut self.staged, database, &self.options)
     }
+}
+
+impl Drop for Rocks {
+    /// The thread that commits keeps the store open.
+    fn drop(&mut self) {
+        _ = self.await_commit();
+    }
+}
+
+fn unlogged() -> WriteOptions {
+    let mut options = WriteOptions::new();
+    options.disable_wal(true);
+    options
 }
 
 fn keys_of(file: &LiveFile) -> Option<KeyRange> {
@@ -282,10 +304,23 @@ impl Engine for Rocks {
     }
 
     fn commit(&mut self) -> Result<RocksSnapshot> {
-        let Staged { batch, failure, .. } = std::mem::take(&mut self.staged);
-        failure.map_or(Ok(()), Err)?;
-        self.database().write_opt(batch, &self.unlogged)?;
+        self.await_commit()?;
+        std::mem::take(&mut self.staged).write(self.database(), &self.unlogged)?;
         Ok(RocksSnapshot::new(self.database().clone(), |database| database.snapshot()))
+    }
+
+    fn start_commit(&mut self) {
+        assert!(self.committing.is_none(), "two commits would be under way");
+        let (staged, database) = (std::mem::take(&mut self.staged), self.database().clone());
+        self.committing = Some(std::thread::spawn(move || staged.write(&database, &unlogged())));
+    }
+
+    fn is_committing(&self) -> bool {
+        self.committing.as_ref().is_some_and(|thread| !thread.is_finished())
+    }
+
+    fn discard_staged(&mut self) {
+        self.staged = Staged::default();
     }
 
     fn new_file(&mut self) -> RocksFile {

@@ -1,6 +1,7 @@
 //! What a storage node promises, seen from its messages.
 
 mod absence;
+mod large_epochs;
 mod long_rows;
 mod long_snapshots;
 mod world;

@@ -7,7 +7,9 @@
 //! written in one batch, and flushed together. The second is made when the first long value comes.
 
 use super::{DB, Error, Result};
-use rocksdb::{BlockBasedOptions, BoundColumnFamily, DBPinnableSlice, Options, ReadOptions, WriteBatch};
+use rocksdb::{
+    BlockBasedOptions, BoundColumnFamily, DBPinnableSlice, Options, ReadOptions, WriteBatch, WriteOptions,
+};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -53,11 +55,11 @@ pub fn read<'a>(database: &DB, rows: &'a super::Borrowed, key: &[u8]) -> Result<
 /// The writes since the last commit.
 #[derive(Default)]
 pub struct Staged {
-    pub batch: WriteBatch,
+    batch: WriteBatch,
     /// The keys to which they give long values.
     long_keys: BTreeSet<Vec<u8>>,
     /// The second family could not be made, so they must not be committed.
-    pub failure: Option<Error>,
+    failure: Option<Error>,
 }
 
 impl Staged {
@@ -84,6 +86,11 @@ impl Staged {
             self.batch.delete_range_cf(&family, start, end);
         }
         self.batch.delete_range(start, end);
+    }
+
+    pub fn write(self, database: &DB, options: &WriteOptions) -> Result<()> {
+        self.failure.map_or(Ok(()), Err)?;
+        Ok(database.write_opt(self.batch, options)?)
     }
 
     fn delete_long(&mut self, database: &DB, key: &[u8]) {

@@ -1,0 +1,34 @@
+# One large insert stopped everybody
+
+## How it showed
+
+With no fault, one `INSERT … SELECT` of 1.5 million rows stopped commits at every gateway for seconds, and failed other clients' reads of an unrelated row with 40001.
+
+## Cause
+
+Such a write is one entry, and so part of one epoch. Storage applied an epoch in one turn, and every later snapshot had to wait for it. The sequencer then throttled
+all writes to the range, since its replicas were behind. A checker looked up all the keys in one turn to judge the attempt, and in another when it committed.
+
+## Fix
+
+Storage applies an epoch of over 4 MiB in slices, and another thread makes its one commit to RocksDB. Meanwhile the node *looks ahead*: it reads on in its stream, and keeps in memory what
+the later epochs make of their keys. With that it answers at the later snapshots, for all keys but those of a table and bucket in which one of these epochs changes more than 64.
+It tells the sequencer how far it has looked, so nothing is throttled. None of that is stored, so a crash finds what it always did. Looking ahead ends after 32 MiB, or when the node's keys change.
+
+A checker looks up a huge attempt's keys 20,000 in a turn, and uses the same slots when the attempt commits. The verdict and the recording are still one turn each, which took 0.3 to 0.4 s
+for 1.5 million keys on a crowded machine. They had taken 0.9 and 1.7 s.
+
+To stage smaller writes would have been simpler. But a staged load loses to any other writer of its table, and the documents promise that a load of this size does not.
+
+## Tests
+
+`crates/commit/storage/tests/stories/large_epochs.rs`, `others_are_judged_while_the_keys_of_a_huge_attempt_are_looked_up` in `crates/commit/checker/tests/stories.rs`, and
+`tests/bugs/limits/one_large_insert_fails_no_bystander.py`. The simulator takes epochs of a few bytes to be large, and has a planted bug for looking ahead.
+
+## Attempts to break it
+
+None yet.
+
+## Cost
+
+One more pass over a large epoch, and a thread for its commit. Small epochs take the same path as before. Whoever reads the rows that a large write changes still waits until it has been applied.
