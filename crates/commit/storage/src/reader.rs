@@ -453,11 +453,21 @@ impl Reader {
         used.is_some_and(|&bytes| bytes >= self.config.reader_bytes_per_turn)
     }
 
-    fn charge(&mut self, asker: Asker, bytes: usize, now: Time) {
+    fn note_if_huge(&mut self, asker: Asker, bytes: usize, now: Time) {
         if bytes >= HUGE_ANSWER_BYTES {
             self.huge_answers.drain(..self.huge_answers.len().saturating_sub(limits::SHORT_LIST - 1));
             self.huge_answers.push_back((now, asker));
         }
+    }
+
+    /// Such a page counts against no ration, but may end with a huge row.
+    fn finish_long_scan(&mut self, asker: Asker, cursor: Cursor, context: &mut Context) {
+        self.note_if_huge(asker, cursor.seen_bytes, context.now);
+        asker.finish(cursor, context);
+    }
+
+    fn charge(&mut self, asker: Asker, bytes: usize, now: Time) {
+        self.note_if_huge(asker, bytes, now);
         if bytes >= LONG_ANSWER_BYTES {
             self.turn_bytes += bytes;
             *self.rations_used.entry((asker.node, asker.snapshot)).or_default() += bytes;
@@ -535,7 +545,7 @@ impl Reader {
                 self.long_scans.push_front(scan);
             }
         } else {
-            asker.finish(scan.cursor, context);
+            self.finish_long_scan(asker, scan.cursor, context);
         }
         Ok(())
     }
@@ -580,7 +590,7 @@ impl Reader {
     fn send_bulk_pages<E: Engine>(&mut self, store: &Store<E>, context: &mut Context) -> Result<()> {
         while let Some((asker, outcome)) = self.background.poll() {
             match outcome {
-                Ok(Done::Page(cursor)) => asker.finish(cursor, context),
+                Ok(Done::Page(cursor)) => self.finish_long_scan(asker, cursor, context),
                 Ok(Done::Row(row)) => self.answer_with_row(asker, row, context),
                 // The files of a saved snapshot have been removed under it. Its reader will ask again.
                 Err(_) if store.at(asker.snapshot).is_none() => {}

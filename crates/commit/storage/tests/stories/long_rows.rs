@@ -3,7 +3,7 @@
 use crate::stocked;
 use crate::world::Write::{Delete, Long};
 use protocol::message::probe::{Finding, LogPosition, Probe, Question};
-use protocol::message::read::Hold;
+use protocol::message::read::{Hold, Lookup, Read, Scan};
 use protocol::message::row_log::{ReadLog, Tables};
 use protocol::{KeyRange, KeySet, Message, limits};
 
@@ -47,4 +47,16 @@ fn a_snapshot_is_saved_in_bounded_parts() {
         world.run_millis(5);
     }
     assert!(disks[0].take_largest_commit_bytes() <= 2 * limits::BYTES_PER_TURN);
+}
+
+#[test]
+fn a_bulk_page_with_a_huge_row_is_not_sent_again_while_it_travels() {
+    let (mut world, _) = stocked();
+    let snapshot = world.commit([(1, Long(2 << 20))]);
+    let lookup = Lookup::Scan(Scan { bulk: true, ..crate::scan(1, 2) });
+    for _ in 0..3 {
+        world.send(0, Read { id: 1, era: Default::default(), snapshot, lookup: lookup.clone() });
+        world.run_millis(100);
+    }
+    assert_eq!(world.metric(0, "storage_long_scans_total"), 1);
 }
