@@ -53,7 +53,12 @@ impl KeySet {
     }
 
     pub fn intersection(&self, other: &KeySet) -> KeySet {
-        self.0.iter().flat_map(|mine| other.0.iter().filter_map(|theirs| mine.intersection(theirs))).collect()
+        let mut common = Vec::new();
+        for mine in &self.0 {
+            let first = other.0.partition_point(|theirs| theirs.end <= mine.start);
+            common.extend(other.0[first..].iter().map_while(|theirs| mine.intersection(theirs)));
+        }
+        common.into_iter().collect()
     }
 
     pub fn without(&self, other: &KeySet) -> KeySet {

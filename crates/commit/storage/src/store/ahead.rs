@@ -9,7 +9,7 @@ use crate::engine::{Engine, Result, Snapshot, Walk};
 use crate::fold::{Outcome, by_key, emptied, fold};
 use crate::version::table_prefix;
 use bytes::Bytes;
-use protocol::{Changes, Epoch, Key, KeyRange, KeySet, Topology};
+use protocol::{Changes, Epoch, Key, KeyRange, KeySet, Topology, limits};
 use std::collections::BTreeMap;
 use std::ops::ControlFlow::{self, Continue};
 
@@ -26,7 +26,7 @@ pub struct Ahead {
     row_bytes: usize,
     /// Of all the batches that it has been shown since the large epoch. Beyond the most, it closes.
     stream_bytes: usize,
-    /// Whether it may be shown more. Otherwise the stream waits, as it does behind any epoch.
+    /// Whether it may be shown more, which ends too once `known` is in very many pieces. Then the stream waits, as it does behind any epoch.
     pub is_open: bool,
 }
 
@@ -51,7 +51,7 @@ impl<E: Engine> Store<E> {
         epochs.iter().try_for_each(|(epoch, changes)| self.foresee(ahead, *epoch, changes))?;
         ahead.through = through;
         ahead.stream_bytes += OVERHEAD_BYTES + epochs.iter().map(|it| it.1.cost_bytes() as usize).sum::<usize>();
-        ahead.is_open = ahead.stream_bytes < self.most_foreseen_bytes;
+        ahead.is_open = ahead.stream_bytes < self.most_foreseen_bytes && ahead.known.ranges().len() < limits::HINTS;
         Ok(())
     }
 
