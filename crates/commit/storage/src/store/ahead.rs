@@ -33,7 +33,14 @@ pub struct Ahead {
 impl<E: Engine> Store<E> {
     pub fn look_ahead(&self) -> Ahead {
         let known = KeySet::clone(&self.held);
-        Ahead { through: self.applied, known, rows: BTreeMap::new(), row_bytes: 0, stream_bytes: 0, is_open: true }
+        Ahead {
+            through: self.applied,
+            known,
+            rows: BTreeMap::new(),
+            row_bytes: 0,
+            stream_bytes: 0,
+            is_open: true,
+        }
     }
 
     /// The rows at `snapshot`, for the keys that `ahead` knows.
@@ -43,15 +50,27 @@ impl<E: Engine> Store<E> {
 
     /// Whether it could go on following the same stream.
     pub fn keeps_its_keys_in(&self, topology: &Topology) -> bool {
-        let own = topology.ranges.pieces().iter().filter(|(_, spec)| spec.keepers().any(|it| it == self.owner.node));
-        topology.era() == self.era() && own.map(|(keys, _)| keys.clone()).collect::<KeySet>() == self.assigned()
+        let own = topology
+            .ranges
+            .pieces()
+            .iter()
+            .filter(|(_, spec)| spec.keepers().any(|it| it == self.owner.node));
+        topology.era() == self.era()
+            && own.map(|(keys, _)| keys.clone()).collect::<KeySet>() == self.assigned()
     }
 
-    pub fn foresee_batch(&self, ahead: &mut Ahead, epochs: &[(Epoch, Changes)], through: Epoch) -> Result<()> {
+    pub fn foresee_batch(
+        &self,
+        ahead: &mut Ahead,
+        epochs: &[(Epoch, Changes)],
+        through: Epoch,
+    ) -> Result<()> {
         epochs.iter().try_for_each(|(epoch, changes)| self.foresee(ahead, *epoch, changes))?;
         ahead.through = through;
-        ahead.stream_bytes += OVERHEAD_BYTES + epochs.iter().map(|it| it.1.cost_bytes() as usize).sum::<usize>();
-        ahead.is_open = ahead.stream_bytes < self.most_foreseen_bytes && ahead.known.ranges().len() < limits::HINTS;
+        ahead.stream_bytes +=
+            OVERHEAD_BYTES + epochs.iter().map(|it| it.1.cost_bytes() as usize).sum::<usize>();
+        ahead.is_open =
+            ahead.stream_bytes < self.most_foreseen_bytes && ahead.known.ranges().len() < limits::HINTS;
         Ok(())
     }
 

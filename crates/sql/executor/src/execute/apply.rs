@@ -270,6 +270,8 @@ pub async fn write(
     if let Some(wait) = wait {
         Box::pin(transaction.hint(&chosen, LockMode::Write, wait)).await?;
     }
+    // A large write takes the most memory from here on.
+    drop((probes, probed, vacated));
     for (key, stored) in puts {
         pace(1);
         transaction.put(key, stored)?;
