@@ -1,9 +1,8 @@
-"""S5: A machine with several roles that loses a fifth of its packets can still hold up commits for over a second.
+"""S5: A machine with the sequencer's leader and a checker, which lost a fifth of its packets, held up commits for over a second. Seen on d4c74552.
 
 This runs `ledgerline faults` with its verdicts on time, which `make test` leaves out. It kills and freezes each role and a switch,
 and cuts off the machine of the sequencer's leader in each way. On a starved machine it cannot tell.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long, judges a time, depends on a race.
 from rig import *
 
