@@ -379,6 +379,12 @@ impl<E: Engine> Copier<E> {
         let mut peers = topology.ranges.get(&rest.start).1.replicas.clone();
         peers.retain(|node| *node != context.me);
         peers.shuffle(&mut context.random);
+        // After a pause of our own, all look as slow as a dead one, and each try of that takes twice as long as the last.
+        let is_silent =
+            |peer: &NodeId| self.selector.silence(*peer, context.now) >= self.config.copy_patience;
+        if !peers.iter().all(is_silent) {
+            peers.retain(|peer| !is_silent(peer));
+        }
         let Some(peer) = self.selector.choose(&peers, context.now) else {
             self.requests.remove(place);
             self.is_idle = false;
