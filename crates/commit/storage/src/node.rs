@@ -422,6 +422,11 @@ impl<E: Engine> Storage<E> {
     /// The ranges that a crash would not take from this node.
     fn safe_ranges(&self) -> impl Iterator<Item = &KeyRange> {
         let ranges = self.store.replicas().iter().map(|replica| &replica.keys);
+        // An empty disk is replayed from the first epoch only by a node that is a replica, and not by one that joins.
+        let is_replica = |keys: &KeyRange| {
+            self.subscriber.topology().ranges.get(&keys.start).1.replicas.contains(&self.me)
+        };
+        let ranges = ranges.filter(move |keys| self.flusher.durable.epoch > Epoch(0) || is_replica(keys));
         ranges.filter(|keys| self.flusher.durable.whole.covers(keys))
     }
 
