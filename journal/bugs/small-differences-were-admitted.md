@@ -32,7 +32,7 @@ Records of unlike shapes that only a function's result reveals are still sorted 
 
 ## Attempts to break it
 
-None yet.
+The test of hostile statements found that the refusal also hit a recursive `UNION` whose records nest ever deeper, which PostgreSQL runs. A recursive one is no longer refused.
 
 ## Cost
 

@@ -437,6 +437,7 @@ impl Binder<'_> {
         };
         let compares = keep_matches.is_some() || !select.all;
         let (union, outputs) = self.union(construct, &left, &right, compares)?;
+        outputs.iter().filter(|_| compares).try_for_each(|output| self.require_one_shape([&output.value]))?;
         let (slots, inputs) = (union.slots.clone(), vec![left.plan, right.plan]);
         let plan = match keep_matches {
             Some(keep_matches) => Plan::new(Node::Compare { keep_matches, all: select.all, union }, inputs),
@@ -462,7 +463,6 @@ impl Binder<'_> {
             let ty = self.unify(construct, vec![first, second])?;
             if compares {
                 check_comparable(ty)?;
-                self.require_one_shape([&*first, &*second])?;
             }
             let slot = self.new_slot(name.clone());
             self.declare_like(slot, &[first, second])?;

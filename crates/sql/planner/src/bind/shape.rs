@@ -1,6 +1,7 @@
 //! The types of the fields of anonymous records, which all have the one type `record`.
 //!
-//! Invariant: records that are known to differ in shape are never compared. A comparison by an operator checks the
+//! Invariant: records that are known to differ in shape are never compared, but by the UNION of a recursive query.
+//! A comparison by an operator checks the
 //! others as it runs.
 
 use parser::refuse;
