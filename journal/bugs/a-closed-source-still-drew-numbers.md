@@ -19,7 +19,8 @@ A superuser is bound by no rights, and can still draw numbers: `a_superuser_draw
 
 ## Attempts to break it
 
-None yet.
+A second reader closed and opened a source with rights of `PUBLIC`, rights that were passed on, and odd names. All came back as the cost below says. A member of `pg_write_all_data` still draws numbers, like a superuser.
+To stop those, a sequence's position, name or limit must change. That would spoil every later dump or import of the source, and no limit stops the first number of a sequence that is unused. So it stays open.
 
 ## Cost
 

@@ -5,7 +5,6 @@ The stream later sends what was committed meanwhile, which PostgreSQL does not. 
 
 A fix: keep in each slot the names that its consumer last asked for, and watch every table while one of them is missing.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 from _stream import Stream
 

@@ -4,7 +4,6 @@ This describes commit f785ab8. The cut-over catches up with the other tables fir
 
 A fix: keep readers out of the target from then on, as a restore does.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 from _import import Import
 

@@ -97,8 +97,9 @@ pub fn stamp(next: &mut Topology, current: &Topology, era: Era, epoch: Epoch) {
     next.past_eras.extend(&current.past_eras);
     next.since = epoch;
     next.spent = current.highest_ids();
-    next.generation =
-        if next.checkers == current.checkers { current.generation } else { Generation(epoch.0) };
+    let has_new_audience = next.audiences().any(|new| current.audiences().all(|old| old != new));
+    let voids_attempts = next.checkers != current.checkers || has_new_audience;
+    next.generation = if voids_attempts { Generation(epoch.0) } else { current.generation };
     for (name, slot) in &mut next.slots {
         if current.slots.get(name).is_none_or(|old| old.id != slot.id) {
             slot.after = epoch;
@@ -120,7 +121,12 @@ mod tests {
     #[test]
     fn a_plan_passes_changes_of_slots_and_no_others() {
         let with_slot = |version| {
-            let slot = Slot { id: Default::default(), after: Epoch(version), state: Default::default() };
+            let slot = Slot {
+                id: Default::default(),
+                after: Epoch(version),
+                audience: None,
+                state: Default::default(),
+            };
             Topology { version, slots: [("feed".to_owned(), slot)].into(), ..Topology::empty(1) }
         };
         let (mut changes, current) = (SlotChanges::default(), with_slot(3));

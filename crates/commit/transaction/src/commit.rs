@@ -169,6 +169,7 @@ impl Transaction {
         let topology = self.database.seated_topology().await?;
         let (fate, asked, transaction) = {
             let mut state = self.state();
+            state.writes.trail.check_audiences(&topology)?;
             let id = state.early_attempt.take().unwrap_or_else(|| self.database.attempt_id());
             let mut footprints = state.footprints(&topology, validated, self.database.config());
             self.database.filtered_tables(|it| it.show_images(&state, &Expected::default(), &mut footprints));

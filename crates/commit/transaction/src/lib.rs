@@ -27,7 +27,7 @@ pub use locks::positions::RowLock;
 pub use predict::{Shapes, Values};
 pub use protocol::message::row_log::Tables;
 pub use protocol::{LockMode, Reading};
-pub use slots::{Arrival, Gather, LOGICAL_SLOT_PREFIX, LogBatch, LogQuery, LogReader, RowChange};
+pub use slots::{Arrival, Gather, LogBatch, LogQuery, LogReader, RowChange};
 pub use state::buffer::Addition;
 pub use state::found_rows::FoundRows;
 pub use state::nesting::Outer;

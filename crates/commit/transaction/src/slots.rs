@@ -1,7 +1,7 @@
 //! Slots, and the readers of the row log that storage keeps for them.
 //!
 //! A slot is part of the topology. So it is as durable as the order of commits, every storage node learns of it
-//! before the first epoch that it covers, and the commit path knows nothing of it.
+//! before the first epoch that it covers, and no commit waits for it.
 
 mod questions;
 mod reader;
@@ -12,13 +12,11 @@ pub use reader::{Arrival, Gather, LogBatch, LogQuery, LogReader, RowChange};
 use crate::{Database, Error, Result};
 use bytes::Bytes;
 use protocol::message::stream::ToRouter;
-use protocol::{Epoch, Node, Role, Slot, Topology, timing};
+use protocol::{Audience, Epoch, Node, Role, Slot, Topology, timing};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-/// The start of the names of the slots whose readers want [trails](crate::Trail).
-pub const LOGICAL_SLOT_PREFIX: &str = "logical:";
 /// How often a proposer looks whether the topology has changed.
 const POLL: Duration = timing::RESOLUTION;
 
@@ -31,7 +29,17 @@ impl Database {
     /// Returns the epoch after which all is logged, or `None` if the name is taken. Any snapshot that is taken
     /// afterwards is at that epoch or later.
     pub async fn create_slot(&self, name: &str, state: Bytes) -> Result<Option<Epoch>> {
-        let new = Slot { id: self.attempt_id(), after: Epoch(0), state };
+        self.create_slot_for(None, name, state).await
+    }
+
+    /// Likewise, for a reader that wants the [trails](crate::Trail) of its `audience`.
+    pub async fn create_slot_for(
+        &self,
+        audience: Option<Audience>,
+        name: &str,
+        state: Bytes,
+    ) -> Result<Option<Epoch>> {
+        let new = Slot { id: self.attempt_id(), after: Epoch(0), audience, state };
         let slots = self.change_slots(|slots| _ = slots.entry(name.into()).or_insert(new.clone())).await?;
         Ok(Some(&slots[name]).filter(|slot| slot.id == new.id).map(|slot| slot.after))
     }

@@ -5,16 +5,19 @@
 
 use crate::archive::{Archive, Store};
 use crate::cluster::{Cluster, persist};
-use crate::format::{Beginning, Mark, change_bytes};
+use crate::format::{Beginning, Change, Mark, Piece, change_bytes};
 use crate::take::{drop_slot, mark, slot_prefix};
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use protocol::{Epoch, KeyRange, TableId};
 use std::cell::RefCell;
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
+use std::future::poll_fn;
+use std::pin::pin;
+use std::task::Poll;
 use std::time::Duration;
-use transaction::{Arrival, Database, Error, Gather, LogQuery, RowChange, Tables};
+use transaction::{Arrival, Database, Error, Gather, LogBatch, LogQuery, LogReader, RowChange, Tables};
 
 /// How finely a restore can tell times apart.
 const MARK_INTERVAL: Duration = Duration::from_millis(10);
@@ -22,6 +25,8 @@ const MARK_INTERVAL: Duration = Duration::from_millis(10);
 const MOST_MARKS: usize = 1_000_000;
 /// A segment ends early at this size.
 const SEGMENT_BYTES: usize = 64 << 20;
+/// An epoch may be of any size, so its changes are stored in pieces of this one as they come.
+const PIECE_BYTES: usize = 16 << 20;
 /// Advancing a slot changes the topology, which every node hears of.
 const ADVANCE_INTERVAL: Duration = Duration::from_secs(15);
 
@@ -66,24 +71,49 @@ pub fn stop_following(cluster: &Cluster, archive: &Archive) -> Result<bool> {
     })
 }
 
-/// The changes of one epoch. A backup has no use for the rows that were deleted or replaced, which may be of any size.
-#[derive(Default)]
-struct WithoutOldRows(Vec<RowChange>);
+/// Changes that are to be stored as pieces, each lot being of one epoch.
+type Outbox = RefCell<Vec<(Epoch, Vec<Change>)>>;
 
-impl Gather for WithoutOldRows {
+/// The last changes of one epoch. A backup has no use for the rows that were deleted or replaced.
+struct Gathered<'a> {
+    epoch: Epoch,
+    changes: Vec<Change>,
+    bytes: usize,
+    outbox: &'a Outbox,
+}
+
+impl Gather for Gathered<'_> {
     type Row = Bytes;
 
     fn keep(&mut self, Arrival { row, is_old, .. }: Arrival) -> Bytes {
         if is_old { Bytes::new() } else { Bytes::copy_from_slice(&row) }
     }
 
-    fn add(&mut self, change: RowChange) {
-        self.0.push(change);
+    fn add(&mut self, RowChange { key, after, .. }: RowChange) {
+        if key.table() == Some(TableId::TRAILS) {
+            return;
+        }
+        let change = (self.epoch, key, after);
+        self.bytes += change_bytes(&change);
+        self.changes.push(change);
+        if self.bytes >= PIECE_BYTES {
+            self.finish();
+            self.outbox.borrow_mut().push((self.epoch, std::mem::take(&mut self.changes)));
+            self.bytes = 0;
+        }
     }
 
     fn finish(&mut self) {
-        self.0.finish();
+        self.changes.sort_by(|left, right| left.1.cmp(&right.1));
     }
+}
+
+/// Reads the log, and stores the pieces of large epochs on the way.
+struct Reader<'a> {
+    log: LogReader<Gathered<'a>>,
+    outbox: &'a Outbox,
+    /// Those of the epochs that are in no segment yet.
+    pieces: BTreeMap<Epoch, Vec<Piece>>,
 }
 
 struct Follower<'a> {
@@ -118,7 +148,9 @@ impl Follower<'_> {
             Some(last) => self.store.read_segment(last, 0..0).await?.0.through,
             None => self.beginning.epoch(),
         };
-        let mut reader = database.read_log(LogQuery { keys: KeyRange::all(), tables: Tables::All }, stored);
+        let outbox = &Outbox::default();
+        let log = database.read_log(LogQuery { keys: KeyRange::all(), tables: Tables::All }, stored);
+        let mut reader = Reader { log, outbox, pieces: BTreeMap::new() };
         let mut advance_at = database.now();
         loop {
             if database.now() >= advance_at {
@@ -127,27 +159,55 @@ impl Follower<'_> {
             }
             let began = database.now();
             let goal = self.marks.borrow().back().map_or(stored, |mark| mark.epoch);
-            let (mut through, mut changes, mut bytes) = (stored, Vec::new(), 0);
+            let (mut through, mut pieces, mut changes, mut bytes) = (stored, Vec::new(), Vec::new(), 0);
             while through < goal && bytes < SEGMENT_BYTES {
-                let batch =
-                    persist(database, async || reader.next_into(goal, WithoutOldRows::default).await).await?;
+                let batch = self.next_batch(&mut reader, goal).await?;
                 through = batch.through;
-                for (epoch, WithoutOldRows(rows)) in batch.epochs {
-                    let first = changes.len();
-                    let rows = rows.into_iter().filter(|row| row.key.table() != Some(TableId::TRAILS));
-                    changes.extend(rows.map(|row| (epoch, row.key, row.after)));
-                    bytes += changes[first..].iter().map(change_bytes).sum::<usize>();
+                for (epoch, last) in batch.epochs {
+                    if let Some(first) = reader.pieces.remove(&epoch) {
+                        // The earlier epochs must come before them.
+                        pieces
+                            .push(self.store.put_piece(self.beginning, std::mem::take(&mut changes)).await?);
+                        bytes += first.len() * PIECE_BYTES;
+                        pieces.extend(first);
+                    }
+                    changes.extend(last.changes);
+                    bytes += last.bytes;
                 }
             }
             if through > stored {
                 let count = self.marks.borrow().partition_point(|mark| mark.epoch <= through);
                 let marks = self.marks.borrow_mut().drain(..count).collect();
-                let is_new = self.store.put_segment(self.beginning, stored..through, marks, changes).await?;
+                let is_new =
+                    self.store.put_segment(self.beginning, stored..through, marks, pieces, changes).await?;
                 ensure!(is_new, "another process is adding to this backup");
                 stored = through;
             }
             if through >= goal {
                 database.sleep(interval.saturating_sub(database.now() - began).max(MARK_INTERVAL)).await;
+            }
+        }
+    }
+
+    /// The reading stops while a piece is stored, so a slow store does not let them pile up.
+    async fn next_batch<'a>(&self, reader: &mut Reader<'a>, goal: Epoch) -> Result<LogBatch<Gathered<'a>>> {
+        let Reader { log, outbox, pieces } = reader;
+        let begin = |epoch| Gathered { epoch, changes: Vec::new(), bytes: 0, outbox };
+        loop {
+            let batch = {
+                let mut next = pin!(persist(self.database, async || log.next_into(goal, begin).await));
+                let until_piece = poll_fn(|task| match next.as_mut().poll(task) {
+                    Poll::Pending if !outbox.borrow().is_empty() => Poll::Ready(None),
+                    polled => polled.map(Some),
+                });
+                until_piece.await
+            };
+            for (epoch, changes) in outbox.take() {
+                let piece = self.store.put_piece(self.beginning, changes).await?;
+                pieces.entry(epoch).or_default().push(piece);
+            }
+            if let Some(batch) = batch {
+                return batch;
             }
         }
     }

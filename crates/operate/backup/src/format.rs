@@ -8,6 +8,7 @@
 //! EPOCH.outcome         that this snapshot is the backup's, or else which has taken its place
 //! manifest.json         the checksum of every index
 //! EPOCH.stream/AFTER    a segment: the changes of some epochs after AFTER, and what time it was at them
+//! EPOCH.pieces/CHECKSUM the first changes of a segment that is too large for memory, in a segment's layout
 //! EPOCH.reach           how far the segments go, so that a loss of the last ones is noticed
 //! ```
 //!
@@ -30,7 +31,7 @@ use protocol::{BUCKETS, Epoch, Key};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 const ID: &str = "id.json";
 const BEGINNING: &str = "beginning.json";
@@ -113,23 +114,56 @@ pub(crate) struct Part {
     checksum: u64,
 }
 
-/// A segment's file, as a listing gives it.
-#[derive(Clone)]
+/// The file of a segment, or of a piece of one.
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Segment {
     pub name: String,
     bytes: u64,
 }
 
 /// What a segment holds. A compressed slice for each bucket follows, in the order of their positions.
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Head {
     pub after: Epoch,
     pub through: Epoch,
     pub marks: Vec<Mark>,
-    /// Of all slices, before compression.
+    /// Of all slices and pieces, before compression.
     pub change_bytes: u64,
     /// The length and the checksum of each.
     slices: Vec<(u64, u64)>,
+    /// Their changes come before those of the slices. If there are any, they are stored after the other fields.
+    #[serde(skip)]
+    pub pieces: Vec<Segment>,
+}
+
+/// Changes that have been stored ahead of their segment.
+pub(crate) struct Piece {
+    file: Segment,
+    change_bytes: u64,
+}
+
+impl Head {
+    fn pack(&self) -> Vec<u8> {
+        if self.pieces.is_empty() { pack(self) } else { pack(&(self, &self.pieces)) }
+    }
+
+    fn unpack(bytes: &[u8]) -> Result<Head> {
+        unpack(bytes).or_else(|_| unpack(bytes).map(|(head, pieces)| Head { pieces, ..head }))
+    }
+
+    /// The file that has this head and `changes`, which are in commit order.
+    fn file_with(mut self, changes: Vec<Change>) -> Vec<u8> {
+        let (mut by_position, mut body) = (vec![Vec::new(); BUCKETS], Vec::new());
+        changes.into_iter().for_each(|change| by_position[position_of(change.1.bucket())].push(change));
+        for changes in by_position {
+            self.change_bytes += changes.iter().map(change_bytes).sum::<usize>() as u64;
+            let slice = if changes.is_empty() { Vec::new() } else { pack(&changes) };
+            self.slices.push((slice.len() as u64, xxh3_64(&slice)));
+            body.extend(slice);
+        }
+        let head = self.pack();
+        [&(head.len() as u64).to_le_bytes()[..], &xxh3_64(&head).to_le_bytes(), &head, &body].concat()
+    }
 }
 
 impl Beginning {
@@ -321,27 +355,28 @@ impl Store<'_> {
         unpack(&self.checked(&part.name, part.checksum).await?)
     }
 
-    /// `changes` are in commit order. Returns false if a segment already begins at `after`.
+    /// It counts only once a segment names it. No two different ones have the same name, whichever run writes them.
+    pub(crate) async fn put_piece(&self, beginning: &Beginning, changes: Vec<Change>) -> Result<Piece> {
+        let change_bytes = changes.iter().map(change_bytes).sum::<usize>() as u64;
+        let bytes = Head::default().file_with(changes);
+        let name = format!("{}.pieces/{:032x}", beginning.epoch().0, xxh3_128(&bytes));
+        let file = Segment { name, bytes: bytes.len() as u64 };
+        self.put(&file.name, bytes).await.map(|()| Piece { file, change_bytes })
+    }
+
+    /// The `pieces`, and then the `changes`, are in commit order. Returns false if a segment already begins at `after`.
     pub(crate) async fn put_segment(
         &self,
         beginning: &Beginning,
         Range { start: after, end: through }: Range<Epoch>,
         marks: Vec<Mark>,
+        pieces: Vec<Piece>,
         changes: Vec<Change>,
     ) -> Result<bool> {
-        let mut by_position = vec![Vec::new(); BUCKETS];
-        changes.into_iter().for_each(|change| by_position[position_of(change.1.bucket())].push(change));
-        let (mut head, mut body) =
-            (Head { after, through, marks, change_bytes: 0, slices: Vec::new() }, Vec::new());
-        for changes in by_position {
-            head.change_bytes += changes.iter().map(change_bytes).sum::<usize>() as u64;
-            let slice = if changes.is_empty() { Vec::new() } else { pack(&changes) };
-            head.slices.push((slice.len() as u64, xxh3_64(&slice)));
-            body.extend(slice);
-        }
-        let head = pack(&head);
+        let change_bytes = pieces.iter().map(|piece| piece.change_bytes).sum();
+        let pieces = pieces.into_iter().map(|piece| piece.file).collect();
         let bytes =
-            [&(head.len() as u64).to_le_bytes()[..], &xxh3_64(&head).to_le_bytes(), &head, &body].concat();
+            Head { after, through, marks, change_bytes, slices: Vec::new(), pieces }.file_with(changes);
         let is_new = self.put_new(&beginning.segment_name(after), bytes).await?;
         if is_new {
             self.put(&beginning.reach_name(), Self::sealed(&through)?).await?;
@@ -388,7 +423,7 @@ impl Store<'_> {
         let [length, checksum] = [0, 1].map(|word| u64::from_le_bytes(preamble.as_chunks().0[word]));
         let head = read(PREAMBLE_BYTES as u64, length).await?;
         ensure!(xxh3_64(&head) == checksum, self.damaged(name));
-        let head: Head = unpack(&head)?;
+        let head = Head::unpack(&head)?;
 
         let bytes_of =
             |positions: Range<usize>| head.slices[positions].iter().map(|slice| slice.0).sum::<u64>();

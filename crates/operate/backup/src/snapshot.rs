@@ -138,6 +138,7 @@ impl Snapshot {
                 );
                 through = head.through;
                 change_bytes += head.change_bytes;
+                segments.extend(head.pieces);
                 segments.extend((head.change_bytes > 0).then(|| segment.clone()));
                 found = search.look(&head.marks, through)?;
             }

@@ -89,7 +89,7 @@ async fn has_revoked(source: &mut Connection) -> Result<bool> {
     sql::is_true(source, &format!("to_regprocedure('{GRANT_AGAIN}') IS NOT NULL")).await
 }
 
-/// The statements, each after a semicolon, that keep all but superusers from drawing numbers and from creating anything.
+/// The statements, each after a semicolon, that revoke the rights to draw numbers and to create anything.
 async fn revocations(source: &mut Connection) -> Result<String> {
     let query = format!(
         "SELECT format('%s ON %s', privilege_type, object),

@@ -186,7 +186,6 @@ impl Sessions {
             Question::Statements
             | Question::ResetStatements
             | Question::Lease(_)
-            | Question::CommitsBefore { .. }
             | Question::RecallBlocks { .. } => Answer::Done,
         }
     }

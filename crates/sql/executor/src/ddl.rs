@@ -45,7 +45,7 @@ use transaction::{LockMode, Transaction, Wait};
 use types::{Error, Result, code};
 
 pub use self::constraint::await_namesake;
-pub(crate) use self::difference::door_key;
+pub(crate) use self::difference::{door_key, publishing_key};
 pub(crate) use self::share::Growth;
 pub use self::share::claim_shares;
 pub use self::table::create_table_as;

@@ -7,7 +7,6 @@
 //! Invariant: a slot keeps the log from its confirmed position on, and from the first row of every bulk load into its
 //! database that was under way there, since a load's rows are committed long before the transaction that makes them visible.
 
-pub(crate) mod commits;
 mod past;
 pub(crate) mod trail;
 
@@ -18,7 +17,7 @@ use std::time::Duration;
 
 use catalog::{Oid, corrupt, denied};
 use futures_util::future::select;
-use protocol::{AttemptId, Epoch, KeyRange, Node, Slot};
+use protocol::{AttemptId, Audience, Epoch, KeyRange, Node, Slot};
 use serde::{Deserialize, Serialize};
 use transaction::{LogQuery, Tables, Transaction};
 use types::{Error, Lsn, Result, code};
@@ -39,7 +38,9 @@ pub const PLUGINS: [&str; 2] = ["pgoutput", TEST_DECODING];
 const TEST_DECODING: &str = "test_decoding";
 
 /// Sets logical slots apart from the topology's others.
-const PREFIX: &str = transaction::LOGICAL_SLOT_PREFIX;
+const PREFIX: &str = "logical:";
+/// A slot remembers no more names, since every node is sent them.
+const MOST_NAMES: usize = 64;
 /// A consumer that reconnects at once may find its last session still saving its position.
 const HANDOVER_TIME: Duration = Duration::from_secs(1);
 const POLL: Duration = Duration::from_millis(100);
@@ -59,7 +60,9 @@ pub fn epoch_before(lsn: Lsn) -> Epoch {
 /// What a logical slot keeps in [`Slot::state`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SlotState {
-    // `has_slot_for_all_tables` reads these two by their places.
+    /// The names of the publications that its consumer last asked for, each ended by a zero. Until it has asked, they are
+    /// those that there were when the slot was made. `has_slot_for_all_tables` reads this by its place.
+    publications: String,
     pub database: Oid,
     pub plugin: String,
     /// It goes when no session uses it. Every slot is so until it is ready, so none is left half made.
@@ -102,6 +105,10 @@ fn encode(state: &SlotState) -> bytes::Bytes {
     postcard::to_stdvec(state).expect("a slot's state can be serialized").into()
 }
 
+fn join_names<'a>(names: impl Iterator<Item = &'a String>) -> String {
+    names.take(MOST_NAMES).flat_map(|name| [name, "\0"]).collect()
+}
+
 /// A slot that no other session may use until this is dropped.
 pub struct HeldSlot<'a> {
     context: &'a Context,
@@ -138,6 +145,15 @@ impl HeldSlot<'_> {
         if let Some(used) = self.context.activity.slots.borrow_mut().get_mut(&self.slot.name) {
             *used = Some((sent.0, flushed.0));
         }
+    }
+
+    /// Records which publications the consumer asks for.
+    pub async fn note_publications(&self, names: &[String]) -> Outcome<()> {
+        let names = join_names(names.iter());
+        if names == self.slot.state.publications {
+            return Ok(());
+        }
+        self.context.services.edit_slot(&self.slot, |_, state| state.publications.clone_from(&names)).await
     }
 
     /// Records that the consumer has everything before `confirmed`. `loads` must include those under way there.
@@ -240,13 +256,19 @@ impl Context {
         may.then_some(()).ok_or_else(|| denied(format!("must be superuser or replication role to {action}")))
     }
 
-    /// As far as this gateway has heard. Every transaction that writes asks this, so it copies nothing.
-    fn has_slot_for_all_tables(&self) -> bool {
-        let is_for_all = |(name, slot): (&String, &Slot)| {
-            let head = || postcard::from_bytes::<(Oid, &str)>(&slot.state);
-            name.starts_with(PREFIX) && head() == Ok((self.database, TEST_DECODING))
+    /// Whether a slot may be sent any table, as far as this gateway has heard. One whose publication is missing may, since
+    /// that can come back with any. Every transaction that writes asks this, so it copies nothing.
+    fn has_slot_for_all_tables(&self, is_publication: impl Fn(&str) -> bool) -> bool {
+        let lacks_publication = |slot: &Slot| {
+            let names = postcard::from_bytes::<&str>(&slot.state).unwrap_or_default();
+            !names.split_terminator('\0').all(&is_publication)
         };
-        self.services.database.topology().slots.iter().any(is_for_all)
+        let is_for_all = |slot: &Slot| {
+            slot.audience.is_some_and(|it| {
+                it.database == self.database && (it.wants_all_tables || lacks_publication(slot))
+            })
+        };
+        self.services.database.topology().slots.values().any(is_for_all)
     }
 
     pub fn uses_slots(&self) -> bool {
@@ -278,15 +300,18 @@ impl Context {
             return Err(full.with_hint("Drop one.").into());
         }
         let mut mark = self.mark_slot(name);
+        let (database, catalog) =
+            (self.database, services.catalog(&services.database.begin_errand(), self.database).await?);
+        let publications = join_names(catalog.publications().map(|it| &it.name));
         let state =
-            SlotState { database: self.database, plugin: plugin.into(), is_temporary: true, confirmed: None };
+            SlotState { publications, database, plugin: plugin.into(), is_temporary: true, confirmed: None };
+        let audience = Audience { database, wants_all_tables: plugin == TEST_DECODING };
         services
             .database
-            .create_slot(&format!("{PREFIX}{name}"), encode(&state))
+            .create_slot_for(Some(audience), &format!("{PREFIX}{name}"), encode(&state))
             .await?
             .ok_or_else(exists)?;
         let slot = services.find_slot(name).await?;
-        services.await_older_commits(self.database).await;
         let snapshot = services.snapshot_after_older_loads(self.database, slot.kept_after).await?;
         let start = lsn_after(snapshot.export_snapshot().await?);
         let finish = |_: &mut Slot, state: &mut SlotState| {

@@ -27,7 +27,6 @@ use self::sequence_block::SequenceBlocks;
 use crate::catalog_store;
 use crate::client::{BulkSizes, Host, Signal, Stride};
 use crate::failure::Outcome;
-use crate::replication::commits::Commits;
 use crate::settings::Settings;
 
 /// A role's definitions may take one part in this many of a thread's memory, and in any case the least.
@@ -46,7 +45,6 @@ pub struct Services {
     pub(crate) queues: queues::Queues,
     pub(crate) bulk: BulkSizes,
     pub(crate) leases: Leases,
-    pub(crate) commits: Commits,
     pub traffic: traffic::Traffic,
     pub samples: statistics::Samples,
     /// The size of the statements and plans that the newer generation of their cache has taken in.
@@ -77,7 +75,6 @@ impl Services {
             row_id: Cell::new((0, host.random())),
             bulk: host.bulk_sizes(),
             leases: Leases::default(),
-            commits: Commits::default(),
             traffic: Default::default(),
             host,
             sequences: SequenceBlocks::default(),

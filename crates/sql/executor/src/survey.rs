@@ -44,11 +44,6 @@ pub enum Question {
     Close {
         database: Oid,
     },
-    /// Whether a commit in this database is under way that began under an older topology.
-    CommitsBefore {
-        database: Oid,
-        topology_version: u64,
-    },
 }
 
 /// What one engine says about its own sessions.
@@ -71,11 +66,6 @@ pub enum Answer {
     /// With its exporter's database.
     Snapshot(Option<(Oid, Epoch)>),
     Done,
-    Commits {
-        are_any: bool,
-        /// It has not heard of that topology yet, and so may begin more.
-        is_behind: bool,
-    },
 }
 
 /// The outcome of asking every engine.
@@ -243,7 +233,6 @@ impl Question {
             Question::Snapshot { process_id, .. } => Some(*process_id),
             Question::Locks
             | Question::Slots
-            | Question::CommitsBefore { .. }
             | Question::Lease(_)
             | Question::RecallBlocks { .. }
             | Question::Count { .. }

@@ -26,6 +26,11 @@ pub struct Row<'a> {
 
 /// Times are in microseconds since 2000.
 pub trait Output {
+    /// The names of the publications that the consumer has asked for.
+    fn publications(&self) -> &[String] {
+        &[]
+    }
+
     /// To be called before the first transaction, and whenever the catalog has changed. `present` is the newest.
     fn adopt(&mut self, _catalog: &Catalog, _present: &Catalog) -> Result<()> {
         Ok(())

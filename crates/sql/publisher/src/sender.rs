@@ -54,6 +54,7 @@ impl<'a> Sender<'a> {
     ) -> Outcome<Sender<'a>> {
         let slot = context.hold_slot(&start.slot).await?;
         let output = output::open(&slot.slot.state.plugin, &start.options, context, catalog)?;
+        slot.note_publications(output.publications()).await?;
         let confirmed = slot.slot.confirmed().unwrap_or_default();
         let start = start.position.max(confirmed);
         Ok(Sender {
@@ -107,7 +108,7 @@ impl<'a> Sender<'a> {
             let present = self.persist(async || Ok(database.begin_errand().snapshot().await?)).await?;
             self.present = (present, self.link.clock());
             while reader.position() < present {
-                let begin = || Gathered::new(&*context.services.host);
+                let begin = |_| Gathered::new(&*context.services.host);
                 let next = async || Ok(reader.next_into(present, begin).await?);
                 let batch = self.persist(next).await?;
                 for (epoch, changes) in batch.epochs {

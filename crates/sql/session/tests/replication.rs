@@ -329,33 +329,102 @@ fn a_large_write_fails_if_its_table_is_watched_by_the_time_of_its_commit() {
     }
 }
 
-#[test]
-fn a_new_slot_waits_for_a_commit_that_began_without_knowing_of_it() {
+/// The writer's commit waits for a row that the holder has locked, and that then runs `meanwhile`. Returns how it ends.
+fn commit_overtaken_by(world: &mut World, write: &[&str], meanwhile: &[&str]) -> String {
+    let (mut writer, mut holder) = (world.connect(), world.connect());
+    run_all(world, &mut writer, &[&["BEGIN"], write, &["UPDATE till SET n = n + 1 WHERE id = 1"]].concat());
+    run_all(world, &mut holder, &["BEGIN", "SELECT FROM till WHERE id = 1 FOR UPDATE"]);
+    let overtake = async {
+        holder.wait(300).await;
+        for statement in meanwhile.iter().chain(&["COMMIT"]) {
+            assert!(!holder.ask(statement).await.starts_with("ERROR"), "{statement}");
+        }
+    };
+    world.cluster.block_on(join(writer.ask("COMMIT"), overtake)).0
+}
+
+fn world_with_till() -> (World, Connection) {
     let mut world = World::new();
-    let mut writer = world.set_up(
-        "CREATE TABLE t (id int PRIMARY KEY, body text); INSERT INTO t VALUES (1);
+    let admin = world.set_up(
+        "CREATE TABLE t (id int PRIMARY KEY, body text); INSERT INTO t VALUES (1); CREATE TABLE other (id int);
          CREATE TABLE till (id int PRIMARY KEY, n int); INSERT INTO till VALUES (1, 0)",
     );
-    let (mut holder, mut admin) = (world.connect(), world.connect());
-    run_all(&mut world, &mut writer, &["BEGIN"]);
-    run_all(&mut world, &mut writer, &["UPDATE t SET body = repeat('x', 500000)"; 20]);
-    run_all(
-        &mut world,
-        &mut writer,
-        &["UPDATE t SET id = 2, body = ''", "UPDATE till SET n = n + 1 WHERE id = 1"],
-    );
-    run_all(&mut world, &mut holder, &["BEGIN", "SELECT FROM till WHERE id = 1 FOR UPDATE"]);
-    let create = async {
-        admin.wait(300).await;
-        admin.ask(CREATE_SLOT).await
-    };
-    let release = async {
-        holder.wait(900).await;
-        holder.ask("ROLLBACK").await
-    };
-    let (committed, (created, _)) = world.cluster.block_on(join(writer.ask("COMMIT"), join(create, release)));
-    assert_eq!((committed.as_str(), created.as_str()), ("COMMIT", "s"));
+    (world, admin)
+}
+
+/// It overwrites too much of its own for a trail that nobody needs.
+const LARGE_WRITE: &str =
+    "DO $$ BEGIN FOR i IN 1..20 LOOP UPDATE t SET body = repeat('x', 500000); END LOOP; END $$";
+const MOVE: &str = "UPDATE t SET id = 2, body = ''";
+
+#[test]
+fn a_commit_that_a_new_slot_overtakes_is_sent_as_it_was_or_fails() {
+    let (mut world, _) = world_with_till();
+    assert_eq!(commit_overtaken_by(&mut world, &[MOVE], &[CREATE_SLOT]), "COMMIT");
+    let changes = consume(&mut world).unwrap();
+    assert!(changes.len() == 4 && changes[1].starts_with("t: UPDATE"), "{changes:?}");
+
+    let (mut world, _) = world_with_till();
+    assert_eq!(commit_overtaken_by(&mut world, &[LARGE_WRITE, MOVE], &[CREATE_SLOT]), "ERROR 40001");
     assert_eq!(consume(&mut world), Ok(Vec::new()));
+}
+
+#[test]
+fn a_large_commit_fails_only_if_what_overtakes_it_would_send_its_table() {
+    let publish = "CREATE PUBLICATION p FOR TABLE t";
+    for (earlier, meanwhile, outcome) in [
+        (CREATE_PGOUTPUT_SLOT, publish, "ERROR 40001"),
+        (CREATE_PGOUTPUT_SLOT, "CREATE PUBLICATION p FOR ALL TABLES", "ERROR 40001"),
+        (CREATE_PGOUTPUT_SLOT, "CREATE PUBLICATION p FOR TABLES IN SCHEMA public", "ERROR 40001"),
+        (CREATE_PGOUTPUT_SLOT, "CREATE PUBLICATION p FOR TABLE other", "COMMIT"),
+        (CREATE_PGOUTPUT_SLOT, "CREATE VIEW v AS TABLE t", "COMMIT"),
+        ("CREATE PUBLICATION p FOR TABLE other", CREATE_PGOUTPUT_SLOT, "COMMIT"),
+    ] {
+        let (mut world, mut admin) = world_with_till();
+        run_all(&mut world, &mut admin, &[earlier]);
+        assert_eq!(
+            commit_overtaken_by(&mut world, &[LARGE_WRITE, MOVE], &[meanwhile]),
+            outcome,
+            "{meanwhile}"
+        );
+    }
+}
+
+#[test]
+fn a_large_write_to_a_new_table_fails_if_all_tables_are_published_meanwhile() {
+    let (mut world, mut writer, mut admin) = loading_world();
+    let story = ["DROP TABLE t", CREATE_PGOUTPUT_SLOT, "BEGIN", TABLE, LOAD, "UPDATE t SET n = id"];
+    run_all(&mut world, &mut writer, &story);
+    run_all(&mut world, &mut admin, &["CREATE PUBLICATION p FOR ALL TABLES"]);
+    assert_eq!(world.ask(&mut writer, "COMMIT"), "ERROR 40001");
+}
+
+#[test]
+fn a_huge_write_commits_although_a_new_slot_is_waiting_for_it() {
+    for create_slot in [CREATE_SLOT, CREATE_PGOUTPUT_SLOT] {
+        let (mut world, mut writer, mut admin) = loading_world();
+        run_all(&mut world, &mut writer, &[LOAD, "BEGIN", "UPDATE t SET n = id"]);
+        run_all(&mut world, &mut admin, &["CREATE PUBLICATION p FOR TABLE t"]);
+        let finish = async {
+            writer.wait(500).await;
+            [writer.ask("UPDATE t SET n = -id").await, writer.ask("COMMIT").await]
+        };
+        assert_eq!(world.cluster.block_on(join(admin.ask(create_slot), finish)).1, ["UPDATE 300", "COMMIT"]);
+        match create_slot {
+            CREATE_SLOT => assert_eq!(consume(&mut world), Ok(Vec::new())),
+            _ => assert_eq!(count_published(&mut world), [0; 4]),
+        }
+    }
+}
+
+#[test]
+fn a_huge_write_comes_row_by_row_while_the_publication_that_was_last_asked_for_is_missing() {
+    let (mut world, mut writer, _) = loading_world();
+    let publish = "CREATE PUBLICATION p FOR TABLE t";
+    run_all(&mut world, &mut writer, &[LOAD, CREATE_PGOUTPUT_SLOT, publish]);
+    assert_eq!(count_published(&mut world), [0; 4]);
+    run_all(&mut world, &mut writer, &["DROP PUBLICATION p", "UPDATE t SET n = id", publish]);
+    assert_eq!(count_published(&mut world), [0, 0, 300, 0]);
 }
 
 #[test]
@@ -364,6 +433,18 @@ fn a_large_write_while_a_publication_is_missing_comes_as_its_net_effect() {
     let story = [LOAD, CREATE_PGOUTPUT_SLOT, "UPDATE t SET n = id", "CREATE PUBLICATION p FOR TABLE t"];
     run_all(&mut world, &mut writer, &story);
     assert_eq!(count_published(&mut world), [1, 300, 0, 0]);
+}
+
+/// No row may be lost or left over, although nobody could know that the table would be sent.
+#[test]
+fn a_load_from_before_the_first_publication_replaces_the_rows_that_it_did_not_find_empty() {
+    let more = "INSERT INTO t SELECT generate_series(301, 600)";
+    for (story, inserts) in [(&[more][..], 600), (&["BEGIN", "DELETE FROM t", LOAD, "COMMIT"], 300)] {
+        let (mut world, mut writer, _) = loading_world();
+        run_all(&mut world, &mut writer, &[&[LOAD, CREATE_PGOUTPUT_SLOT], story].concat());
+        run_all(&mut world, &mut writer, &["CREATE PUBLICATION p FOR TABLE t"]);
+        assert_eq!(count_published(&mut world), [1, inserts, 0, 0], "{story:?}");
+    }
 }
 
 #[test]

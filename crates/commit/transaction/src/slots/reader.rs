@@ -132,7 +132,7 @@ impl LogReader {
     /// The next whole epochs, up to `through` at most, which must be committed. After [`Error::Unavailable`] it may be
     /// called again. [`Error::HistoryLost`] is final.
     pub async fn next(&mut self, through: Epoch) -> Result<LogBatch> {
-        self.next_into(through, Vec::new).await
+        self.next_into(through, |_| Vec::new()).await
     }
 }
 
@@ -143,7 +143,7 @@ impl<G: Gather> LogReader<G> {
     }
 
     /// Like [`LogReader::next`], but each epoch is gathered by what `begin` returns.
-    pub async fn next_into(&mut self, through: Epoch, begin: impl Fn() -> G) -> Result<LogBatch<G>> {
+    pub async fn next_into(&mut self, through: Epoch, begin: impl Fn(Epoch) -> G) -> Result<LogBatch<G>> {
         // Then the topology names every node that may have logged these epochs.
         self.database.reach(through).await?;
         let mut give_up_at = None;
@@ -169,7 +169,7 @@ impl<G: Gather> LogReader<G> {
     }
 
     /// Asks for a page for each cursor that holds up the next epoch. Returns whether every node answered.
-    async fn fetch(&mut self, through: Epoch, begin: &impl Fn() -> G) -> Result<bool> {
+    async fn fetch(&mut self, through: Epoch, begin: &impl Fn(Epoch) -> G) -> Result<bool> {
         let topology = self.database.topology();
         // A node that is given a range fetches its log, and the others may then leave.
         if std::mem::replace(&mut self.topology_version, topology.version) != topology.version {
@@ -249,7 +249,7 @@ impl<G: Gather> LogReader<G> {
         node: NodeId,
         asked: &KeySet,
         page: LogPage,
-        begin: &impl Fn() -> G,
+        begin: &impl Fn(Epoch) -> G,
     ) {
         let cursor = &mut self.cursors[index];
         if page.is_overrun {
@@ -261,7 +261,7 @@ impl<G: Gather> LogReader<G> {
         self.cursors.extend([refused, Cursor { keys: page.keys, next: page.rest, lacking: BTreeSet::new() }]);
         for (epoch, changes) in page.changes {
             assert!(epoch > self.yielded, "{node} sent changes of {epoch}, after {} was whole", self.yielded);
-            resolve(&changes, self.fetched.entry(epoch).or_insert_with(begin));
+            resolve(&changes, self.fetched.entry(epoch).or_insert_with(|| begin(epoch)));
         }
     }
 

@@ -11,10 +11,10 @@
 
 use super::MOST_WRITTEN_BYTES;
 use super::buffer::Write;
-use crate::{LOGICAL_SLOT_PREFIX, Transaction};
+use crate::{Error, Transaction};
 use bytes::Bytes;
 use protocol::codec::{self, Malformed};
-use protocol::{AttemptId, Key, TableId, Time, Topology};
+use protocol::{AttemptId, Audience, Key, TableId, Time, Topology};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -133,6 +133,8 @@ pub struct Recording {
     /// Some table is followed whatever it costs.
     is_required: bool,
     has_changed_publications: bool,
+    /// These would be owed the steps of a table that it has given up.
+    unserved: Vec<Audience>,
 }
 
 impl Recording {
@@ -143,8 +145,13 @@ impl Recording {
 
     /// Whether it goes into an entry that has `spare_bytes` besides those that are counted.
     pub fn is_wanted(&self, topology: &Topology, spare_bytes: usize) -> bool {
-        let has_slot = || topology.slots.keys().any(|name| name.starts_with(LOGICAL_SLOT_PREFIX));
-        self.is_required || has_slot() && self.fits(spare_bytes)
+        self.is_required || topology.audiences().next().is_some() && self.fits(spare_bytes)
+    }
+
+    /// Fails if an attempt under `topology` would lack steps that a slot is owed.
+    pub fn check_audiences(&self, topology: &Topology) -> Result<(), Error> {
+        let has_come = |unserved: &Audience| topology.audiences().any(|it| it == *unserved);
+        if self.unserved.iter().any(has_come) { Err(Error::SchemaChanged) } else { Ok(()) }
     }
 
     fn fits(&self, spare_bytes: usize) -> bool {
@@ -244,15 +251,9 @@ impl Transaction {
         self.state().writes.trail.tables_where(Following::is_followed)
     }
 
-    /// Whether it has changed a table whose steps it would not keep for a slot that it has not heard of.
-    #[inline]
-    pub fn has_optional_trail(&self) -> bool {
-        self.state()
-            .writes
-            .trail
-            .tables
-            .iter()
-            .any(|it| !matches!(it.1, Following::Never | Following::Always))
+    /// Has the commit fail if `audience` has a slot by then.
+    pub fn require_no_slot_of(&self, audience: Audience) {
+        self.state().writes.trail.unserved.push(audience);
     }
 
     /// The tables of which a consumer could be told only the net effect, were the transaction to commit now.

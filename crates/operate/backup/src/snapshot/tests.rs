@@ -46,7 +46,8 @@ fn append(
     changes: Vec<Change>,
 ) -> bool {
     let epochs = Epoch(epochs.start)..Epoch(epochs.end);
-    runtime::block_on(async { archive.open()?.put_segment(beginning, epochs, marks, changes).await }).unwrap()
+    let put = async { archive.open()?.put_segment(beginning, epochs, marks, Vec::new(), changes).await };
+    runtime::block_on(put).unwrap()
 }
 
 #[test]
@@ -209,4 +210,35 @@ fn any_damage_to_a_segment_is_found() {
             assert!(error.to_string().starts_with("the backup is damaged"), "{place}: {error:#}");
         }
     }
+}
+
+#[test]
+fn the_pieces_of_a_segment_come_before_its_own_changes_and_none_may_be_missing() {
+    let (directory, archive, beginning) = archive_of(&BTreeMap::new());
+    let key = |name: &str| Key::new(7, TABLES[0], name.as_bytes());
+    let put = |epoch, name, row: &'static str| (Epoch(epoch), key(name), Some(Bytes::from(row)));
+    runtime::block_on(async {
+        let store = archive.open().unwrap();
+        let mut pieces = Vec::new();
+        for changes in [vec![put(101, "a", "1"), put(101, "b", "1")], vec![put(102, "a", "2")]] {
+            pieces.push(store.put_piece(&beginning, changes).await.unwrap());
+        }
+        let (epochs, changes) = (Epoch(100)..Epoch(102), vec![put(102, "b", "2")]);
+        assert!(store.put_segment(&beginning, epochs, Vec::new(), pieces, changes).await.unwrap());
+    });
+    for (epoch, row) in [(101, "1"), (102, "2")] {
+        let (snapshot, mut found) =
+            (Snapshot::open(&archive, Some(Until::Epoch(Epoch(epoch)))).unwrap(), Rows::new());
+        let gather = async |rows| {
+            found.extend(rows);
+            Ok(())
+        };
+        runtime::block_on(snapshot.scan(TABLES[0], None, gather)).unwrap();
+        assert_eq!(found, [(key("a"), row.into()), (key("b"), row.into())]);
+    }
+    let lost =
+        std::fs::read_dir(directory.path().join("100.pieces")).unwrap().next().unwrap().unwrap().path();
+    std::fs::remove_file(&lost).unwrap();
+    let error = Snapshot::open(&archive, None).unwrap().check(Share::ALL).unwrap_err().to_string();
+    assert!(error.contains(lost.to_str().unwrap()), "{error}");
 }

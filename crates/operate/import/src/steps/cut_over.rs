@@ -255,8 +255,9 @@ impl Import<'_> {
         let mut differences = self.compare(state, &chosen, &snapshot).await?;
         let verdict =
             format!("{} of {} tables were compared, and are the same", chosen.len(), state.tables.len());
-        chosen.retain(|table| differences.contains_key(&table.name));
-        if !chosen.is_empty() && chosen.iter().all(|table| is_changed(table)) {
+        // Even if the cut-over is going to be called off, since readers would go on seeing their old rows beside new ones.
+        chosen.retain(|table| is_changed(table) && differences.remove(&table.name).is_some());
+        if !chosen.is_empty() {
             let names = Vec::from_iter(chosen.iter().map(|table| &table.name));
             eprintln!(
                 "The stream did not carry all of these, so they are copied again: {}",
@@ -271,7 +272,7 @@ impl Import<'_> {
             state::empty(&mut self.target, names).await?;
             self.target.run("COMMIT").await?;
             copy::copy(self.arguments, &mut self.target, &snapshot, copy::pieces(&chosen, state)).await?;
-            differences = self.compare(state, &chosen, &snapshot).await?;
+            differences.extend(self.compare(state, &chosen, &snapshot).await?);
         }
         self.source.roll_back().await?;
         compare::ensure_none(&differences).map(|()| verdict)

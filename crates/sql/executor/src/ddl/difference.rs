@@ -153,6 +153,10 @@ impl Difference {
             Object::Routine(routine) => foundations.extend(routine.foundations()),
             Object::Type(ty) => foundations.extend(ty.parts().iter().flat_map(Column::user_types)),
             Object::Sequence(sequence) => foundations.extend(sequence.owner.map(|(table, _)| table)),
+            Object::Publication(_) => {
+                let known = before.get(object.oid()).map(members).unwrap_or_default();
+                self.mentioned.extend(members(object).difference(&known).copied().map(publishing_key));
+            }
             Object::Role(role) => {
                 let grantees = role.default_grants.keys().map(|grant| grant.grantee);
                 self.mentioned.extend(grantees.filter_map(|grantee| key_of_name(after, grantee)));
@@ -312,6 +316,17 @@ pub(super) fn turn_key(name: &Key) -> Key {
 /// Locked by whoever drops the database, and waited for by a login to it. No commit writes it.
 pub(crate) fn door_key(database: Oid) -> Key {
     name_key(database, "pg_door")
+}
+
+/// Mentioned by whoever adds a table, a schema or a whole database to a publication.
+pub(crate) fn publishing_key(member: Oid) -> Key {
+    name_key(member, "pg_publication member")
+}
+
+/// The tables, schemas and databases that `object` publishes.
+fn members(object: &Object) -> BTreeSet<Oid> {
+    let Object::Publication(it) = object else { return BTreeSet::new() };
+    it.tables.iter().chain(&it.schemas).copied().chain(it.has_all_tables.then_some(it.database)).collect()
 }
 
 /// No schema can have a name that starts so.

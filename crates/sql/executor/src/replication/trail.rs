@@ -8,13 +8,14 @@ use std::rc::Rc;
 
 use catalog::{Catalog, Column, Generated, Object, Oid, Publication, Table};
 use planner::plan::Layout;
-use protocol::{HashMap, Key, TableId, codec};
+use protocol::{Audience, Epoch, HashMap, Key, KeyRange, TableId, codec};
 use serde::{Deserialize, Serialize};
 use transaction::{Following, Transaction};
 use types::{Error, Result, Value, code};
 
-use super::TEST_DECODING;
+use super::{TEST_DECODING, past};
 use crate::context::Context;
+use crate::ddl::publishing_key;
 use crate::execute::{Change, Changes, complete_row, pace, unique_violation};
 use crate::failure::Outcome;
 
@@ -75,15 +76,16 @@ impl Definition {
     }
 }
 
-/// The oids of a catalog's published tables.
-struct Published(BTreeSet<Oid>);
+/// The oids of a catalog's published tables, and the names of its publications.
+struct Published(BTreeSet<Oid>, BTreeSet<String>);
 
 fn published(catalog: &Catalog) -> Rc<Published> {
     // Every transaction that writes asks this. No table has the database's oid.
     catalog.derived::<Published>(catalog.database).unwrap_or_else(|| {
         let publications: Vec<_> = catalog.publications().collect();
         let tables = catalog.tables().filter(|table| publications.iter().any(|it| it.includes(table)));
-        let published = Rc::new(Published(tables.map(|table| table.oid).collect()));
+        let names = publications.iter().map(|it| it.name.clone()).collect();
+        let published = Rc::new(Published(tables.map(|table| table.oid).collect(), names));
         catalog.keep_derived(catalog.database, published.clone());
         published
     })
@@ -98,7 +100,9 @@ fn decide(context: &Context, table: &Table) -> Following {
     let catalog = context.catalog();
     if catalog.is_temporary(table.schema) {
         Following::Never
-    } else if is_published(&catalog, table.oid) || context.has_slot_for_all_tables() {
+    } else if is_published(&catalog, table.oid)
+        || context.has_slot_for_all_tables(|name| published(&catalog).1.contains(name))
+    {
         Following::Always
     } else {
         Following::IfCheap
@@ -107,8 +111,12 @@ fn decide(context: &Context, table: &Table) -> Following {
 
 /// Whether a consumer is owed each change of `table`. Its rows must then not be copied to new storage by a write.
 pub(crate) fn is_watched(context: &Context, transaction: &Transaction, table: &Table) -> bool {
-    transaction.following(TableId(table.oid)) == Some(Following::Always)
-        || decide(context, table) == Following::Always
+    match transaction.following(TableId(table.oid)) {
+        Some(Following::Always) => true,
+        // It is too late, and the commit decides whether that matters.
+        Some(Following::GivenUp) => false,
+        _ => decide(context, table) == Following::Always,
+    }
 }
 
 #[inline]
@@ -116,34 +124,92 @@ fn follows(context: &Context, transaction: &Transaction, table: &Table) -> bool 
     transaction.follows(TableId(table.oid), || decide(context, table), || context.services.host.now_micros())
 }
 
-/// Fails a commit that has given up a table which is watched by now, so that no consumer is sent a net effect. `before`
-/// is the committed catalog that the transaction has worked from.
+/// Fails a commit that has given up a table which is watched by now, so that no consumer is sent a net effect. The commit
+/// itself fails if a watcher comes later. `before` is the committed catalog that the transaction has worked from.
 pub async fn require_trail(context: &Context, transaction: &Transaction, before: &Catalog) -> Outcome<()> {
-    let services = &context.services;
+    let (services, database) = (&context.services, context.database);
     let mut slots = services.logical_slots().await?;
-    slots.retain(|slot| slot.state.database == context.database);
-    if slots.is_empty() {
-        return Ok(());
-    }
-    let latest = services.catalog(&services.database.begin_errand(), context.database).await?;
-    let is_own_doing = transaction.has_changed_publications();
+    let present = services.database.begin_errand();
+    let latest = services.catalog(&present, database).await?;
+    // A slot starts only after the loads that are older than it.
+    let load_began = oldest_own_load(context, &present).await?;
+    slots.retain(|slot| {
+        let starts_later = slot.confirmed().is_none() && load_began.is_some_and(|it| it < slot.kept_after);
+        slot.state.database == database && !starts_later
+    });
+    let require_no_new_slot = |wants_all_tables| {
+        if load_began.is_none() {
+            transaction.require_no_slot_of(Audience { database, wants_all_tables });
+        }
+    };
     for table in transaction.given_up_tables() {
-        // The transaction itself may have taken the table out of its publication for a while.
-        let is_newly_published =
-            is_published(&latest, table.0) && !(is_own_doing && is_published(before, table.0));
-        if is_newly_published || slots.iter().any(|slot| slot.state.plugin == TEST_DECODING) {
+        let publishing = Publishing::of(transaction, [before, &context.catalog(), &latest], table.0);
+        if slots.iter().any(|slot| slot.state.plugin == TEST_DECODING) {
             return Err(transaction::Error::SchemaChanged.into());
         }
-        if is_published(&context.catalog(), table.0)
-            && transaction.following(table) != Some(Following::Withheld)
-        {
-            let message =
-                "a transaction cannot change a table that it has published after a very large write";
-            let error = Error::new(code::PROGRAM_LIMIT_EXCEEDED, message);
-            return Err(error.with_hint("Publish the table first, or last.").into());
+        require_no_new_slot(true);
+        match publishing {
+            Publishing::NotYet(members) => {
+                let keys = members.into_iter().map(publishing_key);
+                keys.for_each(|key| transaction.require_range(KeyRange::with_prefix(key)));
+            }
+            Publishing::Withheld => {}
+            _ if slots.is_empty() => require_no_new_slot(false),
+            Publishing::ByAnother => return Err(transaction::Error::SchemaChanged.into()),
+            Publishing::BeforeOwnChange => {
+                let message =
+                    "a transaction cannot change a table that it has published after a very large write";
+                let error = Error::new(code::PROGRAM_LIMIT_EXCEEDED, message);
+                return Err(error.with_hint("Publish the table first, or last.").into());
+            }
         }
     }
     Ok(())
+}
+
+/// When the first load of the transaction began that slots know of.
+async fn oldest_own_load(context: &Context, present: &Transaction) -> Outcome<Option<Epoch>> {
+    let leases = context.state.borrow().staged.leases.clone();
+    if leases.is_empty() {
+        return Ok(None);
+    }
+    let loads = past::open_loads(present, context.database).await?.into_iter();
+    Ok(loads.filter(|load| leases.iter().any(|it| it.storages == load.storages)).map(|load| load.began).min())
+}
+
+/// Whether a table that has been given up is published by the time of the commit.
+enum Publishing {
+    /// It would be if a publication gained one of these tables, schemas or databases.
+    NotYet(Vec<Oid>),
+    /// The transaction itself kept it out of its publications for all its changes.
+    Withheld,
+    /// The transaction itself has published it, and then changed it again.
+    BeforeOwnChange,
+    ByAnother,
+}
+
+impl Publishing {
+    /// The catalogs are the one that the transaction has worked from, its own, and the newest that is committed.
+    fn of(transaction: &Transaction, [before, own, latest]: [&Catalog; 3], table: Oid) -> Publishing {
+        // The transaction may have created, moved or dropped it.
+        let forms = [before, own].into_iter().filter_map(|catalog| match catalog.get(table)? {
+            Object::Table(table) => Some(table),
+            _ => None,
+        });
+        let includes = |catalog: &Catalog| forms.clone().any(|form| catalog.is_published(form));
+        let was_taken_out = includes(before) && (transaction.has_changed_publications() || !includes(own));
+        if includes(latest) && !was_taken_out {
+            Publishing::ByAnother
+        } else if is_published(own, table)
+            && transaction.following(TableId(table)) != Some(Following::Withheld)
+        {
+            Publishing::BeforeOwnChange
+        } else if includes(latest) {
+            Publishing::Withheld
+        } else {
+            Publishing::NotYet(forms.map(|form| form.schema).chain([table, own.database]).collect())
+        }
+    }
 }
 
 fn remark(transaction: &Transaction, table: Oid, remark: &Remark) {

@@ -101,6 +101,10 @@ impl<'a> PgOutput<'a> {
 }
 
 impl Output for PgOutput<'_> {
+    fn publications(&self) -> &[String] {
+        &self.names
+    }
+
     /// A name that means nothing at this point of the stream means what it does at present. So no change is lost
     /// between two names of a publication, or between its end and its return. If it means nothing at present either,
     /// the stream stops here until the consumer asks for another, or the publication is back.

@@ -120,8 +120,6 @@ impl Session {
         }
         let Some(open) = &self.open else { return Ok(()) };
         let mut _turn = None;
-        let context = self.context.clone();
-        let _holding_up_slots = context.begin_commit(&open.transaction);
         let checked = async {
             if self.context.has_obligations() {
                 let checks = execute::check_deferred(&self.context, &open.transaction, |_| false);

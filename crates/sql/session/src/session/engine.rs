@@ -70,9 +70,6 @@ impl Engine {
                 self.services.sequences.recall(incarnation, turn);
                 Answer::Done
             }
-            &Question::CommitsBefore { database, topology_version } => {
-                self.services.commits_before(database, topology_version)
-            }
             _ => self.sessions.answer(question),
         }
     }
