@@ -64,7 +64,7 @@ fn seeds_that_once_failed_keep_every_promise() {
         Scenario::Storm,
         [6_001_735, 77_004_392, 77_005_965, 78_000_155, 78_000_362, 78_000_434, 78_000_998],
     );
-    check(Scenario::Storm, [52_003_588]);
+    check(Scenario::Storm, [35_001_842, 52_003_588]);
     check(Scenario::Migrations, [1_337_910_562]);
     check(Scenario::Storm, [34_000_311]);
     check(Scenario::Failover, [3389, 545, 180]);

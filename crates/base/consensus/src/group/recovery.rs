@@ -96,11 +96,12 @@ impl Recovery {
             let heard = || voters.iter().filter_map(has_log);
             let with_a_log = heard().filter(|has_log| *has_log).count();
             // Each quorum must have a member that kept its log. A newcomer, which was never part of
-            // one, needs no more than that, and can therefore replace a dead voter.
+            // one, needs no more than that, and can therefore replace a dead voter. Nor does one that has forgotten,
+            // until it claims: another of four voters may have forgotten too, and has no say until it has claimed.
             let is_forced = self.overridden && !has_forgotten && 2 * with_a_log > voters.len();
             is_forced
                 || 2 * with_a_log >= voters.len()
-                    && (heard().count() == voters.len() || !voters.contains(&me))
+                    && (heard().count() == voters.len() || !voters.contains(&me) || has_forgotten)
         };
         let electorates = &self.best(own).electorates;
         !electorates.is_empty() && electorates.iter().all(suffices)

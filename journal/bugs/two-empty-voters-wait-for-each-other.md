@@ -1,0 +1,25 @@
+# Two empty voters waited for each other
+
+## How it showed
+
+In storm 35001842 a replica of the sequencer was being replaced by one on its own machine, whose disks were lost while both voted. The group never served again.
+
+## Cause
+
+Each of the two wanted word from all the other voters before it copied the log. But an empty disk speaks for nobody until it has copied and claimed a tenure.
+
+## Fix
+
+A replica that knows that it has forgotten copies once half of the voters have answered with a log. With three voters that is the same as before. After its claim it still needs them all.
+
+## Tests
+
+That storm is among the seeds that once failed. A change to any role may send it down another path.
+
+## Attempts to break it
+
+None yet.
+
+## Cost
+
+None.
