@@ -21,7 +21,7 @@ before its publication changed, and a truncation that followed one which was lef
 
 ## Attempts to break it
 
-None yet.
+A second reader compared 2,400 random transactions with PostgreSQL's stream, under two publications that swap names or are replaced, and under one for all tables. None differed.
 
 ## Cost
 
