@@ -28,8 +28,7 @@ which depend on more than rows. A checker merges its floors by table.
 A second engineer, who did not write the fix, killed the checkers before and after each of 14 rivals: new children, deleted parents, duplicates,
 overdrafts and changes of schema. No wrong commit got through. But without any rival, a migration still failed if it made, dropped or granted anything,
 since a role's rights counted as a change of the role, and also if it had sent a notification or asked for its id. These now commit.
-One that has updated or deleted a row still gets 40001 if that row's checker is killed, because its lock is lost:
-tests/bugs/schema/a_migration_with_a_backfill_outlasts_its_checkers.py.
+One that had updated or deleted a row still got 40001 if that row's checker was killed, which is [a bug of its own](a-backfill-failed-with-its-checker.md).
 
 ## Cost
 

@@ -4,7 +4,6 @@ Storage can vouch for its rows (crates/commit/transaction/src/state/vouching.rs)
 UPDATE took has lasted. Nothing is lost, and the client can run it again.
 Fix: once storage has vouched for a written row, let go of a lock on it that the client has not asked for.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 from rig import *
 

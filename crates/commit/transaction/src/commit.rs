@@ -167,6 +167,7 @@ impl Transaction {
 
     async fn attempt(&self, validated: bool, voids: u32) -> Result<Fate> {
         let topology = self.database.seated_topology().await?;
+        self.check_locks_are_known()?;
         let (fate, asked, transaction) = {
             let mut state = self.state();
             state.writes.trail.check_audiences(&topology)?;
@@ -203,7 +204,8 @@ impl Transaction {
         };
         let fate = fate.await;
         self.state().places.set_committing(matches!(fate, Fate::Committed(_) | Fate::Unknown));
-        if let Fate::Committed(_) = fate {
+        if let Fate::Committed(epoch) = fate {
+            self.state().places.committed = Some(epoch);
             // These see the commit in their streams, and free its claims unasked.
             self.database
                 .checkers(|checkers| checkers.end_lease(transaction, |checker| asked.contains(&checker)));

@@ -10,6 +10,7 @@ use crate::commit::attempts::{Attempt, Attempts, Fate};
 use crate::commit::journals::Journals;
 use crate::locks::checkers::Checkers;
 use crate::locks::intention::Contested;
+use crate::locks::lockers::Lockers;
 use crate::oneshot::{self, Receiver, Sender};
 use crate::poison::{Guard, PoisonCell};
 use crate::read::cached::Cached;
@@ -44,6 +45,8 @@ use subscriber::Subscriber;
 pub struct Config {
     /// The machine that we are on, where messages to others cross a network.
     pub machine: Option<String>,
+    /// The gateway that we are a thread of, by way of which others can ask us.
+    pub gateway: Option<NodeId>,
     /// The node in this process that gets snapshots and cuts straight from the sequencer.
     pub proxy: Option<NodeId>,
     /// What has been learned of the application's transactions. Clones of a `Config` share it.
@@ -87,6 +90,7 @@ impl Default for Config {
     fn default() -> Config {
         Config {
             machine: None,
+            gateway: None,
             proxy: None,
             shapes: Shapes::default(),
             cache: None,
@@ -401,6 +405,11 @@ impl Database {
 
     pub(crate) fn stream<T>(&self, look: impl FnOnce(&Stream) -> T) -> T {
         look(&self.parts().stream)
+    }
+
+    /// No turn is asked for, since the stream brings several every second.
+    pub(crate) fn lockers(&self, change: impl FnOnce(&mut Lockers)) {
+        change(&mut self.parts().stream.lockers)
     }
 
     pub(crate) fn listeners<T>(&self, change: impl FnOnce(&mut Listeners, &mut Subscriber) -> T) -> T {

@@ -7,9 +7,11 @@ pub(crate) mod checkers;
 mod escalation;
 pub(crate) mod hand_over;
 pub(crate) mod intention;
+pub(crate) mod lockers;
 pub(crate) mod lost;
 mod picking;
 pub(crate) mod positions;
+pub(crate) mod regaining;
 pub(crate) mod request;
 mod turns;
 mod waiting;
@@ -210,6 +212,9 @@ impl Transaction {
     }
 
     fn note_locked(&self, key: &Key, mode: LockMode, standing: Standing) {
+        if standing == Standing::Lock {
+            self.count_as_locker(key);
+        }
         self.state().places.raise(key, standing, mode.claim_mode());
         self.rely_on_table_over(key, standing);
         match mode {

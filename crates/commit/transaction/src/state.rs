@@ -782,6 +782,9 @@ impl Drop for Transaction {
         self.learn(state, false);
         self.abandon_early_checks(state);
         self.leave_all_places(state);
+        for &table in &state.places.locked_tables {
+            self.database.lockers(|lockers| lockers.leave(table, state.places.committed));
+        }
     }
 }
 

@@ -14,6 +14,7 @@ pub use schema_log::SchemaLog;
 
 use crate::commit::attempts::Attempts;
 use crate::locks::checkers::Checkers;
+use crate::locks::lockers::Lockers;
 use crate::oneshot::Sender;
 use crate::state::schema::guarded_table;
 use crate::stopwatch::Stopwatch;
@@ -53,6 +54,10 @@ pub struct Stream {
     /// The last tentative snapshot turned out to be as new as the fresh one.
     pub was_current: Cell<bool>,
     proxy: Option<NodeId>,
+    gateway: Option<NodeId>,
+    /// That which the last [`Event::Topology`] brought.
+    followed: Arc<Topology>,
+    pub lockers: Lockers,
     pub schema_log: SchemaLog,
     pub(crate) listeners: notifications::Listeners,
     /// Oldest first. There is at most one for each transaction.
@@ -90,7 +95,7 @@ impl Stream {
     pub fn new(me: NodeId, seed: Arc<Topology>, config: &Config) -> Stream {
         let name = me.0.to_be_bytes();
         let receipt_key = Key::new(Key::bucket_for(&name), TableId::RECEIPTS, &name);
-        let mut subscriber = Subscriber::new(seed, config.subscriber.clone());
+        let mut subscriber = Subscriber::new(seed.clone(), config.subscriber.clone());
         let mut stream = Stream {
             subscription: subscribe(&mut subscriber, &receipt_key),
             subscriber,
@@ -103,6 +108,9 @@ impl Stream {
             generation: Generation::default(),
             was_current: Cell::new(false),
             proxy: config.proxy,
+            gateway: config.gateway,
+            followed: seed,
+            lockers: Lockers::new(),
             schema_log: SchemaLog::default(),
             listeners: notifications::Listeners::default(),
             waiters: VecDeque::new(),
@@ -161,6 +169,12 @@ impl Stream {
         let by_now = |epoch: Epoch, heard: Time| epoch.after((now - heard).min(Cut::IDLE_INTERVAL));
         let by_proxy = self.last_cut.as_ref().map(|(cut, heard)| by_now(cut.epoch, *heard));
         by_proxy.max(Some(by_now(self.position?, self.advanced)))
+    }
+
+    /// See [`Lockers::is_overlooked`].
+    pub fn is_overlooked(&self) -> bool {
+        self.gateway.is_some_and(|gateway| !self.topology().nodes.contains_key(&gateway))
+            && self.newest_epoch().is_none_or(|present| self.lockers.is_overlooked(present))
     }
 
     pub fn is_flowing(&self, now: Time) -> bool {
@@ -230,9 +244,13 @@ impl Stream {
                         .iter()
                         .for_each(|(epoch, changes)| self.apply(*epoch, changes, attempts, context.now));
                     (self.position, self.advanced) = (Some(through), context.now);
+                    if let Some(gateway) = self.gateway {
+                        self.lockers.follow_stream(gateway, &self.followed, through);
+                    }
                 }
                 Event::Snapshot { ticket, snapshot } => {
                     self.generation = self.generation.max(snapshot.generation);
+                    self.lockers.date(ticket, snapshot.epoch);
                     for waiter in &mut self.waiters {
                         if matches!(waiter.wants, Wants::Ticket(own) if own <= ticket) {
                             waiter.wants = Wants::Exactly(snapshot);
@@ -244,7 +262,11 @@ impl Stream {
                     self.subscription = subscribe(&mut self.subscriber, &self.receipt_key);
                     self.position = None;
                 }
-                Event::Topology(_) => self.review_proxy(),
+                Event::Topology(topology) => {
+                    self.lockers.follow_topology(&self.followed, &topology);
+                    self.followed = topology;
+                    self.review_proxy();
+                }
             }
         }
         if std::mem::take(&mut self.has_new_cut) || news {
@@ -303,6 +325,7 @@ impl Stream {
             }
             self.next_limit = self.waiters.iter().map(limit).min().unwrap_or(Time::NEVER);
         }
-        self.next_limit.min(self.subscriber.tick(context))
+        let next_dating = self.lockers.tick(now, || self.subscriber.request_snapshot());
+        self.next_limit.min(next_dating).min(self.subscriber.tick(context))
     }
 }

@@ -88,6 +88,7 @@ fn serve(me: NodeId, directory: &Directory) -> Result<Fatal> {
                 first_core: site.tuning.pin.then_some(1),
                 transactions: transaction::Config {
                     machine: switch.map(|it| it.host),
+                    gateway: Some(me),
                     proxy: Some(me),
                     ..Default::default()
                 },

@@ -186,6 +186,7 @@ impl Sessions {
             Question::Statements
             | Question::ResetStatements
             | Question::Lease(_)
+            | Question::Lockers { .. }
             | Question::RecallBlocks { .. } => Answer::Done,
         }
     }

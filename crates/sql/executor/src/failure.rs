@@ -65,6 +65,10 @@ impl Failure {
         }
     }
 
+    pub fn is_lost_lock(&self) -> bool {
+        matches!(self, Failure::Transaction(error) if matches!(**error, transaction::Error::LockLost(_)))
+    }
+
     pub fn is_deadlock(&self) -> bool {
         matches!(self, Failure::Transaction(error) if matches!(**error, transaction::Error::Deadlock(_)))
     }

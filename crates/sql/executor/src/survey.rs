@@ -8,7 +8,7 @@ use std::net::SocketAddr;
 
 use catalog::Oid;
 use protocol::message::check::ClaimMode;
-use protocol::{Epoch, Key};
+use protocol::{Epoch, Key, TableId};
 use serde::{Deserialize, Serialize};
 
 /// What one engine asks of all. Whoever asks has checked the user's rights.
@@ -44,6 +44,12 @@ pub enum Question {
     Close {
         database: Oid,
     },
+    /// Who has had locks in these tables since that snapshot. Every gateway of that topology must be asked.
+    Lockers {
+        tables: Vec<TableId>,
+        since: Epoch,
+        topology_version: u64,
+    },
 }
 
 /// What one engine says about its own sessions.
@@ -66,6 +72,8 @@ pub enum Answer {
     /// With its exporter's database.
     Snapshot(Option<(Oid, Epoch)>),
     Done,
+    /// See [`transaction::Database::lockers_since`].
+    Lockers(Option<usize>),
 }
 
 /// The outcome of asking every engine.
@@ -225,6 +233,11 @@ pub enum Status {
 }
 
 impl Question {
+    /// Whoever passes it on with an older topology than this may leave out a gateway that has to be heard.
+    pub fn least_topology_version(&self) -> u64 {
+        if let Question::Lockers { topology_version, .. } = self { *topology_version } else { 0 }
+    }
+
     /// The one session that it is about, if so. Only that session's gateway need be asked.
     pub fn process_id(&self) -> Option<i32> {
         match self {
@@ -233,6 +246,7 @@ impl Question {
             Question::Snapshot { process_id, .. } => Some(*process_id),
             Question::Locks
             | Question::Slots
+            | Question::Lockers { .. }
             | Question::Lease(_)
             | Question::RecallBlocks { .. }
             | Question::Count { .. }

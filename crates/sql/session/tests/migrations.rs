@@ -417,6 +417,82 @@ fn a_migration_outlasts_its_checkers_unless_it_has_a_rival() {
     }
 }
 
+const BACKFILL: &str = "BEGIN; ALTER TABLE orders ADD euros int; UPDATE orders SET euros = cents / 100";
+
+/// A backfill whose locks have gone with their checkers, and a session at another gateway.
+fn backfill_without_its_locks(world: &mut World, backfill: &str) -> (Connection, Connection) {
+    let (other, mut changer) = (world.set_up(&format!("{SHOP}; UPDATE orders SET fan = 2")), world.connect());
+    world.cluster.block_on(other.wait(500));
+    assert!(!world.ask(&mut changer, backfill).contains("ERROR"));
+    lose_checkers(world);
+    (changer, other)
+}
+
+#[test]
+fn a_backfill_regains_its_locks_unless_another_has_had_one_in_its_table() {
+    let lock = "SELECT id FROM orders FOR UPDATE";
+    for (deed, outcome) in [
+        ("SELECT * FROM orders", "COMMIT"),
+        ("SELECT id FROM fans FOR UPDATE", "COMMIT"),
+        (lock, "ERROR 40001"),
+        ("SELECT id FROM orders FOR SHARE SKIP LOCKED", "ERROR 40001"),
+        ("UPDATE orders SET fan = fan", "ERROR 40001"),
+        (&format!("BEGIN; {lock}"), "ERROR 40001"),
+        (&format!("BEGIN; {lock}; ROLLBACK"), "ERROR 40001"),
+    ] {
+        for is_forgotten_by_checkers in [false, true] {
+            let mut world = World::new();
+            let (mut changer, mut other) = backfill_without_its_locks(&mut world, BACKFILL);
+            assert!(!world.ask(&mut other, deed).contains("ERROR"), "{deed}");
+            if is_forgotten_by_checkers {
+                lose_checkers(&mut world);
+            }
+            assert_eq!(world.ask(&mut changer, "COMMIT"), outcome, "{deed}");
+        }
+    }
+}
+
+#[test]
+fn a_backfill_does_not_regain_its_locks_without_the_word_of_every_gateway() {
+    let mut world = World::new();
+    let (mut changer, _other) = backfill_without_its_locks(&mut world, BACKFILL);
+    world.silent_gateways.borrow_mut().push(protocol::NodeId(1));
+    assert_eq!(world.ask(&mut changer, "COMMIT"), "ERROR 40001");
+
+    let mut world = World::new();
+    let (mut changer, mut other) = backfill_without_its_locks(&mut world, BACKFILL);
+    world.ask(&mut other, "SELECT id FROM orders FOR UPDATE");
+    drop(other);
+    let _restarted = world.connect();
+    assert_eq!(world.ask(&mut changer, "COMMIT"), "ERROR 40001");
+}
+
+#[test]
+fn neither_a_lock_that_was_asked_for_nor_that_of_a_small_write_is_regained() {
+    for work in [&format!("{BACKFILL}; SELECT id FROM fans FOR SHARE"), "BEGIN; UPDATE orders SET fan = 1"] {
+        let mut world = World::new();
+        let (mut changer, _other) = backfill_without_its_locks(&mut world, work);
+        assert_eq!(world.ask(&mut changer, "COMMIT"), "ERROR 40001", "{work}");
+    }
+}
+
+#[test]
+fn a_rival_at_any_moment_of_a_regaining_commit_sees_the_backfill_or_fails_it() {
+    for steps in 0.. {
+        let mut world = World::new();
+        let backfill = format!("{BACKFILL}, fan = 1");
+        let (mut changer, mut other) = backfill_without_its_locks(&mut world, &backfill);
+        let mut committing = pin!(changer.ask("COMMIT"));
+        let moment = pin!(world.cluster.clock().sleep(Duration::from_millis(3) * steps));
+        if let Either::Left((answer, _)) = world.cluster.block_on(select(committing.as_mut(), moment)) {
+            return assert_eq!(answer, "COMMIT");
+        }
+        let seen = world.ask(&mut other, "SELECT fan FROM orders FOR UPDATE NOWAIT");
+        let answer = world.cluster.block_on(committing);
+        assert!(seen != "2" || answer == "ERROR 40001", "both have had the row, after {steps} steps");
+    }
+}
+
 #[test]
 fn a_migration_of_any_kind_outlasts_its_checkers() {
     for migration in [
@@ -538,4 +614,36 @@ fn a_holder_gets_its_oids_and_numbers_although_its_waiters_fill_the_checker() {
     };
     let answer = world.cluster.block_on(join(creating, futures_util::future::join_all(waiting))).0;
     assert_eq!(answer, "CREATE TABLE; INSERT 0 1; ROLLBACK");
+}
+
+#[test]
+fn a_large_commit_does_not_wait_for_a_lane_at_a_checker_that_is_full() {
+    let mut world = World::on(simulator::Cluster::start_adjusted(|settings| {
+        (settings.checker.max_pending, settings.gateway.large_commit_bytes) = (2, 1);
+    }));
+    let mut writer = world.set_up(&format!("{SHOP}; INSERT INTO fans SELECT generate_series(3, 20)"));
+    let _holder = world.set_up("BEGIN; SELECT FROM fans FOR UPDATE");
+    let mut waiters: Vec<_> = (1..=20).map(|id| (id, world.connect())).collect();
+    let waiting = waiters
+        .iter_mut()
+        .map(async |(id, waiter)| waiter.ask(&format!("SELECT FROM fans WHERE id = {id} FOR UPDATE")).await);
+    let deadline = world.cluster.clock().sleep(Duration::from_millis(500));
+    let writing = async {
+        writer.wait(100).await;
+        writer.ask("INSERT INTO orders VALUES (2)").await
+    };
+    let others = select(Box::pin(deadline), futures_util::future::join_all(waiting));
+    assert!(matches!(world.cluster.block_on(select(pin!(writing), others)), Either::Left((it, _)) if it == "INSERT 0 1"));
+}
+
+#[test]
+fn a_short_migration_does_not_wait_long_for_storage_to_vouch_for_it() {
+    let mut world = World::new();
+    world.set_up(SHOP);
+    let mut changer = world.set_up("BEGIN; CREATE INDEX ON orders (fan)");
+    lose_checkers(&mut world);
+    world.cluster.pause(Role::Storage);
+    let deadline = pin!(world.cluster.clock().sleep(Duration::from_secs(20)));
+    let committing = pin!(changer.ask("COMMIT"));
+    assert!(matches!(world.cluster.block_on(select(committing, deadline)), Either::Left((it, _)) if it == "ERROR 40001"));
 }

@@ -65,7 +65,8 @@ fn seeds_that_once_failed_keep_every_promise() {
         [6_001_735, 77_004_392, 77_005_965, 78_000_155, 78_000_362, 78_000_434, 78_000_998],
     );
     check(Scenario::Storm, [35_001_842, 52_003_588]);
-    check(Scenario::Migrations, [1_337_910_562]);
+    check(Scenario::Migrations, [1_337_910_562, 3_200_000_185, 3_200_001_953]);
+    check(Scenario::Loads, [930_000_116, 3_100_000_114]);
     check(Scenario::Storm, [34_000_311]);
     check(Scenario::Failover, [3389, 545, 180]);
     check(Scenario::Nonsense, [116, 1253, 1691, 400_040]);
@@ -78,7 +79,7 @@ fn the_on_sale_keeps_its_books_through_every_fault() {
 
 #[test]
 fn racing_changes_of_schema_leave_the_catalog_whole() {
-    check(Scenario::Migrations, 0..15);
+    check(Scenario::Migrations, 0..18);
 }
 
 #[test]

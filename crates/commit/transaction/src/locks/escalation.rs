@@ -11,7 +11,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 /// For each, a checker looks at all that it knows of the table in one bucket.
-const TABLES_AT_ONCE: usize = 16;
+pub(super) const TABLES_AT_ONCE: usize = 16;
 
 impl Transaction {
     /// Takes those of the tables of `rows` that are free, so that to [lock](Self::lock) the rows costs nothing for each.

@@ -1,7 +1,8 @@
 //! Telling a client that a fault has taken its lock away.
 //!
 //! Invariant: a transaction commits only if it has held each of its locks ever since that was granted. Its client may
-//! have acted, inside the database or outside, in the belief that it was alone.
+//! have acted, inside the database or outside, in the belief that it was alone. The one exception is a loss during
+//! which it is [proved](super::regaining) to have been alone all the same.
 //!
 //! Each turn names a [`Tenure`]. An attempt needs a grant from the checker of each lock, and the grant names one too. As
 //! a rule they are the same, and that is proof enough. Otherwise keys have moved or a lock is lost, and the checkers
@@ -60,6 +61,7 @@ impl Transaction {
     pub(crate) async fn confirm_locks_without_writes(&self) -> Result<()> {
         // The stream then tells of any checker that has been replaced.
         let (now, _) = self.database.fresh_epoch(Duration::ZERO).await?;
+        self.check_locks_are_known()?;
         self.check_required_guards(self.working_snapshot().await?, now)?;
         self.state().leave_snapshot_for(now);
         // Holding a lock all along is no proof by itself. A checker that has forgotten the snapshot grants the

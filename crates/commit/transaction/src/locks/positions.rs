@@ -47,6 +47,10 @@ pub struct Places {
     borrowed: BTreeSet<Key>,
     /// The keys that are held as [`ClaimMode::Table`], each with an epoch after which nobody else has had its rows.
     pub tables: BTreeMap<Key, Epoch>,
+    /// The users' tables in which it has ever had a lock.
+    pub locked_tables: SmallVec<[TableId; 4]>,
+    /// The epoch of its commit, once that is known.
+    pub committed: Option<Epoch>,
     has_lease: bool,
     is_committing: bool,
     /// It has been granted a row that changed while it waited.
@@ -265,6 +269,11 @@ impl Places {
     pub fn locks(&self) -> impl Iterator<Item = (&Key, Tenure)> {
         let holds = self.places.iter().filter_map(|(key, place)| Some((key, place.hold?)));
         holds.filter(|(_, hold)| hold.standing == Standing::Lock).map(|(key, hold)| (key, hold.tenure))
+    }
+
+    pub fn lock_modes(&self) -> impl Iterator<Item = (&Key, ClaimMode)> {
+        let locks = self.places.iter().filter(|(_, place)| place.is(Standing::Lock));
+        locks.filter_map(|(key, place)| Some((key, place.hold?.mode)))
     }
 
     /// The key's checker has said that it has been held from its grant into `tenure`.

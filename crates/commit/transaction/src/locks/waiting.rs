@@ -15,7 +15,7 @@ use crate::state::buffer::Write;
 use crate::{Config, Database, Error, Result, Transaction, Wait};
 use futures_util::future::select;
 use protocol::message::check::{Claim, ClaimMode, News, Patience, Question, Reply, Tenure};
-use protocol::{Key, Node, TransactionId, limits};
+use protocol::{Key, Node, TableId, TransactionId, limits};
 use std::future::pending;
 use std::pin::pin;
 use std::time::Duration;
@@ -252,6 +252,10 @@ impl Transaction {
                         }
                     }
                     patient
+                }
+                // The checker may be full of those who wait for this very commit, which is right without its lane.
+                Some(Reply::Moved) if keys[0].table() == Some(TableId::LANES) => {
+                    return Err(Error::Unavailable("a checker"));
                 }
                 Some(Reply::Moved) => {
                     self.database.pause_for_move(&mut vigil.paused).await?;

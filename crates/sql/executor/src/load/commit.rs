@@ -3,14 +3,14 @@
 //! It may have taken hours, whereas a checker remembers seconds of a busy load, and nothing from before it took
 //! over. So the transaction first catches up with the present. What it has assumed of the schema is judged by
 //! comparing two catalogs, and the tables that it replaces are looked at again. Only the rest needs the checkers' past,
-//! or else that of storage.
+//! or else that of storage. Rows whose locks went with a checker are locked again, if nobody else can have had them.
 
 use std::time::Duration;
 
 use catalog::{CATALOG, Catalog, LEASES, NAMES, RETIRED, SEQUENCES, TABLE_LOCKS};
 use protocol::row::Columns;
-use protocol::{HashSet, TableId};
-use transaction::{Error, KnownChanges, Reading, Transaction};
+use protocol::{HashSet, Key, TableId, timing};
+use transaction::{Error, KnownChanges, Reading, Regained, STORAGE_IS_SLOW, Transaction};
 
 use super::{Spill, first_key};
 use crate::catalog_store::{encode, retire};
@@ -19,21 +19,27 @@ use crate::ddl;
 use crate::execute::overruled_sequences;
 use crate::failure::{Failure, Outcome};
 use crate::services::TIMEOUTS;
+use crate::survey::{Answer, Question};
 
 const PAUSE_BETWEEN_TRIES: Duration = Duration::from_millis(100);
+/// A commit waits for storage for this long, or for as long as its transaction has taken.
+const LEAST_WAIT_FOR_STORAGE: Duration = timing::IDLE_TIMEOUT;
 /// A transaction that has taken longer and then loses to a writer would lose again, so its client is told at once.
 const LONGEST_REPEATED: Duration = Duration::from_secs(5);
 
 /// `before` is the committed catalog that the transaction has worked from.
 pub async fn commit(context: &Context, transaction: &Transaction, before: &Catalog) -> Outcome<()> {
     context.state.borrow().staged.leases.iter().for_each(|lease| lease.stop_renewing());
-    let mut tries = 0;
+    let (database, mut tries) = (&context.services.database, 0);
+    // The only replica with its snapshot may be gone for good, and others wait for what the transaction holds.
+    let give_up_on_storage = database.now() + age(context).max(LEAST_WAIT_FOR_STORAGE);
     let failure = loop {
         tries += 1;
         match try_commit(context, transaction, before).await {
             Ok(()) => return Ok(()),
             Err(failure) if tries > TIMEOUTS || !is_passing(&failure) => break failure,
-            Err(_) => context.services.database.sleep(PAUSE_BETWEEN_TRIES).await,
+            Err(failure) if is_slow_storage(&failure) && database.now() >= give_up_on_storage => break failure,
+            Err(_) => database.sleep(PAUSE_BETWEEN_TRIES).await,
         }
     };
     Err(explain_loss(context, failure))
@@ -51,19 +57,27 @@ pub fn may_catch_up(
     // objects, so it has not changed by coming to own a table.
     let shared =
         |catalog: &Catalog| Vec::from_iter(catalog.objects().filter(|it| it.is_shared()).map(encode));
-    matches!(failure, Failure::Transaction(error) if **error == Error::SnapshotTooOld)
+    matches!(failure, Failure::Transaction(error) if matches!(**error, Error::SnapshotTooOld | Error::LockLost(_)))
         && (transaction.has_changed_schema() || Spill::may_rescue(context, transaction))
         && shared(before) == shared(&context.catalog())
 }
 
 /// Keeps long work that has lost to a writer from being run again unasked.
 pub(crate) fn explain_loss(context: &Context, failure: Failure) -> Failure {
-    let took_micros = context.services.host.now_micros() - context.transaction_time.get();
-    if failure.is_conflict() && took_micros > LONGEST_REPEATED.as_micros() as i64 {
+    if failure.is_conflict() && age(context) > LONGEST_REPEATED {
         let hint = "Nothing was changed. Run it again while no other transaction writes the tables involved.";
         return failure.into_error(context).with_hint(hint).into();
     }
     failure
+}
+
+fn age(context: &Context) -> Duration {
+    let micros = context.services.host.now_micros() - context.transaction_time.get();
+    Duration::from_micros(micros.try_into().unwrap_or(0))
+}
+
+fn is_slow_storage(failure: &Failure) -> bool {
+    matches!(failure, Failure::Transaction(error) if **error == STORAGE_IS_SLOW)
 }
 
 /// There is much work to lose, so a slow moment or the last renewal of a lease is not the end of it.
@@ -108,6 +122,24 @@ async fn try_commit(context: &Context, transaction: &Transaction, before: &Catal
     match transaction.commit().await {
         // A checker has taken over since the transaction caught up, which it can do again.
         Err(Error::SnapshotTooOld) => Err(Error::Unavailable("a checker").into()),
+        Err(Error::LockLost(key)) if !context.locks_keys() => {
+            regain_locks(context, transaction, key).await?;
+            Err(Error::Unavailable("a checker").into())
+        }
         committed => Ok(committed.map(drop)?),
     }
+}
+
+/// Fails unless every gateway says that nobody else has had a lock in the same tables as the transaction.
+async fn regain_locks(context: &Context, transaction: &Transaction, lost: Key) -> Outcome<()> {
+    let regained = transaction.regain_locks(&lost).await?;
+    let Regained { since, topology_version, .. } = regained;
+    let question = Question::Lockers { tables: regained.tables.clone(), since, topology_version };
+    let survey = context.services.host.survey(&question).await;
+    if !survey.silent.is_empty() {
+        return Err(Error::Unavailable("a gateway").into());
+    }
+    let count = |answer: &Answer| if let Answer::Lockers(open) = answer { *open } else { None };
+    let is_kept = transaction.keep_regained(regained, survey.answers.iter().map(count).sum()).await?;
+    if is_kept { Ok(()) } else { Err(Error::LockLost(lost).into()) }
 }

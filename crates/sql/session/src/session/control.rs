@@ -146,7 +146,7 @@ impl Session {
                     .map(|()| None)
             }
             Ok(()) => match self.commit_within_limits(&open.transaction).await {
-                Err(failure) if failure.is_timeout() => {
+                Err(failure) if failure.is_timeout() || failure.is_lost_lock() => {
                     Box::pin(self.commit_as_load(failure)).await.map(|()| None)
                 }
                 committed => committed,

@@ -70,6 +70,9 @@ impl Engine {
                 self.services.sequences.recall(incarnation, turn);
                 Answer::Done
             }
+            Question::Lockers { tables, since, .. } => {
+                Answer::Lockers(self.services.database.lockers_since(tables, *since))
+            }
             _ => self.sessions.answer(question),
         }
     }

@@ -57,10 +57,10 @@ impl Session {
         spilled
     }
 
-    /// Commits as a load does, after a commit has met `failure` for want of time. Fails as before if that is of no use.
+    /// Commits as a load does, after a commit has met `failure` for want of time or of a lock. Fails as before if that is of no use.
     pub(super) async fn commit_as_load(&mut self, failure: Failure) -> Outcome<()> {
         let transaction = self.begin().transaction.clone();
-        if Spill::may_rescue(&self.context, &transaction) {
+        if failure.is_timeout() && Spill::may_rescue(&self.context, &transaction) {
             self.spill(Spill::FailedCommit).await?;
         }
         let open = self.open.as_ref().expect("a spill is made in a transaction");

@@ -1,0 +1,132 @@
+//! Taking back the locks that a fault took from a migration or a large write, which nobody can simply repeat.
+//!
+//! The rows are claimed again, so from then on nobody else has them. Then every thread of every gateway
+//! [says](super::lockers) whether another transaction has had a lock in the same tables since this one began.
+//!
+//! Invariant: a loss is forgiven only if, from the transaction's first snapshot until it held all of its rows again, no
+//! other was told of a lock in any of their tables. One that is told later has lost it, and cannot be forgiven in turn.
+
+use crate::locks::lockers::Lockers;
+use crate::locks::positions::MOST_KEYS_AT_ONCE;
+use crate::stream::Stream;
+use crate::{Database, Error, Result, Transaction};
+use protocol::message::check::{Claim, ClaimMode, Pick, Question, Reply, Tenure};
+use protocol::{Epoch, Key, Node, NodeId, TableId, Topology};
+use std::time::Duration;
+
+/// Some of a transaction's locks, which one checker is asked for at once.
+struct Batch {
+    checker: NodeId,
+    mode: ClaimMode,
+    keys: Vec<Key>,
+}
+
+/// Locks that have been claimed again. They still count as lost, until they are [kept](Transaction::keep_regained).
+pub struct Regained {
+    /// Nobody else may have had a lock in these.
+    pub tables: Vec<TableId>,
+    pub since: Epoch,
+    /// No gateway that may have had one is newer than this version of the topology.
+    pub topology_version: u64,
+    batches: Vec<(Batch, Tenure)>,
+}
+
+impl Database {
+    /// How many of this thread's open transactions have had locks in these tables, each once for each table. `None` if
+    /// one that has ended may have had any since that snapshot.
+    pub fn lockers_since(&self, tables: &[TableId], snapshot: Epoch) -> Option<usize> {
+        let count = |it: &Lockers| it.are_free_from(tables, snapshot).then(|| it.open_in(tables));
+        self.stream(|stream| count(&stream.lockers))
+    }
+
+    async fn fresh_topology_version(&self) -> Result<u64> {
+        let (now, _) = self.fresh_epoch(Duration::ZERO).await?;
+        self.reach(now).await?;
+        Ok(self.topology().version)
+    }
+}
+
+impl Transaction {
+    /// Must come before the client hears of a lock on `key`.
+    pub(super) fn count_as_locker(&self, key: &Key) {
+        let tables = &mut self.state().places.locked_tables;
+        if let Some(table) = table_of_user(key).filter(|table| !tables.contains(table)) {
+            tables.push(table);
+            self.database.lockers(|lockers| lockers.enter(table));
+        }
+    }
+
+    /// Fails if the transaction has locked rows, and its gateway left the topology so long ago that others do not ask it.
+    pub(crate) fn check_locks_are_known(&self) -> Result<()> {
+        if !self.state().places.locked_tables.is_empty() && self.database.stream(Stream::is_overlooked) {
+            return Err(Error::Unavailable("a gateway that is still in the cluster"));
+        }
+        Ok(())
+    }
+
+    /// Claims all of its rows again, without waiting for any, after a commit has failed for the `lost` one. A lock
+    /// that the client has asked for is never regained, and nor is one on anything but a row.
+    pub async fn regain_locks(&self, lost: &Key) -> Result<Regained> {
+        if self.has_asked_for_locks() || table_of_user(lost).is_none() {
+            return Err(Error::LockLost(lost.clone()));
+        }
+        let (mut batches, topology) = (Vec::new(), self.database.seated_topology().await?);
+        for batch in self.batches_of_locks(&topology)? {
+            let tenure = self.pick_again(&batch).await?;
+            batches.push((batch, tenure));
+        }
+        let (tables, since) = (self.state().places.locked_tables.to_vec(), self.id().began);
+        Ok(Regained { tables, since, topology_version: self.database.fresh_topology_version().await?, batches })
+    }
+
+    /// Forgives the loss if there has been no rival. `open` is the sum of what every thread has
+    /// [said](Database::lockers_since) since the locks were regained. Returns whether it has.
+    pub async fn keep_regained(&self, regained: Regained, open: Option<usize>) -> Result<bool> {
+        // A gateway that was not asked because it had just left must show here.
+        self.database.fresh_topology_version().await?;
+        let Regained { tables, since, batches, .. } = regained;
+        let is_alone = [open, self.database.lockers_since(&tables, since)] == [Some(tables.len()); 2];
+        if is_alone {
+            let places = &mut self.state().places;
+            for (Batch { keys, .. }, tenure) in batches {
+                keys.iter().for_each(|key| places.note_tenure(key, tenure));
+            }
+        }
+        Ok(is_alone)
+    }
+
+    fn batches_of_locks(&self, topology: &Topology) -> Result<Vec<Batch>> {
+        let mut batches = Vec::<Batch>::new();
+        for (key, mode) in self.state().places.lock_modes().filter(|(key, _)| table_of_user(key).is_some()) {
+            let (range, seat) = topology.checkers.get(key);
+            // Only one of its two checkers would grant it.
+            if mode == ClaimMode::Table && range.end < key.prefix_end() {
+                return Err(Error::LockLost(key.clone()));
+            }
+            let checker = seat.expect("every partition has a checker").node;
+            let most = if mode == ClaimMode::Table { super::escalation::TABLES_AT_ONCE } else { MOST_KEYS_AT_ONCE };
+            let has_room = |it: &&mut Batch| (it.checker, it.mode) == (checker, mode) && it.keys.len() < most;
+            match batches.iter_mut().rfind(has_room) {
+                Some(batch) => batch.keys.push(key.clone()),
+                None => batches.push(Batch { checker, mode, keys: vec![key.clone()] }),
+            }
+        }
+        Ok(batches)
+    }
+
+    async fn pick_again(&self, &Batch { checker, mode, ref keys }: &Batch) -> Result<Tenure> {
+        let claim = self.enter_queues(checker, &Vec::from_iter(keys), mode);
+        let (claim, all) = (Claim { passes_hints: true, ..claim }, keys.len() as u32);
+        match self.database.inquire(checker, Question::Pick { claim, eligible: all, want: all }).await {
+            Some(Reply::Picked(picks, tenure)) if picks.len() == keys.len() => {
+                let missed = picks.iter().position(|pick| *pick != Pick::Taken);
+                missed.map_or(Ok(tenure), |place| Err(Error::LockLost(keys[place].clone())))
+            }
+            _ => Err(Error::Unavailable("a checker")),
+        }
+    }
+}
+
+fn table_of_user(key: &Key) -> Option<TableId> {
+    key.table().filter(|table| *table >= TableId::FIRST_FOR_USERS)
+}
