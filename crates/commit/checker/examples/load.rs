@@ -180,6 +180,7 @@ impl World {
                             keys,
                             holds_contested_row: false,
                             passes_hints: false,
+                            is_errand: false,
                         },
                         Patience::UntilChanged,
                     );

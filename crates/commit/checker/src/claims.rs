@@ -26,6 +26,8 @@ const LONGEST_EXTENSION: Duration = timing::FAILURE_TIMEOUT;
 
 /// A deadlock of more than half as many transactions goes unnoticed.
 const LONGEST_CHAIN: usize = 128;
+/// Beyond the capacity, which may all be taken by those who wait for the transaction that needs an errand.
+const ROOM_FOR_ERRANDS: usize = limits::BACKLOG;
 
 /// The most rows that are sent with the news of a change.
 const MOST_ROWS: usize = 8;
@@ -82,6 +84,7 @@ pub struct Claim {
     slots: Slots,
     holds_contested_row: bool,
     passes_hints: bool,
+    is_errand: bool,
     /// To be judged when the turn comes.
     pub check: Option<Box<Check>>,
     /// The epoch at which it began to wait, if it has had to.
@@ -210,7 +213,9 @@ impl Queue {
 
 impl Claim {
     pub fn look_up(claim: &check::Claim, keys: &mut Keys) -> Claim {
-        let check::Claim { transaction, snapshot, mode, holds_contested_row, passes_hints, .. } = *claim;
+        let check::Claim {
+            transaction, snapshot, mode, holds_contested_row, passes_hints, is_errand, ..
+        } = *claim;
         Claim {
             transaction,
             snapshot,
@@ -218,6 +223,7 @@ impl Claim {
             slots: claim.keys.iter().map(|key| keys.slot(key)).collect(),
             holds_contested_row,
             passes_hints,
+            is_errand,
             check: None,
             waits_from: None,
             previewer: None,
@@ -428,8 +434,9 @@ impl Claims {
         self.claimants.len()
     }
 
-    fn has_room_for(&self, transaction: TransactionId) -> bool {
-        self.claimants.len() < self.capacity || self.claimants.contains_key(&transaction)
+    fn has_room_for(&self, claim: &Claim) -> bool {
+        let capacity = self.capacity + if claim.is_errand { ROOM_FOR_ERRANDS } else { 0 };
+        self.claimants.len() < capacity || self.claimants.contains_key(&claim.transaction)
     }
 
     /// Must come before a claim or a pick. False if that has to be asked again later.
@@ -439,7 +446,7 @@ impl Claims {
         let is_in_the_way = |&leaver: &TransactionId| {
             leaver == claim.transaction || claim.slots.iter().any(|slot| slot.queue.borrow().has(leaver))
         };
-        self.has_room_for(claim.transaction) && !self.leaving.keys().any(is_in_the_way)
+        self.has_room_for(claim) && !self.leaving.keys().any(is_in_the_way)
     }
 
     fn admit(&mut self, id: u64, transaction: TransactionId, now: Time) -> &mut Claimant {

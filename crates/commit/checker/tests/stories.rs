@@ -749,6 +749,7 @@ impl World {
                 keys: words[2..].iter().map(|name| key(name)).collect(),
                 holds_contested_row: words[0] == "hurry",
                 passes_hints: ["try", "pick"].contains(&words[0]),
+                is_errand: false,
             };
             ToChecker::Ask { id: attempt.number, question: Question::Claim { claim, wait, check } }
         };

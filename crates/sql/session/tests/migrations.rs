@@ -610,7 +610,11 @@ fn a_holder_gets_its_oids_and_numbers_although_its_waiters_fill_the_checker() {
         .map(async |(id, waiter)| waiter.ask(&format!("SELECT FROM fans WHERE id = {id} FOR UPDATE")).await);
     let creating = async {
         holder.wait(100).await;
-        holder.ask("CREATE TABLE more (id serial); INSERT INTO more DEFAULT VALUES; ROLLBACK").await
+        let began = holder.database.now();
+        let answer =
+            holder.ask("CREATE TABLE more (id serial); INSERT INTO more DEFAULT VALUES; ROLLBACK").await;
+        assert!(holder.database.now() - began < Duration::from_secs(1), "an errand has waited for room");
+        answer
     };
     let answer = world.cluster.block_on(join(creating, futures_util::future::join_all(waiting))).0;
     assert_eq!(answer, "CREATE TABLE; INSERT 0 1; ROLLBACK");
@@ -633,7 +637,9 @@ fn a_large_commit_does_not_wait_for_a_lane_at_a_checker_that_is_full() {
         writer.ask("INSERT INTO orders VALUES (2)").await
     };
     let others = select(Box::pin(deadline), futures_util::future::join_all(waiting));
-    assert!(matches!(world.cluster.block_on(select(pin!(writing), others)), Either::Left((it, _)) if it == "INSERT 0 1"));
+    assert!(
+        matches!(world.cluster.block_on(select(pin!(writing), others)), Either::Left((it, _)) if it == "INSERT 0 1")
+    );
 }
 
 #[test]
@@ -645,5 +651,7 @@ fn a_short_migration_does_not_wait_long_for_storage_to_vouch_for_it() {
     world.cluster.pause(Role::Storage);
     let deadline = pin!(world.cluster.clock().sleep(Duration::from_secs(20)));
     let committing = pin!(changer.ask("COMMIT"));
-    assert!(matches!(world.cluster.block_on(select(committing, deadline)), Either::Left((it, _)) if it == "ERROR 40001"));
+    assert!(
+        matches!(world.cluster.block_on(select(committing, deadline)), Either::Left((it, _)) if it == "ERROR 40001")
+    );
 }

@@ -379,6 +379,8 @@ pub struct Claim {
     pub holds_contested_row: bool,
     /// It will not wait, so it goes ahead of every [hint](ClaimMode::Hint).
     pub passes_hints: bool,
+    /// It is a gateway's own work, for which a client's transaction may be waiting.
+    pub is_errand: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -457,7 +457,15 @@ impl Transaction {
         let snapshot = state.snapshot.expect("rows are read before they are claimed");
         let (keys, holds_contested_row) =
             (keys.iter().copied().cloned().collect(), state.places.holds_contested_row);
-        Claim { transaction: state.id, snapshot, mode, keys, holds_contested_row, passes_hints: false }
+        Claim {
+            transaction: state.id,
+            snapshot,
+            mode,
+            keys,
+            holds_contested_row,
+            passes_hints: false,
+            is_errand: state.is_errand,
+        }
     }
 
     /// Leaves the queues in which it waits, and takes back the upgrades that it waits for.

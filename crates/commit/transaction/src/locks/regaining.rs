@@ -75,8 +75,13 @@ impl Transaction {
             let tenure = self.pick_again(&batch).await?;
             batches.push((batch, tenure));
         }
-        let (tables, since) = (self.state().places.locked_tables.to_vec(), self.id().began);
-        Ok(Regained { tables, since, topology_version: self.database.fresh_topology_version().await?, batches })
+        let (since, tables) = (self.id().began, self.state().places.locked_tables.to_vec());
+        Ok(Regained {
+            tables,
+            since,
+            topology_version: self.database.fresh_topology_version().await?,
+            batches,
+        })
     }
 
     /// Forgives the loss if there has been no rival. `open` is the sum of what every thread has
@@ -104,7 +109,8 @@ impl Transaction {
                 return Err(Error::LockLost(key.clone()));
             }
             let checker = seat.expect("every partition has a checker").node;
-            let most = if mode == ClaimMode::Table { super::escalation::TABLES_AT_ONCE } else { MOST_KEYS_AT_ONCE };
+            let most =
+                if mode == ClaimMode::Table { super::escalation::TABLES_AT_ONCE } else { MOST_KEYS_AT_ONCE };
             let has_room = |it: &&mut Batch| (it.checker, it.mode) == (checker, mode) && it.keys.len() < most;
             match batches.iter_mut().rfind(has_room) {
                 Some(batch) => batch.keys.push(key.clone()),

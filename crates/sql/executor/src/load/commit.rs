@@ -38,7 +38,9 @@ pub async fn commit(context: &Context, transaction: &Transaction, before: &Catal
         match try_commit(context, transaction, before).await {
             Ok(()) => return Ok(()),
             Err(failure) if tries > TIMEOUTS || !is_passing(&failure) => break failure,
-            Err(failure) if is_slow_storage(&failure) && database.now() >= give_up_on_storage => break failure,
+            Err(failure) if is_slow_storage(&failure) && database.now() >= give_up_on_storage => {
+                break failure;
+            }
             Err(_) => database.sleep(PAUSE_BETWEEN_TRIES).await,
         }
     };

@@ -166,7 +166,8 @@ impl Surveyor {
             gateway != context.me && question.process_id().is_none_or(|it| belongs_to(it, gateway))
         };
         let awaited: BTreeSet<_> = gateways.filter(is_concerned).collect();
-        let silent = Vec::from_iter((topology.version < question.least_topology_version()).then_some(context.me));
+        let silent =
+            Vec::from_iter((topology.version < question.least_topology_version()).then_some(context.me));
         let heard = Survey { answers: Vec::new(), silent };
         // At random, so that an answer to this gateway's last incarnation is not taken for one to this.
         let (id, question) = (rand::random(), bytes::Bytes::from(codec::encode(question)));
