@@ -47,14 +47,14 @@ fails only when it is evaluated, so its table can be read and altered.
 Their text is resolved when the catalog is read, along the path that they used (`bind/former.rs`). The first change of schema in a database stores
 all of its objects in the new form, before any name can come to mean something else. They kept no author's settings, so the bodies of their functions
 and their ranges of times are still read under those of each session. An index that depends on this is *unsteady*: no query uses it, and a writer
-believes an entry only after it has looked at the row. `REINDEX` makes a draft of it again.
+believes an entry only after it has looked at the row. A unique one adopts the settings of the first writer that agrees with its entries (`ddl/unsteady.rs`). `REINDEX` makes a draft of it again.
 
 ## What remains
 
 - `CASCADE` does not reach what names a column as a field of its table's row type, unless that is a view which selects the field. The drop is refused.
 - A new overload that would fit a stored call as well as the function that it means is refused, because a dump could not tell them apart.
   Printing casts on the arguments would lift that.
-- One literal that `BETWEEN` or a row reads as two types is refused, unless both are dates or times, or it means the same in every session.
+- One literal that a row's `BETWEEN` reads as two types is refused, unless both are dates or times, or it means the same in every session.
 - `REINDEX`, and the refill after a function is replaced, read the table in their own transaction, and fail with 40001 if it is written meanwhile.
   They could build a second index beside the writers, and swap it in.
 

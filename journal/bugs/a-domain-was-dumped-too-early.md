@@ -19,7 +19,8 @@ It lists the types and the relations too, for tables as for domains.
 
 ## Attempts to break it
 
-None yet.
+A second reader dumped two tables whose checks name each other's row types, and a table whose check names one that was made again. Both restored.
+The check of dumps in tests/applications/run is new and loosens nothing: a failed restore or a differing line fails it.
 
 ## Cost
 

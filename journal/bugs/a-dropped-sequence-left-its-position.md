@@ -23,7 +23,7 @@ A sequence whose creation is rolled back still leaves its row, and so do roles, 
 
 ## Attempts to break it
 
-None yet.
+A second reader rolled a drop and an `ALTER SEQUENCE` back to a savepoint, and dropped a table after its sequence had been widened, renamed and disowned. Each sequence counted on as in PostgreSQL.
 
 ## Cost
 

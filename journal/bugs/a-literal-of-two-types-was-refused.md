@@ -10,16 +10,18 @@ Stored SQL kept the literal as a date, and every later binding gave it that type
 
 ## Fix
 
-Such a list is stored as one comparison for each item, so each copy of the literal has one type. Elsewhere a date or a time that means the same in every session stays text.
+Such a list is stored as one comparison for each item, and a `BETWEEN` as one for each bound, so each copy of the literal has one type. Elsewhere a date or a time that means the same in every session stays text.
 
 ## Tests
 
 - tests/bugs/stored/a_view_may_read_one_literal_as_a_date_and_as_text.py
+- tests/bugs/stored/a_view_may_read_an_ambiguous_date_as_text_too.py
+- tests/bugs/stored/a_view_may_read_a_literal_in_a_row_as_two_types.py
 - crates/sql/session/tests/scripts/stored_changes.sql
 
 ## Attempts to break it
 
-None yet.
+A second reader tried nested and negated lists, escapes and a renamed label, which held. `BETWEEN`, and a row's `IN` list, were still refused, and are now spread out too. Nobody has attacked that part yet.
 
 ## Cost
 

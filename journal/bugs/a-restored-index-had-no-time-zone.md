@@ -11,7 +11,7 @@ An index from a backup of 0.3 depends on the time zone, and is written from seve
 ## Fix
 
 Such an index is *unsteady*, and its entries are only hints. No query uses it. A writer removes only an entry that leads to its own row. A key counts as taken
-only if the row that it leads to has that key in the writer's zone. A range of times is read by each session, and not by whichever came first on its thread.
+only if the row that it leads to still has that key. A range of times is read by each session, and not by whichever came first on its thread.
 `REINDEX` binds the index again under the settings of its session, and it is then like any other.
 
 ## Tests
@@ -21,9 +21,8 @@ only if the row that it leads to has that key in the writer's zone. A range of t
 
 ## Attempts to break it
 
-None yet.
+A second reader found that writers in two zones [stored duplicates](a-restored-index-admitted-duplicates.md). The two mutants of the write path that this fix moved still make the same changes.
 
 ## Cost
 
-Until `REINDEX`, queries do without the index and its writers read more. Two writers in different zones can still store what either would call a duplicate, as they can in PostgreSQL
-with a function that only claims to be immutable.
+Until `REINDEX`, queries do without the index and its writers read more.

@@ -17,11 +17,14 @@ A field of a whole row, as in `(t).name`, is stored as the column, and a `*` in 
 ## Tests
 
 - tests/bugs/stored/a_table_can_change_while_a_view_uses_its_row_type.py
+- tests/bugs/stored/a_view_follows_a_renamed_field_however_it_is_written.py
 - crates/sql/session/tests/scripts/stored_changes.sql
 
 ## Attempts to break it
 
-None yet.
+A second reader made 34 views, defaults and indexes with fields, rows and arrays of a row type, then swapped, added and dropped columns, and restored their dumps.
+[A field of an aliased row](a-field-of-a-row-was-not-its-column.md) meant the wrong column. Fields that are written `name(row)`, or are within a `ROW(…)`, could not be renamed, and now can.
+Two changes that PostgreSQL allows are still refused: tests/bugs/stored/a_table_can_change_under_any_use_of_its_row_type.py.
 
 ## Cost
 

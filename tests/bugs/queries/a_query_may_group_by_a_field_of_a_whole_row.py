@@ -4,7 +4,6 @@ PostgreSQL takes such a field for the column. Here the whole row is bound first,
 
 A fix: have `indirection` in crates/sql/planner/src/bind/expression.rs bind the column alone.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 with server() as c:

@@ -4,7 +4,6 @@ This worked in 0.3, where each reader gave the date a meaning of its own. A refe
 
 A fix: store BETWEEN as two comparisons, as `Edit::SpreadList` in crates/sql/planner/src/bind/resolve.rs does for IN.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 with server() as c:

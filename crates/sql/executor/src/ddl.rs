@@ -29,6 +29,7 @@ mod template;
 mod temporary;
 mod text;
 mod trigger;
+mod unsteady;
 mod user_type;
 mod widening;
 
@@ -52,6 +53,7 @@ pub use self::table::create_table_as;
 pub use self::task::Task;
 pub(crate) use self::task::check_loaded_rows;
 pub use self::temporary::prepare_commit;
+pub(crate) use self::unsteady::{settle_keys, unsettled_indexes};
 
 use self::difference::Difference;
 use self::rewrite::Rewriting;
@@ -201,12 +203,17 @@ pub(crate) fn adopt_new_storage(
     transaction: &Transaction,
     catalog: Catalog,
 ) -> Outcome<()> {
-    let mut difference = Difference::default();
-    difference.add(&context.catalog(), &catalog);
-    difference.write(transaction)?;
+    write_difference(context, transaction, &catalog)?;
     trail::note_new_storage(context, transaction, &catalog);
     make_current(context, catalog);
     Ok(())
+}
+
+/// Writes how `catalog` differs from the transaction's own, and takes no lock.
+fn write_difference(context: &Context, transaction: &Transaction, catalog: &Catalog) -> Outcome<()> {
+    let mut difference = Difference::default();
+    difference.add(&context.catalog(), catalog);
+    difference.write(transaction)
 }
 
 /// Removes an index, a constraint or a successor from the `catalog` of the transaction's snapshot, if its build did not finish.

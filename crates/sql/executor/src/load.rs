@@ -214,6 +214,7 @@ impl<'a> Load<'a> {
         let (context, transaction) = (self.context, self.transaction);
         let (oid, old_storage) = (self.layout.table.oid, self.layout.table.indexes[0].storage);
         transaction.guard_schema(TableId(oid));
+        ddl::settle_keys(context, transaction, &self.layout).await?;
         let (catalog, layout) = with_new_storage(context, oid).await?;
 
         // Replacing storage fails the table's other writers, and copies its rows. So where there can be any of

@@ -155,18 +155,67 @@ impl<'a> Tokens<'a> {
         self.tokens.get(dot + 1).map(|name| name.start as usize..name.end as usize)
     }
 
-    /// The span of the `literal [NOT] IN (…)` that starts here, and the same as one comparison for each item.
-    pub fn list_as_comparisons(&self, start: usize) -> Result<(Range<usize>, String)> {
+    /// The span of the `field(row)` that starts here, and the same as `(row).field`.
+    pub fn call_as_field(&self, start: usize) -> Result<(Range<usize>, String)> {
         let first = self.place(start)?;
-        let (literal, is_negated) = (&self.text[start..self.end(first)?], self.is(first + 1, Token::Not));
+        let (middle, end) = (self.end(first)?, self.end(self.last_of_list(first))?);
+        Ok((start..end, format!("{}.{}", &self.text[middle..end], &self.text[start..middle])))
+    }
+
+    /// The span of the `literal [NOT] IN (…)` that starts here, and the same as one comparison for each item. A row may
+    /// stand for the literal.
+    pub fn list_as_comparisons(&self, start: usize) -> Result<(Range<usize>, String)> {
+        let is_last = |&(place, depth): &(usize, i32)| depth == 0 && !self.is(place, Token::Row);
+        let (last, _) = self.depths_from(self.place(start)?).find(is_last).ok_or_else(malformed)?;
+        let (value, is_negated) = (&self.text[start..self.end(last)?], self.is(last + 1, Token::Not));
         let (operator, junction) = if is_negated { ("<>", " AND ") } else { ("=", " OR ") };
-        let opening = self.tokens.get(first + 2 + usize::from(is_negated)).ok_or_else(malformed)?;
+        let opening = self.tokens.get(last + 2 + usize::from(is_negated)).ok_or_else(malformed)?;
         let frame = self.frame_of_row(opening.start as usize)?;
         let test = |pair: &[Range<usize>]| {
-            format!("{literal} {operator} ({})", &self.text[pair[0].end..pair[1].start])
+            format!("{value} {operator} ({})", &self.text[pair[0].end..pair[1].start])
         };
         let tests: Vec<_> = frame.windows(2).map(test).collect();
         Ok((start..frame[frame.len() - 1].end, format!("({})", tests.join(junction))))
+    }
+
+    /// The span of the `literal [NOT] BETWEEN [SYMMETRIC] … AND …` that starts here, and the same as comparisons.
+    pub fn between_as_comparisons(&self, start: usize) -> Result<(Range<usize>, String)> {
+        let first = self.place(start)?;
+        let (literal, is_negated) = (&self.text[start..self.end(first)?], self.is(first + 1, Token::Not));
+        let word = first + 1 + usize::from(is_negated);
+        let is_symmetric = self.is(word + 1, Token::Symmetric);
+        let is_junction = |&(place, depth): &(usize, i32)| depth == 0 && self.is(place, Token::And);
+        let (junction, _) = self.depths_from(first).find(is_junction).ok_or_else(malformed)?;
+        let end = self.end_of_between(start, junction)?;
+        let low = &self.text[self.end(word + usize::from(is_symmetric))?..self.end(junction - 1)?];
+        let high = &self.text[self.end(junction)?..end];
+        let within = |low, high| format!("{literal} >= ({low}) AND {literal} <= ({high})");
+        let test = match is_symmetric {
+            true => format!("({} OR {})", within(low, high), within(high, low)),
+            false => format!("({})", within(low, high)),
+        };
+        Ok((start..end, if is_negated { format!("(NOT {test})") } else { test }))
+    }
+
+    /// The end of the longest text from `start` on that is still a BETWEEN, whose AND is in the place `junction`.
+    fn end_of_between(&self, start: usize, junction: usize) -> Result<usize> {
+        use ast::AExprKind::*;
+        let is_between = |&end: &usize| {
+            let parsed =
+                parse_expression(&format!("({})", &self.text[start..end])).ok().and_then(|it| it.node);
+            matches!(parsed, Some(crate::Syntax::AExpr(it))
+                if matches!(it.kind(), AexprBetween | AexprNotBetween | AexprBetweenSym | AexprNotBetweenSym))
+        };
+        let is_within = |&(place, depth): &(usize, i32)| {
+            const ENDS: [Token; 4] = [Token::And, Token::Or, Token::Ascii44, Token::From];
+            depth > 0 || depth == 0 && !ENDS.contains(&self.tokens[place].token())
+        };
+        let places = self.depths_from(junction + 1).take_while(is_within).filter(|(_, depth)| *depth == 0);
+        places
+            .map(|(place, _)| self.tokens[place].end as usize)
+            .filter(is_between)
+            .last()
+            .ok_or_else(malformed)
     }
 
     /// Each place from `first` on, with how many more brackets and CASEs have been opened than closed up to its end.

@@ -78,6 +78,8 @@ pub enum Meaning {
     RowOf(Oid),
     /// Calls in FROM of which some give rows of such a type. It is noted where they start, and for their alias.
     Results(Results),
+    /// In an index of an earlier release: the settings that stand in for the author's, which it did not keep.
+    FirstWriter(AuthorSettings),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -313,6 +315,25 @@ impl super::Index {
         keys.filter_map(|it| if let KeySource::Expression(sql) = it { Some(sql) } else { None })
             .chain(&self.predicate)
     }
+
+    fn sql_mut(&mut self) -> impl Iterator<Item = &mut Sql> {
+        let keys = self.keys.iter_mut().map(|key| &mut key.source);
+        keys.filter_map(|it| if let KeySource::Expression(sql) = it { Some(sql) } else { None })
+            .chain(&mut self.predicate)
+    }
+
+    /// See [`Meaning::FirstWriter`].
+    pub fn first_writer(&self) -> Option<&AuthorSettings> {
+        let mut meanings = self.sql().flat_map(Sql::meanings);
+        meanings.find_map(|it| if let Meaning::FirstWriter(settings) = it { Some(settings) } else { None })
+    }
+
+    pub fn note_first_writer(&mut self, settings: &AuthorSettings) {
+        for resolution in self.sql_mut().flat_map(|sql| &mut sql.resolution) {
+            let reference = Reference { span: 0..0, meaning: Meaning::FirstWriter(settings.clone()) };
+            Rc::make_mut(resolution).references.insert(0, reference);
+        }
+    }
 }
 
 impl Table {
@@ -331,13 +352,7 @@ impl Table {
     pub fn sql_mut(&mut self) -> Vec<&mut Sql> {
         let mut all: Vec<_> = self.columns.iter_mut().flat_map(|column| &mut column.default).collect();
         all.extend(self.checks.iter_mut().map(|check| &mut check.expression));
-        for index in &mut self.indexes {
-            all.extend(index.keys.iter_mut().filter_map(|key| match &mut key.source {
-                KeySource::Expression(sql) => Some(sql),
-                KeySource::Column(_) => None,
-            }));
-            all.extend(&mut index.predicate);
-        }
+        all.extend(self.indexes.iter_mut().flat_map(super::Index::sql_mut));
         all.extend(self.triggers.iter_mut().flat_map(|trigger| &mut trigger.condition));
         all
     }

@@ -17,24 +17,29 @@ use planner::plan::IndexLayout;
 use types::{Environment, Error, Result, Volatility};
 
 use super::{Editor, Task};
+use crate::context::Context;
 use crate::system::Sight;
 
 pub(super) fn draft(expression: &ast::Node) -> Result<Sql> {
     Ok(Sql::draft(&expression_text(expression)?))
 }
 
+pub(super) fn author_settings(context: &Context) -> Result<AuthorSettings> {
+    let settings = context.settings();
+    Ok(AuthorSettings {
+        time_zone: settings.get("timezone")?.to_owned(),
+        date_order: settings.styles.date_order,
+        time: context.transaction_time(),
+    })
+}
+
 impl Editor<'_> {
     pub(super) fn resolver(&self) -> Result<Resolver<'_>> {
-        let settings = self.context.settings();
         let path = self.context.search_path();
         let schemas = path.iter().filter_map(|schema| self.catalog.schema_oid(schema).ok());
         Ok(self.binder().resolver(Conditions {
             search_path: schemas.filter(|&schema| !self.catalog.is_temporary(schema)).collect(),
-            settings: Some(AuthorSettings {
-                time_zone: settings.get("timezone")?.to_owned(),
-                date_order: settings.styles.date_order,
-                time: self.context.transaction_time(),
-            }),
+            settings: Some(author_settings(self.context)?),
         }))
     }
 
@@ -65,7 +70,7 @@ impl Editor<'_> {
         let (binder, mut table) = (self.binder(), Table::clone(old));
         let layout = binder.layout(old)?;
         let is_meant = |holder: Holder| {
-            let mut unsteady = old.indexes.iter().zip(&layout.indexes).filter(|it| it.1.is_unsteady());
+            let mut unsteady = old.indexes.iter().zip(&layout.indexes).filter(|it| it.1.is_unsteady);
             unsteady.any(|(index, _)| holder == Holder::Index(index.oid) && indexes.contains(&index.oid))
         };
         for ((_, known), sql) in old.sql().zip(table.sql_mut()).filter(|((holder, _), _)| is_meant(*holder)) {
@@ -121,7 +126,7 @@ impl Editor<'_> {
     fn refill_changed_indexes(&mut self, before: &Catalog, old: &Rc<Table>, new: &Rc<Table>) -> Result<()> {
         let may_vary =
             |index: &Index| index.sql().any(|sql| sql.names_row() || !sql.foundations().is_empty());
-        if !new.indexes.iter().any(may_vary) {
+        if new.indexes.iter().all(|index| index.sql().next().is_none()) {
             return Ok(());
         }
         let (was, is) = (Binder::new(self.context, before).layout(old)?, self.binder().layout(new)?);
@@ -137,7 +142,8 @@ impl Editor<'_> {
         let has_changed = |(index, layout): &(&Index, &IndexLayout)| {
             let kept = old.indexes.iter().position(|known| known.storage == index.storage);
             kept.is_some_and(|place| {
-                may_vary(index) && !are_alike(&was.indexes[place], layout, &is_relabelled)
+                let known = &was.indexes[place];
+                (may_vary(index) || known.is_unsteady) && !are_alike(known, layout, &is_relabelled)
             })
         };
         let changed: Vec<_> =
@@ -211,6 +217,7 @@ fn is_broken(index: &IndexLayout) -> bool {
 fn are_alike(old: &IndexLayout, new: &IndexLayout, is_relabelled: &dyn Fn(Oid) -> bool) -> bool {
     is_broken(new)
         || old.collations == new.collations
+            && old.is_unsteady == new.is_unsteady
             && (!new.reads_times || old.calendar() == new.calendar())
             && compute_alike(&old.keys, &new.keys, is_relabelled)
             && compute_alike(&old.predicate, &new.predicate, is_relabelled)

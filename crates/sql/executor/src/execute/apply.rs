@@ -18,6 +18,7 @@ use super::lock::lock_rows;
 use super::mirror::mirror;
 use super::{Execution, foreign, pace, sequence};
 use crate::context::Context;
+use crate::ddl;
 use crate::failure::{Outcome, show};
 use crate::replication::trail;
 use crate::report::with_values;
@@ -177,7 +178,11 @@ pub async fn write(
     changes: &Changes,
     wait: Option<Wait>,
 ) -> Outcome<()> {
-    let layout = &*changes.layout;
+    let settled = match adds_unsettled_key(changes) {
+        true => Some(Box::pin(ddl::settle_keys(context, transaction, &changes.layout)).await?),
+        false => None,
+    };
+    let layout = &**settled.as_ref().unwrap_or(&changes.layout);
     if wait.is_some() && context.locks_keys() {
         Box::pin(table_locks::lock_for_writing(context, transaction, layout.table.oid)).await?;
     }
@@ -212,7 +217,7 @@ pub async fn write(
                 }
             }
             // A row with a new primary key may have slipped past the scan that fills the index.
-            let is_exact = definition.ready && !layout.indexes[index].is_unsteady();
+            let is_exact = definition.ready && !layout.indexes[index].is_unsteady;
             let moves = before != after || !is_exact && row_keys[0] != row_keys[1];
             if let (true, Some(before), Some(row_key)) = (moves, before, &row_keys[0])
                 && (is_exact || Box::pin(is_own(transaction, &before, row_key)).await?)
@@ -253,7 +258,7 @@ pub async fn write(
     let chosen: Vec<Key> = chosen.map(|(_, key)| key.clone()).collect();
     let wait = wait.filter(|_| !chosen.is_empty() && !locks_keys);
     wait.inspect(|_| transaction.claim_ahead(&chosen, LockMode::Write));
-    for (probe, key) in probes.iter().zip(&probed).filter(|it| layout.indexes[it.0.index].is_unsteady()) {
+    for (probe, key) in probes.iter().zip(&probed).filter(|it| layout.indexes[it.0.index].is_unsteady) {
         Box::pin(remove_if_left_over(context, transaction, layout, probe.index, key)).await?;
     }
     if !probed.is_empty() {
@@ -280,6 +285,22 @@ pub async fn write(
         Some(successor) => Box::pin(mirror(context, transaction, changes, successor)).await,
         None => Ok(()),
     }
+}
+
+/// Whether some row may get a new entry in a unique index that has no time zone yet.
+#[inline]
+fn adds_unsettled_key(Changes { layout, rows }: &Changes) -> bool {
+    ddl::unsettled_indexes(layout).any(|(_, index)| {
+        let parts = index.keys.iter().chain(&index.predicate).chain(&layout.indexes[0].keys);
+        let is_new = |change: &Change| match change {
+            Change::Row { old: Some(old), new: Some(new) } => {
+                parts.clone().any(|part| part.reads(|place| !old[place].is_identical(&new[place])))
+            }
+            Change::Row { new, .. } => new.is_some(),
+            Change::Add { .. } => false,
+        };
+        governor::paced(rows).any(is_new)
+    })
 }
 
 /// While a unique index is being filled, a row's key in it may be held by a duplicate of the row.

@@ -279,6 +279,7 @@ pub(super) fn foresee_keys(context: &Context, version: Epoch, layout: &Layout, r
         }
         let index = IndexLayout {
             reads_times: false,
+            is_unsteady: false,
             storage,
             keys: Vec::new(),
             collations: Vec::new(),

@@ -281,7 +281,13 @@ impl Execution<'_> {
     }
 
     async fn upsert(&self, write: &Write, values: &[Expr], clause: &OnConflict, input: &Plan) -> Outcome<()> {
-        let (layout, mut scratch) = (&write.layout, Vec::new());
+        let settled = match crate::ddl::unsettled_indexes(&write.layout).next() {
+            Some(_) => {
+                Some(Box::pin(crate::ddl::settle_keys(self.context, self.transaction, &write.layout)).await?)
+            }
+            None => None,
+        };
+        let (layout, mut scratch) = (settled.as_ref().unwrap_or(&write.layout), Vec::new());
         let (mut cursor, mut memory) = (self.open(input), self.reservation());
         let mut arbiter_keys = |row: &[Value]| -> Outcome<Vec<(usize, Key)>> {
             let mut keys = Vec::new();
@@ -323,7 +329,7 @@ impl Execution<'_> {
                 }
             }
             let probes: Vec<_> = proposals.iter().flat_map(|(keys, _)| keys).collect();
-            for (index, key) in probes.iter().filter(|probe| layout.indexes[probe.0].is_unsteady()) {
+            for (index, key) in probes.iter().filter(|probe| layout.indexes[probe.0].is_unsteady) {
                 let (context, transaction) = (self.context, self.transaction);
                 Box::pin(super::apply::remove_if_left_over(context, transaction, layout, *index, key))
                     .await?;

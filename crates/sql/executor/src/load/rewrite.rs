@@ -61,6 +61,7 @@ pub async fn rewrite_table(
     transaction.guard_schema(TableId(table));
     transaction.require_table(old_storage);
 
+    crate::ddl::settle_keys(context, transaction, &write.layout).await?;
     let query = bind::compile_rewrite(statement, &program.parameters, context)?;
     let (catalog, layout) = with_new_storage(context, table).await?;
     let mut stage = Stage::new(context, transaction, layout.clone(), 0..layout.indexes.len());

@@ -133,6 +133,7 @@ impl Binder<'_> {
             return Err(Error::new(code, format!("there is no aggregate function {name}")));
         }
         let arguments = self.positional_arguments(name, &call.args)?;
+        self.note_field_call(call, name, &arguments);
         let expr = self.function(name, arguments)?;
         if kind == Some(Kind::Set) { self.set_call(name, expr, sets_before) } else { Ok(expr) }
     }

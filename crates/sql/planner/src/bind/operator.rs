@@ -5,6 +5,7 @@ use types::{Category, Error, Function, Result, Type, Value, code, common_type};
 
 use super::Binder;
 use super::expression::record;
+use super::resolve::Edit;
 use super::typing::array_of;
 use crate::plan::expression::{Comparison, Expr, Op, SubqueryKind};
 
@@ -39,6 +40,11 @@ impl Binder<'_> {
                     AexprBetween | AexprNotBetween => within(low, high)?,
                     _ => Expr::test(Op::Or, vec![within(low, high)?, within(high, low)?]),
                 };
+                if let Some(Syntax::AConst(literal)) = &left.node
+                    && self.has_two_readings(literal.location)
+                {
+                    self.note_edit(literal.location, || Edit::SpreadBetween);
+                }
                 Ok(if matches!(kind, AexprBetween | AexprBetweenSym) { test } else { test.negated() })
             }
             Undefined => Err(malformed()),
@@ -228,7 +234,7 @@ impl Binder<'_> {
                     && types[1..].iter().any(|&ty| ty != types[1])
                     && types.iter().any(|&ty| self.may_be_read_otherwise(ty))
                 {
-                    self.note_edit(literal.location, || super::resolve::Edit::SpreadList);
+                    self.note_edit(literal.location, || Edit::SpreadList);
                 }
                 let tests = values.into_iter().map(|item| self.operator(name, vec![value.clone(), item]));
                 return Ok(Expr::test(if all { Op::And } else { Op::Or }, tests.collect::<Result<_>>()?));
@@ -238,6 +244,14 @@ impl Binder<'_> {
             return self.quantified(name, all, value, array);
         }
         let mut tests = items.iter().map(|item| self.binary(name, left, item)).collect::<Result<Vec<_>>>()?;
+        if let Some(Syntax::RowExpr(row)) = &left.node
+            && row
+                .args
+                .iter()
+                .any(|it| unpack!(it, AConst).is_ok_and(|it| self.has_two_readings(it.location)))
+        {
+            self.note_edit(row.location, || Edit::SpreadList);
+        }
         Ok(if tests.len() == 1 {
             tests.remove(0)
         } else {

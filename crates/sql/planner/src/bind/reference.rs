@@ -197,7 +197,10 @@ impl Binder<'_> {
         let Some(notes) = self.within.as_ref().and_then(|within| within.notes.as_ref()) else { return 0 };
         let is_name = |it: &&(usize, Meaning)| matches!(it.1, Meaning::Routine(_) | Meaning::Type(_));
         let notes = notes.borrow();
-        governor::paced(&notes.meanings).filter(is_name).count() + notes.fields.len()
+        let renames = |it: &&(usize, Edit)| matches!(it.1, Edit::FieldAsColumn { is_renamed: true, .. });
+        governor::paced(&notes.meanings).filter(is_name).count()
+            + governor::paced(&notes.edits).filter(renames).count()
+            + notes.fields.len()
     }
 
     /// What an item of a resolved view's FROM stands for, unless it is a WITH query.
@@ -297,6 +300,18 @@ impl Binder<'_> {
         if !self.is_the_same_everywhere(text, ty) {
             self.with_notes(location, |notes, start| notes.unsteady_literals.insert(start));
         }
+    }
+
+    /// Whether the string of a draft that is here has been read as two types, of which one needs a reference.
+    pub(super) fn has_two_readings(&self, location: i32) -> bool {
+        let has_two = |notes: &mut Notes, start: usize| {
+            let mut readings = governor::paced(&notes.meanings)
+                .filter(|it| it.0 == start && matches!(it.1, Meaning::Literal { .. }));
+            readings.next().is_some_and(|first| {
+                notes.plain_literals.contains(&start) || readings.any(|other| other != first)
+            })
+        };
+        self.with_notes(location, has_two) == Some(true)
     }
 
     /// Whether a string of this type may mean something else in another session, or after a rename.

@@ -56,9 +56,13 @@ pub(super) enum Edit {
     /// Likewise in a row. The `*` comes after so many fields that are selected from the value here.
     SpreadFieldsInRow(usize, Vec<String>),
     /// Put this column in the place of the whole row that starts here, and of the field that is selected from it.
-    FieldAsColumn(String),
-    /// Give each item of its IN list a copy of the literal that starts here, so that each copy has one type.
+    FieldAsColumn { column: String, is_renamed: bool },
+    /// Give each item of its IN list a copy of the literal or the row that starts here, so that each copy has one type.
     SpreadList,
+    /// Likewise each bound of its BETWEEN.
+    SpreadBetween,
+    /// Write the `field(row)` that starts here as `(row).field`.
+    CallAsField,
 }
 
 /// One pass over some drafts.
@@ -198,11 +202,13 @@ impl Resolver<'_> {
                     let star = tokens.field(*start, *number).ok_or_else(malformed)?;
                     return spread(&sql.text, tokens.start_of_item(star.start)?..star.end, names);
                 }
-                Edit::FieldAsColumn(column) => {
+                Edit::FieldAsColumn { column, .. } => {
                     let field = tokens.field(*start, 0).ok_or_else(malformed)?;
                     return Ok((*start..field.end, format!("{column})")));
                 }
                 Edit::SpreadList => return tokens.list_as_comparisons(*start),
+                Edit::CallAsField => return tokens.call_as_field(*start),
+                Edit::SpreadBetween => return tokens.between_as_comparisons(*start),
                 Edit::NameOutput(name) => (tokens.end_of_output(*start)?, " AS ", name),
                 Edit::NameSource(name, is_listed) => (tokens.end_of_source(*start, *is_listed)?, " ", name),
             };
@@ -214,8 +220,12 @@ impl Resolver<'_> {
         };
         let edited = replace_spans(&sql.text, edits);
         if edited != *sql.text {
-            let adds_parentheses =
-                notes.edits.iter().any(|(_, edit)| matches!(edit, Edit::FieldAsColumn(_) | Edit::SpreadList));
+            let adds_parentheses = notes.edits.iter().any(|(_, edit)| {
+                matches!(
+                    edit,
+                    Edit::FieldAsColumn { .. } | Edit::SpreadList | Edit::SpreadBetween | Edit::CallAsField
+                )
+            });
             sql.text = if adds_parentheses { as_deparsed(&edited)? } else { edited }.into();
             return Ok(());
         }
@@ -246,7 +256,7 @@ impl Resolver<'_> {
         Ok(())
     }
 
-    /// For a time that is read as several types, as in BETWEEN: a text that gives each of those values in any session.
+    /// For a time that is read as several types, as in a row's BETWEEN: a text that gives each of those values in any session.
     fn text_for_all(&self, readings: &[Reference]) -> Option<String> {
         let value = |reading: &Reference| match &reading.meaning {
             Meaning::Literal { ty, cell } if ty.category() == Category::DateTime => {

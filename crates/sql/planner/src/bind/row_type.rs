@@ -5,11 +5,11 @@ use std::rc::Rc;
 
 use catalog::{Catalog, Column, Meaning, Object, Reference, Results};
 use parser::{Name, Syntax, ast, unpack};
-use types::{Error, Field, Result, Type, Value, code, quote_identifier};
+use types::{Error, Field, Function, Result, Type, Value, code, quote_identifier};
 
 use super::from::aliased;
 use super::resolve::Edit;
-use super::scope::Relation;
+use super::scope::{Relation, only_match};
 use super::{Binder, Output};
 use crate::plan::expression::{Expr, Op};
 
@@ -22,7 +22,17 @@ impl Binder<'_> {
         path: &ast::AIndirection,
         step: usize,
     ) -> Result<Expr> {
-        let (relation, anchor) = (self.relation_of(record.ty), anchor_of(path, step));
+        let anchor = anchor_of(path, step);
+        if step == 0
+            && let Some((row, column)) = self.column_of_row(path, record, name)
+        {
+            self.forget_whole_row(Name::bare(row))?;
+            let spelt = || format!("{}.{}", quote_identifier(row), quote_identifier(&column.name));
+            let edit = || Edit::FieldAsColumn { column: spelt(), is_renamed: column.name != name };
+            anchor.inspect(|&(location, _)| self.note_edit(location, edit));
+            return Ok(column.value);
+        }
+        let relation = self.relation_of(record.ty);
         let present = match relation.filter(|_| anchor.is_some()) {
             Some(relation) => self.present_name(relation, name),
             None => Some(name),
@@ -31,10 +41,7 @@ impl Binder<'_> {
         let message = || format!("could not identify column \"{name}\" in record data type");
         let value = field.ok_or_else(|| Error::new(code::UNDEFINED_COLUMN, message()))?.value;
         let Some((location, number)) = anchor.filter(|_| self.is_noting()) else { return Ok(value) };
-        if let Some(row) = self.row_with_column(path, record, name).filter(|_| step == 0) {
-            let column = format!("{}.{}", quote_identifier(row), quote_identifier(name));
-            self.note_edit(location, || Edit::FieldAsColumn(column));
-        } else if let Some(relation) = relation
+        if let Some(relation) = relation
             && let Some((place, _)) = fields_of(relation).find(|(_, field)| field.name == name)
         {
             self.note_field(
@@ -44,6 +51,17 @@ impl Binder<'_> {
             );
         }
         Ok(value)
+    }
+
+    /// Has a draft say `(row).field` for `field(row)`, since only that can follow the field.
+    pub(super) fn note_field_call(&self, call: &ast::FuncCall, name: &str, arguments: &[Expr]) {
+        if let ([row], [_], true) = (arguments, &call.funcname[..], self.is_noting())
+            && (self.relation_of(row.ty).is_some() || row.ty == Type::RECORD && self.row_width.is_some())
+            && self.fields(row).is_ok_and(|fields| fields.iter().any(|field| field.name == name))
+            && !Function::is_built_in(name)
+        {
+            self.note_edit(call.location, || Edit::CallAsField);
+        }
     }
 
     /// The table or the view whose row type this is. The fields of other types never change.
@@ -61,20 +79,25 @@ impl Binder<'_> {
         fields_of(relation).find(|(place, _)| *place == noted).map(|(_, field)| field.name.as_str())
     }
 
-    /// The name of the relation whose whole row `path` starts with, if it has this column.
-    fn row_with_column<'p>(
+    /// If `path` starts with the whole row of a relation that has this column: that relation's name, and the column.
+    fn column_of_row<'p>(
         &self,
         path: &'p ast::AIndirection,
         record: &Expr,
         column: &str,
-    ) -> Option<&'p str> {
+    ) -> Option<(&'p str, Output)> {
         let name = match &unpack!(path.arg.as_ref()?, ColumnRef).ok()?.fields[..] {
             [name] | [name, ast::Node { node: Some(Syntax::AStar(_)) }] => &unpack!(name, String).ok()?.sval,
             _ => return None,
         };
         let relation = self.relation(Name::bare(name)).ok()?;
-        let has_column = relation.columns.iter().filter(|it| it.name == column).count() == 1;
-        (has_column && relation.as_record() == *record).then_some(name)
+        let named = |name: &str| only_match(relation.columns.iter(), name).ok().flatten();
+        // The table's own name for it will do too, unless that has become the alias of another.
+        let aliased = || {
+            let place = self.fields(record).ok()?.iter().position(|field| field.name == column)?;
+            named(&relation.columns.get(place)?.name).filter(|_| !self.is_resolved())
+        };
+        (relation.as_record() == *record).then_some((name, named(column).or_else(aliased)?.clone()))
     }
 
     /// Remembers where a `ROW(…)` of stored SQL is, since it may be given a row type later.
@@ -245,6 +268,7 @@ fn anchor_of(path: &ast::AIndirection, step: usize) -> Option<(i32, usize)> {
         Syntax::CoalesceExpr(it) => it.location,
         Syntax::MinMaxExpr(it) => it.location,
         Syntax::AArrayExpr(it) => it.location,
+        Syntax::RowExpr(it) => it.location,
         Syntax::AExpr(it) if it.kind() == ast::AExprKind::AexprNullif => it.location,
         _ => return None,
     };

@@ -256,6 +256,14 @@ impl Binder<'_> {
         Ok(record)
     }
 
+    /// Takes back the last [`Self::whole_row`], of which only a column is wanted.
+    pub(super) fn forget_whole_row(&mut self, name: Name) -> Result<()> {
+        let depth = self.find_relation(name)?.0;
+        let level = &mut self.levels[depth];
+        level.whole_rows.pop_if(|row| level.allows > Allows::Scalars && row.name == name.name);
+        Ok(())
+    }
+
     pub(super) fn column(&mut self, names: &[&str]) -> Result<Expr> {
         let missing = |name| match names {
             [.., own] if catalog::SYSTEM_COLUMNS.contains(own) => {

@@ -111,9 +111,19 @@ impl Binder<'_> {
         let mut layout = binder.lay_out(table, &mut is_sound)?;
         let mut is_shared = true;
         for (index, bound) in table.indexes.iter().zip(&mut layout.indexes) {
-            if bound.settings.is_none() && self.has_unsteady_literal(table, index) {
-                (bound.reads_times, is_shared) = (true, false);
+            let has_literal = bound.settings.is_none() && self.has_unsteady_literal(table, index);
+            if !has_literal && !bound.is_unsteady {
+                continue;
             }
+            if let Some(settings) = index.first_writer().map(PinnedSettings::of).transpose()? {
+                *bound = IndexLayout {
+                    settings: Some(settings.clone()),
+                    ..self.index_under(&settings, table, index)?
+                };
+            } else if has_literal {
+                is_shared = false;
+            }
+            (bound.reads_times, bound.is_unsteady) = (true, true);
         }
         let layout = Rc::new(layout);
         // What failed may have been this statement, by running out of time or memory.
@@ -129,11 +139,15 @@ impl Binder<'_> {
             return false;
         }
         let [first, others @ ..] = PinnedSettings::far_apart().map(|settings| {
-            let context = Pinned { session: self.context, settings: &settings, catalog: Some(self.catalog) };
-            let mut binder = Binder::new(&context, self.catalog).unrestricted().over_table(table);
-            binder.index_layout(table, index).ok().map(|layout| (layout.keys, layout.predicate))
+            self.index_under(&settings, table, index).ok().map(|layout| (layout.keys, layout.predicate))
         });
         others.iter().any(|other| *other != first)
+    }
+
+    /// An index as a session with these settings would bind it.
+    fn index_under(&self, settings: &PinnedSettings, table: &Table, index: &Index) -> Result<IndexLayout> {
+        let context = Pinned { session: self.context, settings, catalog: Some(self.catalog) };
+        Binder::new(&context, self.catalog).unrestricted().over_table(table).index_layout(table, index)
     }
 
     /// A binder that sees only the columns of `table`, each in the slot of its place.
@@ -177,6 +191,7 @@ impl Binder<'_> {
                     predicate,
                     settings: None,
                     reads_times: false,
+                    is_unsteady: false,
                 };
                 is_computed.then_some(layout).ok_or(error)
             })?);
@@ -263,6 +278,7 @@ impl Binder<'_> {
             keys,
             collations,
             predicate,
+            is_unsteady: reads_times && settings.is_none(),
             settings,
             reads_times,
         })

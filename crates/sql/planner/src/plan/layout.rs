@@ -51,6 +51,9 @@ pub struct IndexLayout {
     pub settings: Option<PinnedSettings>,
     /// Its entries may depend on the time zone or the order of dates.
     pub reads_times: bool,
+    /// They do, and it comes from an earlier release, which kept no author's settings. An entry may then be left over.
+    /// Its `settings` are those of its [first writer](Index::first_writer), or else each writer uses its own.
+    pub is_unsteady: bool,
 }
 
 /// What a row puts in one index.
@@ -69,14 +72,7 @@ impl IndexLayout {
 
     /// Whether a session with this calendar would compute the same entries. If not, they cannot answer its queries.
     pub fn suits(&self, calendar: Option<&Calendar>) -> bool {
-        !self.reads_times || calendar.is_some() && self.calendar().as_ref() == calendar
-    }
-
-    /// Whether each writer computes the entries in a way of its own, since an earlier release has kept no author's
-    /// settings. The entry that one of them finds may then be left over, or be another row's.
-    #[inline]
-    pub fn is_unsteady(&self) -> bool {
-        self.reads_times && self.settings.is_none()
+        !self.reads_times || !self.is_unsteady && calendar.is_some() && self.calendar().as_ref() == calendar
     }
 
     /// The key, or the start of the keys, with these leading values. There must be at least one.

@@ -119,3 +119,15 @@ SELECT n FROM keyed WHERE outer_key(n) = 12;
 --> 2
 INSERT INTO keyed VALUES (1);
 --> ERROR 23505
+-- PostgreSQL knows a field of a whole row only by its alias. The table's name for it means the same column for good.
+CREATE TABLE pairs (a int, b int);
+--> CREATE TABLE
+INSERT INTO pairs VALUES (1, 2);
+--> INSERT 0 1
+CREATE VIEW first_of_pair AS SELECT a FROM (SELECT (z).a FROM pairs z (k)) firsts;
+--> CREATE VIEW
+ALTER TABLE pairs RENAME a TO c;
+--> ALTER TABLE
+SELECT a, pg_get_viewdef('first_of_pair') LIKE '%z.k AS a%' AS is_column FROM first_of_pair;
+--> a:int4 | is_column:bool
+--> 1 | t
