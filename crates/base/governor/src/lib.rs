@@ -44,7 +44,8 @@ pub use checkpoint::{
 pub use fiber::STACK_BYTES;
 pub use helper::{allow_helper_threads, discard, offload};
 pub use memory::{
-    Allocator, process_bytes, process_has_room, recycle_small_blocks, release_free_memory, set_process_limit,
+    Allocator, process_bytes, process_has_room, process_is_half_full, recycle_small_blocks,
+    release_free_memory, set_process_limit,
 };
 pub use working_set::WorkingSet;
 
@@ -131,6 +132,11 @@ impl Governor {
             transactions_before: Cell::new(0),
             last_job: RefCell::default(),
         }
+    }
+
+    /// From now on, what the session holds counts together with the other sessions of `role`.
+    pub fn log_in(&self, role: u32) {
+        self.account.crowd.join(role);
     }
 
     /// Sets the limits of the session's next statement, whose memory is counted from here.

@@ -7,6 +7,7 @@
 
 #![expect(unsafe_code, reason = "an allocator is unsafe to implement")]
 
+mod crowd;
 mod recycling;
 
 use std::alloc::{GlobalAlloc, Layout, System};
@@ -15,6 +16,7 @@ use std::sync::atomic::{AtomicBool, AtomicIsize, AtomicUsize, Ordering};
 
 use mimalloc::MiMalloc;
 
+use self::crowd::Crowd;
 pub use self::recycling::recycle_small_blocks;
 use crate::{Stop, checkpoint};
 
@@ -25,8 +27,10 @@ pub(crate) const LARGE_STATEMENT_BYTES: usize = 16 << 20;
 /// Once three quarters are, a session that holds more than this may only end its transaction. The last
 /// quarter is for small sessions, for growth between checkpoints, and for the allocator's own waste.
 const LARGE_SESSION_BYTES: usize = 4 << 20;
-/// Many small sessions add up too. So once seven eighths are in use, the same goes for one that holds more than this.
+/// Many small sessions add up too. So once seven eighths are in use, the same goes for one that holds more than this…
 const MIDDLING_SESSION_BYTES: usize = 256 << 10;
+/// …if its [`Crowd`] holds more than one part in this many of the limit.
+const LARGE_CROWD_SHARE: usize = 16;
 
 /// A block this large is mapped and unmapped by the system. It then grows without being copied, and leaves the
 /// process as soon as it is freed.
@@ -236,6 +240,11 @@ pub fn process_has_room(bytes: usize) -> bool {
     process_bytes().saturating_add(bytes) <= PROCESS_LIMIT.load(Ordering::Relaxed) / 4 * 3
 }
 
+/// Until then nothing is refused for the process's sake.
+pub fn process_is_half_full() -> bool {
+    process_bytes() > PROCESS_LIMIT.load(Ordering::Relaxed) / 2
+}
+
 /// Whether large sessions must not grow at all.
 #[inline]
 pub(crate) fn is_scarce() -> bool {
@@ -248,6 +257,7 @@ pub(crate) struct Usage {
     pub statement_bytes: usize,
     /// Since its last transaction ended, and what it has [kept](Account::set_kept) from before.
     pub session_bytes: usize,
+    pub crowd_bytes: usize,
 }
 
 impl Usage {
@@ -256,6 +266,7 @@ impl Usage {
         Usage {
             statement_bytes: self.statement_bytes.saturating_add_signed(bytes),
             session_bytes: self.session_bytes.saturating_add_signed(bytes),
+            ..self
         }
     }
 
@@ -267,10 +278,12 @@ impl Usage {
             return Err(Stop::StatementMemory { limit_bytes });
         }
         let is_large_statement = wanted > LARGE_STATEMENT_BYTES;
-        let is_nearly_full = process_bytes() > PROCESS_LIMIT.load(Ordering::Relaxed) / 8 * 7;
-        let most_session_bytes = if is_nearly_full { MIDDLING_SESSION_BYTES } else { LARGE_SESSION_BYTES };
+        let process_limit = PROCESS_LIMIT.load(Ordering::Relaxed);
+        let is_crowding =
+            process_bytes() > process_limit / 8 * 7 && self.crowd_bytes > process_limit / LARGE_CROWD_SHARE;
+        let most_session_bytes = if is_crowding { MIDDLING_SESSION_BYTES } else { LARGE_SESSION_BYTES };
         let is_large_session = self.session_bytes.saturating_add(more) > most_session_bytes;
-        let is_half_full = process_bytes().saturating_add(more) > PROCESS_LIMIT.load(Ordering::Relaxed) / 2;
+        let is_half_full = process_bytes().saturating_add(more) > process_limit / 2;
         if is_large_statement && (is_half_full || IS_BLOATED.load(Ordering::Relaxed))
             || is_large_session && is_scarce()
         {
@@ -288,6 +301,7 @@ pub(crate) struct Account {
     mark: Cell<Option<isize>>,
     /// What the session has kept from earlier transactions. It is not part of `usage`.
     kept_bytes: Cell<usize>,
+    pub crowd: Crowd,
 }
 
 impl Account {
@@ -300,12 +314,26 @@ impl Account {
     pub fn close(&self) {
         self.update();
         self.mark.set(None);
+        self.tell_crowd();
     }
 
     #[inline]
     pub fn usage(&self) -> Usage {
         let usage = self.update();
-        Usage { session_bytes: usage.session_bytes.saturating_add(self.kept_bytes.get()), ..usage }
+        Usage { session_bytes: self.held_bytes(), crowd_bytes: self.crowd.bytes(), ..usage }
+    }
+
+    #[inline]
+    fn held_bytes(&self) -> usize {
+        self.usage.get().session_bytes.saturating_add(self.kept_bytes.get())
+    }
+
+    /// What a statement leaves behind is known only when the next begins. Until then, the most that it has held stands for that.
+    #[inline]
+    fn tell_crowd(&self) {
+        if is_scarce() {
+            self.crowd.set_part(self.held_bytes().max(self.crowd.part()));
+        }
     }
 
     #[inline]
@@ -324,11 +352,14 @@ impl Account {
 
     #[inline]
     pub fn end_transaction(&self) {
-        self.usage.set(Usage { session_bytes: 0, ..self.update() });
+        let usage = self.update();
+        self.tell_crowd();
+        self.usage.set(Usage { session_bytes: 0, ..usage });
     }
 
     #[inline]
     pub fn set_kept(&self, bytes: usize) {
         self.kept_bytes.set(bytes);
+        self.crowd.set_part(if is_scarce() { self.held_bytes() } else { 0 });
     }
 }

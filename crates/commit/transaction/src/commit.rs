@@ -31,7 +31,7 @@ const LANES_OF_A_SEAT: u64 = 4;
 const LANES_OF_A_JOURNAL: u64 = 4 * LANES_OF_A_SEAT;
 
 /// Is ready once the client no longer wants a commit to go on.
-type Stop<'a> = &'a dyn Fn(&mut task::Context) -> Poll<()>;
+pub type Stop<'a> = &'a dyn Fn(&mut task::Context) -> Poll<()>;
 
 /// Only for work during which no attempt is under way.
 async fn unless_stopped<T>(stop: Stop<'_>, work: impl Future<Output = Result<T>>) -> Result<T> {
@@ -51,12 +51,20 @@ impl Transaction {
     /// Returns the commit's epoch, or `None` if there was nothing to write. Drop the transaction
     /// afterwards, whatever the result.
     pub async fn commit(&self) -> Result<Option<Epoch>> {
-        self.commit_unless(&|_| Poll::Pending, Wait::Forever).await
+        self.commit_unless(&mut None, &|_| Poll::Pending, Wait::Forever).await
     }
 
     /// As [`Self::commit`]. Between attempts nothing is in doubt, so there it heeds `stop`, and `wait` for each lock.
-    pub async fn commit_unless(&self, stop: Stop<'_>, wait: Wait) -> Result<Option<Epoch>> {
-        self.make_attempts(stop, wait).await.inspect_err(|error| {
+    ///
+    /// `turn` is an errand whose claims are to outlast the attempts. A row's holder may be waiting for those, so it is dropped
+    /// before any wait for a row. The commit is then [`Error::Interrupted`] once it has the row, and may be made again.
+    pub async fn commit_unless(
+        &self,
+        turn: &mut Option<Transaction>,
+        stop: Stop<'_>,
+        wait: Wait,
+    ) -> Result<Option<Epoch>> {
+        self.make_attempts(turn, stop, wait).await.inspect_err(|error| {
             // Its caller may go on to stage the rows, in commits that need lanes of their own.
             self.lane().inspect(|lane| self.leave_place(lane));
             match error {
@@ -66,7 +74,12 @@ impl Transaction {
         })
     }
 
-    async fn make_attempts(&self, stop: Stop<'_>, wait: Wait) -> Result<Option<Epoch>> {
+    async fn make_attempts(
+        &self,
+        turn: &mut Option<Transaction>,
+        stop: Stop<'_>,
+        wait: Wait,
+    ) -> Result<Option<Epoch>> {
         self.state().schema.check_current()?;
         if self.should_renew_snapshot() {
             Box::pin(self.renew_snapshot()).await?;
@@ -98,6 +111,7 @@ impl Transaction {
         loop {
             let fate = self.attempt_in_lane(lane.as_ref(), &machine).await?;
             let step = machine.step(fate, &self.state().writes);
+            let has_left_turn = turn.take_if(|_| matches!(step, Step::Rebase(_) | Step::Queue(_))).is_some();
             match step {
                 Step::Finish(result) => return result.map(Some),
                 Step::Attempt => unless_stopped(stop, async { Ok(()) }).await?,
@@ -119,6 +133,9 @@ impl Transaction {
                     // A lock may be any time in coming.
                     give_up = None;
                 }
+            }
+            if has_left_turn {
+                return Err(Error::Interrupted);
             }
             let now = self.database.now();
             if now >= *give_up.get_or_insert(now + config.commit_patience) {

@@ -18,6 +18,7 @@ mod stopwatch;
 mod stream;
 mod trace;
 
+pub use commit::Stop;
 pub use commit::footprint::Expected;
 pub use commit::outcome::Outcome;
 pub use database::{Config, Database};

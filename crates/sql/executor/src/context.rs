@@ -127,7 +127,7 @@ pub struct Staged {
 }
 
 impl Staged {
-    /// Whether its commit has to follow `ddl::claim_shares`.
+    /// Whether its commit has to be made by `ddl::commit_within_shares`.
     #[inline]
     pub fn has_changed_shares(&self) -> bool {
         !self.catalog_growth.is_empty()

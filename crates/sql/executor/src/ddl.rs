@@ -48,7 +48,7 @@ use types::{Error, Result, code};
 pub use self::constraint::await_namesake;
 pub(crate) use self::difference::{door_key, publishing_key};
 pub(crate) use self::share::Growth;
-pub use self::share::claim_shares;
+pub use self::share::commit_within_shares;
 pub use self::table::create_table_as;
 pub use self::task::Task;
 pub(crate) use self::task::check_loaded_rows;

@@ -61,6 +61,8 @@ pub struct Socket {
     pub stream: Stream,
     /// Nobody can listen in: it is encrypted, or never leaves the machine.
     pub is_private: bool,
+    /// The one that has logged in, or else 0.
+    pub role: u32,
     input: BytesMut,
     refused: Option<Refused>,
     unfinished: Rc<Unfinished>,
@@ -106,6 +108,7 @@ impl Socket {
         Socket {
             stream,
             is_private,
+            role: 0,
             input: BytesMut::new(),
             refused: None,
             unfinished,
@@ -210,7 +213,7 @@ impl Socket {
         if length > LARGE_MESSAGE_BYTES {
             return governor::process_has_room(bytes);
         }
-        self.place.get_or_insert_with(|| self.unfinished.join()).resize(bytes)
+        self.place.get_or_insert_with(|| self.unfinished.join(self.role)).resize(bytes)
     }
 
     async fn fill_unless_evicted(&mut self) -> Result<()> {

@@ -110,6 +110,7 @@ async fn open(
     socket.authentication(Authentication::Ok, &[]);
     let login = session.enter_database(parameters, address).await?;
     slot.log_in(login.is_superuser)?;
+    socket.role = login.role;
     socket.cancel_key(login.key);
     socket.ready(&mut session);
     Ok(session)

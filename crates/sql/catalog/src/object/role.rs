@@ -137,13 +137,13 @@ impl Role {
         }
     }
 
-    /// Whether this role lacks any of its rights in a later `catalog`.
-    fn loses_rights_in(&self, catalog: &Catalog) -> bool {
+    /// Whether this role lacks any of its rights in a later `catalog`. Of objects, only those that `count` are looked at.
+    fn loses_rights_in(&self, catalog: &Catalog, count: impl Fn(Oid) -> bool) -> bool {
         let Some(later) = catalog.role(self.oid) else { return true };
         // The founder alone stops listing what is dropped. See [`Catalog::disown_dropped`].
-        let is_loss = |object: &Oid| self.oid != FOUNDER || catalog.exists(*object);
+        let is_loss = |object: &Oid| (self.oid != FOUNDER || catalog.exists(*object)) && count(*object);
         let keeps = |(object, held): (&Oid, &Privileges)| {
-            later.grants.get(object).is_some_and(|it| it.contains(*held))
+            later.grants.get(object).is_some_and(|it| it.contains(*held)) || !count(*object)
         };
         self.superuser && !later.superuser
             || self.creates_databases && !later.creates_databases
@@ -377,15 +377,20 @@ impl Catalog {
         held.then_some(()).ok_or_else(|| denied(format!("permission denied for {}", object.description())))
     }
 
-    /// As [`Self::loses_rights_in`], but only for the rights that `role` has.
+    /// As [`Self::loses_rights_in`], but only for the rights that `role` has. Those on what is temporary, dropped
+    /// or in another database come and go with other sessions, and are left out.
     pub fn role_loses_rights_in(&self, role: Oid, later: &Catalog) -> bool {
         let mut groups = self.memberships(role).into_iter().filter_map(|group| self.role(group));
-        !later.is_superuser(role) && groups.any(|group| group.loses_rights_in(later))
+        let is_lasting = |oid| match self.get(oid) {
+            Some(object) => !self.is_temporary(oid) && !self.is_temporary(object.identity().1),
+            None => oid < crate::oids::FIRST_OID,
+        };
+        !later.is_superuser(role) && groups.any(|group| group.loses_rights_in(later, is_lasting))
     }
 
     /// Whether any role has lost a right between this catalog and `later`.
     pub fn loses_rights_in(&self, later: &Catalog) -> bool {
-        self.roles().any(|role| role.loses_rights_in(later))
+        self.roles().any(|role| role.loses_rights_in(later, |_| true))
     }
 
     /// What a role's new session in a database is to set. A later value overrides an earlier one.

@@ -2,12 +2,17 @@
 //!
 //! A statement is refused as soon as its own transaction shows too much. Transactions that are open at once do not see
 //! each other's changes, so those that add more than a trifle are judged again at their commits, one at a time.
+//!
+//! Invariant: nobody waits for a row while it has a role's turn. No search for deadlocks would see such a cycle.
 
 use std::collections::BTreeMap;
+use std::future::poll_fn;
+use std::pin::pin;
 
 use catalog::{Catalog, NAMES, Oid};
-use protocol::Key;
-use transaction::{LockMode, Transaction, Wait};
+use futures_util::future::{Either, select};
+use protocol::{Epoch, Key};
+use transaction::{LockMode, Stop, Transaction, Wait};
 use types::{Error, Result, code};
 
 use crate::context::Context;
@@ -37,8 +42,28 @@ pub(super) fn charge(context: &Context, before: &Catalog, after: &Catalog) -> Re
     Ok(())
 }
 
-/// Judges the transaction by the newest catalog. What this returns keeps others waiting, and must outlast the commit.
-pub async fn claim_shares(context: &Context) -> Outcome<Option<Transaction>> {
+/// Fails if a share has no room for the transaction. Otherwise returns what became of its commit.
+pub async fn commit_within_shares(
+    context: &Context,
+    transaction: &Transaction,
+    stop: Stop<'_>,
+    wait: Wait,
+) -> Outcome<transaction::Result<Option<Epoch>>> {
+    loop {
+        let mut turn = match select(poll_fn(stop), pin!(claim_shares(context))).await {
+            Either::Left(_) => return Ok(Err(transaction::Error::Interrupted)),
+            Either::Right((turn, _)) => turn?,
+        };
+        let had_turn = turn.is_some();
+        match transaction.commit_unless(&mut turn, stop, wait).await {
+            Err(transaction::Error::Interrupted) if had_turn && turn.is_none() => {}
+            committed => return Ok(committed),
+        }
+    }
+}
+
+/// Judges the transaction by the newest catalog. What this returns keeps others waiting, and must outlast the attempt.
+async fn claim_shares(context: &Context) -> Outcome<Option<Transaction>> {
     let (services, mut growth) = (&context.services, context.state.borrow().staged.catalog_growth.clone());
     growth.retain(|_, bytes| *bytes > (services.catalog_share_bytes() / TRIFLE) as isize);
     if growth.is_empty() {

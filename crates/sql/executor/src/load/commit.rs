@@ -5,12 +5,13 @@
 //! comparing two catalogs, and the tables that it replaces are looked at again. Only the rest needs the checkers' past,
 //! or else that of storage. Rows whose locks went with a checker are locked again, if nobody else can have had them.
 
+use std::task::Poll;
 use std::time::Duration;
 
 use catalog::{CATALOG, Catalog, LEASES, NAMES, RETIRED, SEQUENCES, TABLE_LOCKS};
 use protocol::row::Columns;
 use protocol::{HashSet, Key, TableId, timing};
-use transaction::{Error, KnownChanges, Reading, Regained, STORAGE_IS_SLOW, Transaction};
+use transaction::{Error, KnownChanges, Reading, Regained, STORAGE_IS_SLOW, Transaction, Wait};
 
 use super::{Spill, first_key};
 use crate::catalog_store::{encode, retire};
@@ -121,7 +122,8 @@ async fn try_commit(context: &Context, transaction: &Transaction, before: &Catal
         let mut unused = lease.storages.iter().filter(|storage| !in_use.contains(storage));
         unused.try_for_each(|&storage| retire(transaction, storage))?;
     }
-    match transaction.commit().await {
+    match Box::pin(ddl::commit_within_shares(context, transaction, &|_| Poll::Pending, Wait::Forever)).await?
+    {
         // A checker has taken over since the transaction caught up, which it can do again.
         Err(Error::SnapshotTooOld) => Err(Error::Unavailable("a checker").into()),
         Err(Error::LockLost(key)) if !context.locks_keys() => {

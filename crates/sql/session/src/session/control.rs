@@ -119,7 +119,6 @@ impl Session {
             Box::pin(self.spill(spill)).await.inspect_err(|_| self.rollback())?;
         }
         let Some(open) = &self.open else { return Ok(()) };
-        let mut _turn = None;
         let checked = async {
             if self.context.has_obligations() {
                 let checks = execute::check_deferred(&self.context, &open.transaction, |_| false);
@@ -132,9 +131,6 @@ impl Session {
             if !open.transaction.given_up_tables().is_empty() {
                 Box::pin(replication::require_trail(&self.context, &open.transaction, &open.before.catalog))
                     .await?;
-            }
-            if self.context.state.borrow().staged.has_changed_shares() {
-                _turn = Box::pin(self.interruptible(ddl::claim_shares(&self.context))).await?;
             }
             Ok(())
         };

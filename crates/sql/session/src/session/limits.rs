@@ -6,6 +6,7 @@ use std::rc::Rc;
 use std::task::Poll;
 use std::time::Duration;
 
+use executor::ddl;
 use executor::failure::Outcome;
 use executor::services::Services;
 use governor::{Governor, Limits, Pause, Stop, WorkingSet};
@@ -121,7 +122,13 @@ impl Session {
             Poll::Pending => deadline.map_or(Poll::Pending, |at| self.alarm.poll(at, services, task)),
             cancelled => cancelled,
         };
-        match transaction.commit_unless(&stop, self.context.lock_wait()).await {
+        let wait = self.context.lock_wait();
+        let committed = if self.context.state.borrow().staged.has_changed_shares() {
+            Box::pin(ddl::commit_within_shares(&self.context, transaction, &stop, wait)).await?
+        } else {
+            transaction.commit_unless(&mut None, &stop, wait).await
+        };
+        match committed {
             Err(transaction::Error::Interrupted) if !self.canceller.0.is_raised() => {
                 Err(types::stopped(Stop::TimedOut).into())
             }

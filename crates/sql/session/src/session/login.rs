@@ -15,6 +15,7 @@ use crate::Verifier;
 /// What the gateway needs to know of a session that has logged in.
 pub struct Login {
     pub key: CancelKey,
+    pub role: catalog::Oid,
     pub is_superuser: bool,
 }
 
@@ -68,7 +69,9 @@ impl Session {
         let listing = listing.map_err(|failure| failure.into_error(&self.context))?;
         self.context.check_connection_limits(&catalog).await?;
         let key = self.listing.insert(listing).key;
-        Ok(Login { key, is_superuser: catalog.is_superuser(self.context.login) })
+        let role = self.context.login;
+        self.governor.log_in(role);
+        Ok(Login { key, role, is_superuser: catalog.is_superuser(role) })
     }
 
     /// What it creates from now on is open to nobody else, whatever its role's default privileges say.
