@@ -15,11 +15,10 @@ The write or the locking clause looks again by itself, while the rest of its sta
 ## Tests
 
 `a_write_that_has_waited_sees_all_other_rows_as_it_did_at_first` in `crates/sql/session/tests/lock_holders.rs`, the test after it, and a reproduction in `tests/bugs/locks`.
-Some statements are still run again whole: `a_waiting_statement_of_any_shape_spares_rows_inserted_meanwhile.py` there is open.
 
 ## Attempts to break it
 
-None yet.
+A second reader compared 17 shapes of statement with PostgreSQL, each behind six rivals and with three sets of indexes. Two thirds of the cases differed, since [those shapes were run again afresh](a-second-run-met-new-rows.md).
 
 ## Cost
 

@@ -4,7 +4,6 @@ Seen after commit 5f342bb5. The result is a serial one, but PostgreSQL looks aga
 Cause: these cannot look again by themselves (`may_look_again`, crates/sql/executor/src/execute/found_rows.rs), and are run again whole.
 Fix: read all rows at the first snapshot, and test again only one that has changed.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 from _scenes import read_committed
 

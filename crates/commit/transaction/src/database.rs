@@ -11,6 +11,7 @@ use crate::commit::journals::Journals;
 use crate::locks::checkers::Checkers;
 use crate::locks::intention::Contested;
 use crate::locks::lockers::Lockers;
+use crate::locks::shyness::Cycles;
 use crate::oneshot::{self, Receiver, Sender};
 use crate::poison::{Guard, PoisonCell};
 use crate::read::cached::Cached;
@@ -133,6 +134,7 @@ struct Parts {
     questions: Questions,
     checkers: Checkers,
     contested: Contested,
+    cycles: Cycles,
     attempts: Attempts,
     journals: Journals,
     scout: Scout,
@@ -195,6 +197,7 @@ impl Database {
             questions: Questions::default(),
             checkers: Checkers::new(&config),
             contested: Contested::default(),
+            cycles: Cycles::default(),
             attempts: Attempts::default(),
             journals: Journals::default(),
             scout: Scout::default(),
@@ -247,6 +250,10 @@ impl Database {
 
     pub(crate) fn contested<T>(&self, work: impl FnOnce(&mut Contested) -> T) -> T {
         work(&mut self.parts().contested)
+    }
+
+    pub(crate) fn cycles<T>(&self, work: impl FnOnce(&mut Cycles) -> T) -> T {
+        work(&mut self.parts().cycles)
     }
 
     pub(crate) fn filtered_tables<T>(&self, work: impl FnOnce(&mut FilteredTables) -> T) -> T {

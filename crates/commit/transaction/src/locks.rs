@@ -13,6 +13,7 @@ mod picking;
 pub(crate) mod positions;
 pub(crate) mod regaining;
 pub(crate) mod request;
+pub(crate) mod shyness;
 mod turns;
 mod waiting;
 
@@ -43,6 +44,7 @@ impl Transaction {
     pub fn claim_ahead(&self, keys: &[Key], mode: LockMode) {
         self.settle_intention_locks(|key| keys.contains(key));
         let wanted = self.state().still_to_claim(keys, mode.claim_mode(), mode == LockMode::Write);
+        let is_shy = self.is_shy(keys);
         let (topology, mode) = (self.database.topology(), mode.claim_mode());
         let Some(keys) = by_seat(&wanted, &topology).next() else { return };
         let is_known = self.state().places.ahead.as_mut().is_some_and(|ahead| {
@@ -58,7 +60,7 @@ impl Transaction {
             return;
         }
         // Any other could be in a deadlock, and must hear at once whom it waits for.
-        let wait = if is_newcomer { Patience::UntilChanged } else { Patience::None };
+        let wait = if is_newcomer && !is_shy { Patience::UntilChanged } else { Patience::None };
         let (claim, mut inquiry) = (self.enter_queues(seat.node, keys, mode), Inquiry::default());
         let check = self.check_with_claim(seat.node, keys, mode);
         inquiry.ask(&self.database, seat.node, Question::Claim { claim, wait, check });
@@ -114,6 +116,10 @@ impl Transaction {
         let mut last_awaited = None;
         while let Some(awaited) = self.lock_in_key_order(keys, mode, is_write, wait).await? {
             // It waits for that row alone, so a cycle that remains is the client's own.
+            if self.is_shy(keys) {
+                Box::pin(self.await_head_of_queue(&awaited, mode, wait)).await?;
+                continue;
+            }
             self.claim(&awaited, mode, wait).await?;
             // To keep the row puts it out of order with others who lock these rows at once. But if it has lost the
             // same row before, a queue of rivals may be waiting to take it in turn, each to end in a deadlock.

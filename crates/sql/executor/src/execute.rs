@@ -12,6 +12,7 @@ mod apply;
 mod candidates;
 mod distinct;
 mod effect;
+mod first_run;
 mod foreign;
 mod found_rows;
 mod group;
@@ -108,6 +109,7 @@ pub struct Execution<'a> {
     has_read: Cell<bool>,
     /// While a write finds its rows again: the first slot of its own table, and the snapshot for all others.
     second_look: Cell<Option<(Slot, protocol::Epoch)>>,
+    runs: first_run::Runs,
     /// The rows that it reads now may never be locked, so they are not to be claimed ahead.
     makes_candidates: Cell<bool>,
     /// Is shown the first row that any scan finds.
@@ -189,6 +191,7 @@ impl<'a> Execution<'a> {
             partly_locked: RefCell::default(),
             has_read: Cell::new(false),
             second_look: Cell::new(None),
+            runs: Default::default(),
             makes_candidates: Cell::new(false),
             lookout: None,
             has_found_a_row: Cell::new(false),

@@ -328,6 +328,7 @@ impl<'a> Binder<'a> {
         let (calls_volatile, may_rewrite) = (self.calls_volatile(), self.may_rewrite(&query));
         let nesting = Nesting {
             may_find_rows_again: false,
+            targets: Vec::new(),
             calls_volatile,
             calls_stable: self.calls_stable,
             fires_stable: self.fires_stable,

@@ -664,6 +664,37 @@ fn a_write_that_has_waited_sees_all_other_rows_as_it_did_at_first() {
 }
 
 #[test]
+fn a_statement_that_is_run_again_whole_keeps_to_its_rows_and_sees_them_as_they_are_now() {
+    let statements = [
+        "MERGE INTO jobs USING done ON job = id AND n = 0 WHEN MATCHED THEN DELETE",
+        "DELETE FROM jobs WHERE n = 0 AND random() < 2",
+        "DELETE FROM jobs WHERE id IN (SELECT id FROM jobs WHERE n = 0 ORDER BY id LIMIT 2 FOR UPDATE)",
+        "DELETE FROM jobs WHERE id IN (SELECT id FROM jobs WHERE n < 1 ORDER BY n LIMIT 9 FOR UPDATE)",
+        "DELETE FROM jobs WHERE id IN (SELECT id FROM jobs JOIN done ON job = id AND n = 0 FOR UPDATE)",
+        "WITH gone AS (DELETE FROM done) DELETE FROM jobs USING done WHERE job = id AND n = 0",
+        "DO 'begin INSERT INTO done VALUES (9); MERGE INTO jobs USING done ON job = id AND n = 0 WHEN MATCHED THEN DELETE; END'",
+        "DO 'declare j int; begin SELECT id INTO j FROM jobs WHERE n = 0 ORDER BY id FOR UPDATE; DELETE FROM jobs WHERE id >= j; END'",
+    ];
+    for (statement, index) in statements.into_iter().flat_map(|it| [(it, "note"), (it, "n"), (it, "n, id")]) {
+        at_read_committed(
+            &format!(
+                "CREATE INDEX ON jobs ({index}); INSERT INTO jobs VALUES (3, 0, ''), (4, 0, '');
+                INSERT INTO done SELECT generate_series(0, 4)"
+            ),
+            &format!(
+                "
+                a BEGIN; UPDATE jobs SET n = 1 WHERE id = 1; DELETE FROM jobs WHERE id = 2
+                a UPDATE jobs SET note = 'a' WHERE id = 3; INSERT INTO jobs VALUES (0, 0, ''), (2, 0, '')
+                b {statement}                       => …
+                a COMMIT                            => COMMIT
+                b …
+                b SELECT id FROM jobs ORDER BY id   => 0; 1; 2"
+            ),
+        );
+    }
+}
+
+#[test]
 fn a_locking_query_that_has_waited_keeps_to_the_rows_that_it_found() {
     at_read_committed(
         "INSERT INTO jobs VALUES (3, 0, ''); INSERT INTO done VALUES (1), (2), (3), (4)",
@@ -869,4 +900,28 @@ fn cursors_that_take_the_same_rows_in_one_order_pass_them_on_without_delay() {
         }
     })));
     assert!(clock.now() - began < Duration::from_secs(1), "it took {:?}", clock.now() - began);
+}
+
+#[test]
+fn a_write_of_several_rows_is_not_held_up_by_those_who_lock_them_one_by_one() {
+    let one_by_one =
+        |ids: [u32; 6]| ids.map(|id| format!("UPDATE jobs SET note = note || 'x' WHERE id = {id}"));
+    for (setting, ids) in [("SELECT 1", [1, 2, 3, 4, 5, 6]), (READ_COMMITTED, [6, 5, 4, 3, 2, 1])] {
+        let mut world = World::new();
+        world.set_up(&format!("{SETUP}; INSERT INTO jobs SELECT generate_series(3, 6), 0, ''; {setting}"));
+        let (mut workers, clock) = ([(); 4].map(|()| world.connect()), world.cluster.clock());
+        let kinds = [one_by_one(ids).to_vec(), vec!["UPDATE jobs SET note = note || 'x'".into()]];
+        let began = clock.now();
+        world.cluster.block_on(join_all(workers.iter_mut().enumerate().map(async |(number, worker)| {
+            for round in 0..20 {
+                worker.ask("BEGIN").await;
+                for statement in &kinds[(number + round) % 2] {
+                    worker.ask(statement).await;
+                }
+                assert_eq!(worker.ask("COMMIT").await, "COMMIT");
+            }
+        })));
+        assert!(clock.now() - began < Duration::from_secs(4), "it took {:?}", clock.now() - began);
+        assert_eq!(world.ask(&mut workers[0], "SELECT DISTINCT length(note) FROM jobs"), "80");
+    }
 }

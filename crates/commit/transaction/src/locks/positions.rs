@@ -67,6 +67,8 @@ pub struct Places {
     pub times_given_way: u32,
     /// The running statement has been in a cycle that was not of our making, so to give way is of no use.
     pub has_met_deadlock: bool,
+    /// How often the running statement has given way because it is [shy](super::shyness).
+    pub shy_tries: u32,
     /// See [`super::turns`].
     pub presence: Option<Key>,
 }
@@ -504,7 +506,7 @@ impl Transaction {
     /// Between two statements: leaves all that the first has not come to rely on.
     pub(crate) fn settle_places(&self, state: &mut State) {
         self.leave_unwanted_places(state);
-        state.places.has_met_deadlock = false;
+        (state.places.has_met_deadlock, state.places.shy_tries) = (false, 0);
         let mark = std::mem::replace(&mut state.places.grants_before_statement, state.places.grants);
         self.leave_provisional_places(state, mark);
         let granted = std::mem::take(&mut state.places.granted);

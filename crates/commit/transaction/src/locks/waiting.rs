@@ -215,10 +215,11 @@ impl Transaction {
             gave_way_at: None,
             inquiry,
         };
-        let mut patience = if wait == Wait::No { Patience::None } else { patient };
+        let is_shy = self.is_shy(statement);
+        let mut patience = if wait == Wait::No || is_shy { Patience::None } else { patient };
         // A commit is acknowledged before its checkers see it and free its locks. A refusal that is final must not
         // rest on such a lock.
-        let mut may_be_stale = wait == Wait::No;
+        let mut may_be_stale = wait == Wait::No || is_shy;
         if !vigil.inquiry.is_open() {
             self.ask_for_turn(keys, mode, patience, &mut vigil).await?;
         }
@@ -235,6 +236,13 @@ impl Transaction {
                 Some(Reply::Blocked { key, .. }) if vigil.is_over() => {
                     return Err(Error::LockNotAvailable(key));
                 }
+                Some(Reply::Blocked { key, .. })
+                    if is_shy && matches!(self.disorder(&key, statement), Some(Disorder::KeyOrder)) =>
+                {
+                    self.leave_unwritten_among(&mut self.state(), statement);
+                    self.state().places.shy_tries += 1;
+                    return Ok(Waited::GaveWay(key));
+                }
                 Some(Reply::Blocked { key, chain }) => {
                     (vigil.unanswered, vigil.is_known_to_queue) = (Duration::ZERO, true);
                     vigil.paused = Duration::ZERO;
@@ -246,6 +254,7 @@ impl Transaction {
                         None => self.wait_behind(key, chain, &mut vigil)?,
                         Some(Disorder::LateLock) => self.give_way_late(&key, &chain, &mut vigil)?,
                         Some(Disorder::KeyOrder) => {
+                            self.note_cycle_at(&key);
                             self.database.set_chain(self.id(), Vec::new());
                             self.leave_unwritten_among(&mut self.state(), statement);
                             return self.count_giving_way(&key).map(|()| Waited::GaveWay(key));

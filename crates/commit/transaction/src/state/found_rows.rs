@@ -14,6 +14,7 @@ use crate::{Error, Isolation, Result, Transaction};
 use protocol::message::check::{Question, Reply};
 use protocol::{Epoch, Key, Node};
 use std::collections::BTreeSet;
+use std::rc::Rc;
 use std::time::Duration;
 
 /// A statement that has found new rows in this many runs is up against a stream of them, and fails.
@@ -31,6 +32,13 @@ pub struct FoundRows {
     /// Whether the present look takes other rows too, once that is known.
     takes_newcomers: Option<bool>,
     growths: u32,
+}
+
+/// The snapshot at which a statement had found its rows when it first had to be run again for one of them.
+#[derive(Clone)]
+pub struct FirstRun {
+    pub snapshot: Epoch,
+    _in_use: Rc<InUse>,
 }
 
 impl FoundRows {
@@ -91,7 +99,7 @@ impl Transaction {
     /// Whether the statement is to change a row that it meets on looking again. `marker` is that of its table.
     pub async fn is_about(&self, found: &mut FoundRows, key: &Key, marker: Key) -> Result<bool> {
         if !std::mem::replace(&mut found.is_sifted, true) {
-            self.leave_out_deleted(found).await?;
+            self.leave_out_deleted(&mut found.keys, found.snapshot).await?;
         }
         if found.keys.contains(key) {
             return Ok(true);
@@ -105,9 +113,32 @@ impl Transaction {
         if found.growths > MOST_GROWTHS { Err(Error::Conflict(key.clone())) } else { Ok(takes) }
     }
 
-    async fn leave_out_deleted(&self, found: &mut FoundRows) -> Result<()> {
-        let (from, to, mut paused) = (found.snapshot, self.snapshot().await?, Duration::ZERO);
-        let asked = Vec::from_iter(found.keys.iter().flat_map(|key| [key.clone(), existence_key(key)]));
+    pub fn first_run_at(&self, snapshot: Epoch) -> FirstRun {
+        assert_eq!(self.isolation(), Isolation::ReadCommitted, "only this level has several snapshots");
+        FirstRun { snapshot, _in_use: Rc::new(self.database.use_snapshot(snapshot)) }
+    }
+
+    /// Keeps it for the later runs of the client's statement.
+    pub fn set_first_run(&self, first_run: Option<FirstRun>) {
+        self.state().statements.first_run = first_run;
+    }
+
+    #[inline]
+    pub fn first_run(&self) -> Option<FirstRun> {
+        self.state().statements.first_run.clone()
+    }
+
+    /// False if the rows of that run may be under other keys by now. `markers` are those of their tables.
+    pub async fn may_keep_to(&self, first_run: &FirstRun, markers: &[Key]) -> Result<bool> {
+        let (first, now) = (first_run.snapshot, self.snapshot().await?);
+        let has_same_catalog = self.database.schema_log(|log| log.version(first) == log.version(now));
+        Ok(has_same_catalog && !self.may_have_changed(markers, first, now).await?)
+    }
+
+    /// Keeps those of `rows` that have not been deleted since `from`, even to be inserted again.
+    pub async fn leave_out_deleted(&self, rows: &mut BTreeSet<Key>, from: Epoch) -> Result<()> {
+        let (to, mut paused) = (self.snapshot().await?, Duration::ZERO);
+        let asked = Vec::from_iter(rows.iter().flat_map(|key| [key.clone(), existence_key(key)]));
         let mut rest = &asked[..];
         while let Some(first) = rest.first() {
             let topology = self.database.seated_topology().await?;
@@ -117,7 +148,7 @@ impl Transaction {
             match self.database.inquire(seat.expect("every partition has a checker").node, question).await {
                 Some(Reply::Deleted(keys)) => {
                     for key in keys {
-                        _ = found.keys.remove(&key) || found.keys.remove(&row_beside(&key));
+                        _ = rows.remove(&key) || rows.remove(&row_beside(&key));
                     }
                     rest = &rest[count..];
                 }

@@ -10,7 +10,7 @@
 
 use crate::commit::outcome;
 use crate::locks::Skipping;
-use crate::state::found_rows::FoundRows;
+use crate::state::found_rows::{FirstRun, FoundRows};
 use crate::state::{Savepoint, State};
 use crate::{Error, Isolation, Result, Transaction};
 use protocol::message::check::{Access, ClaimMode, Footprint};
@@ -41,6 +41,7 @@ pub(crate) struct Statements {
     pub(super) newest: Option<Epoch>,
     has_moved_on: bool,
     pub(super) found: Option<FoundRows>,
+    pub(super) first_run: Option<FirstRun>,
     /// How often the running statement has been started again by [`Transaction::catch_up_with_sharers_of_rows`].
     catch_ups: u32,
     /// How often writes or reads have been undone, after which a mark may stand for others than it did.
@@ -81,7 +82,7 @@ impl Statements {
     }
 
     pub(super) fn begin(&mut self) {
-        (self.catch_ups, self.found) = (0, None);
+        (self.catch_ups, self.found, self.first_run) = (0, None, None);
     }
 
     /// All that was done at earlier snapshots is known to be unchanged at the present one.

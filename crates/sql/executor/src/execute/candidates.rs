@@ -169,7 +169,7 @@ impl Execution<'_> {
             }
             return Ok(false);
         }
-        let locked = self.lock_first(lock, &keys, wanted).await?;
+        let locked = self.keeping_to_its_rows(self.lock_first(lock, &keys, wanted)).await?;
         let reached = locked.last().filter(|_| locked.len() == wanted).map_or(keys.len(), |last| last + 1);
         let is_overtaken = |place: &usize| keys[*place].iter().any(|key| self.is_overtaken_at(key));
         taken.extend(locked.into_iter().filter(|place| !is_overtaken(place)).map(|place| *tried + place));

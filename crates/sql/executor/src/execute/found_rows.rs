@@ -62,7 +62,8 @@ impl Execution<'_> {
             let snapshot = transaction.working_snapshot().await?;
             let locked = match looks_again {
                 true => Box::pin(transaction.lock_apart(self.lock_found(finder, &keys))).await,
-                false => self.lock_found(finder, &keys).await,
+                false if outlasts_run => self.lock_found(finder, &keys).await,
+                false => Box::pin(self.keeping_to_its_rows(self.lock_found(finder, &keys))).await,
             };
             let is_rerun = locked.as_ref().is_err_and(Failure::is_rerun);
             let may_keep_to_them = keys.len() > 1 || transaction.isolation() == Isolation::ReadCommitted;

@@ -99,7 +99,8 @@ impl Execution<'_> {
             let Some(last) = rows.len().checked_sub(1) else { break };
             let mut next = 0;
             while next <= last && wanted > 0 {
-                let taken = self.lock_first(lock, &keys[next..], wanted.min(step)).await?;
+                let taken =
+                    self.keeping_to_its_rows(self.lock_first(lock, &keys[next..], wanted.min(step))).await?;
                 let reached =
                     taken.last().filter(|_| taken.len() == wanted.min(step)).map_or(last, |it| next + it);
                 if skips {

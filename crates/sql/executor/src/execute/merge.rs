@@ -9,7 +9,7 @@ use transaction::LockMode;
 use types::{Error, code};
 
 use super::apply::Change;
-use super::lock::lock_rows;
+use super::lock::{MOST_LOCKS, lock_rows_to_write};
 use super::memory::{Reservation, Spool};
 use super::trigger::Operation;
 use super::{Execution, pace};
@@ -66,7 +66,7 @@ impl Execution<'_> {
                 rows.restore(place);
                 steps.extend(self.choose_step(merge, clauses, place).await?);
             }
-            self.lock_for_steps(&steps).await?;
+            self.keeping_to_its_rows(self.lock_for_steps(&steps)).await?;
             for Step { place, write, key } in steps {
                 pace(1);
                 rows.restore(place);
@@ -128,7 +128,8 @@ impl Execution<'_> {
             [(self.in_scope(whole, LockScope::Both), LockMode::Update), (contents, LockMode::Write)]
         {
             if !keys.is_empty() {
-                lock_rows(self.transaction, &keys, mode, self.context.lock_wait()).await?;
+                lock_rows_to_write(self.transaction, &keys, mode, self.context.lock_wait(), MOST_LOCKS)
+                    .await?;
             }
         }
         Ok(())

@@ -22,6 +22,7 @@ use smallvec::SmallVec;
 use transaction::{LockMode, Past, Reading, Transaction};
 use types::Value;
 
+use super::first_run::Renewal;
 use crate::failure::Outcome;
 
 /// The most rows that one wave asks for, over all its ranges.
@@ -54,6 +55,10 @@ pub struct Reader {
     pub covering: Option<(Rc<Layout>, usize)>,
     /// Of the rows.
     pub reading: Reading,
+    /// Present if the rows that it finds are to be handed out as they are at a later snapshot.
+    pub renewal: Option<Renewal>,
+    /// Then, if it is indirect: all that it was to read, in order. A row's entry may have moved out of that.
+    pub bounds: Vec<KeyRange>,
     /// If present, the transaction's later writes are not seen.
     pub past: Option<Past>,
     /// How the statement is going to lock the rows, if it is worth asking for that early.
@@ -87,6 +92,8 @@ impl Reader {
             reduction: None,
             groups: Vec::new(),
             reading,
+            renewal: None,
+            bounds: Vec::new(),
             past: None,
             locks: None,
             page: 1,
@@ -137,6 +144,11 @@ impl Reader {
                                 .await?
                         }
                     }
+                }
+                if let Some(renewal) = self.renewal.filter(|_| self.order.is_some()) {
+                    let mut rows = Vec::from(std::mem::take(&mut self.ready));
+                    Box::pin(renew(transaction, self.past.as_ref(), renewal, vec![&mut rows])).await?;
+                    self.ready = rows.into();
                 }
                 return Ok(true);
             }
@@ -295,6 +307,25 @@ pub async fn fetch(transaction: &Transaction, readers: &mut [Reader]) -> Outcome
             None => Box::pin(follow(transaction, past.as_ref(), reading, locks, &filters, entries)).await?,
         }
     }
+    if let Some(renewal) = readers[0].renewal.filter(|_| readers[0].order.is_none()) {
+        let batches = readers.iter_mut().map(|reader| &mut reader.waiting).collect();
+        Box::pin(renew(transaction, past.as_ref(), renewal, batches)).await?;
+    }
+    Ok(())
+}
+
+/// Brings rows up to date, and leaves out those that have gone.
+async fn renew(
+    transaction: &Transaction,
+    past: Option<&Past>,
+    renewal: Renewal,
+    batches: Vec<&mut Vec<(Key, Bytes)>>,
+) -> Outcome<()> {
+    let keys = Vec::from_iter(batches.iter().flat_map(|batch| batch.iter()).map(|row| row.0.clone()));
+    let mut rows = renewal.read(transaction, past, &keys).await?.into_iter();
+    for batch in batches {
+        batch.retain_mut(|(_, row)| rows.next().flatten().map(|new| *row = new).is_some());
+    }
     Ok(())
 }
 
@@ -315,7 +346,7 @@ fn stand_in(layout: &Layout, index: usize, entries: Vec<&mut (Key, Bytes)>) -> O
     Ok(())
 }
 
-/// Replaces index entries with their rows.
+/// Replaces index entries with their rows, keys included.
 async fn follow(
     transaction: &Transaction,
     past: Option<&Past>,
@@ -326,8 +357,9 @@ async fn follow(
 ) -> Outcome<()> {
     let keys = entries.iter().map(|entry| Layout::decode_entry(&entry.1)).collect::<Result<Vec<_>, _>>()?;
     claim_beside_read(transaction, &keys, locks);
-    for (entry, row) in entries.into_iter().zip(transaction.get_as_of(past, &keys, filters, reading).await?) {
-        entry.1 = row.ok_or_else(|| corrupt("an index entry leads to no row"))?;
+    let rows = transaction.get_as_of(past, &keys, filters, reading).await?;
+    for (entry, (key, row)) in entries.into_iter().zip(keys.into_iter().zip(rows)) {
+        *entry = (key, row.ok_or_else(|| corrupt("an index entry leads to no row"))?);
     }
     Ok(())
 }

@@ -83,6 +83,9 @@ impl Execution<'_> {
 
     async fn keep_rows(&self, scan: &Scan, columns: &[usize]) -> Outcome<Rescan> {
         let (mut reader, mut table) = (self.reader(scan, 1).await?, Table::default());
+        if !reader.bounds.is_empty() {
+            return Ok(Rescan::TooLarge);
+        }
         let most_bytes =
             (self.context.settings().statement_memory_bytes / MEMORY_SHARE).min(u32::MAX as usize);
         let mut key = Vec::new();

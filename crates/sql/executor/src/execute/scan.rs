@@ -63,7 +63,8 @@ impl Execution<'_> {
     /// The operator above may have a `reduction` that goes further than the scan's own.
     pub(super) async fn scan(&self, scan: &Scan, reduction: Option<Arc<Reduction>>) -> Outcome<()> {
         let mut reader = self.reader(scan, 1).await?;
-        if reduction.is_some() {
+        // Storage cannot tell which rows come first if they may have changed since.
+        if reduction.is_some() && reader.renewal.is_none() {
             reader.reduction = reduction;
         }
         // Any that are left over are about an earlier run.
@@ -81,6 +82,9 @@ impl Execution<'_> {
         loop {
             while let Some(stored) = reader.take_ready() {
                 pace(1);
+                if !reader.bounds.is_empty() && !self.is_within(&reader.bounds, scan, &stored)? {
+                    continue;
+                }
                 self.decode(scan, &stored)?;
                 if self.passes(&scan.filter).await? {
                     self.show_first_row(&self.frame.borrow()[scan.layout.slots(scan.first)]);
@@ -125,6 +129,9 @@ impl Execution<'_> {
         }
         if reader.lookups() > 1 {
             remove_overlaps(&mut reader);
+        }
+        if let Some(statement) = self.repeated_statement() {
+            Box::pin(self.read_as_at_first(statement, scan, &mut reader)).await?;
         }
         // A claim on a row that turns out not to be wanted is briefly in others' way.
         let is_one_row = reader.points.len() == 1 && reader.ranges.is_empty();

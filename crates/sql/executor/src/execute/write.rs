@@ -132,7 +132,7 @@ impl Execution<'_> {
             memory.add_row(&found)?;
             if self.is_first_change(input, &keys[0]) {
                 rows.push()?;
-                self.lock_found(Finder::Write(write), &keys).await?;
+                self.keeping_to_its_rows(self.lock_found(Finder::Write(write), &keys)).await?;
                 self.change_found(write, operation, update, &rows, keys).await?;
                 rows.clear();
                 // A join goes on from the row as it was found.

@@ -9,6 +9,9 @@ use crate::plan::{Action, JoinMethod, Node, Plan, Program};
 
 pub fn arrange(program: &mut Program) {
     program.nesting.may_find_rows_again = program.changes_rows && may_find_rows_again(program);
+    if program.writes {
+        program.nesting.targets = targets(program);
+    }
     if !program.nesting.calls_volatile {
         return;
     }
@@ -22,6 +25,20 @@ pub fn arrange(program: &mut Program) {
         }
     });
     program.nesting.changes_row_by_row = is_needed;
+}
+
+fn targets(program: &mut Program) -> Vec<(catalog::Oid, usize)> {
+    let mut targets = Vec::new();
+    each_operator(program, &mut |plan| match &plan.node {
+        Node::Write(write) if !matches!(write.action, Action::Insert { .. }) => {
+            targets.push((write.layout.table.oid, write.first))
+        }
+        Node::Lock(lock) => {
+            targets.extend(lock.tables.iter().map(|(layout, first)| (layout.table.oid, *first)))
+        }
+        _ => {}
+    });
+    targets
 }
 
 /// Not so where the rows are themselves locked or written, or are chosen by chance.

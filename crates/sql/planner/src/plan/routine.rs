@@ -33,6 +33,8 @@ pub struct Nesting {
     pub changes_row_by_row: bool,
     /// It has one `UPDATE` or `DELETE` at most, whose rows can be found a second time with no other effect.
     pub may_find_rows_again: bool,
+    /// The tables whose rows it finds in order to lock or change them, each with the first slot of its scan.
+    pub targets: Vec<(catalog::Oid, usize)>,
     /// [`super::Program::writes`] is set only on account of its routines or its notifications.
     pub only_routines_write: bool,
     /// It changes or locks rows itself.

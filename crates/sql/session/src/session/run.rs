@@ -188,7 +188,7 @@ impl Session {
         if let Some(prepared) = call.prepared.filter(|prepared| prepared.columns.is_some()) {
             prepared.check_columns(program.columns.as_ref())?;
         }
-        let may_pass = is_alone && program.without_deltas.is_some();
+        let may_pass = is_alone && program.without_deltas.is_some() && program.nesting.targets.len() <= 1;
         if may_pass && transaction.isolation() == Isolation::ReadCommitted && !self.may_run_routines(&program)
         {
             // With one statement the levels are alike, and a delta that is refused at commit is tried again unseen.

@@ -323,7 +323,18 @@ impl<'a> Activation<'a> {
     }
 
     async fn execute(&self, program: &Program, parameters: &[Value], wanted: Wanted) -> Outcome<Answer> {
-        let execution = self.begin(program, parameters, false).await?;
+        let mut first_run = None;
+        loop {
+            let mut execution = self.begin(program, parameters, false).await?;
+            execution.prepare_to_repeat(first_run.as_ref()).await?;
+            let answer = Self::answer(&execution, wanted).await;
+            let Some(snapshot) = execution.runs.must_repeat.get() else { return answer };
+            first_run.get_or_insert_with(|| execution.transaction.first_run_at(snapshot));
+        }
+    }
+
+    async fn answer(execution: &Execution<'_>, wanted: Wanted) -> Outcome<Answer> {
+        let program = execution.program;
         if let (Wanted::First(rows), "SELECT") = (wanted, program.tag) {
             execution.expect_at_most(&program.plan, rows);
         }

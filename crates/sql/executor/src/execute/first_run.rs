@@ -1,0 +1,144 @@
+//! Under READ COMMITTED, a statement that has waited for a row, and cannot [look again](super::found_rows) by itself.
+//!
+//! It is run again whole, but reads at the snapshot of its first run. Only the rows that it is to lock or change are
+//! then brought up to date, before any condition sees them.
+//!
+//! Invariant: as in PostgreSQL, such a statement meets no row that was inserted while it waited.
+
+use std::cell::{Cell, OnceCell};
+use std::collections::BTreeSet;
+use std::pin::pin;
+
+use planner::plan::Scan;
+use protocol::{Epoch, Key, KeyRange};
+use transaction::{FirstRun, Isolation, Past, Reading, Transaction};
+
+use super::Execution;
+use super::reader::Reader;
+use crate::failure::{Failure, Outcome};
+use crate::table_locks::marker_of_moves;
+
+/// How rows that were found at an earlier snapshot are read again.
+#[derive(Clone, Copy)]
+pub struct Renewal {
+    found_at: Epoch,
+    reading: Reading,
+}
+
+/// What one run of a statement knows of the others.
+#[derive(Default)]
+pub(super) struct Runs {
+    /// The snapshot of the first, if this one is to keep to that.
+    first: OnceCell<Option<Epoch>>,
+    /// It is a routine's statement, and can be run again while the client's stands.
+    may_repeat_alone: bool,
+    /// Its snapshot, if that has become necessary.
+    pub must_repeat: Cell<Option<Epoch>>,
+}
+
+impl Execution<'_> {
+    /// If `locking` has the statement run again, that keeps to the rows of this run.
+    pub(super) async fn keeping_to_its_rows<T>(
+        &self,
+        locking: impl Future<Output = Outcome<T>>,
+    ) -> Outcome<T> {
+        let (transaction, is_alone, locking) = (self.transaction, self.runs.may_repeat_alone, pin!(locking));
+        if transaction.isolation() != Isolation::ReadCommitted || self.caller.is_some() && !is_alone {
+            return locking.await;
+        }
+        let snapshot = transaction.working_snapshot().await?;
+        let locked = if is_alone { transaction.lock_apart(locking).await } else { locking.await };
+        let is_rerun = locked.as_ref().is_err_and(Failure::is_rerun);
+        if is_rerun && is_alone {
+            self.runs.must_repeat.set(Some(snapshot));
+        } else if is_rerun && transaction.first_run().is_none() {
+            transaction.set_first_run(Some(transaction.first_run_at(snapshot)));
+        }
+        locked
+    }
+
+    /// For a routine's statement, whose caller will heed [`Runs::must_repeat`] and then name the `first_run`.
+    pub(super) async fn prepare_to_repeat(&mut self, first_run: Option<&FirstRun>) -> Outcome<()> {
+        let nesting = &self.program.nesting;
+        let has_triggers = nesting.tables.iter().any(|layout| !layout.table.triggers.is_empty());
+        // A run that is given up must have had no effect but its locks.
+        let is_query = !self.program.changes_rows;
+        self.runs.may_repeat_alone =
+            !nesting.is_interleaved && !nesting.has_effects && (is_query || !has_triggers);
+        let Some(first_run) = first_run else { return Ok(()) };
+        if !Box::pin(self.may_keep_to(first_run)).await? {
+            return Err(self.transaction.restart_statement().into());
+        }
+        self.runs.first = Some(first_run.snapshot).into();
+        Ok(())
+    }
+
+    async fn may_keep_to(&self, first_run: &FirstRun) -> Outcome<bool> {
+        let markers =
+            BTreeSet::from_iter(self.program.nesting.targets.iter().map(|it| marker_of_moves(it.0)));
+        Ok(self.transaction.may_keep_to(first_run, &Vec::from_iter(markers)).await?)
+    }
+
+    /// The statement whose view of the rows this one has, if that has been run before.
+    #[inline]
+    pub(super) fn repeated_statement(&self) -> Option<&Execution<'_>> {
+        match self.caller {
+            _ if self.runs.first.get().is_some() => Some(self),
+            Some(caller) if caller.is_volatile => None,
+            Some(caller) => caller.execution.repeated_statement(),
+            None if self.program.nesting.targets.is_empty() => None,
+            None => self.transaction.first_run().map(|_| self),
+        }
+    }
+
+    /// Has `reader` find what the first run of `statement` would have.
+    pub(super) async fn read_as_at_first(
+        &self,
+        statement: &Execution<'_>,
+        scan: &Scan,
+        reader: &mut Reader,
+    ) -> Outcome<()> {
+        if let Some(first_run) = self.transaction.first_run().filter(|_| statement.runs.first.get().is_none())
+        {
+            let is_kept = statement.may_keep_to(&first_run).await?;
+            _ = statement.runs.first.set(is_kept.then_some(first_run.snapshot));
+            self.transaction.set_first_run(is_kept.then_some(first_run));
+        }
+        if let Some(&Some(found_at)) = statement.runs.first.get() {
+            let is_target = self.program.nesting.targets.contains(&(scan.layout.table.oid, scan.first));
+            reader.reading = Reading::Earlier(found_at);
+            reader.renewal = is_target.then_some(Renewal { found_at, reading: scan.reading });
+            if is_target && reader.indirect {
+                let points = reader.points.iter().cloned().map(KeyRange::only);
+                reader.bounds = points.chain(reader.ranges.iter().cloned()).collect();
+                reader.bounds.sort_unstable();
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether the scan's index would lead to the row as it is now. Its filter leaves out what the index ensures.
+    pub(super) fn is_within(&self, bounds: &[KeyRange], scan: &Scan, stored: &[u8]) -> Outcome<bool> {
+        let row = scan.layout.decode_all(stored)?;
+        let entry = scan.layout.entry(scan.access.index, &row, self.context, &mut Vec::new())?;
+        Ok(entry.is_some_and(|entry| {
+            let range = bounds.get(bounds.partition_point(|range| range.end <= entry.key));
+            range.is_some_and(|range| range.contains(&entry.key))
+        }))
+    }
+}
+
+impl Renewal {
+    /// The rows at `keys` as they are now. One that was deleted and inserted again counts as gone.
+    pub(super) async fn read(
+        self,
+        transaction: &Transaction,
+        past: Option<&Past>,
+        keys: &[Key],
+    ) -> Outcome<Vec<Option<bytes::Bytes>>> {
+        let rows = transaction.get_as_of(past, keys, &[], self.reading).await?;
+        let mut lasting = BTreeSet::from_iter(keys.iter().cloned());
+        transaction.leave_out_deleted(&mut lasting, self.found_at).await?;
+        Ok(keys.iter().zip(rows).map(|(key, row)| row.filter(|_| lasting.contains(key))).collect())
+    }
+}
