@@ -20,7 +20,8 @@ or a crowd that makes the same tables would no longer take turns.
 
 ## Attempts to break it
 
-None yet.
+A second reader only read it, with every errand that takes a hint. Those for oids and for a role's share lose nothing but their turn. A login's hint on its database is also skipped if the checker
+stays full for seconds, and so may then pass a `DROP DATABASE`. That was not reproduced.
 
 ## Cost
 
