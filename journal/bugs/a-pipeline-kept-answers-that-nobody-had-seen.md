@@ -12,17 +12,20 @@ A replay had to give the first run's answers, even if those were all still in th
 
 If an answer differs and none has been sent, `session/replay.rs` takes the output back, and writes it again with the new answers in place of the old.
 If a statement now fails, the output ends there. Each step finds the prepared statements as they were when it first ran, so a Parse or a Close after a step that now fails is undone.
-The answers stay once a message has made or closed a named portal, or if rows were fetched in parts.
+The answers stay if rows were fetched in parts, or if a portal is involved that would outlast the error: a cursor `WITH HOLD`, or one that waits behind a savepoint.
 
 ## Tests
 
 In `tests/bugs/outcomes`: `a_pipeline_that_has_told_nothing_needs_no_retry`, `a_pipeline_that_has_told_nothing_gets_its_second_answers`,
-`a_pipeline_that_names_a_statement_needs_no_retry`. In `crates/sql/session/tests/outcomes.rs`: `a_replay_finds_each_prepared_statement_as_it_was`.
+`a_pipeline_that_names_a_statement_needs_no_retry`, `a_pipeline_that_names_a_portal_needs_no_retry`. In `crates/sql/session/tests/outcomes.rs`: `a_replay_finds_each_prepared_statement_as_it_was`.
 
 ## Attempts to break it
 
 A second engineer, who did not write the fix, compared the messages of over thirty pipelines with PostgreSQL's: answers that outgrow the buffer, binary rows, Describe, notices, `COPY TO`,
 sequences, and errors and timeouts in the second run. No answer was wrong. 40001 remains after a row limit, `PREPARE`, `DECLARE`, an advisory lock, or a `setval` that would now go back. Cancel requests were not tried.
+
+A third found 40001 after any named portal, and after a limit of rows on a statement that returns none, which is how JDBC sends a write. So it was on 95cb781. Both are mended,
+which only their author has tried. `a_pipeline_with_an_unfinished_portal_needs_no_retry` shows what is left.
 
 ## Cost
 

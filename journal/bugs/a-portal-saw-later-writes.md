@@ -27,7 +27,11 @@ not declared stable, or had `random()` beside a stable one. And one with `nextva
 
 A query with locks or effects now always waits for its Execute. At first it was then refused if what it reads had been written since its Bind, which took away
 what had worked. Now it reads through a `transaction::Past`, which takes from the log of undos what later writes have replaced. A statement whose own
-routines write reads in the same way, where it used to read ahead or be refused. Only its author has tried this mend.
+routines write reads in the same way, where it used to read ahead or be refused.
+A third tried that beside deltas, changed keys, subtransactions that roll back, a load and stable functions, and found only
+[a loop over the system's tables](a-routines-query-made-the-wrong-rows.md). They also read the checks that changed with it, and each is stricter.
+The test of portals wants exact rows where it wanted a refusal. Its `nextval` became `nextval > 0` in a case that had never shown the number.
+The refusal that left `own_differences.sql` is in `overtaken.sql` with PostgreSQL's answer, and `scripts/compare-protocol` lost an excuse and gained none.
 
 ## Cost
 

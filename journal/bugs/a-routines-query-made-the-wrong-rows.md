@@ -24,9 +24,16 @@ so it misses the body's, while its volatile functions see them.
 ## Attempts to break it
 
 A second engineer, who did not write the fix, tried loops over queries that read, write, draw numbers and take locks. The first fix still made
-all rows at once, and refused to leave early if they had written. So it missed locks, and refused a query that sorts. Only its author has tried the present fix.
+all rows at once, and refused to leave early if they had written. So it missed locks, and refused a query that sorts.
+A third compared twenty loops whose bodies write, roll back, load and change the schema. A loop over the system's tables saw its body's changes of
+schema, as `a_loops_query_misses_the_bodys_changes_of_schema.py` shows. A query that may be overtaken now keeps its first catalog for those tables,
+which only its author has tried.
+
+A loop that cannot end early still takes its locks too soon, as `tests/bugs/locks/a_loop_locks_no_row_before_it_comes_to_it.py` shows. Taking them one by one was tried,
+under PostgreSQL's READ COMMITTED. After a wait the loop then changed a row that had been inserted meanwhile, which is worse.
 
 ## Cost
 
-A loop that may end early locks its rows one at a time, with a round trip for each. One that cannot takes all its locks at once, since
+A loop that may end early locks its rows one at a time, with a round trip for each. Under PostgreSQL's READ COMMITTED its time then grows with the square
+of its rows: updating 4,000 took 8 s on a busy machine, against 0.1 s on 95cb781. One that cannot takes all its locks at once, since
 each wait for a changed row starts the client's statement again.

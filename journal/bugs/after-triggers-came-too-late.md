@@ -24,7 +24,11 @@ If a parent leaves children behind, or takes another's key, all actions are take
 ## Attempts to break it
 
 A second engineer, who did not write the fix, tried a trigger that counts the children of several deleted parents. The first fix fired it for all
-rows before any cascade. Only its author has tried the present one.
+rows before any cascade.
+A third compared a dozen cascades over three levels, with two keys, a table that refers to itself, `MERGE` and triggers that move children. The stored rows were right.
+But where each row took the key that an earlier one had given up, the triggers lost their order, as `triggers_keep_their_order_when_keys_move_down.py` shows. So they did where one mended a key in time
+(`triggers_keep_their_order_when_one_mends_a_key.py`). Only their author has tried the mends of both. The order still differs among several tables of children, and under a `MERGE` that both updates and deletes,
+which would take one queue for all that is to fire: see `triggers_keep_their_order_in_every_cascade.py`.
 
 ## Cost
 

@@ -16,7 +16,7 @@ The causes are separate. Each was a shortcut, and the documents listed most of t
 
 ## Fix
 
-- The binder follows the shapes of anonymous records (`bind/shape.rs`), and refuses to compare those that differ. An operator also checks them as it runs.
+- The binder follows the shapes of anonymous records (`bind/shape.rs`), and refuses to compare those that differ where PostgreSQL would notice. An operator also checks them as it runs.
 - A `jsonb` value has a sort key under the database's collation. Its indexes keep their stored form, and so serve no such order.
 - `session/literals.rs` keeps what a statement's literals were read under, until one of its tables or the search path changes.
 - The catalogs ask the binder whether a write can go through a view. The rest is rejected with PostgreSQL's errors.
@@ -33,6 +33,11 @@ Records of unlike shapes that only a function's result reveals are still sorted 
 ## Attempts to break it
 
 The test of hostile statements found that the refusal also hit a recursive `UNION` whose records nest ever deeper, which PostgreSQL runs. A recursive one is no longer refused.
+
+A second reader found 23 more queries that it refused, and that PostgreSQL and 95cb781 run: see `records_that_differ_in_a_later_field_are_compared.py`.
+It now applies only if no earlier field can tell the records apart, and not to a bare NULL or a `CASE` that decides alike for all rows. It still hits records
+of which one shape happens never to occur. So that nothing that now runs takes a number for a date, fields that are kept as integers are compared with their type's category.
+Only its author has tried that. Prepared statements with `'now'` agreed with PostgreSQL, but for one that is prepared in the transaction that creates its table.
 
 ## Cost
 

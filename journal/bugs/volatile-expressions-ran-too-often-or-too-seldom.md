@@ -37,8 +37,11 @@ which only their author has tried.
 A third tried the grouping sets in twenty more queries. In a subquery they were made too seldom, which
 `grouping_sets_in_a_subquery_run_again_for_each_outer_row.py` shows. They are now made again at each run of their query, which only its author has tried. They also found
 `a_window_function_computes_its_argument_when_it_needs_it.py` and `a_null_test_that_a_constant_decides_calls_nothing.py`. A window function now computes
-a volatile argument at each use and a frame's offset once, and a row's `IS NULL` goes field by field. Two window functions still take their turns one after the other, as
-`two_window_functions_take_turns_row_by_row.py` shows.
+a volatile argument at each use and a frame's offset once, and a row's `IS NULL` goes field by field.
+
+Two window functions took their turns one after the other, as `two_window_functions_take_turns_row_by_row.py` shows. If any is volatile, those of one window now
+share an operator, which goes row by row and takes the aggregates last. Those of a named window also share its frame's offsets
+(`the_functions_of_a_window_share_its_offsets_and_turns.py`). Only their author has tried these. The order among different windows is the plan's to choose.
 
 ## Cost
 

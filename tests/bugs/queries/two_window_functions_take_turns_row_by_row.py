@@ -4,7 +4,6 @@ Observed at 044be9fc. The number of calls is the same. Each function has an oper
 
 Fix: give the functions of one window one operator.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 with server() as s:

@@ -129,6 +129,8 @@ pub struct Execution<'a> {
     inserted_keys: RefCell<std::collections::BTreeSet<protocol::Key>>,
     /// When it began, if its transaction may write before it has read all. It sees none of those writes.
     pub past: Option<Past>,
+    /// What the system's tables show, if the schema may change before it has read them.
+    first_catalog: Option<Rc<catalog::Catalog>>,
     /// Present if this is a routine's statement.
     caller: Option<nesting::Caller<'a>>,
     interference: nesting::Interference,
@@ -201,6 +203,7 @@ impl<'a> Execution<'a> {
             has_missed_sharers: Cell::new(false),
             inserted_keys: RefCell::default(),
             past: program.nesting.may_be_overtaken().then(|| transaction.past()),
+            first_catalog: program.nesting.is_interleaved.then(|| context.catalog()),
             caller: None,
             interference: Default::default(),
             agenda: Default::default(),
@@ -292,7 +295,7 @@ impl<'a> Execution<'a> {
                 JoinMethod::Lookup => Box::pin(self.lookup_join(join, &plan.inputs)),
             },
             Node::Aggregate { keys, calls } => Box::pin(self.aggregate(keys, calls, input())),
-            Node::Window(window) => Box::pin(self.window(window, input())),
+            Node::Window(windows) => Box::pin(self.window(windows, input())),
             Node::Sort { keys, keep } => Box::pin(self.sort(keys, keep, input())),
             Node::Distinct(keys) => Box::pin(self.distinct(keys, input())),
             Node::Limit(limit) => Box::pin(self.limit(limit, input())),

@@ -25,8 +25,8 @@ use types::{Result, Value};
 pub use self::definitions::mentions;
 use crate::context::Context;
 
-/// The rows of `table` as this session sees them.
-pub async fn rows(table: &SystemTable, context: &Context) -> Result<Vec<Vec<Value>>> {
+/// The rows of `table` as this session sees them under `catalog`.
+pub async fn rows(table: &SystemTable, context: &Context, catalog: Rc<Catalog>) -> Result<Vec<Vec<Value>>> {
     // Unlike the catalog's, these tables' numbers may be NULL.
     let is_about_sessions = matches!(
         table.name,
@@ -39,7 +39,7 @@ pub async fn rows(table: &SystemTable, context: &Context) -> Result<Vec<Vec<Valu
     );
     let blank = if is_about_sessions { vec![Value::Null; table.columns.len()] } else { table.blank_row()? };
     let mut rows = Rows { table, blank, rows: Vec::new() };
-    let sight = Sight::of(context);
+    let sight = Sight { catalog, ..Sight::of(context) };
     if let ("pg_class", Err(gap)) = (table.name, sight.catalog.check_whole()) {
         context.report("WARNING", gap);
     }

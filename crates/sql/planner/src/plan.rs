@@ -202,7 +202,8 @@ pub enum Node {
         calls: Vec<AggregateCall>,
     },
     /// Its input is sorted by partition, then order.
-    Window(Box<Window>),
+    /// Functions over the same window, which take turns row by row. Aggregates come last.
+    Window(Vec<Window>),
     /// `keep` is how many of the first rows are wanted, if not all.
     Sort {
         keys: Vec<SortKey>,
@@ -372,6 +373,16 @@ pub struct Window {
     pub arguments: Vec<Expr>,
     pub filter: Option<Expr>,
     pub slot: Slot,
+}
+
+impl Window {
+    pub fn is_volatile(&self) -> bool {
+        self.arguments.iter().chain(&self.filter).any(Expr::is_volatile)
+    }
+
+    pub fn is_aggregate(&self) -> bool {
+        matches!(self.function, WindowFunction::Aggregate(_))
+    }
 }
 
 #[derive(Clone, Debug, PartialEq)]

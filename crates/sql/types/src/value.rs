@@ -49,6 +49,13 @@ pub struct Field {
     pub value: Value,
 }
 
+impl Field {
+    /// Numbers, dates and labels are all kept as integers. Records of unlike shapes must not be equal by that accident.
+    fn comparand(&self) -> (&Value, Option<u8>) {
+        (&self.value, matches!(self.value, Value::Int(_)).then(|| self.ty.category() as u8))
+    }
+}
+
 /// The binder has checked the types, so the wrong variant is a bug.
 macro_rules! accessors {
     ($($name:ident -> $result:ty { $pattern:pat => $value:expr })*) => {$(
@@ -203,7 +210,7 @@ impl Ord for Value {
                 paced(self.elements()).cmp(other.elements()).then_with(|| shape(self).cmp(&shape(other)))
             }
             (Value::Record(left), Value::Record(right)) => {
-                left.iter().map(|field| &field.value).cmp(right.iter().map(|field| &field.value))
+                left.iter().map(Field::comparand).cmp(right.iter().map(Field::comparand))
             }
             _ => self.rank().cmp(&other.rank()),
         }

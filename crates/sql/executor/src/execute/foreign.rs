@@ -97,11 +97,11 @@ pub(super) async fn enforce(
     while done < changes.len() {
         let (level, table) = (&changes[done], changes[done].layout.table.oid);
         let (is_cascading, fires) = (has_actions || done >= own, statement.has_firings(table));
-        if is_cascading && fires && takes_turns {
-            takes_turns = Box::pin(turns::prepare(statement, level, wait)).await?;
-        }
+        takes_turns &= !(is_cascading && fires && turns::hands_keys_on(&catalog, level));
         let cascaded = if is_cascading && fires && takes_turns {
-            Box::pin(turns::act_in_turns(statement, level, wait)).await?
+            let (cascaded, is_broken) = Box::pin(turns::act_in_turns(statement, level, wait)).await?;
+            takes_turns = !is_broken;
+            cascaded
         } else {
             if fires || !is_cascading {
                 statement.fire_early_triggers().await?;

@@ -78,7 +78,11 @@ impl<'a> Execution<'a> {
             false => outer.past.clone(),
         };
         let execution = Execution::new(outer.context, outer.transaction, program, parameters);
-        Ok(Execution { caller: Some(caller), past, ..execution })
+        let first_catalog = match caller.is_volatile {
+            true => (pauses || nesting.is_interleaved).then(|| outer.context.catalog()),
+            false => outer.first_catalog.clone(),
+        };
+        Ok(Execution { caller: Some(caller), past, first_catalog, ..execution })
     }
 
     /// Writes what this statement and its callers have gathered for a table, or for all tables.

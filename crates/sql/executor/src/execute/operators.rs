@@ -32,7 +32,10 @@ impl Execution<'_> {
         let known = self.system_rows.borrow().get(table.name).cloned();
         let rows = match known {
             Some(rows) => rows,
-            None => std::rc::Rc::new(Box::pin(system::rows(table, self.context)).await?),
+            None => {
+                let catalog = self.first_catalog.clone().unwrap_or_else(|| self.context.catalog());
+                std::rc::Rc::new(Box::pin(system::rows(table, self.context, catalog)).await?)
+            }
         };
         self.system_rows.borrow_mut().insert(table.name, rows.clone());
         for row in rows.iter() {

@@ -4,7 +4,6 @@
 
 use std::ops::Range;
 
-use planner::expression::Expr;
 use planner::plan::{FrameEdge, FrameUnit, Plan, SortKey, Window, WindowFunction};
 use types::{Accumulator, Error, Result, Value, code};
 
@@ -16,11 +15,19 @@ use crate::failure::Outcome;
 
 struct Partition<'a> {
     window: &'a Window,
+    /// Its arguments are computed whenever they are needed.
+    is_lazy: bool,
     rows: Vec<Row>,
     /// Where each group of rows that tie in the order starts, and last where the partition ends.
     groups: Vec<usize>,
     /// The first row whose first argument is not NULL. `ntile` reads no other, and starts counting there.
     first_with_argument: Option<usize>,
+}
+
+/// The states of a window's aggregates, and the frame that those have taken in.
+struct Totals<'a> {
+    accumulators: Vec<Accumulator<'a>>,
+    frame: Range<usize>,
 }
 
 /// Where a function other than an aggregate gets its value.
@@ -38,27 +45,62 @@ struct Row {
 }
 
 impl Execution<'_> {
-    pub(super) async fn window(&self, window: &Window, input: &Plan) -> Outcome<()> {
+    pub(super) async fn window(&self, windows: &[Window], input: &Plan) -> Outcome<()> {
         let (mut cursor, mut rows) = (self.open(input), self.spool(&input.live));
-        let keys =
-            among(&window.partition.iter().copied().map(SortKey::ascending).collect::<Vec<_>>(), rows.slots);
+        let keys = among(
+            &windows[0].partition.iter().copied().map(SortKey::ascending).collect::<Vec<_>>(),
+            rows.slots,
+        );
         while cursor.next().await? {
             rows.push()?;
             let last = rows.len() - 1;
             if compare_by(&keys, rows.row(0), rows.row(last)).is_ne() {
-                self.emit_partition(window, &rows, last).await?;
+                self.emit_partition(windows, &rows, last).await?;
                 rows.restore(last);
                 rows.retain(&[last])?;
             }
         }
-        self.emit_partition(window, &rows, rows.len()).await
+        self.emit_partition(windows, &rows, rows.len()).await
     }
 
-    async fn emit_partition(&self, window: &Window, rows: &Spool<'_>, length: usize) -> Outcome<()> {
-        let order = among(&window.order, rows.slots);
-        let is_lazy = window.arguments.iter().chain(&window.filter).any(Expr::is_volatile);
+    async fn emit_partition(&self, windows: &[Window], rows: &Spool<'_>, length: usize) -> Outcome<()> {
+        let mut partitions = Vec::new();
+        for window in windows {
+            partitions.push(self.take_in(window, rows, length).await?);
+        }
+        let (others, aggregates) = partitions.split_at_mut(windows.partition_point(|it| !it.is_aggregate()));
+        let slots: Vec<_> = windows.iter().map(|window| window.slot).collect();
+        let (mut values, mut running) = (Vec::new(), None);
+        for place in 0..length {
+            values.clear();
+            for partition in others.iter_mut() {
+                values.push(match partition.is_lazy {
+                    true => Box::pin(self.lazy_value(partition, rows, place)).await?,
+                    false => partition.value(place)?,
+                });
+            }
+            if !aggregates.is_empty() {
+                let totals = self.add_up(aggregates, rows, place, running.take()).await?;
+                for accumulator in &mut running.insert(totals).accumulators {
+                    values.push(accumulator.finish(self.context)?);
+                }
+            }
+            rows.restore(place);
+            self.emit_row(&slots, &values).await;
+        }
+        Ok(())
+    }
+
+    /// What one function needs to know of the first `length` rows.
+    async fn take_in<'w>(
+        &self,
+        window: &'w Window,
+        rows: &Spool<'_>,
+        length: usize,
+    ) -> Outcome<Partition<'w>> {
+        let (order, is_lazy) = (among(&window.order, rows.slots), window.is_volatile());
         let mut partition =
-            Partition { window, rows: Vec::new(), groups: Vec::new(), first_with_argument: None };
+            Partition { window, is_lazy, rows: Vec::new(), groups: Vec::new(), first_with_argument: None };
         for place in 0..length {
             rows.restore(place);
             if place == 0 || compare_by(&order, rows.row(place - 1), rows.row(place)).is_ne() {
@@ -77,41 +119,38 @@ impl Execution<'_> {
             partition.rows.push(Row { arguments, passes_filter, group: partition.groups.len() - 1, offsets });
         }
         partition.groups.push(length);
-        let mut running: Option<(Accumulator, Range<usize>)> = None;
-        for place in 0..length {
-            let value = match &window.function {
-                WindowFunction::Aggregate(function) => {
-                    let frame = partition.frame(place)?;
-                    // A frame that only grows at its end carries on from the last.
-                    let has_gaps = window.frame.excludes_own_row || window.frame.excludes_peers;
-                    let grown = running
-                        .take()
-                        .filter(|(_, last)| !has_gaps && last.start == frame.start && last.end <= frame.end);
-                    let (mut accumulator, done) =
-                        grown.unwrap_or((function.accumulator(), frame.start..frame.start));
-                    for other in partition.without_excluded(place, done.end..frame.end) {
-                        let row = &mut partition.rows[other];
-                        if is_lazy {
-                            rows.restore(other);
-                            row.passes_filter = self.window_arguments(window, &mut row.arguments).await?;
-                        }
-                        if row.passes_filter {
-                            accumulator.add(&row.arguments, self.context)?;
-                        }
-                        pace(1);
-                    }
-                    running.insert((accumulator, frame)).0.finish(self.context)?
+        Ok(partition)
+    }
+
+    /// The totals for the row at `place`. A frame that only grows at its end carries on from the `last`.
+    async fn add_up<'w>(
+        &self,
+        aggregates: &mut [Partition<'w>],
+        rows: &Spool<'_>,
+        place: usize,
+        last: Option<Totals<'w>>,
+    ) -> Outcome<Totals<'w>> {
+        let (window, frame) = (aggregates[0].window, aggregates[0].frame(place)?);
+        let has_gaps = window.frame.excludes_own_row || window.frame.excludes_peers;
+        let grown = last.filter(|it| !has_gaps && it.frame.start == frame.start && it.frame.end <= frame.end);
+        let Totals { mut accumulators, frame: done } = grown.unwrap_or_else(|| Totals {
+            accumulators: aggregates.iter().map(Partition::accumulator).collect(),
+            frame: frame.start..frame.start,
+        });
+        for other in aggregates[0].without_excluded(place, done.end..frame.end) {
+            for (partition, accumulator) in aggregates.iter_mut().zip(&mut accumulators) {
+                let row = &mut partition.rows[other];
+                if partition.is_lazy {
+                    rows.restore(other);
+                    row.passes_filter = self.window_arguments(partition.window, &mut row.arguments).await?;
                 }
-                _ if is_lazy => Box::pin(self.lazy_value(&mut partition, rows, place)).await?,
-                _ => match partition.source(place)? {
-                    Source::Known(value) => value,
-                    Source::Argument { row, argument } => partition.rows[row].arguments[argument].clone(),
-                },
-            };
-            rows.restore(place);
-            self.emit_row(&[window.slot], &[value]).await;
+                if row.passes_filter {
+                    accumulator.add(&row.arguments, self.context)?;
+                }
+                pace(1);
+            }
         }
-        Ok(())
+        Ok(Totals { accumulators, frame })
     }
 
     /// Computes the arguments for the row in the frame. False if it fails the filter.
@@ -149,7 +188,21 @@ impl Execution<'_> {
     }
 }
 
-impl Partition<'_> {
+impl<'a> Partition<'a> {
+    fn accumulator(&self) -> Accumulator<'a> {
+        let WindowFunction::Aggregate(function) = &self.window.function else {
+            unreachable!("aggregates come last")
+        };
+        function.accumulator()
+    }
+
+    fn value(&self, place: usize) -> Result<Value> {
+        Ok(match self.source(place)? {
+            Source::Known(value) => value,
+            Source::Argument { row, argument } => self.rows[row].arguments[argument].clone(),
+        })
+    }
+
     fn source(&self, place: usize) -> Result<Source> {
         let (Row { arguments, group, .. }, length) = (&self.rows[place], self.rows.len());
         let peers = self.groups[*group]..self.groups[group + 1];

@@ -101,7 +101,7 @@ impl Binder<'_> {
         let (earlier, added) = level.windows.split_at_mut(windows);
         for added in added {
             is_volatile |= added.expressions().any(|expr| expr.is_volatile());
-            let PendingWindow { window, keys } = &*added;
+            let PendingWindow { window, keys, .. } = &*added;
             let is_twin = |it: &&PendingWindow| {
                 it.keys == *keys && it.window == Window { slot: it.window.slot, ..window.clone() }
             };

@@ -26,6 +26,8 @@ pub struct PendingWindow {
     pub window: Window,
     /// The partition's keys, then the order's.
     pub keys: Vec<Expr>,
+    /// Its name in the WINDOW clause, or nothing.
+    name: String,
 }
 
 impl PendingWindow {
@@ -52,7 +54,8 @@ impl Binder<'_> {
             call.agg_distinct || !call.agg_order.is_empty(),
             "DISTINCT or ORDER BY in a window function",
         )])?;
-        let definition = self.window_definition(required(&call.over)?)?;
+        let over = required(&call.over)?;
+        let definition = self.window_definition(over)?;
         self.within_clause("a window", Allows::Aggregates, |binder| {
             let arguments = binder.expressions(&call.args)?;
             let (mut function, arguments, ty) = binder.window_function(name, arguments)?;
@@ -72,7 +75,10 @@ impl Binder<'_> {
                 let key = binder.operand(&item.node)?;
                 keys.push(binder.sort_key_of(key)?);
             }
-            let frame = binder.frame(&definition, &order, &keys)?;
+            let frame = match binder.frame_of(&over.name) {
+                Some(shared) => shared,
+                None => binder.frame(&definition, &order, &keys)?,
+            };
             let slot = binder.new_slot(name);
             binder.derive_slot(slot, &arguments)?;
             if let ("first_value" | "last_value" | "nth_value", _) | ("lag" | "lead", 1 | 2) =
@@ -81,9 +87,18 @@ impl Binder<'_> {
                 binder.slots[slot].domain = binder.domain_of(&arguments[0]);
             }
             let window = Window { partition, order, frame, function, arguments, filter, slot };
-            binder.level().windows.push(PendingWindow { window, keys });
+            binder.level().windows.push(PendingWindow { window, keys, name: over.name.clone() });
             Ok(Expr::slot(slot, ty))
         })
+    }
+
+    /// The frame that an earlier function has over the window of this name. They share its offsets, which may be volatile.
+    fn frame_of(&mut self, name: &str) -> Option<Frame> {
+        let earlier = if name.is_empty() { &[] } else { &self.level().windows[..] };
+        let frame = &governor::paced(earlier).find(|it| it.name == name)?.window.frame;
+        let has_volatile_offset =
+            |edge: &FrameEdge| matches!(edge, FrameEdge::Offset { offset, .. } if offset.is_volatile());
+        [&frame.start, &frame.end].into_iter().any(has_volatile_offset).then(|| frame.clone())
     }
 
     /// Fills in what a definition takes from the WINDOW clause.
@@ -254,21 +269,43 @@ impl Binder<'_> {
     pub(super) fn plan_windows(&mut self, mut plan: Plan, windows: Vec<PendingWindow>) -> Result<Plan> {
         let mut projected = Vec::new();
         let mut sorted_by = Vec::new();
-        for PendingWindow { mut window, mut keys } in windows {
+        for (mut keys, mut windows) in gather(windows) {
             let known = projected.len();
             let slots =
                 keys.iter_mut().map(|key| self.key_slot(key, &mut projected)).collect::<Result<Vec<_>>>()?;
             plan = plan.project(projected[known..].to_vec());
-            window.partition.iter_mut().for_each(|place| *place = slots[*place]);
-            window.order.iter_mut().for_each(|key| key.slot = slots[key.slot]);
-            let partition = window.partition.iter().copied().map(SortKey::ascending);
-            let keys: Vec<_> = partition.chain(window.order.iter().copied()).collect();
+            for window in &mut windows {
+                window.partition.iter_mut().for_each(|place| *place = slots[*place]);
+                window.order.iter_mut().for_each(|key| key.slot = slots[key.slot]);
+            }
+            let partition = windows[0].partition.iter().copied().map(SortKey::ascending);
+            let keys: Vec<_> = partition.chain(windows[0].order.iter().copied()).collect();
             if !sorted_by.starts_with(&keys) {
                 sorted_by.clone_from(&keys);
                 plan = plan.then(Node::Sort { keys, keep: None });
             }
-            plan = plan.then(Node::Window(Box::new(window)));
+            windows.sort_by_key(Window::is_aggregate);
+            plan = plan.then(Node::Window(windows));
         }
         Ok(plan)
     }
+}
+
+/// The keys and the functions of each operator. Those of one window share it if the order of their work could show.
+fn gather(windows: Vec<PendingWindow>) -> Vec<(Vec<Expr>, Vec<Window>)> {
+    let take_turns = windows.iter().any(|it| it.window.is_volatile());
+    let mut operators: Vec<(Vec<Expr>, Vec<Window>)> = Vec::new();
+    for PendingWindow { window, keys, .. } in windows {
+        let is_same = |other: &Window| {
+            (&other.partition, &other.order, &other.frame)
+                == (&window.partition, &window.order, &window.frame)
+        };
+        let known = if take_turns { &operators[..] } else { &[] };
+        let place = governor::paced(known).position(|it| it.0 == keys && is_same(&it.1[0]));
+        match place {
+            Some(place) => operators[place].1.push(window),
+            None => operators.push((keys, vec![window])),
+        }
+    }
+    operators
 }

@@ -74,13 +74,17 @@ impl Node {
                     calls.iter_mut().flat_map(|call| call.arguments.iter_mut().chain(&mut call.filter)),
                 );
             }
-            Node::Window(window) => {
-                reads.extend(window.partition.iter().copied().chain(window.order.iter().map(|key| key.slot)));
-                writes.push(window.slot);
-                expressions.extend(window.arguments.iter_mut().chain(&mut window.filter));
-                for edge in [&mut window.frame.start, &mut window.frame.end] {
-                    if let FrameEdge::Offset { offset, .. } = edge {
-                        expressions.push(offset);
+            Node::Window(windows) => {
+                for window in windows {
+                    reads.extend(
+                        window.partition.iter().copied().chain(window.order.iter().map(|key| key.slot)),
+                    );
+                    writes.push(window.slot);
+                    expressions.extend(window.arguments.iter_mut().chain(&mut window.filter));
+                    for edge in [&mut window.frame.start, &mut window.frame.end] {
+                        if let FrameEdge::Offset { offset, .. } = edge {
+                            expressions.push(offset);
+                        }
                     }
                 }
             }

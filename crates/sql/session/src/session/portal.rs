@@ -55,6 +55,11 @@ impl Portal {
             && self.prepared.statement.as_ref().is_some_and(|it| matches!(it.syntax, Syntax::SelectStmt(_)))
     }
 
+    /// Whether it has yet to run, and is older than the last of so many `savepoints`. An error would leave it usable.
+    pub fn waits_behind(&self, savepoints: usize) -> bool {
+        matches!(self.progress, Progress::Bound(_)) && self.savepoints < savepoints
+    }
+
     /// The size of the rows that were made ahead of their fetching.
     pub fn stored_bytes(&self) -> usize {
         if let Progress::Fetching(rest, _) = &self.progress { rest.stored_bytes() } else { 0 }
@@ -93,7 +98,6 @@ impl Session {
         progress: Progress,
         held: bool,
     ) {
-        self.history.iter_mut().for_each(|history| history.note_name(name));
         let (name, savepoints) = (name.into(), self.savepoints());
         self.portals.push(Portal {
             name,
@@ -108,8 +112,9 @@ impl Session {
     }
 
     pub fn close_portal(&mut self, name: &str) {
-        self.history.iter_mut().for_each(|history| history.note_name(name));
-        self.portals.retain(|portal| portal.name != name);
+        for portal in self.portals.extract_if(.., |portal| portal.name == name) {
+            self.history.iter_mut().for_each(|history| history.note_use(&portal));
+        }
     }
 
     fn past_of(&self, place: usize) -> Result<Option<Past>> {
@@ -178,7 +183,7 @@ impl Session {
                     return Ok(Progress::Fetching(rest, completion));
                 }
                 Progress::Fetching(rest, completion) => {
-                    self.history.iter_mut().for_each(|history| history.note_name(name));
+                    self.history.iter_mut().for_each(|history| history.note_use(&self.portals[place]));
                     self.context.statement_time.set(self.context.services.host.now_micros());
                     (rest, completion)
                 }

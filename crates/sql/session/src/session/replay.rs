@@ -13,6 +13,7 @@ use parser::{Syntax, ast};
 use protocol::HashMap;
 use types::{Text, Value, code};
 
+use super::portal::Portal;
 use super::rest::Rest;
 use super::run::can_repeat;
 use super::sink::Sink;
@@ -83,9 +84,9 @@ impl History {
         Some((start, client.take_back(start)?))
     }
 
-    /// To be called when a portal of this name is made, fetched from or closed.
-    pub fn note_name(&mut self, name: &str) {
-        self.has_fixed_answers |= !name.is_empty();
+    /// To be called when a portal is fetched from or closed. An earlier error would end any other with its transaction.
+    pub fn note_use(&mut self, portal: &Portal) {
+        self.has_fixed_answers |= portal.committed;
     }
 
     /// To be called once the last step's answer is whole.
@@ -157,6 +158,7 @@ impl Session {
         };
         let is_rolled_back = matches!(&call.statement.syntax, Syntax::TransactionStmt(control) if control.kind() == ast::TransactionStmtKind::TransStmtRollbackTo);
         let is_paused = sink.rest.as_ref().is_some_and(Rest::is_paused);
+        let outlasts_error = self.portals.iter().any(|portal| portal.waits_behind(self.savepoints()));
         self.history = history.filter(|_| !call.is_last && !is_rolled_back && !is_paused);
         match (&mut self.history, &self.open) {
             (Some(history), Some(open)) if !open.has_started_portals => {
@@ -164,7 +166,8 @@ impl Session {
                     history.first_lock = Some(sink.start);
                 }
                 // The rest of its rows may have been fetched by other messages.
-                history.has_fixed_answers |= sink.unkept > 0;
+                history.has_fixed_answers |= sink.unkept > 0 && prepared.columns.is_some();
+                history.has_fixed_answers |= outlasts_error;
                 history.steps.push(Step {
                     prepared: prepared.clone(),
                     parameters: call.parameters.to_vec(),

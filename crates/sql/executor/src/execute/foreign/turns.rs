@@ -41,16 +41,20 @@ pub fn has_actions(catalog: &Catalog, changes: &Changes) -> bool {
     catalog.references_to(changes.layout.table.oid).any(|(_, key)| !parents_acted_on(changes, key).is_empty())
 }
 
-/// Whether one row takes the key that another gives up. Row by row, their children would be moved twice.
-fn hands_keys_on(catalog: &Catalog, changes: &Changes) -> bool {
+/// Whether one row takes the key that a later one gives up, as PostgreSQL would not let it. Row by row, its children
+/// would be moved twice.
+pub fn hands_keys_on(catalog: &Catalog, changes: &Changes) -> bool {
     catalog.references_to(changes.layout.table.oid).any(|(_, key)| {
-        let moved = parents_acted_on(changes, key);
-        moved.iter().any(|(old, new)| new.as_ref().is_some_and(|new| new != old && moved.contains_key(new)))
+        let mut to_come = parents_acted_on(changes, key);
+        moves(changes, &key.parent_columns).any(|[old, new]| {
+            old.and_then(|old| to_come.remove(&old)).is_some()
+                && new.is_some_and(|new| to_come.contains_key(&new))
+        })
     })
 }
 
-/// Whether [`act_in_turns`] may follow. Not so if that would fire triggers before a broken key is noticed.
-pub async fn prepare(statement: &Execution<'_>, changes: &Changes, wait: Option<Wait>) -> Outcome<bool> {
+/// Whether the keys that take no action, and are not deferred, hold for these parents as things stand.
+async fn keys_hold(statement: &Execution<'_>, changes: &Changes, wait: Option<Wait>) -> Outcome<bool> {
     let (Execution { context, transaction, .. }, catalog) = (statement, statement.context.catalog());
     for (child, key) in catalog.references_to(changes.layout.table.oid) {
         if let Some(wait) = wait {
@@ -64,16 +68,21 @@ pub async fn prepare(statement: &Execution<'_>, changes: &Changes, wait: Option<
             verified => verified?,
         }
     }
-    Ok(!hands_keys_on(&catalog, changes))
+    Ok(true)
 }
 
-/// Fires the triggers of each row, and takes its actions among them. Returns what those have changed.
+/// Fires the triggers of each row, and takes its actions among them. Returns what those have changed, and
+/// whether a key was left broken.
+///
+/// From a row that leaves a key broken, the triggers that come after the keys stay on the agenda, for after the last check.
 pub async fn act_in_turns(
     statement: &Execution<'_>,
     changes: &Changes,
     wait: Option<Wait>,
-) -> Outcome<Vec<Changes>> {
+) -> Outcome<(Vec<Changes>, bool)> {
     let (catalog, layout) = (statement.context.catalog(), &changes.layout);
+    // A trigger or an action may yet mend a key in time.
+    let (is_doubtful, mut is_broken) = (!keys_hold(statement, changes, wait).await?, false);
     let (mut all_children, mut cascaded) = (Vec::new(), Vec::<Changes>::new());
     for (table, key) in catalog.references_to(layout.table.oid) {
         all_children.push(Children::find(statement, table, key, changes, wait).await?);
@@ -90,10 +99,13 @@ pub async fn act_in_turns(
                 None => cascaded.push(changed),
             }
         }
-        statement.fire_if_next(&mut late, change).await?;
+        is_broken = is_broken || is_doubtful && !keys_hold(statement, &parent, wait).await?;
+        if !is_broken {
+            statement.fire_if_next(&mut late, change).await?;
+        }
     }
     statement.put_firings_back([early, late]);
-    Ok(cascaded)
+    Ok((cascaded, is_broken))
 }
 
 impl<'a> Children<'a> {
