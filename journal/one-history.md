@@ -29,6 +29,7 @@ So an earlier disk listens until it has heard all its peers for two seconds. If 
 If not, it catches up and claims like any other, and it is the successor that would be stopped. Either way there is one history.
 
 Which whole machine stays is decided by [its name](bugs/a-replaced-machine-stops-its-successor.md), and by the replicas only where the name leads each to itself.
+A machine without a log [asks its neighbours](bugs/a-name-was-judged-from-one-side.md) where the name leads them.
 
 ## A process that restarts alone
 
@@ -97,4 +98,4 @@ a node its disk from another founding. It has no `init`, no supervisor and no ov
 ## What is left
 
 - A machine that is put back with its memory, to a time since which its surviving peer has not heard from it. That cannot be helped, as shown above.
-- Two machines without a log that hold one address, so that the name leads each to itself, both run on. They change no answer, but take each other's connections.
+- Two machines without a log that both answer for one address on one network may both run on. They change no answer, but take each other's connections.

@@ -24,8 +24,17 @@ None of them resumes a real virtual machine. They put back the disk and the witn
 
 ## Attempts to break it
 
-Only its author has tried. One storm in 3,000 (seed 1495) found that a peer which had lost its power could repeat a stale pulse, and so let it rise again. Only Raft's own messages count now,
+Its author tried first. One storm in 3,000 (seed 1495) found that a peer which had lost its power could repeat a stale pulse, and so let it rise again. Only Raft's own messages count now,
 and such a peer learns the pulses again while it rejoins.
+
+A second reader found that [snapshots could starve](two-replies-outdated-each-other.md). No way was found to stop a sound replica, and every storm without images now asserts that none stops for its pulse.
+The proof holds for a peer that has heard nothing. It does not cover the margin of a few heartbeats, in which a peer has heard and still does not notice.
+
+The storm drops a reader that holds a reply from before its sender had heard. Five seeds had failed without that, and three still do. In 2638 and 3008 the peer had heard nothing, which is the impossible case.
+In 2759 it had heard one pulse more, which a reader forgives, since one often passes between two sound replies. To refuse it would cost such reads a second request, and an image that was
+about to raise its pulse would pass all the same. The storm now drops a reader only if that reply also lacks the commit.
+
+`is_current` leaves out a replica only while its pulse is behind, and lost commits are checked whatever it says. The tests' reader follows the router's rule, but never asks twice, and so could not starve.
 
 ## Cost
 

@@ -19,7 +19,7 @@ The name decides for the whole machine. Every two seconds the supervisor calls o
 since a new machine may start before its name has moved.
 
 Where the name leads each machine to itself, as with two that hold one address, the replicas still decide. A replica must then find its rival running twice, at least
-five seconds apart, so that a rival which is stopping does not take it along. Two such machines without a log do not notice each other.
+five seconds apart, so that a rival which is stopping does not take it along. A machine without a log [asks its neighbours](a-name-was-judged-from-one-side.md).
 
 ## Tests
 
@@ -28,7 +28,10 @@ five seconds apart, so that a rival which is stopping does not take it along. Tw
 
 ## Attempts to break it
 
-None yet.
+A second reader found [two bugs](a-name-was-judged-from-one-side.md): a name that strayed to a neighbour stopped a sound machine, and one that led each rival to itself stopped neither.
+By reading, a name that resolves slowly or not at all stops nobody, unless a replica has also heard of a successor.
+
+The cleanup in `_namespaces.py` now passes over a machine that has already ended. That is as strict: it runs after the verdict, and each reproduction checks for itself which machines run.
 
 ## Cost
 

@@ -18,7 +18,8 @@ That storm is among the seeds that once failed. A change to any role may send it
 
 ## Attempts to break it
 
-None yet.
+A second reader checked the rule by reading. A replica that has claimed no longer counts as having forgotten, so it still rejoins only on the word of all.
+With four voters, an earlier disk may now count its rounds while one is silent. It may then take its successor's place, which loses no commit.
 
 ## Cost
 

@@ -7,7 +7,7 @@ use crate::listener::{listen, register};
 use crate::mailbox::Mailbox;
 use crate::tasks::wake_after_sockets;
 use crate::transport::Stream;
-use crate::{Access, Route, SwitchAddress, lateness, machine, metrics};
+use crate::{Access, Call, Route, SwitchAddress, lateness, machine, metrics};
 use protocol::message::admin::Admin;
 use protocol::{Context, Fatal, HashMap, Message, Node, NodeId, Report, Role, Time, timing};
 use std::convert::Infallible;
@@ -212,6 +212,9 @@ impl<N: Node> Driver<N> {
                 Event::Received(from, Message::Admin(Admin::GetLife)) => {
                     context.send(from, Admin::Life { cluster: node.topology().cluster, life: self.life })
                 }
+                Event::Received(from, Message::Admin(Admin::GetLifeOf(other))) => {
+                    network.spawn(pass_on_life(other, from, network.clone()))
+                }
                 Event::Received(from, Message::Admin(Admin::GetUpdate { known })) => {
                     context.send(from, Admin::Update(node.topology().update_from(known)));
                 }
@@ -286,6 +289,14 @@ async fn tend_line(switch: SwitchAddress, network: Rc<Network>) {
         crate::complain(&error, format_args!("lost the line to the switch"));
         network.line.take().close();
         tokio::time::sleep(timing::RETRY_INTERVAL).await;
+    }
+}
+
+async fn pass_on_life(node: NodeId, asker: NodeId, network: Rc<Network>) {
+    let topology = network.topology.borrow().clone();
+    let question = async { Call::dial(&topology, node, &network.access).await?.ask(Admin::GetLife).await };
+    if let Ok(Ok(life @ Message::Admin(Admin::Life { .. }))) = timeout(timing::STEP_TIMEOUT, question).await {
+        network.send(asker, life);
     }
 }
 

@@ -49,9 +49,18 @@ impl Request {
         })
     }
 
-    fn has_outdated_reply_from(&self, voter: NodeId) -> bool {
-        let Some(said) = self.replies.get(&voter) else { return false };
-        said.voters.iter().position(|it| *it == voter).is_some_and(|place| self.is_outdated(said, place))
+    /// A reply also looks outdated if another was much slower, so one to a `later` request serves in its place.
+    /// The others' pulses stay as they were, or else two replicas could outdate each other's replies for ever.
+    fn renew_reply(&mut self, voter: NodeId, later: &ReadIndex) {
+        let Some(said) = self.replies.get(&voter) else { return };
+        let place = said.voters.iter().position(|it| *it == voter);
+        let Some(own) = place.filter(|place| self.is_outdated(said, *place)) else { return };
+        let mut renewed = later.clone();
+        if said.voters == later.voters {
+            let pulses = renewed.pulses.iter_mut().zip(&said.pulses).enumerate();
+            pulses.filter(|(place, _)| *place != own).for_each(|(_, (pulse, first))| *pulse = *first);
+        }
+        self.replies.insert(voter, renewed);
     }
 
     /// A later cut, or a change of voters, would have to be on the disks of a majority.
@@ -91,10 +100,7 @@ impl Snapshots {
     pub fn hear(&mut self, from: NodeId, number: u64, reply: ReadIndex) {
         self.note_cut(reply.committed);
         let Some(place) = self.in_flight.iter().position(|request| request.number == number) else { return };
-        // A reply also looks outdated if the other was much slower. One to a later request serves in its place.
-        for earlier in self.in_flight.range_mut(..place).filter(|it| it.has_outdated_reply_from(from)) {
-            earlier.replies.insert(from, reply.clone());
-        }
+        self.in_flight.range_mut(..place).for_each(|earlier| earlier.renew_reply(from, &reply));
         self.in_flight[place].replies.insert(from, reply);
     }
 
@@ -185,6 +191,11 @@ mod tests {
     use protocol::message::replication::Tenure;
     use std::task::Waker;
 
+    fn reply(pulses: [u64; 3]) -> ReadIndex {
+        let (voters, tenures) = ([0, 1, 2].map(NodeId).to_vec(), vec![Tenure::default(); 3]);
+        ReadIndex { voters, tenures, pulses: pulses.to_vec(), committed: Snapshot::default(), synced: Epoch(0) }
+    }
+
     /// Whether the first request is answered after these `replies`: to which request, from whom, and with what
     /// pulse of replica 0.
     fn is_answered(replies: &[(usize, u64, u64)]) -> bool {
@@ -193,10 +204,7 @@ mod tests {
         snapshots.ask(NodeId(8), 0);
         (0..2).for_each(|_| snapshots.send_request(&voters, &mut context));
         for &(request, from, pulse) in replies {
-            let (voters, tenures, pulses) = (voters.to_vec(), vec![Tenure::default(); 3], vec![pulse, 0, 0]);
-            let reply =
-                ReadIndex { voters, tenures, pulses, committed: Snapshot::default(), synced: Epoch(0) };
-            snapshots.hear(NodeId(from), snapshots.in_flight[request].number, reply);
+            snapshots.hear(NodeId(from), snapshots.in_flight[request].number, reply([pulse, 0, 0]));
         }
         snapshots.take_answers(Time::ZERO).count() == 1
     }
@@ -210,5 +218,32 @@ mod tests {
     #[test]
     fn one_whose_peer_is_only_slow_does() {
         assert!(is_answered(&[(0, 0, 5), (0, 1, 20), (1, 0, 20)]));
+    }
+
+    #[test]
+    fn two_that_always_answer_some_pulses_apart_give_a_snapshot() {
+        let (voters, mut snapshots) = ([0, 1, 2].map(NodeId), Snapshots::default());
+        let mut context = Context::new(NodeId(9), 0, Waker::noop().clone());
+        snapshots.ask(NodeId(8), 0);
+        for request in 0..10 {
+            snapshots.send_request(&voters, &mut context);
+            for from in 0..2 {
+                let pulse = 6 * request as u64 + 3 * from;
+                snapshots.hear(NodeId(from), snapshots.in_flight[request].number, reply([pulse, pulse, 0]));
+            }
+            if snapshots.take_answers(Time::ZERO).count() == 1 {
+                return;
+            }
+        }
+        panic!("each reply outdated the one before");
+    }
+
+    #[test]
+    fn a_later_reply_does_not_undo_what_the_first_showed_of_another() {
+        let voters = [0, 1, 2].map(NodeId).to_vec();
+        let replies = [(NodeId(0), reply([5, 9, 0])), (NodeId(1), reply([8, 2, 0]))].into();
+        let mut request = Request { number: 0, sent: Time::ZERO, askers: Vec::new(), replies };
+        request.renew_reply(NodeId(0), &reply([8, 12, 0]));
+        assert!(!request.has_majority(&voters, |_| true));
     }
 }

@@ -27,12 +27,13 @@ impl Reader {
         Reader { published: last_command(world, u64::MAX), haste, said: BTreeMap::new() }
     }
 
-    /// Whether it holds a reply that another replica gave before it had heard of `node` beyond `pulse`.
+    /// Whether it holds a reply that another replica gave before it had the commit, or had heard of `node` beyond `pulse`.
     pub fn has_reply_from_before(&self, node: usize, pulse: u64) -> bool {
         let id = NodeId(node as u64);
         let mut others = self.said.iter().filter(|(replica, _)| **replica != id);
-        others.any(|(_, (voters, lives, _))| {
-            voters.iter().zip(lives).any(|(voter, life)| *voter == id && life.1 <= pulse)
+        others.any(|(_, (voters, lives, synced))| {
+            *synced < self.published
+                && voters.iter().zip(lives).any(|(voter, life)| *voter == id && life.1 <= pulse)
         })
     }
 

@@ -2,7 +2,7 @@
 
 use crate::reader::Reader;
 use crate::world::World;
-use consensus::MemoryDisk;
+use consensus::{MemoryDisk, PUT_BACK};
 use protocol::NodeId;
 use rand::Rng;
 use rand::seq::IndexedRandom;
@@ -235,6 +235,7 @@ fn check(seed: u64, Kind { followers_announce, drags, twins, images }: Kind) {
         wanted.into_iter().all(has_it)
     };
     assert!((0..60).any(|_| is_serving()), "the group did not recover:\n{}", storm.world.describe());
+    assert!(images || !storm.world.complaints.iter().any(|it| it == PUT_BACK), "a sound replica stopped");
 }
 
 #[test]

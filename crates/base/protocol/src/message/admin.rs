@@ -39,6 +39,8 @@ pub enum Admin {
         cluster: u64,
         life: u64,
     },
+    /// The driver calls that node at its address, and passes on its [`Admin::Life`] if it gets one.
+    GetLifeOf(NodeId),
 }
 
 /// How often a journal that is short of room repeats [`Admin::Flush`].
