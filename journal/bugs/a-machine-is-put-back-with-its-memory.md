@@ -27,7 +27,8 @@ None of them resumes a real virtual machine. They put back the disk and the witn
 Its author tried first. One storm in 3,000 (seed 1495) found that a peer which had lost its power could repeat a stale pulse, and so let it rise again. Only Raft's own messages count now,
 and such a peer learns the pulses again while it rejoins.
 
-A second reader found that [snapshots could starve](two-replies-outdated-each-other.md). No way was found to stop a sound replica, and every storm without images now asserts that none stops for its pulse.
+A second reader found that [snapshots could starve](two-replies-outdated-each-other.md), and that [a sound replica could stop](two-lives-counted-the-same-pulses.md).
+Every storm without images now asserts that none stops for its pulse.
 The proof holds for a peer that has heard nothing. It does not cover the margin of a few heartbeats, in which a peer has heard and still does not notice.
 
 The storm drops a reader that holds a reply from before its sender had heard. Five seeds had failed without that, and three still do. In 2638 and 3008 the peer had heard nothing, which is the impossible case.

@@ -193,7 +193,13 @@ mod tests {
 
     fn reply(pulses: [u64; 3]) -> ReadIndex {
         let (voters, tenures) = ([0, 1, 2].map(NodeId).to_vec(), vec![Tenure::default(); 3]);
-        ReadIndex { voters, tenures, pulses: pulses.to_vec(), committed: Snapshot::default(), synced: Epoch(0) }
+        ReadIndex {
+            voters,
+            tenures,
+            pulses: pulses.to_vec(),
+            committed: Snapshot::default(),
+            synced: Epoch(0),
+        }
     }
 
     /// Whether the first request is answered after these `replies`: to which request, from whom, and with what

@@ -21,7 +21,7 @@ pub struct Pulse {
 }
 
 /// Each tenure counts afresh, above all before it.
-fn first_of_tenure(number: u64) -> u64 {
+pub(super) fn first_of_tenure(number: u64) -> u64 {
     number >> 32 << 32
 }
 
@@ -54,6 +54,9 @@ impl Group {
     }
 
     pub(super) fn take_pulses(&mut self, from: NodeId, pulses: Pulses, body: &Body) {
+        if let Some(recovery) = &mut self.recovery {
+            recovery.pulse_told = recovery.pulse_told.max(pulses.receiver);
+        }
         // Word that came by a quicker way would make us drop the messages of a slow leader.
         let takes_others = self.recovery.is_some() || !matches!(body, Body::Status { .. });
         let others = pulses.others.into_iter().filter(|_| takes_others);

@@ -16,6 +16,7 @@
 
 use super::Group;
 use super::library::to_message;
+use super::pulse::first_of_tenure;
 use crate::log::Log;
 use protocol::message::replication::{Base, Body, Raft, Status, Tenure, Transfer};
 use protocol::{Context, NodeId, Position, Time};
@@ -36,6 +37,8 @@ pub struct Recovery {
     rounds_yielded: u32,
     /// Its successor has been heard since this life began.
     pub is_replaced: bool,
+    /// The highest that our peers know of this replica, from any of its lives.
+    pub pulse_told: u64,
     answers: BTreeMap<NodeId, Status>,
     /// The end of each peer's log in its latest answer, and the round of probes in which that came.
     latest: BTreeMap<NodeId, (Position, u64)>,
@@ -203,6 +206,8 @@ impl Group {
         if is_superseded && recovery.claim.take().is_some() {
             recovery.rounds_yielded = 0;
         }
+        // A life that claimed at the same time has counted pulses from where we would start, so we claim again.
+        recovery.claim.take_if(|claim| recovery.pulse_told >= first_of_tenure(claim.number));
         let yields = is_earlier && recovery.rounds_yielded < SUCCESSOR_PATIENCE;
         let own = status_of(self.raft.store());
         let has_heard_enough = recovery.has_heard_enough(me, &own, has_forgotten) && !yields;

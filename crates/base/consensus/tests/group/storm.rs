@@ -261,7 +261,10 @@ fn nor_does_one_in_which_links_and_disks_drag() {
 #[test]
 fn nor_does_one_in_which_replaced_machines_run_on() {
     for drags in [false, true] {
-        check_all(Kind { followers_announce: drags, drags, twins: true, images: false });
+        let kind = Kind { followers_announce: drags, drags, twins: true, images: false };
+        // A sound replica stopped for the pulses of a life that had claimed at the same time.
+        [900_365, 900_720].into_iter().for_each(|seed| check(seed, kind));
+        check_all(kind);
     }
 }
 
