@@ -80,6 +80,7 @@ A page tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITEC
 - [Temporary tables](temporary-tables.md): ordinary tables, in a schema that is held by a lease
 - [Ranges as records](ranges-as-records.md): a new type with no new kind of value, and what PostgreSQL's own scripts say of us
 - [What a value forgets](what-a-value-forgets.md): the wrong answers among those, which had one cause, and the differences that remain
+- [The rest of the regression scripts](the-rest-of-the-regression-scripts.md): every statement that neither agrees nor is refused, by its cause
 - [Planning without statistics](planning-without-statistics.md): and how we know that answers are right
 - [Reductions](reductions.md): work that storage may do for a scan, without knowing SQL
 - [Samples on demand](samples-on-demand.md): planning by cost with no stored statistics, and only where rules fail

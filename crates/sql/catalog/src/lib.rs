@@ -231,6 +231,14 @@ impl Catalog {
         matches!(self.get(schema), Some(Object::Schema(it)) if it.name.starts_with(TEMPORARY_SCHEMA))
     }
 
+    /// The identity column that a sequence numbers, if any. The column may own others too.
+    pub fn identity_column(&self, sequence: &Sequence) -> Option<&Column> {
+        let (table, place) = sequence.owner?;
+        let Object::Table(table) = self.get(table)? else { return None };
+        let column = table.columns.get(place).filter(|column| column.is_identity())?;
+        column.default.as_ref()?.foundations().contains(&sequence.oid).then_some(column)
+    }
+
     /// The schema with this name, unless it is another session's temporary one.
     fn reachable_schema(&self, name: &str) -> Option<Oid> {
         let oid = self.named(0, name)?.oid();
@@ -340,6 +348,15 @@ impl Catalog {
         self.derived.get_mut().clear();
         if let Some(object) = self.objects.remove(&oid) {
             self.names.entry(object.identity().1).or_default().retain(|_, named| *named != oid);
+        }
+    }
+
+    /// With all that is in it, and the rights to that. Nothing else may depend on any of it.
+    pub fn remove_schema(&mut self, schema: Oid) {
+        let contents = self.objects().filter(|object| object.identity().1 == schema).map(Object::oid);
+        for oid in contents.chain([schema]).collect::<Vec<_>>() {
+            self.remove(oid);
+            self.forget_rights(oid);
         }
     }
 

@@ -106,6 +106,8 @@ pub struct Revocable {
     /// As they will be once the transaction commits.
     pub channels: Channels,
     pub temporary: Option<Rc<TemporarySchema>>,
+    /// The names of the temporary schemas that it has discarded, and that may not have been removed yet.
+    pub discarded_schemas: Vec<String>,
 }
 
 /// What a transaction has done to storage, beside its writes.
@@ -190,6 +192,7 @@ impl Context {
             staged: Staged::default(),
             channels: None,
             temporary: None,
+            discarded_schemas: Vec::new(),
         };
         Ok(Context {
             locks: Locks::new(services.host.random()),

@@ -46,6 +46,7 @@ use transaction::{LockMode, Transaction, Wait};
 use types::{Error, Result, code};
 
 pub use self::constraint::await_namesake;
+pub(crate) use self::constraint::expression_label;
 pub(crate) use self::difference::{door_key, publishing_key};
 pub(crate) use self::share::Growth;
 pub use self::share::commit_within_shares;
@@ -440,6 +441,7 @@ impl<'a> Editor<'a> {
                     .chain(table.constraint_names())
                     .any(|known| known == name)
         };
+        let columns = distinct_labels(columns);
         let numbered = |number: usize| {
             governor::work(1 + table.indexes.len() + table.checks.len() + table.foreign_keys.len());
             let label = if number == 0 { label.to_owned() } else { format!("{label}{number}") };
@@ -573,4 +575,16 @@ fn check_storage_options(options: &[ast::Node], also_ignored: &[&str]) -> Result
         }
     }
     Ok(())
+}
+
+/// The names of an index's columns. One that comes again gets a number.
+pub(crate) fn distinct_labels(labels: &[impl AsRef<str>]) -> Vec<String> {
+    let mut distinct = Vec::new();
+    for label in labels.iter().map(AsRef::as_ref) {
+        let mut choices =
+            [label.to_owned()].into_iter().chain((1..).map(|number| format!("{label}{number}")));
+        let is_free = |choice: &String| !governor::paced(&distinct).any(|taken| taken == choice);
+        distinct.push(choices.find(is_free).expect("some number is free"));
+    }
+    distinct
 }

@@ -62,6 +62,7 @@ pub use memory::Reservation;
 pub(crate) use mirror::{carried_values, copy_old_rows, successor_values};
 pub use reader::{Batches, TableReader};
 pub use routine::check_body;
+pub(crate) use sequence::last_values;
 pub(crate) use sequence::{
     Draws, hand_over as hand_sequence_over, key as sequence_key, overruled as overruled_sequences,
     position_key,

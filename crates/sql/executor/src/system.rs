@@ -39,7 +39,7 @@ pub async fn rows(table: &SystemTable, context: &Context, catalog: Rc<Catalog>) 
     );
     let blank = if is_about_sessions { vec![Value::Null; table.columns.len()] } else { table.blank_row()? };
     let mut rows = Rows { table, blank, rows: Vec::new() };
-    let sight = Sight { catalog, ..Sight::of(context) };
+    let sight = Sight { catalog: context.without_discarded_schemas(catalog), ..Sight::of(context) };
     if let ("pg_class", Err(gap)) = (table.name, sight.catalog.check_whole()) {
         context.report("WARNING", gap);
     }
@@ -63,6 +63,9 @@ pub async fn rows(table: &SystemTable, context: &Context, catalog: Rc<Catalog>) 
         }
         "pg_replication_slots" => {
             sight.pg_replication_slots(&mut rows).await.map_err(|failure| failure.into_error(context))?
+        }
+        "pg_sequences" => {
+            sight.pg_sequences(&mut rows).await.map_err(|failure| failure.into_error(context))?
         }
         "pg_stat_replication" => sight.pg_stat_replication(&mut rows).await,
         "pg_locks" => context.all_locks().await.iter().for_each(|lock| activity::pg_locks(lock, &mut rows)),

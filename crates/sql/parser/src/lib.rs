@@ -311,24 +311,26 @@ impl std::fmt::Display for Name<'_> {
 
 /// Splits a name given as a string, such as `public."Seats"` or a search path, at `separator`.
 pub fn split_identifiers(text: &str, separator: char) -> Vec<String> {
-    let (mut parts, mut part, mut quoted, mut previous) = (Vec::new(), String::new(), false, ' ');
-    for letter in text.chars() {
-        match letter {
-            '"' => {
-                part.extend((!quoted && previous == '"').then_some('"'));
-                quoted = !quoted;
-            }
-            _ if quoted => part.push(letter),
-            _ if letter == separator => parts.push(std::mem::take(&mut part)),
-            _ if letter.is_whitespace() => {}
-            _ => part.push(letter.to_ascii_lowercase()),
-        }
-        previous = letter;
+    let (mut parts, mut rest) = (Vec::new(), Some(text));
+    while let Some(text) = rest {
+        let (quoted, after) = leading_quoted_name(text.trim_ascii_start());
+        let bare = after.split(separator).next().unwrap_or_default();
+        parts.push(quoted + &bare.trim_ascii_end().to_ascii_lowercase());
+        rest = after[bare.len()..].strip_prefix(separator);
     }
-    parts.push(part);
     // As the lexer does with a name that is written out.
     parts.iter_mut().for_each(|part| part.truncate(part.floor_char_boundary(63)));
     parts
+}
+
+/// The name in quotes that `text` begins with, if any, and what follows. A quote within a bare name is just a letter.
+fn leading_quoted_name(mut text: &str) -> (String, &str) {
+    let mut pieces = Vec::new();
+    while let Some((piece, after)) = text.strip_prefix('"').and_then(|within| within.split_once('"')) {
+        pieces.push(piece);
+        text = after;
+    }
+    (pieces.join("\""), text)
 }
 
 /// The value of an option or a setting, as text.

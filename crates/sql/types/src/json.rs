@@ -207,10 +207,13 @@ impl FromStr for Json {
     type Err = Error;
 
     fn from_str(input: &str) -> Result<Json> {
-        let mut parser = Parser { rest: input };
-        let json = parser.value(0)?;
-        if parser.rest.is_empty() { Ok(json) } else { Err(parser.unexpected()) }
+        Parser { rest: input, allows_zero: false }.document()
     }
+}
+
+/// Whether this is a value of the type `json`, which may have `\u0000` since it is kept as written.
+pub(crate) fn check_written(input: &str) -> Result<()> {
+    Parser { rest: input, allows_zero: true }.document().map(drop)
 }
 
 /// A member or element of a `json` value, exactly as written.
@@ -221,7 +224,7 @@ pub(crate) struct Raw<'a> {
 
 /// The members or elements of a valid document; none if it is a scalar.
 pub(crate) fn raw_children(document: &str) -> Result<Vec<Raw<'_>>> {
-    let (mut parser, mut children) = (Parser { rest: document.trim_ascii() }, Vec::new());
+    let (mut parser, mut children) = (Parser { rest: document.trim_ascii(), allows_zero: false }, Vec::new());
     parser.container(|parser, key| {
         let start = parser.rest;
         parser.value(0)?;
@@ -234,9 +237,16 @@ pub(crate) fn raw_children(document: &str) -> Result<Vec<Raw<'_>>> {
 /// Our own, because the libraries' parsers keep neither a number's scale nor a member's spelling.
 struct Parser<'a> {
     rest: &'a str,
+    /// The strings will not be used as text, and so may have the character zero.
+    allows_zero: bool,
 }
 
 impl Parser<'_> {
+    fn document(mut self) -> Result<Json> {
+        let json = self.value(0)?;
+        if self.rest.is_empty() { Ok(json) } else { Err(self.unexpected()) }
+    }
+
     fn unexpected(&self) -> Error {
         let detail = match self.rest.chars().take(20).collect::<String>() {
             end if end.is_empty() => "The input string ended unexpectedly.".into(),
@@ -305,7 +315,7 @@ impl Parser<'_> {
     fn string(&mut self) -> Result<Text> {
         let mut strings = serde_json::Deserializer::from_str(self.rest).into_iter::<String>();
         let text = strings.next().and_then(Result::ok).ok_or_else(|| self.unexpected())?;
-        if text.contains('\0') {
+        if !self.allows_zero && text.contains('\0') {
             return Err(Error::new(code::UNTRANSLATABLE_CHARACTER, "unsupported Unicode escape sequence")
                 .with_detail("\\u0000 cannot be converted to text."));
         }

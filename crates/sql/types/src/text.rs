@@ -45,7 +45,8 @@ pub fn parse_text(ty: Type, input: &str, environment: &dyn Environment) -> Resul
 
 fn parse_text_here(ty: Type, input: &str, environment: &dyn Environment) -> Result<Value> {
     Ok(match ty {
-        Type::INT2 | Type::INT4 | Type::INT8 | Type::XID | Type::XID8 => parse_integer(ty, input)?,
+        Type::INT2 | Type::INT4 | Type::INT8 => parse_integer(ty, input)?,
+        Type::XID | Type::XID8 => parse_transaction_id(ty, input)?,
         Type::TEXT | Type::VARCHAR | Type::UNKNOWN | Type::VOID => input.into(),
         Type::BPCHAR => Value::Char(input.into()),
         Type::NAME => truncate_name(input).into(),
@@ -69,7 +70,7 @@ fn parse_text_here(ty: Type, input: &str, environment: &dyn Environment) -> Resu
         Type::UUID => parse_uuid(input).ok_or_else(|| Error::invalid_input(ty, input))?.into(),
         Type::PG_LSN => input.parse::<crate::Lsn>()?.into(),
         Type::INET => Inet::parse(input).ok_or_else(|| Error::invalid_input(ty, input))?.into(),
-        Type::JSON => input.parse::<Json>().map(|_| input.into())?,
+        Type::JSON => crate::json::check_written(input).map(|()| input.into())?,
         Type::JSONB => input.parse::<Json>()?.into(),
         Type::JSONPATH => input.parse::<crate::json_path::JsonPath>()?.to_string().into(),
         Type::OID => match parse_integer(ty, input)?.int() {
@@ -96,6 +97,17 @@ fn parse_text_here(ty: Type, input: &str, environment: &dyn Environment) -> Resu
 
 fn input_out_of_range(ty: Type, input: &str) -> Error {
     Error::new(code::NUMERIC_VALUE_OUT_OF_RANGE, format!("value \"{input}\" is out of range for type {ty}"))
+}
+
+/// PostgreSQL reads `010` as octal, and wraps what is negative or too large.
+fn parse_transaction_id(ty: Type, input: &str) -> Result<Value> {
+    let id = parse_integer(ty, input)?;
+    let largest = if ty == Type::XID { u32::MAX.into() } else { i64::MAX };
+    let is_octal = id.int() > 7 && input.trim_start().trim_start_matches('+').starts_with('0');
+    if is_octal || !(0..=largest).contains(&id.int()) {
+        return Err(Error::unsupported("a transaction id that is negative, too large or in octal"));
+    }
+    Ok(id)
 }
 
 fn parse_integer(ty: Type, input: &str) -> Result<Value> {

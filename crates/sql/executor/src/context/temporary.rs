@@ -72,10 +72,21 @@ impl Context {
     /// Its objects are out of reach at once, and are dropped in the background once no rollback can bring them back.
     pub fn discard_temporary_schema(&self) {
         let state = &mut *self.state.borrow_mut();
-        if state.temporary.take().is_some() {
+        if let Some(temporary) = state.temporary.take() {
+            state.discarded_schemas.retain(|name| state.catalog.named(0, name).is_some());
+            state.discarded_schemas.push(temporary.name.clone());
             self.temporary_schema_number.take();
             state.catalog = with_temporary_schema(&state.catalog, None);
         }
+    }
+
+    /// What the system tables show.
+    pub(crate) fn without_discarded_schemas(&self, whole: Rc<Catalog>) -> Rc<Catalog> {
+        let mut shown = whole.clone();
+        for schema in self.state.borrow().discarded_schemas.iter().filter_map(|name| whole.named(0, name)) {
+            Rc::make_mut(&mut shown).remove_schema(schema.oid());
+        }
+        shown
     }
 }
 

@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 
 use catalog::Verifier;
 use catalog::{
-    Catalog, EVERYONE, EVERYWHERE, FOUNDER, NO_PASSWORD, NOBODY, Object, Oid, Privileges, Role, Table,
-    denied, undefined_relation,
+    Catalog, EVERYONE, EVERYWHERE, FOUNDER, Index, IndexKind, NO_PASSWORD, NOBODY, Object, Oid, Privileges,
+    Role, Table, denied, undefined_relation,
 };
 use parser::{Name, Syntax, ast, boolean_option, literal_text, refuse, required, unpack};
 use types::{Environment, Error, Result, code};
@@ -68,7 +68,7 @@ impl Editor<'_> {
         {
             let ((oid, schema, _), old) = (new.identity(), before.get(new.oid()));
             match new {
-                _ if old.is_some_and(|old| old.identity().1 == schema) => {}
+                _ if old.is_some_and(|old| old.identity().1 == schema && !takes_a_name(old, new)) => {}
                 Object::Schema(_) if self.catalog.is_temporary(oid) => {
                     // It is the founder's, so that nobody else can drop it or open it to others.
                     before.require(actor, Privileges::TEMPORARY, before.database)?;
@@ -434,4 +434,19 @@ fn is_emptied(old: &Table, new: &Table) -> bool {
     let mut moved = old.clone();
     moved.indexes.iter_mut().zip(&new.indexes).for_each(|(index, new)| index.storage = new.storage);
     moved == *new
+}
+
+/// Whether a change counts as creating something where the object is. In PostgreSQL, renaming a type does not.
+fn takes_a_name(old: &Object, new: &Object) -> bool {
+    match (old, new) {
+        (Object::Table(old), Object::Table(new)) => {
+            let is_known =
+                |it: &Index| old.indexes.iter().any(|own| own.oid == it.oid || own.name == it.name);
+            old.name != new.name
+                || governor::paced(&new.indexes).any(|it| it.kind != IndexKind::RowId && !is_known(it))
+        }
+        (Object::Routine(old), Object::Routine(new)) => old.name != new.name,
+        (Object::Type(_) | Object::Publication(_), _) => false,
+        _ => old.identity().2 != new.identity().2,
+    }
 }

@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use catalog::{Object, Oid, Table, undefined_relation};
+use catalog::{Object, Oid, Privileges, Table, undefined_relation};
 use parser::{Name, ast, required};
 use types::{Error, Result};
 
@@ -69,6 +69,7 @@ impl Editor<'_> {
                 Object::Table(table)
                     if let Some(index) = table.indexes.iter().find(|index| index.name == name.name) =>
                 {
+                    self.require(Privileges::CREATE, table.schema)?;
                     self.rename_part(index.oid, Table::clone(table), new)?;
                 }
                 object => self.relocate(object.oid(), object.identity().1, new)?,

@@ -48,6 +48,12 @@ impl Editor<'_> {
             let Some(Object::Sequence(sequence)) = self.object(kind, name)? else {
                 return Err(missing(kind, name));
             };
+            let moves =
+                |option: &ast::Node| unpack!(option, DefElem).is_ok_and(|it| it.defname == "owned_by");
+            parser::refuse([(
+                alter.options.iter().any(moves) && self.catalog.identity_column(&sequence).is_some(),
+                "changing which column owns an identity's sequence",
+            )])?;
             self.reconfigure(&sequence, &alter.options)?;
         }
         Ok("ALTER SEQUENCE")

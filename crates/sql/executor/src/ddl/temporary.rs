@@ -136,11 +136,7 @@ pub async fn prepare_commit(context: &Context, transaction: &Transaction) -> Out
 /// Removes a temporary schema and all that is in it from the `catalog` of the transaction's snapshot.
 pub fn remove_schema(transaction: &Transaction, catalog: &Catalog, schema: Oid) -> Outcome<()> {
     let (mut after, mut difference) = (catalog.clone(), Difference::default());
-    let contents = catalog.objects().filter(|object| object.identity().1 == schema).map(Object::oid);
-    for oid in contents.chain([schema]) {
-        after.remove(oid);
-        after.forget_rights(oid);
-    }
+    after.remove_schema(schema);
     difference.add(catalog, &after);
     difference.write(transaction)
 }

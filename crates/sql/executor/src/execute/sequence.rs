@@ -14,11 +14,11 @@ use std::future::poll_fn;
 use std::rc::Rc;
 use std::time::Duration;
 
-use catalog::{Object, Privileges, SEQUENCES, Sequence};
-use futures_util::future::join_all;
+use catalog::{Object, Oid, Privileges, SEQUENCES, Sequence};
+use futures_util::future::{join_all, try_join_all};
 use planner::expression::Effect;
 use planner::plan::{IndexLayout, Layout};
-use protocol::{Epoch, Key, TableId};
+use protocol::{Epoch, HashMap, Key, TableId};
 use transaction::Transaction;
 use types::{Error, Field, Result, Type, Value, code};
 
@@ -38,6 +38,7 @@ use crate::survey::Question;
 const LEAST_BLOCKS_LEFT: i128 = 256;
 /// A block that was lent this long ago has lapsed, even if the clocks of gateways are far apart.
 const SURELY_LAPSED_MICROS: i64 = 6 * LIFE_MICROS;
+const POSITIONS_READ_AT_ONCE: usize = 256;
 
 /// What came of a visit to the stored position.
 enum Visit<T> {
@@ -86,6 +87,8 @@ pub(super) async fn call(
             let value = match earlier.or_else(|| draw_at_once(context, version, &sequence)) {
                 Some(value) => value,
                 None => {
+                    // A run that is discarded for its stale snapshot would leave a gap.
+                    transaction.confirm_snapshot().await?;
                     let visit =
                         async |present: &Rc<Sequence>| next(context, version, present, is_in_routine).await;
                     Box::pin(visit_present(context, transaction, &sequence, visit)).await?
@@ -158,21 +161,42 @@ async fn if_open(
     })
 }
 
+/// `None` if the sequence has been dropped.
+async fn present_position(
+    context: &Context,
+    errand: &Transaction,
+    sequence: &Sequence,
+) -> Outcome<Option<Position>> {
+    Ok(match if_open(context, errand, sequence, Position::read(errand, sequence).await?).await? {
+        Visit::Done(position) => Some(position),
+        Visit::Closed(_) => {
+            Some(Position::read(errand, &*succession::present(context, errand, sequence).await?).await?)
+        }
+        Visit::Dropped => None,
+    })
+}
+
+/// The last value that has been taken from each of these sequences, if any has.
+pub(crate) async fn last_values(context: &Context, sequences: &[&Sequence]) -> Outcome<HashMap<Oid, i64>> {
+    let mut values = HashMap::default();
+    for some in sequences.chunks(POSITIONS_READ_AT_ONCE) {
+        let read = context.services.aside(async |errand| {
+            try_join_all(some.iter().map(|sequence| present_position(context, errand, sequence))).await
+        });
+        for (sequence, position) in some.iter().zip(read.await?) {
+            values.extend(position.filter(|it| it.called).map(|it| (sequence.oid, it.last)));
+        }
+    }
+    Ok(values)
+}
+
 /// How far a sequence has got by now. If it has been dropped since the transaction's snapshot, how far it had then.
 async fn shown_position(
     context: &Context,
     transaction: &Transaction,
     sequence: &Sequence,
 ) -> Outcome<Position> {
-    let read = context.services.aside(async |errand| {
-        Ok(match if_open(context, errand, sequence, Position::read(errand, sequence).await?).await? {
-            Visit::Done(position) => Some(position),
-            Visit::Closed(_) => {
-                Some(Position::read(errand, &*succession::present(context, errand, sequence).await?).await?)
-            }
-            Visit::Dropped => None,
-        })
-    });
+    let read = context.services.aside(async |errand| present_position(context, errand, sequence).await);
     match read.await? {
         Some(position) => Ok(position),
         None => Position::read(transaction, sequence).await,

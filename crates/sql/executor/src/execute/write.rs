@@ -7,11 +7,11 @@ use std::rc::Rc;
 use catalog::{Column, Event, corrupt};
 use futures_util::future::LocalBoxFuture;
 use planner::expression::{Comparison, Expr, Op};
-use planner::plan::{Action, Counter, Layout, OnConflict, Plan, Update, Write};
+use planner::plan::{Action, Counter, Layout, Node, OnConflict, Plan, Update, Write};
 use protocol::row::{self, Cell, Columns};
 use protocol::{HashSet, Key};
 use transaction::{Addition, Isolation, LockMode, existence_key};
-use types::{Error, Type, Value, code};
+use types::{Error, Type, Value, Volatility, code};
 
 use super::apply::{Change, Changes, complete_row, complete_update};
 use super::found_rows::Finder;
@@ -86,7 +86,24 @@ impl Execution<'_> {
         })
     }
 
+    /// PostgreSQL computes constants as it plans, so one that fails does so before any sequence is drawn from.
+    async fn try_constants(&self, values: &[Expr], input: &Plan) -> Outcome<()> {
+        let rows = match &input.node {
+            Node::Values { rows, .. } => &rows[..],
+            Node::Unit => &[],
+            _ => return Ok(()),
+        };
+        let in_order = rows.iter().take(1).flatten().chain(values).chain(rows.iter().skip(1).flatten());
+        for value in in_order.skip_while(|value| !value.is_volatile()) {
+            if !value.arguments.is_empty() && is_constant(value) {
+                self.evaluate(value).await?;
+            }
+        }
+        Ok(())
+    }
+
     async fn insert(&self, write: &Write, values: &[Expr], input: &Plan) -> Outcome<()> {
+        self.try_constants(values, input).await?;
         let operation = self.begin_operation(&write.layout, Event::Insert, Vec::new).await?;
         let (mut cursor, mut memory) = (self.open(input), self.reservation());
         while cursor.next().await? {
@@ -281,6 +298,7 @@ impl Execution<'_> {
     }
 
     async fn upsert(&self, write: &Write, values: &[Expr], clause: &OnConflict, input: &Plan) -> Outcome<()> {
+        self.try_constants(values, input).await?;
         let settled = match crate::ddl::unsettled_indexes(&write.layout).next() {
             Some(_) => {
                 Some(Box::pin(crate::ddl::settle_keys(self.context, self.transaction, &write.layout)).await?)
@@ -469,5 +487,14 @@ pub fn integers_where(comparison: Comparison, limit: i128) -> Option<RangeInclus
         Comparison::Greater => limit.checked_add(1)?..=i128::MAX,
         Comparison::GreaterOrEqual => limit..=i128::MAX,
         Comparison::NotEqual => return None,
+    })
+}
+
+/// A statement's literals may have become parameters.
+fn is_constant(value: &Expr) -> bool {
+    !value.any(&mut |part| match part.op {
+        Op::Constant(_) | Op::Parameter(_) => false,
+        Op::Cast(_) | Op::Call(_) => part.op.volatility() != Volatility::Immutable,
+        _ => true,
     })
 }

@@ -88,7 +88,9 @@ impl Sight<'_> {
             self.name(rows, thing, schema, name);
         };
         match (rows.table.name, relation) {
-            ("sequences", Relation::Sequence(sequence)) => {
+            ("sequences", Relation::Sequence(sequence))
+                if self.catalog.identity_column(sequence).is_none() =>
+            {
                 start(rows, "sequence");
                 row!(rows + data_type: sequence.ty.to_string(), numeric_precision: 8 * sequence.ty.length(),
                     start_value: sequence.start.to_string(), minimum_value: sequence.minimum.to_string(),
@@ -116,7 +118,7 @@ impl Sight<'_> {
                     self.attributes(relation).iter().filter(|it| it.1.state == ColumnState::Visible)
                 {
                     start(rows, "table");
-                    row!(rows + column_name: column.name.as_str(), ordinal_position: *number);
+                    row!(rows + column_name: column.name.as_str(), ordinal_position: *number, dtd_identifier: number.to_string());
                     if let Relation::View(_) = relation {
                         row!(rows + is_updatable: yes(writable.get(*number as usize - 1) == Some(&true)));
                     }
@@ -162,6 +164,9 @@ impl Sight<'_> {
             Generated::IdentityAlways => row!(rows + identity_generation: "ALWAYS"),
             Generated::IdentityByDefault => row!(rows + identity_generation: "BY DEFAULT"),
         }
+        if column.is_identity() {
+            self.describe_identity(relation.oid(), column, rows);
+        }
         if let Some((domain, _)) = self.catalog.domains(column.domain).next() {
             self.name(rows, "domain", domain.schema, &domain.name);
             if self.catalog.domains(column.domain).any(|(_, domain)| domain.base.not_null) {
@@ -192,6 +197,14 @@ impl Sight<'_> {
             Type::BIT | Type::VARBIT => row!(rows + character_maximum_length: limit),
             _ if ty.user_id().is_some() => row!(rows + data_type: "USER-DEFINED"),
             _ => {}
+        }
+    }
+
+    fn describe_identity(&self, table: Oid, column: &Column, rows: &mut Rows) {
+        let mut owned = self.catalog.sequences().filter(|it| it.owner.is_some_and(|owner| owner.0 == table));
+        if let Some(it) = owned.find(|it| self.catalog.identity_column(it) == Some(column)) {
+            row!(rows + identity_start: it.start.to_string(), identity_increment: it.increment.to_string(),
+                identity_maximum: it.maximum.to_string(), identity_minimum: it.minimum.to_string(), identity_cycle: yes(it.cycle));
         }
     }
 

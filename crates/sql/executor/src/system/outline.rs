@@ -198,14 +198,27 @@ impl Sight<'_> {
                     |column: &Column| Cow::Owned(Column::new(&column.name, column.ty, column.modifier));
                 let keys = index.keys.iter().map(|key| match &key.source {
                     KeySource::Column(place) => copy(&table.columns[*place]),
-                    KeySource::Expression(text) => {
-                        made_up(&("expr", self.type_of(table, text).unwrap_or(Type::TEXT)))
-                    }
+                    KeySource::Expression(text) => made_up(&(
+                        &self.label_of(table, text),
+                        self.type_of(table, text).unwrap_or(Type::TEXT),
+                    )),
                 });
-                keys.chain(index.included.iter().map(|&place| copy(&table.columns[place]))).collect()
+                let mut columns: Vec<Cow<Column>> =
+                    keys.chain(index.included.iter().map(|&place| copy(&table.columns[place]))).collect();
+                let names =
+                    crate::ddl::distinct_labels(&columns.iter().map(|it| &it.name).collect::<Vec<_>>());
+                columns.iter_mut().zip(names).for_each(|(column, name)| column.to_mut().name = name);
+                columns
             }
         };
         (1..).zip(columns).collect()
+    }
+
+    fn label_of(&self, table: &Table, expression: &catalog::Sql) -> String {
+        let binder = planner::bind::Binder::new(self.context, &self.catalog).unrestricted();
+        let parsed =
+            parser::parse_expression(&binder.print(expression, planner::bind::Subject::Table(table)));
+        parsed.as_ref().map_or("expr", crate::ddl::expression_label).into()
     }
 
     fn type_of(&self, table: &Table, expression: &catalog::Sql) -> types::Result<Type> {

@@ -10,6 +10,7 @@ use super::names::PROCEDURES;
 use super::outline::{Relation, Rule, action_names, array_element};
 use super::routines::{PG_PROC, PG_TRIGGER, pg_language};
 use super::{PG_CATALOG, Rows, Sight, row};
+use crate::failure::Outcome;
 
 pub const PG_TYPE: Oid = 1247;
 pub const PG_CLASS: Oid = 1259;
@@ -136,7 +137,7 @@ impl Sight<'_> {
             }),
             name if name.starts_with("pg_publication") => self.publications(rows),
             "pg_roles" | "pg_user" | "pg_auth_members" => self.roles(rows),
-            "pg_tables" | "pg_views" | "pg_indexes" | "pg_sequences" | "pg_statio_all_tables" => {
+            "pg_tables" | "pg_views" | "pg_indexes" | "pg_statio_all_tables" => {
                 self.relations().for_each(|relation| self.summary(relation, rows))
             }
             _ => self.fixtures(rows),
@@ -378,6 +379,23 @@ impl Sight<'_> {
             typdefault: default.clone(), typdefaultbin: default);
     }
 
+    pub(super) async fn pg_sequences(&self, rows: &mut Rows<'_>) -> Outcome<()> {
+        let may_read = |it: &Sequence| {
+            let has_right = |right| self.context.may(right, it.oid);
+            !self.is_hidden(it.schema) && (has_right(Privileges::SELECT) || has_right(Privileges::USAGE))
+        };
+        let readable: Vec<&Sequence> =
+            self.catalog.sequences().map(|it| &**it).filter(|it| may_read(it)).collect();
+        let last_values = crate::execute::last_values(self.context, &readable).await?;
+        for it in self.catalog.sequences() {
+            row!(rows; schemaname: self.schema_name(it.schema), sequencename: it.name.as_str(),
+                sequenceowner: self.role_name(self.owner(it.oid)), data_type: it.ty.oid(), start_value: it.start,
+                min_value: it.minimum, max_value: it.maximum, increment_by: it.increment, cycle: it.cycle,
+                cache_size: it.cache, last_value: last_values.get(&it.oid).copied());
+        }
+        Ok(())
+    }
+
     fn summary(&self, relation: Relation, rows: &mut Rows) {
         let (oid, schema, name) = relation.identity();
         let (schema, owner) = (self.schema_name(schema), self.role_name(self.owner(oid)));
@@ -392,9 +410,6 @@ impl Sight<'_> {
             ("pg_views", Relation::View(view)) => {
                 row!(rows; schemaname: schema, viewname: name, viewowner: owner, definition: self.view_definition(view));
             }
-            ("pg_sequences", Relation::Sequence(it)) => row!(rows; schemaname: schema, sequencename: name,
-                sequenceowner: owner, data_type: it.ty.oid(), start_value: it.start, min_value: it.minimum,
-                max_value: it.maximum, increment_by: it.increment, cycle: it.cycle, cache_size: it.cache),
             ("pg_indexes", Relation::Index(table, index)) => {
                 row!(rows; schemaname: schema, tablename: table.name.as_str(),
                 indexname: name, indexdef: self.index_definition(table, index, false))

@@ -304,7 +304,7 @@ impl Binder<'_> {
         first: Slot,
     ) -> Result<Vec<(usize, Expr)>> {
         let (mut partly_assigned, mut uncoerced) = (Vec::new(), Vec::new());
-        let (mut assignments, mut subquery_row) = (Vec::<(usize, Expr)>::new(), Vec::new());
+        let (mut assignments, mut source_row) = (Vec::<(usize, Expr)>::new(), Vec::new());
         for target in targets {
             let target = unpack!(target, ResTarget)?;
             let place = self.target_place(table, &target.name).map_err(at(target.location))?;
@@ -330,27 +330,22 @@ impl Binder<'_> {
             if let Some(Syntax::MultiAssignRef(multiple)) = &node.node {
                 let (field, width) = (multiple.colno as usize - 1, multiple.ncolumns as usize);
                 let mismatch = || syntax_error("number of columns does not match number of values");
-                match &required(&multiple.source)?.node {
-                    Some(Syntax::RowExpr(row)) => {
+                match required(&required(&multiple.source)?.node)? {
+                    Syntax::RowExpr(row) if !row.args.iter().any(is_star) => {
                         node = row.args.get(field).filter(|_| row.args.len() == width).ok_or_else(mismatch)?
                     }
-                    Some(Syntax::SubLink(link)) => {
+                    source => {
                         if field == 0 {
-                            subquery_row = self.row_subquery(link)?;
-                            let key =
-                                table.indexes[0].columns().into_iter().flatten().map(|place| first + place);
-                            let key: Vec<_> = key.collect();
-                            subquery_row.iter_mut().for_each(|it| super::volatile::once_for_each(it, &key));
+                            source_row = self.assigned_row(source, table, first)?;
                         }
-                        let value = subquery_row
+                        let value = source_row
                             .get(field)
-                            .filter(|_| subquery_row.len() == width)
+                            .filter(|_| source_row.len() == width)
                             .ok_or_else(mismatch)?;
                         check_assignable(column, false)?;
                         assignments.push((place, self.assign(value.clone(), column)?));
                         continue;
                     }
-                    _ => return Err(Error::unsupported("this source for a multiple-column UPDATE")),
                 }
             }
             let value = match node.node {
@@ -371,6 +366,23 @@ impl Binder<'_> {
             assignments.sort_by_key(|(place, _)| *place);
         }
         Ok(assignments)
+    }
+
+    /// The values for `SET (a, b) = source`, where the syntax does not show how many there are.
+    fn assigned_row(&mut self, source: &Syntax, table: &Table, first: Slot) -> Result<Vec<Expr>> {
+        match source {
+            Syntax::RowExpr(row) => {
+                self.within_clause("UPDATE", Allows::Scalars, |binder| binder.row(&row.args))
+            }
+            Syntax::SubLink(link) => {
+                let mut values = self.row_subquery(link)?;
+                let key = table.indexes[0].columns().into_iter().flatten().map(|place| first + place);
+                let key: Vec<_> = key.collect();
+                values.iter_mut().for_each(|it| super::volatile::once_for_each(it, &key));
+                Ok(values)
+            }
+            _ => Err(Error::unsupported("this source for a multiple-column UPDATE")),
+        }
     }
 
     /// The target joined to `others`, whose subqueries cannot see it.
@@ -446,14 +458,16 @@ impl Binder<'_> {
 
 /// Whether a row of VALUES has something like `NEW.*`, which stands for several values.
 fn has_star(row: &ast::Node) -> bool {
-    let is_star = |item: &ast::Node| match &item.node {
-        Some(Syntax::ColumnRef(ast::ColumnRef { fields: path, .. })) => {
-            path.iter().any(|it| unpack!(it, AStar).is_ok())
-        }
-        Some(Syntax::AIndirection(path)) => path.indirection.iter().any(|it| unpack!(it, AStar).is_ok()),
-        _ => false,
-    };
     unpack!(row, List).is_ok_and(|row| row.items.iter().any(is_star))
+}
+
+fn is_star(item: &ast::Node) -> bool {
+    let path = match &item.node {
+        Some(Syntax::ColumnRef(column)) => &column.fields,
+        Some(Syntax::AIndirection(path)) => &path.indirection,
+        _ => return false,
+    };
+    path.iter().any(|it| unpack!(it, AStar).is_ok())
 }
 
 fn check_assignable(column: &Column, overrides: bool) -> Result<()> {

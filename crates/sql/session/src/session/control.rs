@@ -171,6 +171,8 @@ impl Session {
             lasting_settings,
             channels,
             temporary,
+            // It changes only with `temporary`.
+            discarded_schemas: _,
             // These end with the transaction, or are read anew by the next.
             catalog: _,
             settings: _,

@@ -1,0 +1,25 @@
+# A star in an assigned row was one value
+
+## How it showed
+
+`SET (a, b) = ROW(v.*, 1)` stored the text of the whole row `v` in `a`. `SET (a, b) = ROW(v.*)` was rejected.
+
+## Cause
+
+The items of the row were matched with the columns before any was bound.
+
+## Fix
+
+A row with a star is bound first, as a subquery is.
+
+## Tests
+
+`tests/bugs/queries/a_star_in_an_assigned_row_stands_for_its_columns.py`.
+
+## Attempts to break it
+
+None yet.
+
+## Cost
+
+None.

@@ -1,0 +1,25 @@
+# An owner took names in a schema without the right
+
+## How it showed
+
+An owner who lacked `CREATE` on a schema could still make an index in it, and rename what she had there. PostgreSQL allows neither.
+
+## Cause
+
+The check of a change asked for `CREATE` only if an object was new or had moved. An index is a part of its table, and a rename moves nothing.
+
+## Fix
+
+It also asks if the change takes a name (`takes_a_name` in `ddl/access.rs`). Renaming a schema needs `CREATE` on the database.
+
+## Tests
+
+`tests/bugs/access/a_new_index_or_name_needs_the_right_to_create.py`.
+
+## Attempts to break it
+
+None yet.
+
+## Cost
+
+A role that runs migrations needs `CREATE` on its schemas, as in PostgreSQL.

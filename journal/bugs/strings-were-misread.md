@@ -1,0 +1,26 @@
+# Names and values in strings were misread
+
+## How it showed
+
+`'a b'::regclass` and `'a"b'::regclass` meant the table `ab`. `'010'::xid` was 10, where PostgreSQL has 8. A value of the type `json` could not have `\u0000`.
+
+## Cause
+
+Each was read by a rule that is right for something else: a name lost all spaces and quotes, an id was read as an integer, and `json` was checked as `jsonb` is.
+
+## Fix
+
+Only a quote that begins a name quotes it, and only the spaces around it are dropped. An id that is in octal, negative or too large is refused.
+`json` takes `\u0000`, and taking it apart then fails.
+
+## Tests
+
+`tests/bugs/queries/names_and_values_in_strings_are_read_as_in_postgresql.py`.
+
+## Attempts to break it
+
+None yet.
+
+## Cost
+
+None.
