@@ -3,6 +3,7 @@
 It raises asyncpg's errors, and has those methods of asyncpg's connection that `clients.Client` uses.
 """
 import asyncio
+import re
 import struct
 from urllib.parse import urlsplit
 
@@ -51,12 +52,19 @@ class Wire:
         return asyncpg.PostgresError.new(fields)
 
     async def answers(self, answers, flushed=None):
-        """Adds each statement's tag and rows to `answers`, until the server is ready or `flushed` statements are answered."""
+        """Adds each statement's tag and rows to `answers`, until the server is ready or `flushed` statements are answered.
+
+        A line of COPY counts as a row, and so does a notice that begins with "told".
+        """
         rows, error = [], None
         while error or flushed is None or len(answers) < flushed:
             tag, body = await self.receive()
             if tag == b"D":
                 rows.append(columns(body))
+            elif tag == b"d":
+                rows.append(body.decode().split())
+            elif tag == b"N" and (told := re.search(rb"\0Mtold (\w+)", body)):
+                rows.append([told[1].decode()])
             elif tag in b"Cs":
                 answers.append((body[:-1].decode(), rows))
                 rows = []

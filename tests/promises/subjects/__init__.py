@@ -7,9 +7,10 @@
     judge    its rules
     PLANTS   (promise, what, a change of the record)
 """
-from . import backups, cancels, databases, feed, imports, keys, loads, locks, migrations, pipelines, purses, queues, roles, sequences, temporaries
+from . import backups, cancels, databases, definitions, feed, imports, keys, loads, locks, migrations, pipelines, purses, queues, roles, sequences, temporaries
 
 SUBJECTS = {module.__name__.split(".")[-1]: module
-            for module in (pipelines, cancels, sequences, locks, migrations, roles, temporaries, keys, purses, queues, databases, feed, backups, imports, loads)}
+            for module in (pipelines, cancels, sequences, locks, migrations, roles, temporaries, keys, purses, queues, databases, definitions,
+                           feed, backups, imports, loads)}
 HEAVY = ["backups", "imports", "loads"]  # only in the scenario `copies`
 APART = ["feed", *HEAVY]  # each in a process of its own, since it would keep other clients waiting

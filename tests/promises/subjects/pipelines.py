@@ -7,7 +7,9 @@ from records import change, grouped, ok
 TILLS = 3
 SCHEMA = [(MAIN, "CREATE TABLE steps (op bigint, step int, PRIMARY KEY (op, step))"),
           (MAIN, "CREATE TABLE tills (id int PRIMARY KEY, turn bigint NOT NULL, holder bigint NOT NULL)"),
-          (MAIN, f"INSERT INTO tills SELECT n, 0, 0 FROM generate_series(0, {TILLS - 1}) n")]
+          (MAIN, f"INSERT INTO tills SELECT n, 0, 0 FROM generate_series(0, {TILLS - 1}) n"),
+          (MAIN, "CREATE PROCEDURE announce(int) LANGUAGE plpgsql AS $$ BEGIN RAISE NOTICE 'told %', (SELECT balance FROM accounts WHERE id = $1); END $$")]
+READS = ["SELECT balance FROM accounts WHERE id = {}", "COPY (SELECT balance FROM accounts WHERE id = {}) TO STDOUT", "CALL announce({})"]
 FINAL = dict(steps=(MAIN, "SELECT op, step FROM steps"), tills=(MAIN, "SELECT id, turn FROM tills"))
 ERRORS = dict(steps=["3B001", "25P01"])  # ROLLBACK TO, when the failure came outside any step or took the savepoints with it
 
@@ -51,13 +53,14 @@ async def take_steps(c):
 
 
 async def transfer_in_a_pipeline(c):
-    """With no BEGIN. The judge of all transfers judges these."""
+    """With no BEGIN. Some first learn the balances, from rows, from COPY or from notices. The judge of all transfers judges these."""
     c, (source, target), amount = c.helper("wire", wire=True), c.random.sample(range(ACCOUNTS), 2), c.random.randint(1, 300)
     changes, reads = sorted([(source, -amount), (target, amount)]), c.random.random() < 0.5
     async with c.operation("transfer", style="flushed" if reads else "one-pipeline", changes=changes, lone=not reads, marked=True) as op:
         balances = ["balance"] * 2
         if reads:
-            answers = await c.pipeline([f"SELECT balance FROM accounts WHERE id = {id}" for id, _ in changes], sync=False)
+            op["read"] = c.random.choice(READS)
+            answers = await c.pipeline([op["read"].format(id) for id, _ in changes], sync=False)
             balances = [rows[0][0] for _, rows in answers]
         updates = [f"UPDATE accounts SET balance = {balance} + {by} WHERE id = {id}" for (id, by), balance in zip(changes, balances)]
         await c.pipeline([*updates, f"INSERT INTO marks VALUES ({op['id']})"], commits=True)
