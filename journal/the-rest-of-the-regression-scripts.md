@@ -17,7 +17,7 @@ Eight or ten ran at once on a busy machine. Some 10,400 more statements depend o
 | The catalogs differ | 260 | 225 |
 | Both fail, with different codes | 106 | 107 |
 
-The last kind returns and stores nothing, and was not sorted further. The tables below are of the first run. What is open has a marked reproduction in `tests/bugs/queries`.
+The last kind returns and stores nothing, and was not sorted further. The tables below are of the first run. The scripts have not been run again since the later mends that they link to, so some statements of those rows may still differ.
 
 ## Different answers
 
@@ -39,10 +39,10 @@ The last kind returns and stores nothing, and was not sorted further. The tables
 | A locale or a role that only the test's PostgreSQL lacked, or an invalid index that only it had kept | 24 | Made by the comparison |
 | Options that have no effect here, and are not checked | 16 | Harmless |
 | The right answer, where PostgreSQL meets a limit of its own or fails early | 13 | Harmless |
-| The syntax of later versions, and an enum's label in the transaction that added it | 7 | Open |
+| The syntax of later versions, and an enum's label in the transaction that added it | 7 | The label is [mended](bugs/rare-statements-were-misjudged.md), and the syntax is open |
 | Updates of a published table without a key | 6 | We publish the whole row |
-| Collations or modifiers that disagree, and a column that is grouped only after a cast | 5 | Open |
-| Looser rules, such as dropping a constraint that has deferred checks | 5 | Open. In 32 variations, no valid constraint was broken |
+| Collations or modifiers that disagree, and a column that is grouped only after a cast | 5 | Modifiers and grouping are [mended](bugs/rare-statements-were-misjudged.md) |
+| Looser rules, such as dropping a constraint that has deferred checks | 5 | That one is [mended](bugs/a-table-changed-under-its-deferred-checks.md) |
 | A trigger's error that depends on the order of rows | 1 | Left to the plan |
 | An index in a schema that the role may not create in | 1 | [Mended](bugs/an-owner-took-names-without-the-right.md) |
 | `OWNED BY` for an identity's sequence | 1 | [Mended](bugs/the-catalogs-misdescribed-sequences-and-indexes.md) |
@@ -52,7 +52,7 @@ The last kind returns and stores nothing, and was not sorted further. The tables
 | cause | | |
 |---|--:|---|
 | They follow from a refusal, or from an invalid index, and the script did not see that | 56 | Made by the comparison |
-| Rare forms: dates beyond all timestamps, infinite frames, odd spellings, rights on the catalogs | 61 | Open |
+| Rare forms: dates beyond all timestamps, infinite frames, odd spellings, rights on the catalogs | 61 | Ten forms are [mended](bugs/rare-statements-were-misjudged.md) |
 | The right to make a view, temporary tables in a read-only transaction, and the size of a key | 12 | [Documented](../docs/sql.md) |
 | The script's limit of 20 s, mostly for an index that was built beside busy sessions | 10 | [Documented](../docs/sql.md#bulk-loads) |
 | [`ROW(v.*)` in `SET`](bugs/a-star-in-an-assigned-row-was-one-value.md), [strings that were misread](bugs/strings-were-misread.md), and `pg_sequences.last_value` | 6 | Mended |

@@ -27,9 +27,8 @@ A second engineer, who did not write the fix, tried a trigger that counts the ch
 rows before any cascade.
 A third compared a dozen cascades over three levels, with two keys, a table that refers to itself, `MERGE` and triggers that move children. The stored rows were right.
 But where each row took the key that an earlier one had given up, the triggers lost their order, as `triggers_keep_their_order_when_keys_move_down.py` shows. So they did where one mended a key in time
-(`triggers_keep_their_order_when_one_mends_a_key.py`). Only their author has tried the mends of both. The order still differs among several tables of children, and under a `MERGE` that both updates and deletes,
-which would take one queue for all that is to fire: see `triggers_keep_their_order_in_every_cascade.py`.
+(`triggers_keep_their_order_when_one_mends_a_key.py`). Only their author has tried the mends of both. [The order among several tables of children](a-cascade-had-a-queue-for-each-table.md) was mended later.
 
 ## Cost
 
-The children of all rows are still read at once. If a trigger or another key changes their table meanwhile, or that has a BEFORE trigger, each parent takes a search of its own.
+The children of all rows are still read at once. If a trigger or another key changes their table meanwhile, each parent takes a search of its own.

@@ -22,7 +22,7 @@ The causes are separate. Each was a shortcut, and the documents listed most of t
 - The catalogs ask the binder whether a write can go through a view. The rest is rejected with PostgreSQL's errors.
 
 Records of unlike shapes that only a function's result reveals are still sorted and grouped, where PostgreSQL may fail.
-`more_statements_that_postgresql_rejects_are_rejected.py` shows that, and what else is left.
+`later_syntax_and_unlike_records_are_rejected.py` shows that. An aggregate with `DISTINCT` [does fail](rare-statements-were-misjudged.md).
 
 ## Tests
 

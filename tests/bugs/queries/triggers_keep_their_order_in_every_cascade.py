@@ -2,7 +2,6 @@
 
 Observed at 4ffff453. All of them fire. `foreign::turns` gathers the changed children by table, where PostgreSQL has one queue of all that is to fire.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 with server() as s:

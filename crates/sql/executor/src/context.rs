@@ -66,6 +66,8 @@ pub struct Context {
     pub has_snapshot: Cell<bool>,
     /// Only the first [`Revocable::obligations`] count.
     deferred: RefCell<Vec<Obligation>>,
+    /// The tables that the loops of running routines are reading.
+    pub(crate) looped_tables: RefCell<Vec<Oid>>,
     /// A query is making rows that may never be fetched.
     is_ahead_of_client: Cell<bool>,
     /// Counts the queries of volatile routines. Unlike any other, those see all writes up to the moment that they run.
@@ -102,6 +104,8 @@ pub struct Revocable {
     pub constraint_modes: Vec<(Option<Oid>, bool)>,
     /// How many checks have been put off until commit.
     pub obligations: usize,
+    /// The constraints whose checks are still to be made, each with a table whose change called for that.
+    pub pending_checks: BTreeSet<(Oid, Oid)>,
     pub staged: Staged,
     /// As they will be once the transaction commits.
     pub channels: Channels,
@@ -119,6 +123,8 @@ pub struct Staged {
     pub(crate) own_incarnations: BTreeSet<u64>,
     /// The objects that it has created.
     pub(crate) own_objects: BTreeSet<Oid>,
+    /// The labels that it has added, each by its enum and its rank.
+    pub(crate) new_labels: Vec<(Oid, i64)>,
     /// On the part of its own storage whose rows have been committed ahead of the transaction.
     pub(crate) leases: Vec<Rc<Lease>>,
     /// The storage that its loads have replaced because it was empty.
@@ -189,6 +195,7 @@ impl Context {
             read_only: false,
             constraint_modes,
             obligations: 0,
+            pending_checks: BTreeSet::new(),
             staged: Staged::default(),
             channels: None,
             temporary: None,
@@ -196,6 +203,7 @@ impl Context {
         };
         Ok(Context {
             locks: Locks::new(services.host.random()),
+            looped_tables: RefCell::default(),
             services,
             process_id,
             login: settings.identity.session,
@@ -261,6 +269,7 @@ impl Context {
     pub fn forget_obligations(&self) {
         self.deferred.borrow_mut().clear();
         self.state.borrow_mut().obligations = 0;
+        self.state.borrow_mut().pending_checks.clear();
     }
 
     pub fn settings(&self) -> Ref<'_, Rc<Settings>> {

@@ -90,6 +90,8 @@ struct Editor<'a> {
     unchecked_routine: Option<Oid>,
     /// The temporary table that the statement has made, if it does not simply keep its rows.
     on_commit: Option<(Oid, OnCommit)>,
+    /// The enum to which the statement has added a label, and that label's rank.
+    new_label: Option<(Oid, i64)>,
 }
 
 /// What a statement has still to do after its commit.
@@ -188,6 +190,7 @@ pub async fn run(
     let unfinished = if editor.online { editor.tasks.pop() } else { None };
     let before = context.catalog();
     editor.publish().await?;
+    context.state.borrow_mut().staged.new_labels.extend(editor.new_label);
     editor.check_new_body()?;
     let Some(task) = unfinished else { return Ok((tag, None)) };
     let lease = match task.lease_purpose(&before, &editor.catalog) {
@@ -284,6 +287,7 @@ impl<'a> Editor<'a> {
             rewriting: Rewriting::Offline,
             unchecked_routine: None,
             on_commit: None,
+            new_label: None,
         }
     }
 
@@ -301,6 +305,13 @@ impl<'a> Editor<'a> {
             return Ok(());
         }
         self.authorize()?;
+        for table in before.tables() {
+            if !self.catalog.exists(table.oid) {
+                self.require_idle(table, "DROP TABLE")?;
+            } else if self.truncated.contains(&table.oid) {
+                self.require_idle(table, "TRUNCATE")?;
+            }
+        }
         self.carry_rows_over(&before)?;
         self.settle_sql(&before)?;
         self.keep_temporary_objects_apart(&before)?;
@@ -383,6 +394,19 @@ impl<'a> Editor<'a> {
     fn own_table(&self, relation: &ast::RangeVar) -> Result<Table> {
         let table = self.table(relation)?;
         self.require_own(table.oid).map(|()| table)
+    }
+
+    /// Keeps a `command` from changing a table under a loop that reads it, or under a check that has been put off.
+    /// That check knows rows only by the values that they had, and would miss them.
+    fn require_idle(&self, table: &Table, command: &str) -> Result<()> {
+        let why = if self.context.looped_tables.borrow().contains(&table.oid) {
+            "it is being used by active queries in this session"
+        } else if self.context.state.borrow().pending_checks.iter().any(|&(_, oid)| oid == table.oid) {
+            "it has pending trigger events"
+        } else {
+            return Ok(());
+        };
+        Err(Error::new(code::OBJECT_IN_USE, format!("cannot {command} \"{}\" because {why}", table.name)))
     }
 
     /// Whether to skip a statement that says IF EXISTS.

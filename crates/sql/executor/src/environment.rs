@@ -42,6 +42,10 @@ impl Environment for Context {
         Some(Rc::new(Enumeration { name: found.name.clone(), labels: found.labels().to_vec() }))
     }
 
+    fn is_uncommitted_label(&self, ty: Type, rank: i64) -> bool {
+        ty.enumeration_id().is_some_and(|oid| self.state.borrow().staged.new_labels.contains(&(oid, rank)))
+    }
+
     fn attributes(&self, ty: Type) -> Option<Vec<Attribute>> {
         let attribute = |it: &Column| Attribute {
             name: it.name.as_str().into(),

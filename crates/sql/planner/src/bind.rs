@@ -12,6 +12,7 @@ mod expression;
 mod former;
 mod from;
 mod grouping;
+mod implication;
 mod inline;
 mod lock;
 mod merge;
@@ -425,6 +426,11 @@ impl<'a> Binder<'a> {
 
     fn require(&self, privileges: Privileges, object: Oid) -> Result<()> {
         self.role.map_or(Ok(()), |role| self.context.require(self.catalog, role, privileges, object))
+    }
+
+    /// Whether this is stored SQL, and no draft. An earlier release may have taken what is now rejected.
+    fn was_accepted_before(&self) -> bool {
+        self.is_in_stored_text() && !self.is_noting() || self.is_lenient()
     }
 
     fn is_in_stored_text(&self) -> bool {

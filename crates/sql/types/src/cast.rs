@@ -60,6 +60,17 @@ impl Cast {
         makes_array.then(|| Cast { convert: Some(convert_elements), ..self.clone() })
     }
 
+    /// If this turns a date into a timestamp, the cast for comparing the two. It puts a date that is beyond all
+    /// timestamps between those and infinity.
+    pub fn for_comparison(&self) -> Option<Cast> {
+        let convert: Convert = |date, cast, environment| {
+            let beyond = if date.int() > 0 { i64::MAX - 1 } else { i64::MIN + 1 };
+            Ok(convert_moment(date, cast, environment).unwrap_or(Value::Int(beyond)))
+        };
+        let applies = self.from == Type::DATE && MOMENTS[1..].contains(&self.to);
+        applies.then(|| Cast { convert: Some(convert), ..self.clone() })
+    }
+
     /// Whether every value comes out as it went in.
     pub fn is_noop(&self) -> bool {
         self.convert.is_none() && self.modifier < 0
@@ -184,6 +195,7 @@ fn route(from: Type, to: Type) -> Option<(Coercion, Option<Convert>)> {
         (Type::INTERVAL, Type::TIME) => {
             by(Assignment, |span, _, _| Ok(span.interval().micros.rem_euclid(DAY).into()))
         }
+        (Type::XID8, Type::XID) => by(Explicit, |id, _, _| Ok((id.int() as u32).into())),
         (Type::INT4, Type::BOOL) => by(Explicit, |number, _, _| Ok((number.int() != 0).into())),
         (Type::BOOL, Type::INT4) => by(Explicit, |truth, _, _| Ok(i64::from(truth.bool()).into())),
         (Type::BOOL, Type::TEXT | Type::VARCHAR | Type::BPCHAR) => {

@@ -35,6 +35,11 @@ pub trait Environment {
         None
     }
 
+    /// Whether the running transaction has added this label, which it then may not use.
+    fn is_uncommitted_label(&self, _type: Type, _rank: i64) -> bool {
+        false
+    }
+
     /// The fields of a composite type, or of a table's rows.
     fn attributes(&self, _type: Type) -> Option<Vec<Attribute>> {
         None

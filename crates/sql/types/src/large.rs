@@ -141,6 +141,10 @@ impl Environment for Detached {
         self.guess(None)
     }
 
+    fn is_uncommitted_label(&self, _: Type, _: i64) -> bool {
+        self.guess(false)
+    }
+
     fn attributes(&self, _: Type) -> Option<Vec<crate::Attribute>> {
         self.guess(None)
     }

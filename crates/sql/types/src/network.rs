@@ -37,8 +37,11 @@ impl Inet {
             {
                 None
             }
-            Some((address, prefix)) => Inet::new(address.parse().ok()?, Some(prefix.parse().ok()?)),
-            None => Inet::new(text.parse().ok()?, None),
+            Some((address, prefix)) => {
+                let prefix = prefix.parse().ok()?;
+                Inet::new(parse_address(address, prefix)?, Some(prefix))
+            }
+            None => Inet::new(parse_address(text, 32)?, None),
         }
     }
 
@@ -75,6 +78,19 @@ impl Inet {
     pub fn covers(self, other: Inet) -> bool {
         self.prefix <= other.prefix && self.network(self.prefix) == other.network(self.prefix)
     }
+}
+
+/// An IPv4 address may have leading zeros, and may lack the octets that its `prefix` does not cover.
+fn parse_address(text: &str, prefix: u8) -> Option<IpAddr> {
+    if text.contains(':') {
+        return text.parse().ok();
+    }
+    let (mut octets, mut count) = ([0; 4], 0);
+    for part in text.strip_suffix('.').unwrap_or(text).split('.') {
+        *octets.get_mut(count)? = part.parse().ok().filter(|_| !part.starts_with('+'))?;
+        count += 1;
+    }
+    (usize::from(prefix / 8) <= count).then(|| octets.into())
 }
 
 impl From<Inet> for Value {

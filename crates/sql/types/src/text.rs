@@ -186,6 +186,11 @@ pub(crate) fn missing_type(ty: Type) -> Error {
 fn parse_label(ty: Type, input: &str, environment: &dyn Environment) -> Result<Value> {
     let enumeration = environment.enumeration(ty).ok_or_else(|| missing_type(ty))?;
     let found = enumeration.labels.iter().find(|(_, label)| label == input);
+    if found.is_some_and(|&(rank, _)| environment.is_uncommitted_label(ty, rank)) {
+        let message = format!("unsafe use of new value \"{input}\" of enum type {}", enumeration.name);
+        return Err(Error::new(code::UNSAFE_NEW_ENUM_VALUE_USAGE, message)
+            .with_hint("Commit the new label before using it."));
+    }
     found.map(|&(rank, _)| rank.into()).ok_or_else(|| {
         let message = format!("invalid input value for enum {}: \"{input}\"", enumeration.name);
         Error::new(code::INVALID_TEXT_REPRESENTATION, message)

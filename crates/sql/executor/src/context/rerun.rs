@@ -108,6 +108,7 @@ impl Context {
             committed_channels: _,
             // Whoever raises one of these lowers it again.
             is_ahead_of_client: _,
+            looped_tables: _,
             routines_may_change_schema: _,
             could_rewrite_online: _,
             // `state` says how many of them count.

@@ -51,6 +51,9 @@ impl Editor<'_> {
             return Ok(super::rename::tag(alter.objtype()));
         }
         self.context.check_writable("ALTER TABLE")?;
+        if let Ok(table) = self.own_table(relation) {
+            self.require_idle(&table, "ALTER TABLE")?;
+        }
         let mut commands = alter
             .cmds
             .iter()
@@ -172,7 +175,12 @@ impl Editor<'_> {
             },
             AtAddConstraint => self.add_constraint(table, unpack!(definition()?, Constraint)?, false)?,
             AtDropConstraint => match constraint_oid(table, &command.name) {
-                Ok(oid) => self.drop_part(table, oid, cascade)?,
+                Ok(oid) => {
+                    if let Some(key) = table.foreign_keys.iter().find(|key| key.oid == oid) {
+                        self.require_idle(self.catalog.table(key.parent), "ALTER TABLE")?;
+                    }
+                    self.drop_part(table, oid, cascade)?
+                }
                 Err(missing) => skip(missing)?,
             },
             AtValidateConstraint => {

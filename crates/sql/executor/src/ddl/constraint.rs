@@ -79,6 +79,7 @@ impl Editor<'_> {
             },
         )?;
         let mut table = self.own_table(required(&create.relation)?)?;
+        self.require_idle(&table, "CREATE INDEX")?;
         let (mut keys, mut labels) = (Vec::new(), Vec::new());
         for element in &create.index_params {
             let element = unpack!(element, IndexElem)?;

@@ -135,6 +135,7 @@ impl Editor<'_> {
                 neighbour => place_of(neighbour)? + usize::from(alter.new_val_is_after),
             };
             insert_label(&mut labels, place, &alter.new_val)?;
+            self.new_label = Some((ty.oid, labels[place].0));
         }
         self.catalog.put(UserType { definition: Definition::Enum(labels), ..ty });
         Ok("ALTER TYPE")

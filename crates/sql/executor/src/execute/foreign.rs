@@ -90,32 +90,15 @@ pub(super) async fn enforce(
 ) -> Outcome<()> {
     let Execution { context, transaction, .. } = *statement;
     let catalog = context.catalog();
-    let (mut done, own, wait) = (0, changes.len(), wait.filter(|_| context.locks_keys()));
-    let has_actions =
-        !statement.agenda.is_empty() && changes.iter().any(|it| turns::has_actions(&catalog, it));
-    let mut takes_turns = true;
+    let (mut done, wait) = (0, wait.filter(|_| context.locks_keys()));
+    if turns::are_needed(statement, &changes) {
+        done = Box::pin(turns::take(statement, &mut changes, wait)).await?;
+    }
     while done < changes.len() {
-        let (level, table) = (&changes[done], changes[done].layout.table.oid);
-        let (is_cascading, fires) = (has_actions || done >= own, statement.has_firings(table));
-        takes_turns &= !(is_cascading && fires && turns::hands_keys_on(&catalog, level));
-        let cascaded = if is_cascading && fires && takes_turns {
-            let (cascaded, is_broken) = Box::pin(turns::act_in_turns(statement, level, wait)).await?;
-            takes_turns = !is_broken;
-            cascaded
-        } else {
-            if fires || !is_cascading {
-                statement.fire_early_triggers().await?;
-            }
-            act_at_once(statement, level, wait).await?
-        };
+        statement.fire_early_triggers().await?;
+        let cascaded = act_at_once(statement, &changes[done], wait).await?;
         changes.extend(cascaded);
         done += 1;
-        // A table's triggers for the statement come before anything that its children's changes call for.
-        let is_over =
-            !statement.has_firings(table) && changes[done..].iter().all(|it| it.layout.table.oid != table);
-        if has_actions && takes_turns && is_over && done < changes.len() {
-            Box::pin(statement.fire_for_statement(Some(table))).await?;
-        }
     }
     for changes in &changes {
         let table = &changes.layout.table;
@@ -143,12 +126,30 @@ pub(super) async fn enforce(
             }
             if !keys.is_empty() && context.is_deferred(key) {
                 context.put_off(Obligation { constraint: key.oid, side, keys });
+                if leaves_check_pending(changes, key, side) {
+                    context.state.borrow_mut().pending_checks.insert((key.oid, table.oid));
+                }
             } else {
                 verify(context, transaction, child, key, side, keys, wait).await?;
             }
         }
     }
     Ok(())
+}
+
+/// Whether PostgreSQL too would have a check to make for a deferred `key`, and so keep the table from being altered.
+fn leaves_check_pending(changes: &Changes, key: &ForeignKey, side: Side) -> bool {
+    let is_whole =
+        |values: &Option<Vec<Value>>| values.as_ref().is_some_and(|it| !it.iter().any(Value::is_null));
+    match side {
+        Side::Child => moves(changes, &key.columns).any(|[old, new]| {
+            old.is_none() || is_whole(&new) || key.match_full && new.is_some_and(|new| is_mixed(&new))
+        }),
+        Side::Parent => moves(changes, &key.parent_columns).any(|[old, new]| {
+            is_whole(&old)
+                && (if new.is_some() { key.on_update } else { key.on_delete }) == ReferentialAction::NoAction
+        }),
+    }
 }
 
 /// Takes the actions for all of `changes`, key by key. Returns what those have changed.
@@ -249,6 +250,9 @@ async fn check_obligations(
         }
         verify(context, transaction, child, key, side, keys, wait).await?;
     }
+    let keys = catalog.tables().flat_map(|table| &table.foreign_keys);
+    let deferred: BTreeSet<_> = keys.filter(|key| still_deferred(key)).map(|key| key.oid).collect();
+    context.state.borrow_mut().pending_checks.retain(|(constraint, _)| deferred.contains(constraint));
     Ok(())
 }
 
@@ -299,6 +303,7 @@ impl<'a> Validation<'a> {
         match (verify_with(context, transaction, child, key, Side::Child, keys, protection).await, put_off) {
             (Err(Failure::Sql(error)), Some(keys)) if error.code == code::FOREIGN_KEY_VIOLATION => {
                 context.put_off(Obligation { constraint: key.oid, side: Side::Child, keys });
+                context.state.borrow_mut().pending_checks.insert((key.oid, child.oid));
                 Ok(())
             }
             (verified, _) => verified,
@@ -420,6 +425,15 @@ fn parents_acted_on(changes: &Changes, key: &ForeignKey) -> BTreeMap<Vec<Value>,
     moved.filter(|(old, new)| has_action(new) && !old.iter().any(Value::is_null)).collect()
 }
 
+/// What `key` does to the children of a parent that `is_deleted`, or else is given another key.
+fn event_for_children(key: &ForeignKey, is_deleted: bool) -> Option<Event> {
+    match if is_deleted { key.on_delete } else { key.on_update } {
+        ReferentialAction::NoAction | ReferentialAction::Restrict => None,
+        ReferentialAction::Cascade if is_deleted => Some(Event::Delete),
+        _ => Some(Event::Update),
+    }
+}
+
 /// Changes the children of the parents in `changes` that were deleted or given another key. As in PostgreSQL, that is
 /// done as their table's owner, whose triggers, defaults and checks it runs. The children may be `known` already.
 async fn act(
@@ -456,9 +470,7 @@ async fn act(
     }
     let owner = context.act_as_owner_of(child.oid)?;
     if !child.triggers.is_empty() {
-        for new in moved.values().filter(|new| action(new) != ReferentialAction::Restrict) {
-            let deletes = new.is_none() && key.on_delete == ReferentialAction::Cascade;
-            let event = if deletes { Event::Delete } else { Event::Update };
+        for event in moved.values().filter_map(|new| event_for_children(key, new.is_none())) {
             statement.begin_operation(&layout, event, || key.columns.clone()).await?;
         }
     }

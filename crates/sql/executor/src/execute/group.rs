@@ -4,11 +4,11 @@
 
 use catalog::corrupt;
 use indexmap::IndexSet;
-use planner::expression::Slot;
+use planner::expression::{Slot, require_alike};
 use planner::plan::{AggregateCall, Plan};
 use protocol::reduce::Group;
 use smallvec::SmallVec;
-use types::{Accumulator, Result, Value};
+use types::{Accumulator, Result, Type, Value};
 
 use super::pushdown::{Folding, Source, partial_type};
 use super::sort::compare_by;
@@ -248,6 +248,9 @@ impl Execution<'_> {
     fn conclude(&self, call: &AggregateCall, State { mut accumulator, mut held }: State) -> Result<Value> {
         if call.distinct {
             held.sort();
+            for pair in held.windows(2).filter(|_| call.arguments.iter().any(|it| it.ty == Type::RECORD)) {
+                require_alike(&call.arguments[0], &pair[0][0], &pair[1][0])?;
+            }
             held.dedup();
         }
         held.sort_by(|left, right| compare_by(&call.order, left, right));

@@ -7,7 +7,7 @@
 //! - An outer statement, and each stable function that it calls, reads that buffer as it was when the statement began.
 
 use std::cell::RefCell;
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use catalog::Oid;
 use planner::plan::{JoinMethod, Layout, Node, Plan, Program};
@@ -32,8 +32,8 @@ pub(super) struct Caller<'a> {
 /// What a statement's routines have done to it.
 #[derive(Default)]
 pub(super) struct Interference {
-    /// The tables that are no longer as they were when the statement began.
-    written: RefCell<BTreeSet<Oid>>,
+    /// The tables that are no longer as they were when the statement began, and how often each has been written.
+    written: RefCell<BTreeMap<Oid, usize>>,
     /// Its own changes that had to be written early. Their foreign keys are checked at its end, and an upsert in
     /// another of its parts must know them.
     pub unchecked: RefCell<Vec<Changes>>,
@@ -115,13 +115,18 @@ impl<'a> Execution<'a> {
 
     pub(super) fn note_written(&self, layout: &Layout) {
         for execution in self.lineage() {
-            execution.interference.written.borrow_mut().insert(layout.table.oid);
+            *execution.interference.written.borrow_mut().entry(layout.table.oid).or_default() += 1;
         }
+    }
+
+    /// How often [`Self::note_written`] has been told of a table.
+    pub(super) fn writes_to(&self, table: Oid) -> usize {
+        self.interference.written.borrow().get(&table).copied().unwrap_or(0)
     }
 
     /// Whether a table differs from what this statement is meant to see.
     fn is_disturbed(&self, layout: &Layout) -> bool {
-        self.interference.written.borrow().contains(&layout.table.oid)
+        self.writes_to(layout.table.oid) > 0
             || self.caller.is_some_and(|caller| !caller.is_volatile && caller.execution.is_disturbed(layout))
     }
 

@@ -51,6 +51,32 @@ struct Begun {
     operation: Rc<Operation>,
     /// The places of its AFTER triggers for the statement that have yet to fire. `None` until their conditions are tested.
     due: Option<Vec<usize>>,
+    /// How many actions of foreign keys have repeated it.
+    repeats: usize,
+}
+
+/// The turn of an operation's AFTER triggers for the statement. As in PostgreSQL, it lapses if an action repeats the operation first.
+#[derive(Clone, Copy)]
+pub(super) struct Ending {
+    pub table: Oid,
+    event: Event,
+    repeats: usize,
+}
+
+impl Begun {
+    fn is_of(&self, table: Oid, event: Event) -> bool {
+        (self.operation.layout.table.oid, self.operation.event) == (table, event)
+    }
+
+    /// `None` if no trigger is due.
+    fn ending(&self) -> Option<Ending> {
+        let (table, event) = (self.operation.layout.table.oid, self.operation.event);
+        self.due.as_ref().is_some_and(|due| !due.is_empty()).then_some(Ending {
+            table,
+            event,
+            repeats: self.repeats,
+        })
+    }
 }
 
 pub(super) struct ChangedRow {
@@ -97,12 +123,10 @@ impl Execution<'_> {
             return Ok(None);
         }
         let operation = Rc::new(Operation { layout: layout.clone(), event, assigned: assigned() });
-        // A cascade may come back to a table, whose triggers for the statement still fire only once.
-        let is_same = |known: &Begun| {
-            (known.operation.layout.table.oid, known.operation.event) == (layout.table.oid, event)
-        };
-        if !self.agenda.operations.borrow().iter().any(is_same) {
-            self.agenda.operations.borrow_mut().push(Begun { operation: operation.clone(), due: None });
+        // A cascade may come back to a table, whose BEFORE triggers for the statement still fire only once.
+        if !self.agenda.operations.borrow().iter().any(|known| known.is_of(layout.table.oid, event)) {
+            let begun = Begun { operation: operation.clone(), due: None, repeats: 0 };
+            self.agenda.operations.borrow_mut().push(begun);
             Box::pin(self.announce(&operation)).await?;
         }
         Ok(Some(operation))
@@ -180,7 +204,7 @@ impl Execution<'_> {
         is_in(&self.agenda.early_rows) || is_in(&self.agenda.rows)
     }
 
-    /// Takes those rows off the agenda: for the triggers that come before foreign keys, and for the others.
+    /// Takes the rows of a table off the agenda: for the triggers that come before foreign keys, and for the others.
     pub(super) fn take_firings(&self, table: Oid) -> [VecDeque<ChangedRow>; 2] {
         [&self.agenda.early_rows, &self.agenda.rows]
             .map(|queue| queue.borrow_mut().extract_if(.., |row| row.is_of(table)).collect())
@@ -239,7 +263,9 @@ impl Execution<'_> {
     pub(super) async fn fire_after_triggers(&self) -> Outcome<()> {
         self.fire_early_triggers().await?;
         self.fire_for(self.agenda.rows.take()).await?;
-        self.fire_for_statement(None).await?;
+        for ending in self.endings()? {
+            self.fire_ending(ending).await?;
+        }
         self.agenda.operations.take();
         Ok(())
     }
@@ -251,29 +277,42 @@ impl Execution<'_> {
         operations.sort_by_key(|it| {
             (it.operation.event == Event::Insert, is_merge && it.operation.event == Event::Update)
         });
-        for Begun { operation, due } in operations.iter_mut().filter(|it| it.due.is_none()) {
-            let if_met = |place| {
-                self.meets_condition(place, operation.firing(place, None, None))
-                    .map(|met| met.then_some(place))
-            };
-            let met = operation.triggers(Timing::After, false).map(if_met).filter_map(Result::transpose);
-            *due = Some(met.collect::<Result<_>>()?);
+        for Begun { operation, due, .. } in operations.iter_mut().filter(|it| it.due.is_none()) {
+            *due = Some(self.due_for_statement(operation)?);
         }
         Ok(())
     }
 
-    /// Fires the AFTER triggers for the statement, of one table or of all.
-    pub(super) async fn fire_for_statement(&self, table: Option<Oid>) -> Outcome<()> {
+    fn due_for_statement(&self, operation: &Operation) -> Result<Vec<usize>> {
+        let if_met = |place| {
+            self.meets_condition(place, operation.firing(place, None, None)).map(|met| met.then_some(place))
+        };
+        operation.triggers(Timing::After, false).map(if_met).filter_map(Result::transpose).collect()
+    }
+
+    /// Ends all operations so far, and gives their turns in order.
+    pub(super) fn endings(&self) -> Result<Vec<Ending>> {
         self.end_operations()?;
-        let mut firings = Vec::new();
-        for Begun { operation, due } in &mut *self.agenda.operations.borrow_mut() {
-            if table.is_none_or(|oid| operation.layout.table.oid == oid) {
-                firings.extend(
-                    due.replace(Vec::new()).into_iter().flatten().map(|place| (operation.clone(), place)),
-                );
-            }
-        }
-        for (operation, place) in firings {
+        Ok(self.agenda.operations.borrow().iter().filter_map(Begun::ending).collect())
+    }
+
+    /// Ends what the action of a foreign key has done to these `columns`. `None` if no trigger is due.
+    pub(super) fn end_again(&self, table: Oid, event: Event, columns: &[usize]) -> Result<Option<Ending>> {
+        let mut operations = self.agenda.operations.borrow_mut();
+        let Some(begun) = operations.iter_mut().find(|it| it.is_of(table, event)) else { return Ok(None) };
+        let operation =
+            Operation { layout: begun.operation.layout.clone(), event, assigned: columns.to_vec() };
+        begun.due = Some(self.due_for_statement(&operation)?);
+        begun.repeats += 1;
+        Ok(begun.ending())
+    }
+
+    pub(super) async fn fire_ending(&self, ending: Ending) -> Outcome<()> {
+        let is_meant = |it: &&mut Begun| it.is_of(ending.table, ending.event) && it.repeats == ending.repeats;
+        let take = |it: &mut Begun| Some((it.operation.clone(), it.due.replace(Vec::new())?));
+        let due = self.agenda.operations.borrow_mut().iter_mut().find(is_meant).and_then(take);
+        let Some((operation, places)) = due else { return Ok(()) };
+        for place in places {
             self.call_trigger(operation.firing(place, None, None)).await?;
         }
         Ok(())

@@ -1,7 +1,7 @@
 //! WITH.
 
 use parser::{Name, Syntax, ast, refuse, required, unpack};
-use types::{Error, Result, Text, code};
+use types::{Error, NO_MODIFIER, Result, Text, code};
 
 use super::from::rename_columns;
 use super::{Binder, Output, Query};
@@ -138,6 +138,16 @@ impl Binder<'_> {
             let (name, first, all) = (&definition.ctename, first.value.ty, all.value.ty);
             let message = format!(
                 "recursive query \"{name}\" has type {first} in non-recursive term but type {all} overall"
+            );
+            return Err(Error::new(code::DATATYPE_MISMATCH, message));
+        }
+        let loses_modifier = |(first, all): (&Output, &Output)| {
+            ![NO_MODIFIER, self.modifier(&all.value)].contains(&self.modifier(&first.value))
+        };
+        if !self.was_accepted_before() && anchor.outputs.iter().zip(&outputs).any(loses_modifier) {
+            let message = format!(
+                "recursive query \"{}\" has a length or a precision in its non-recursive term that it lacks overall",
+                definition.ctename
             );
             return Err(Error::new(code::DATATYPE_MISMATCH, message));
         }

@@ -39,6 +39,7 @@ impl<'a> Binder<'a> {
         refuse([(self.level().relations.len() > 500, "joining more than 500 relations")])?;
         let earlier_uses = self.uses.len();
         let ((plan, mut relation), alias) = match required(&item.node)? {
+            Syntax::JoinExpr(join) if join.alias.is_some() => return self.aliased_join(join),
             Syntax::JoinExpr(join) => return self.join(join),
             Syntax::RangeVar(name) => (self.named_source(name)?, &None),
             Syntax::RangeFunction(function) => (self.function_source(function)?, &None),
@@ -410,6 +411,16 @@ impl<'a> Binder<'a> {
             return Ok(vec![self.function(name, arguments)?]);
         }
         Ok(vec![self.expression(function)?])
+    }
+
+    /// Its alias hides the names within it, so those may be the same as others.
+    fn aliased_join(&mut self, join: &ast::JoinExpr) -> Result<Plan> {
+        let level = self.level();
+        let outer = std::mem::replace(&mut level.first_rival, level.relations.len());
+        let plan = self.join(join)?;
+        self.level().first_rival = outer;
+        let whole = self.level().relations.pop().expect("the join has added it");
+        self.add_relation(whole).map(|()| plan)
     }
 
     fn join(&mut self, join: &ast::JoinExpr) -> Result<Plan> {

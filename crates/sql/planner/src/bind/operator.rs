@@ -52,12 +52,21 @@ impl Binder<'_> {
     }
 
     pub(super) fn operator(&mut self, name: &str, operands: Vec<Expr>) -> Result<Expr> {
-        let function = Function::operator(name, &types_of(&operands))?;
+        let given = types_of(&operands);
+        let function = Function::operator(name, &given)?;
         if function.result == Type::BOOL {
             self.check_alike(&operands)?;
         }
         let mut op = operator_op(function.clone());
         let mut call = self.apply(function, operands)?;
+        for (side, ty) in call.arguments.iter_mut().zip(given) {
+            if let (Op::Cast(cast), Type::DATE, Op::Compare(_)) = (&mut side.op, ty, &op)
+                && side.ty != Type::DATE
+                && let Some(lenient) = cast.for_comparison()
+            {
+                *cast = lenient.into();
+            }
+        }
         if Comparison::from_symbol(name).is_some_and(Comparison::orders) {
             call.arguments = self.sort_keys(call.arguments)?;
         } else if let Op::Call(_) = op {

@@ -291,11 +291,13 @@ impl Binder<'_> {
         selection: &mut Selection,
         mut having: Option<Expr>,
     ) -> Result<Plan> {
-        let (mut keys, mut projected) = (Vec::new(), Vec::new());
+        let (mut keys, mut key_types, mut projected) = (Vec::new(), Vec::new(), Vec::new());
         for item in select.group_clause.iter().flat_map(items_of_list) {
             let mut key = self.group_key(item, inputs, selection)?;
             keys.push(self.key_slot(&mut key, &mut projected)?);
+            key_types.push(key.ty);
         }
+        let is_strict = !self.was_accepted_before();
         let level = self.levels.last_mut().expect("a SELECT has a level");
         let tables = level.relations.iter().filter_map(|relation| relation.table.as_ref());
         let determined =
@@ -312,6 +314,18 @@ impl Binder<'_> {
         for expr in selection.late_expressions(level).chain(&mut having) {
             replace_computed(expr, &projected);
             expr.add_slots_to(&mut read);
+            // A cast to a wider integer leaves the slot as it is. To group by that is not to group by the column.
+            let mut narrower = None;
+            expr.any(&mut |part| {
+                narrower = part.as_slot().filter(|slot| {
+                    let mut types = keys.iter().zip(&key_types).filter(|key| key.0 == slot).peekable();
+                    types.peek().is_some() && types.all(|key| is_widening(part.ty, *key.1))
+                });
+                narrower.is_some()
+            });
+            if let Some(slot) = narrower.filter(|slot| is_strict && !determined.contains(slot)) {
+                return Err(ungrouped(&self.slots[slot].name));
+            }
         }
         let shows_others = |(layout, first): &&(std::rc::Rc<crate::plan::Layout>, Slot)| {
             layout
@@ -491,6 +505,10 @@ pub(super) fn items_of_list(item: &ast::Node) -> &[ast::Node] {
         Some(Syntax::RowExpr(row)) if row.row_format() == ast::CoercionForm::CoerceImplicitCast => &row.args,
         _ => std::slice::from_ref(item),
     }
+}
+
+fn is_widening(from: Type, to: Type) -> bool {
+    matches!((from, to), (Type::INT2, Type::INT4 | Type::INT8) | (Type::INT4, Type::INT8))
 }
 
 pub(super) fn ungrouped(column: &str) -> Error {

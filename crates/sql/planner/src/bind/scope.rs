@@ -14,6 +14,8 @@ use crate::plan::{AggregateCall, Layout, SetCall};
 #[derive(Default)]
 pub struct Level {
     pub relations: Vec<Relation>,
+    /// A new relation may have the name of one before this place.
+    pub first_rival: usize,
     /// The part being bound, as errors call it.
     pub clause: &'static str,
     pub allows: Allows,
@@ -172,8 +174,9 @@ impl Binder<'_> {
     }
 
     pub(super) fn add_relation(&mut self, relation: Relation) -> Result<()> {
-        let relations = &mut self.level().relations;
-        if !relation.name.is_empty() && governor::paced(relations.iter()).any(|it| it.clashes_with(&relation))
+        let Level { relations, first_rival, .. } = self.level();
+        if !relation.name.is_empty()
+            && governor::paced(&relations[*first_rival..]).any(|it| it.clashes_with(&relation))
         {
             let message = format!("table name \"{}\" specified more than once", relation.name);
             return Err(Error::new(code::DUPLICATE_ALIAS, message));

@@ -18,6 +18,7 @@ const MISSING_TYPES: &str = "box cidr circle line lseg macaddr macaddr8 money pa
     timetz tsquery tsvector xml tid refcursor anycompatiblerange anycompatiblemultirange anycompatiblenonarray \
     cstring internal event_trigger index_am_handler table_am_handler aclitem cid \
     regcollation regconfig regdictionary regoper regoperator pg_snapshot txid_snapshot sql_identifier";
+const INFORMATION_DOMAINS: [&str; 4] = ["cardinal_number", "character_data", "time_stamp", "yes_or_no"];
 
 impl Binder<'_> {
     /// The type, and its modifier.
@@ -41,6 +42,7 @@ impl Binder<'_> {
                 return Err(Error::unsupported("a system table's row type"));
             }
             _ if builtin.is_some()
+                || name.schema == Some("information_schema") && INFORMATION_DOMAINS.contains(&name.name)
                 || MISSING_TYPES.split_whitespace().any(|missing| missing == name.name) =>
             {
                 return Err(Error::unsupported(format_args!("type {}", name.name)));

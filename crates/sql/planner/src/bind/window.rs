@@ -6,7 +6,7 @@ use types::{Coercion, Error, Function, Kind, NO_MODIFIER, Result, Type, code};
 use super::Binder;
 use super::query::sort_key;
 use super::scope::Allows;
-use crate::plan::expression::{Expr, Op};
+use crate::plan::expression::{Comparison, Expr, Op};
 use crate::plan::{Frame, FrameEdge, FrameUnit, Node, Plan, SortKey, Window, WindowFunction};
 
 /// The bits of `WindowDef::frame_options`. Each for the start has its twin for the end one bit up.
@@ -199,7 +199,7 @@ impl Binder<'_> {
         if matches!(unit, FrameUnit::Groups) && order.is_empty() {
             return Err(Error::new(code::WINDOWING_ERROR, "GROUPS mode requires an ORDER BY clause"));
         }
-        let mut edge = |options: i32, offset: &Option<Box<ast::Node>>| {
+        let mut edge = |options: i32, offset: &Option<Box<ast::Node>>, is_end: bool| {
             let Some(offset) = offset else {
                 return Ok(if options & option::START_CURRENT_ROW != 0 {
                     FrameEdge::Current
@@ -217,9 +217,12 @@ impl Binder<'_> {
             }
             let offset = self.computed_once(offset);
             let offset = match (unit, order) {
-                (FrameUnit::Range, [key]) => {
-                    self.range_edge(keys[key.slot].clone(), offset, preceding != key.descending)?
-                }
+                (FrameUnit::Range, [key]) => self.range_edge(
+                    keys[key.slot].clone(),
+                    offset,
+                    preceding != key.descending,
+                    is_end != key.descending,
+                )?,
                 (FrameUnit::Range, _) => {
                     let message =
                         "RANGE with offset PRECEDING/FOLLOWING requires exactly one ORDER BY column";
@@ -231,17 +234,21 @@ impl Binder<'_> {
         };
         Ok(Frame {
             unit,
-            start: edge(options, &definition.start_offset)?,
-            end: edge(options >> 1, &definition.end_offset)?,
+            start: edge(options, &definition.start_offset, false)?,
+            end: edge(options >> 1, &definition.end_offset, true)?,
             excludes_own_row: options & (option::EXCLUDE_CURRENT_ROW | option::EXCLUDE_GROUP) != 0,
             excludes_peers: options & (option::EXCLUDE_TIES | option::EXCLUDE_GROUP) != 0,
         })
     }
 
-    /// A record of the row's key and the key at the edge, as one type.
-    fn range_edge(&mut self, key: Expr, offset: Expr, subtract: bool) -> Result<Expr> {
+    /// A record of the row's key and the key at the edge, as one type. `is_upper` if the frame has the keys below that.
+    fn range_edge(&mut self, key: Expr, offset: Expr, subtract: bool, is_upper: bool) -> Result<Expr> {
         let (key_type, offset_type) = match key.ty {
-            ty if ty.is_integer() => (Type::INT8, Type::INT8),
+            Type::INT2 | Type::INT4 if matches!(offset.ty, Type::INT2 | Type::INT4) => {
+                (Type::INT8, Type::INT8)
+            }
+            // The edge may be beyond all integers.
+            ty if ty.is_integer() => (Type::NUMERIC, Type::INT8),
             ty if ty.is_float() => (Type::FLOAT8, Type::FLOAT8),
             Type::NUMERIC => (Type::NUMERIC, Type::NUMERIC),
             // As an interval, a time does not wrap around at midnight.
@@ -261,7 +268,19 @@ impl Binder<'_> {
             offset = self.operator("-", vec![offset, days])?;
         }
         let key = self.coerce(key, key_type)?;
-        let mut pair = vec![key.clone(), self.operator(if subtract { "-" } else { "+" }, vec![key, offset])?];
+        let mut edge = self.operator(if subtract { "-" } else { "+" }, vec![key.clone(), offset.clone()])?;
+        if matches!(offset_type, Type::FLOAT8 | Type::NUMERIC) {
+            // Where two infinities cancel out, the edge keeps no number out of the frame.
+            let infinity = |is_positive: bool| {
+                let text = if is_positive { "Infinity" } else { "-Infinity" };
+                types::parse_text(key_type, text, self.context).map(|value| Expr::constant(value, key_type))
+            };
+            let is = |value, other| Expr::test(Op::Compare(Comparison::Equal), vec![value, other]);
+            let cancel =
+                Expr::test(Op::And, vec![is(key.clone(), infinity(subtract)?), is(offset, infinity(true)?)]);
+            edge = Expr::new(Op::Case, vec![cancel, infinity(is_upper)?, edge], key_type);
+        }
+        let mut pair = vec![key, edge];
         self.unify("RANGE", pair.iter_mut().collect())?;
         Ok(super::expression::record(pair))
     }

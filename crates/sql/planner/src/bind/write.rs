@@ -10,6 +10,7 @@ use types::{Error, Result, Type, code};
 use super::counter::make_deltas;
 use super::expression::at;
 use super::from::aliased;
+use super::implication::follows;
 use super::scope::{Allows, Relation};
 use super::{Binder, Output, Query};
 use crate::plan::expression::{Expr, Slot};
@@ -290,7 +291,7 @@ impl Binder<'_> {
             indexes[index].ready
                 && within(&own, &keys)
                 && within(&keys, &own)
-                && within(&predicate, &condition)
+                && predicate.iter().all(|needed| follows(&condition, needed))
         });
         let message = "there is no unique or exclusion constraint matching the ON CONFLICT specification";
         if unique.is_empty() { Err(Error::new(code::INVALID_COLUMN_REFERENCE, message)) } else { Ok(unique) }

@@ -10,7 +10,7 @@ use std::rc::Rc;
 
 use types::{Cast, Collation, Error, Function, Text, Type, Value, Volatility, code};
 
-pub use self::evaluate::{Answers, Inputs, Notes, Suspended};
+pub use self::evaluate::{Answers, Inputs, Notes, Suspended, require_alike};
 use crate::plan::{Callee, Plan};
 
 /// A place in the one frame of values that all operators of a statement share.

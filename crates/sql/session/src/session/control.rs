@@ -179,6 +179,7 @@ impl Session {
             read_only: _,
             constraint_modes: _,
             obligations: _,
+            pending_checks: _,
             staged: _,
         } = &*self.context.state.borrow();
         !lasting_settings.is_same_as(&before.lasting_settings)

@@ -64,6 +64,21 @@ pub(super) fn define(table: &mut Table) {
         |state, row, _| bitwise(state, row, |old, new| old ^ new),
         first,
     );
+    table.aggregate(
+        "bit_and(bit) bit",
+        |state, row, _| fold_bits(state, row, "AND", |old, new| old & new),
+        first,
+    );
+    table.aggregate(
+        "bit_or(bit) bit",
+        |state, row, _| fold_bits(state, row, "OR", |old, new| old | new),
+        first,
+    );
+    table.aggregate(
+        "bit_xor(bit) bit",
+        |state, row, _| fold_bits(state, row, "XOR", |old, new| old ^ new),
+        first,
+    );
     table.aggregate("string_agg(T, T) T lax | text bytea", collect, join);
     table.aggregate("array_agg(anynonarray) anyarray lax", collect, |state, _| {
         Ok((!state.is_empty()).then(|| state.to_vec()).into())
@@ -104,6 +119,15 @@ pub(super) fn add_totals(state: &mut Vec<Value>, totals: &[Value]) -> Result<()>
 
 fn bitwise(state: &mut Vec<Value>, row: &[Value], operation: fn(i64, i64) -> i64) -> Result<()> {
     fold(state, row, |old, new| Ok(operation(old.int(), new.int()).into()))
+}
+
+fn fold_bits(
+    state: &mut Vec<Value>,
+    row: &[Value],
+    name: &str,
+    operation: fn(bool, bool) -> bool,
+) -> Result<()> {
+    fold(state, row, |old, new| super::bits::combine(&[old.clone(), new.clone()], name, operation))
 }
 
 fn add(left: &Value, right: &Value) -> Result<Value> {

@@ -50,7 +50,7 @@ pub(super) fn define(table: &mut Table) {
     });
 }
 
-fn combine(sides: &[Value], name: &str, operation: fn(bool, bool) -> bool) -> Result<Value> {
+pub(super) fn combine(sides: &[Value], name: &str, operation: fn(bool, bool) -> bool) -> Result<Value> {
     let (left, right) = (sides[0].text(), sides[1].text());
     if left.len() != right.len() {
         let message = format!("cannot {name} bit strings of different sizes");

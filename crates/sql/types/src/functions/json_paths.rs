@@ -7,8 +7,8 @@ use crate::json_path::JsonPath;
 use crate::{Error, Json, Result, Value, code};
 
 pub(super) fn define(table: &mut Table) {
-    table.scalar("@?(jsonb, jsonpath) bool", |all, _| exists(all, true));
-    table.scalar("@@(jsonb, jsonpath) bool", |all, _| is_match(all, true));
+    table.scalar("@?(jsonb, jsonpath) bool", |all, _| exists(&without_variables(all), true));
+    table.scalar("@@(jsonb, jsonpath) bool", |all, _| is_match(&without_variables(all), true));
     table.scalar("jsonb_path_exists(jsonb, jsonpath, jsonb?, bool?) bool", |all, _| {
         exists(all, is_silent(all))
     });
@@ -26,13 +26,19 @@ pub(super) fn define(table: &mut Table) {
     });
 }
 
+/// To an operator every variable is null, while a function that is given none fails for the lack of one.
+fn without_variables(sides: &[Value]) -> [Value; 3] {
+    [sides[0].clone(), sides[1].clone(), Value::Null]
+}
+
 fn is_silent(arguments: &[Value]) -> bool {
     arguments.get(3).is_some_and(Value::bool)
 }
 
 /// The items, and whether the search was cut short in silence.
 fn find(arguments: &[Value], first_only: bool, is_silent: bool) -> Result<(Vec<Json>, bool)> {
-    let variables = arguments.get(2).map(Value::json);
+    let none = Json::Object(Default::default());
+    let variables = arguments.get(2).map_or(Some(&none), |given| given.non_null().map(Value::json));
     if variables.is_some_and(|variables| !matches!(variables, Json::Object(_))) {
         return Err(Error::invalid_parameter("\"vars\" argument is not an object"));
     }

@@ -135,7 +135,11 @@ impl Scope<'_> {
                 let missing = || {
                     Error::new(code::UNDEFINED_OBJECT, format!("could not find jsonpath variable \"{name}\""))
                 };
-                sink(self.variables.and_then(|all| all.member(name)).ok_or_else(|| Stop::Fatal(missing()))?)
+                sink(
+                    self.variables
+                        .map_or(Some(&Json::Null), |all| all.member(name))
+                        .ok_or_else(|| Stop::Fatal(missing()))?,
+                )
             }
             Term::Access(base, accessors) => self.items(base, &mut |item| self.follow(accessors, item, sink)),
             Term::Signed { is_negative, operand } => {

@@ -2,6 +2,9 @@
 //!
 //! Invariant: the query never sees what the loop's body writes, while its volatile functions do.
 
+use std::cell::RefCell;
+
+use catalog::Oid;
 use parser::plpgsql::{Action, Query, Statement, Target};
 use planner::plan::Program;
 use types::Value;
@@ -9,6 +12,7 @@ use types::Value;
 use super::activation::Activation;
 use super::interpret::Flow;
 use super::query::Wanted;
+use crate::context::Context;
 use crate::execute::pace;
 use crate::failure::Outcome;
 
@@ -21,6 +25,27 @@ pub struct RowLoop<'a> {
     pub label: &'a str,
     pub targets: &'a [Target],
     pub body: &'a [Statement],
+}
+
+/// While it lasts, the tables of a loop's query cannot be altered, truncated or dropped.
+struct Looping<'a> {
+    tables: &'a RefCell<Vec<Oid>>,
+    /// How many of them are those of outer loops.
+    outer: usize,
+}
+
+impl<'a> Looping<'a> {
+    fn over(program: &Program, context: &'a Context) -> Looping<'a> {
+        let (tables, outer) = (&context.looped_tables, context.looped_tables.borrow().len());
+        tables.borrow_mut().extend(program.nesting.tables.iter().map(|layout| layout.table.oid));
+        Looping { tables, outer }
+    }
+}
+
+impl Drop for Looping<'_> {
+    fn drop(&mut self) {
+        self.tables.borrow_mut().truncate(self.outer);
+    }
 }
 
 impl<'a> Activation<'a> {
@@ -53,6 +78,7 @@ impl<'a> Activation<'a> {
     ) -> Outcome<(Option<Flow<'a>>, bool)> {
         let [first, later] = if self.is_outside_block() { [1; 2] } else { BATCHES };
         let execution = self.begin(program, parameters, true).await?;
+        let _looping = Looping::over(program, execution.context);
         // A lock that has to be waited for starts the client's statement again, so those that are sure to come are taken at once.
         if may_leave(each.body) {
             // One by one, or two such loops could each hold a row of the other's batch.

@@ -324,7 +324,7 @@ fn compare(comparison: Comparison, left: &Value, right: &Value) -> Value {
 
 /// Fails if these are anonymous records, and their comparison comes to two fields that differ in type.
 #[inline]
-fn require_alike(operand: &Expr, left: &Value, right: &Value) -> Result<()> {
+pub fn require_alike(operand: &Expr, left: &Value, right: &Value) -> Result<()> {
     let (types::Type::RECORD, Value::Record(left), Value::Record(right)) = (operand.ty, left, right) else {
         return Ok(());
     };

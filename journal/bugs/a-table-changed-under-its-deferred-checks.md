@@ -1,0 +1,27 @@
+# A table changed under its deferred checks
+
+## How it showed
+
+`ALTER TABLE` was run on a table whose foreign key still had checks to make. `TRUNCATE` was run on a table that a loop was reading. PostgreSQL rejects both with 55006.
+
+## Cause
+
+Nothing asked. A deferred check knows rows by the values that they had, so it would miss a new orphan whose column had been retyped with `USING`, unless the key was valid and so validated again.
+
+## Fix
+
+The transaction notes which tables have checks pending, and `SET CONSTRAINTS … IMMEDIATE` takes the note away. A loop notes its tables while it runs.
+`Editor::require_idle` fails `ALTER TABLE`, `CREATE INDEX`, `TRUNCATE` and `DROP TABLE` for both, and the dropping of a key whose parent is so noted.
+
+## Tests
+
+`ambiguous_queries_and_changes_beside_deferred_checks_are_rejected.py` and `more_statements_that_postgresql_rejects_are_rejected.py` in `tests/bugs/queries`,
+and `crates/sql/session/tests/scripts/tables_in_use.sql`.
+
+## Attempts to break it
+
+None yet.
+
+## Cost
+
+A migration that fails so in PostgreSQL now fails here too.

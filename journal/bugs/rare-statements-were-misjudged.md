@@ -1,0 +1,31 @@
+# Rare statements were misjudged
+
+## How it showed
+
+These were run, although PostgreSQL rejects them: a recursion whose terms differ in length or precision, a column that is grouped only after a cast to a wider integer,
+an enum's label in the transaction that added it, and `count(DISTINCT …)` of unlike records.
+
+These failed, although it answers them: comparing a timestamp with a date beyond all timestamps, a `RANGE` frame that is infinite or ends beyond all integers, `bit_or` of bit strings,
+an `inet` with leading zeros or few octets, a cast from `xid8` to `xid`, a variable in the path of `@?`, an `ON CONFLICT` whose condition is narrower than its index's, and a name that a join's alias hides.
+
+## Cause
+
+The causes are separate. Each was a rule that had been left out.
+
+## Fix
+
+Each now has PostgreSQL's rule. The domains of `information_schema` are refused. A view that is already stored is not held to the new rules of recursion and grouping.
+`bind/implication.rs` knows `AND`, `OR`, `IS NOT NULL` and comparisons with constants, which is less than PostgreSQL can prove.
+
+## Tests
+
+`rare_statements_get_an_answer_or_a_refusal.py`, `more_statements_that_postgresql_rejects_are_rejected.py` and `ambiguous_queries_and_changes_beside_deferred_checks_are_rejected.py` in
+`tests/bugs/queries`, and `crates/sql/session/tests/scripts/rare_forms.sql`. Two cases of the second are still open, and have moved unchanged to `later_syntax_and_unlike_records_are_rejected.py`.
+
+## Attempts to break it
+
+None yet.
+
+## Cost
+
+The edges of a `RANGE` frame over `bigint` are computed as `numeric`, which is slower.
