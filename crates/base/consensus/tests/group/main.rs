@@ -288,6 +288,39 @@ fn what_a_leaver_helped_to_commit_survives_one_lost_disk() {
     assert!(!was_committed || world.group(1).term_at(paid.index) == Some(paid.term));
 }
 
+/// A leaver and its successor may share a machine.
+#[test]
+fn four_voters_recover_when_two_lose_their_disks_at_once() {
+    for are_old in [[false, false], [false, true], [true, true]] {
+        let mut world = running();
+        let new = world.add_machine();
+        world.start(new);
+        world.wanted = (1, ids(&[0, 1, 2, new]));
+        world.run_until(|world| (0..4).all(|node| world.is_ready(node)));
+        let copies = [2, new].map(|node| (node, world.disks[node].copy()));
+        for node in [2, new] {
+            world.restart_on(node, world.disks[node].clone());
+            world.run_until(|world| world.is_ready(node));
+        }
+        // Of those that keep their disks, only replica 0 has this.
+        world.isolate(1);
+        let paid = world.commit("paid");
+        world.cut.clear();
+        world.isolate(0);
+        for ((node, copy), is_old) in copies.into_iter().zip(are_old) {
+            world.restart_on(node, if is_old { copy } else { MemoryDisk::default() });
+        }
+        world.wanted = (2, ids(&[0, 1, new]));
+        world.run(3000);
+        assert_eq!(world.leader(), None, "{are_old:?}");
+
+        world.cut.clear();
+        world.commit("later");
+        world.run_until(|world| world.is_ready(new));
+        assert_eq!(world.group(new).read(paid.index, 0).unwrap(), [(paid, Bytes::from("paid"))]);
+    }
+}
+
 #[test]
 fn a_stale_list_does_not_undo_a_replacement() {
     let mut world = running();
