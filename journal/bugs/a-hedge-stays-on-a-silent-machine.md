@@ -18,7 +18,7 @@ Among the routers that have not been asked, a hedge prefers those on a machine t
 
 ## Attempts to break it
 
-None yet.
+A second reader ran 1,000 fresh seeds each of `cut-link`, `failover` and `lost-switch`. None missed its limit.
 
 ## Cost
 

@@ -12,7 +12,7 @@ A subscriber gave up its second stream as soon as the first drew level, so a rou
 ## Fix
 
 - The sequencer's leader pings each checker through the switches, one ping at a time. An answer that takes 150 ms is a lapse, and so is each further 250 ms.
-  After two lapses within a second the checker loses its seats, as if it had failed, provided that some third machine has had none and that another checker can take them.
+  After two lapses within a second the checker loses its seats, provided that some third machine has had none and that another checker can take them.
   One that says that it is behind with its work is excused.
 - A Raft leader steps down if each follower has been silent for three quarters of an election's timeout within the last five, and one of them twice. It used to stay until both were silent at once.
   A checker on the machine of the sequencer's last leader starts with one lapse.
@@ -27,10 +27,15 @@ Those in `crates/commit/sequencer/src/paths.rs`, `a_leader_steps_down_if_all_its
 
 ## Attempts to break it
 
-None yet.
+A second reader compared it with 5f342bb5, side by side. With transactions of 5,000 to 250,000 rows beside holders of locks, neither changed a seat or a leader in 70 s.
+With 50 busy loops for each on two shared cores, both lost one lock and one large transaction in a minute. The older had six generations and two elections, and this one two and none.
+Six pauses of 90 ms, four of 130 ms, or one of 180 ms cost no lock, whether they struck the checker, all followers or everything.
+Two of 180 ms made leaders step down, and [cost a live checker its locks](a-slow-checker-lost-its-locks.md), which is mended.
+
+The stand-in checkers of the router's stories now answer the leader's ping, as real ones do. Every other message is asserted as before, so that change is as strict.
 
 ## Cost
 
 The leader sends up to 40 pings a second to each checker and to its two followers, from the thread that makes the cuts. No message has changed.
-A checker also loses its seats, and its locks, when only its link to the leader's machine is cut, or when it alone stalls twice for 150 ms within a second.
+A checker also loses its seats when only its link to the leader's machine is cut, or when it alone stalls twice for 150 ms within a second.
 After two pauses of a router, of 150 ms each, its subscribers get their streams twice for two seconds.

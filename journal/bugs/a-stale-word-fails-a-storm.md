@@ -22,7 +22,10 @@ That storm passes with the change.
 
 ## Attempts to break it
 
-A second engineer read the change, and found it as strict. Where the present range lies within the word, nothing has changed. Otherwise the disk must now have all that was claimed, which includes the part that was asked for before. The second change has had no such reader yet.
+A second engineer read the change, and found it as strict. Where the present range lies within the word, nothing has changed. Otherwise the disk must now have all that was claimed, which includes the part that was asked for before.
+
+Another read the second change, and found it as strict. Only a joiner's word is followed to its disk. Placement counts that only if its epoch is since the last change of the ranges,
+and the sequencer refuses a plan that rests on an older topology. So no word that is passed over can ever count.
 
 ## Cost
 

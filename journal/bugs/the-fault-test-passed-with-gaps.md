@@ -23,7 +23,8 @@ If it has none, the test could not tell, and exits with 2. `--untimed` leaves bo
 
 ## Attempts to break it
 
-None yet.
+A second reader checked that `--untimed` weakens nothing that `make test` had. It skips only `check/time.rs`, which is new. The function that gives the old verdicts, the old `ReadLimit` and
+`Recovers` among them, is unchanged, is always called, and still fails the run. The tests' faults, workload and limits are the same.
 
 ## Cost
 

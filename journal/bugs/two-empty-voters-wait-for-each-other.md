@@ -14,12 +14,18 @@ A replica that knows that it has forgotten copies once half of the voters have a
 
 ## Tests
 
-That storm is among the seeds that once failed. A change to any role may send it down another path.
+`four_voters_recover_when_two_lose_their_disks_at_once` in `crates/base/consensus/tests/group`. That storm is among the seeds that once failed.
 
 ## Attempts to break it
 
 A second reader checked the rule by reading. A replica that has claimed no longer counts as having forgotten, so it still rejoins only on the word of all.
 With four voters, an earlier disk may now count its rounds while one is silent. It may then take its successor's place, which loses no commit.
+
+Another found the same cause on their own, and wrote that test. It also gives one or both voters an old disk, and cuts off the only voter that still has a commit.
+Nobody leads until that one is back, and the commit is kept.
+
+By reading, one case is left. If that machine is lost for good in the few milliseconds in which both vote, the other two wait until it is [replaced](../../docs/runbook.md#replace-a-machine).
+To remove the old voter first would be worse, since two voters survive the loss of neither's machine.
 
 ## Cost
 

@@ -100,6 +100,8 @@ pub struct Succession {
     pub from: Generation,
     /// Those of its checkers that were well when it ended. Their keys have moved by plan, so they hand over their locks.
     pub well: Vec<CheckerSeat>,
+    /// Those that were alive, and yet slow to answer. They hand over their locks too, but are not waited for as long.
+    pub hard_to_reach: Vec<CheckerSeat>,
     /// The longest grace that any of them had asked for. The hand-over may take that much longer than usual.
     pub grace: std::time::Duration,
 }

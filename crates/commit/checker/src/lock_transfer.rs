@@ -3,6 +3,7 @@
 //! The checker that loses keys sends their queues to the one that gains them. That one grants nothing on those keys
 //! until the queues have come. If they do not come within a lease, the locks are lost, as they are in a fault.
 //! Very many locks take longer to send and to adopt, so their checker has asked for grace, which goes to both.
+//! A checker that is unseated for being hard to reach may only have stalled, so it is waited for too, but briefly.
 //!
 //! Invariant: a transaction is in a queue here on another checker's word only if that checker had the key in the
 //! generation just before, and nothing has been granted on the key since.
@@ -10,7 +11,10 @@
 use crate::Checker;
 use crate::claims::tables;
 use protocol::message::check::{FromChecker, LockQueue, LockTransfer, ToChecker};
-use protocol::{CheckerSeat, Context, Generation, Key, KeyRange, NodeId, Time, Topology, TransactionId};
+use protocol::{
+    CheckerSeat, Context, Generation, Key, KeyRange, NodeId, Succession, Time, Topology, TransactionId,
+    timing,
+};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -68,23 +72,31 @@ impl Checker {
         }
     }
 
-    /// Notes which of our new keys come from a checker that is well. To wait for any other would prolong a failover.
+    /// Notes which of our new keys come from a checker that is alive. To wait for any other would prolong a failover.
     pub(crate) fn expect_locks(&mut self, old: &Topology, new: &Topology, context: &mut Context) {
         let is_ours = |part: &KeyRange| self.ranges.iter().any(|range| range.covers(part));
         self.incoming.awaited.retain(|awaited| is_ours(&awaited.range));
         for (range, seat) in self.ranges.iter().flat_map(|range| old.checkers.divide(range)) {
-            let is_planned = |seat: &CheckerSeat| {
-                new.succession.from == old.generation && new.succession.well.contains(seat)
-            };
-            if let Some(seat) = seat.filter(|seat| seat.node != context.me && is_planned(seat)) {
-                let deadline = context.now + self.config.lease + new.succession.grace;
-                self.incoming.grace = (new.succession.grace, deadline);
+            if let Some(seat) = seat.filter(|seat| seat.node != context.me)
+                && new.succession.from == old.generation
+                && let Some(patience) = self.patience_with(seat, &new.succession)
+            {
+                let deadline = context.now + patience;
+                self.incoming.grace = (new.succession.grace, deadline.max(self.incoming.grace.1));
                 let awaited = Awaited { range, from: seat.node, generation: new.generation, deadline };
                 self.incoming.awaited.push(awaited);
             }
         }
         for (from, transfer) in std::mem::take(&mut self.incoming.early) {
             self.receive_locks(from, transfer, context);
+        }
+    }
+
+    /// How long the locks of a former checker are waited for, if at all.
+    fn patience_with(&self, seat: CheckerSeat, succession: &Succession) -> Option<Duration> {
+        match succession.well.contains(&seat) {
+            true => Some(self.config.lease + succession.grace),
+            false => succession.hard_to_reach.contains(&seat).then_some(timing::STALL),
         }
     }
 

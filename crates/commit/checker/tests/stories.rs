@@ -18,6 +18,7 @@
 //! | `check a@10 allow:c:-2:2` | room to take up to 2 from `c`, which must be at least 2 |
 //! | `preview b a x y` | `a` answers that its entry, which `b` waits for, replaces `x` and `y` |
 //! | `seat p` | the checker's seat now has just the keys before `p` |
+//! | `cede p` | the same, and another checker has the rest; with `inherit` they come back, since that is hard to reach |
 //! | `prepare z` | it may be about to get those before `z` |
 //! | `cut 11 a b` | the stream reaches epoch 11, in which these attempts commit |
 //!
@@ -608,6 +609,21 @@ fn a_lock_does_not_come_back_with_its_key() {
 }
 
 #[test]
+fn the_locks_of_a_checker_that_is_hard_to_reach_are_awaited_but_only_for_a_stall() {
+    check(
+        "
+        cede p                  =>
+        inherit                 =>
+        claim a@10 o            => a turn
+        wait 99                 =>
+        claim b@10 x            => b Moved
+        wait 1                  =>
+        claim b@10 x            => b turn
+    ",
+    );
+}
+
+#[test]
 fn the_next_in_line_may_go_on_from_a_preview_before_the_stream_has_the_commit() {
     check(
         "
@@ -664,6 +680,7 @@ const CHECKER: NodeId = NodeId(1);
 const ROUTER: NodeId = NodeId(2);
 const GATEWAY: NodeId = NodeId(u64::MAX);
 const GENERATION: Generation = Generation(5);
+const OTHER_SEAT: CheckerSeat = CheckerSeat { node: NodeId(99), incarnation: 1 };
 
 struct World {
     checker: Checker,
@@ -725,11 +742,24 @@ impl World {
             let ranges = vec![KeyRange { start: Key::start(), end: key(words[1]) }];
             return Some((GATEWAY, Seating::Prepare { ranges, through: self.position }.into()));
         }
-        if words[0] == "seat" {
+        if ["seat", "cede"].contains(&words[0]) {
             let (old, end) = (self.checker.topology(), key(words[1]));
             let seat = CheckerSeat { node: CHECKER, incarnation: 7 };
-            let checkers = RangeMap::between([end.clone()].into(), |key| (*key < end).then_some(seat));
+            let other = (words[0] == "cede").then_some(OTHER_SEAT);
+            let checkers =
+                RangeMap::between([end.clone()].into(), |key| (*key < end).then_some(seat).or(other));
             let next = Topology { version: old.version + 1, checkers, ..Topology::clone(&old) };
+            return Some((ROUTER, FromRouter::Topology(TopologyUpdate::Whole(Arc::new(next))).into()));
+        }
+        if words[0] == "inherit" {
+            let mut next = Topology::clone(&self.checker.topology());
+            next.version += 1;
+            next.checkers = RangeMap::even(vec![Some(CheckerSeat { node: CHECKER, incarnation: 7 })]);
+            next.succession = Succession {
+                from: next.generation,
+                hard_to_reach: vec![OTHER_SEAT],
+                ..Succession::default()
+            };
             return Some((ROUTER, FromRouter::Topology(TopologyUpdate::Whole(Arc::new(next))).into()));
         }
         if words[0] == "cut" {

@@ -178,16 +178,16 @@ impl Seating {
         if next.generation == current.generation {
             return current.succession.clone();
         }
-        let is_well = |seat: &CheckerSeat| {
+        let is_alive = |seat: &CheckerSeat| {
             let checker = self.checkers.get(&seat.node).filter(|it| it.incarnation == seat.incarnation);
             checker.is_some_and(|checker| now <= checker.healthy_until + checker.grace)
-                && !self.paths.is_blamed(seat.node, now)
         };
-        let mut well: Vec<_> = current.checkers.values().flatten().copied().filter(is_well).collect();
+        let mut well: Vec<_> = current.checkers.values().flatten().copied().filter(is_alive).collect();
         well.sort_by_key(|seat| seat.node);
         well.dedup();
+        let hard_to_reach = well.extract_if(.., |seat| self.paths.is_blamed(seat.node, now)).collect();
         let grace = well.iter().map(|seat| self.checkers[&seat.node].grace).max().unwrap_or_default();
-        Succession { from: current.generation, well, grace }
+        Succession { from: current.generation, well, hard_to_reach, grace }
     }
 
     fn imbalance(

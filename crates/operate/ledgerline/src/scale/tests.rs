@@ -162,6 +162,29 @@ fn any_feasible_file_is_reached_after_any_outages_and_abandoned_changes() {
     }
 }
 
+#[test]
+fn zones_that_are_named_later_are_parted_wherever_the_numbers_allow() {
+    for seed in 0..3000 {
+        let random = &mut SmallRng::seed_from_u64(seed);
+        let mut machines = random_machines(random);
+        machines.iter_mut().for_each(|machine| machine.zone = None);
+        let mut cluster = Cluster::new(first_topology(&machines).unwrap());
+        let zones = random.random_range(2..=4);
+        machines.iter_mut().for_each(|it| it.zone = Some(format!("z{}", random.random_range(0..zones))));
+        cluster.reach(&machines, &format!("seed {seed}"));
+        for role in [Role::Journal, Role::Router] {
+            let groups = reconcile::groups(&cluster.topology, role);
+            let zone = |node: &NodeId| &cluster.topology.nodes[node].zone;
+            let most_in_a_zone = |nodes: &[NodeId]| {
+                nodes.iter().map(|one| nodes.iter().filter(|it| zone(it) == zone(one)).count()).max()
+            };
+            let can_be_parted = most_in_a_zone(&groups.concat()) <= Some(groups.len());
+            let are_parted = groups.iter().all(|group| most_in_a_zone(group) == Some(1));
+            assert!(are_parted || !can_be_parted, "seed {seed}: a {role} shares its zone");
+        }
+    }
+}
+
 /// Machines 1 to 5, with these numbers of journal processes and routers.
 fn five_machines(journals: [usize; 5], routers: [usize; 5]) -> Vec<Machine> {
     let machine = |it: usize| {
