@@ -104,7 +104,8 @@ impl Paths {
         let elsewhere: Vec<_> = prompt.filter(|other| *other != machine(me)).collect();
         for (&peer, path) in &mut self.0 {
             if std::mem::take(&mut path.is_suspect) && elsewhere.iter().any(|other| *other != machine(peer)) {
-                path.blamed_until = now + config.checker_probation;
+                // It must last until the next lapse, or a checker behind a cut link would be seated again each time.
+                path.blamed_until = now + config.checker_probation.max(MEMORY);
             }
         }
     }
@@ -151,6 +152,17 @@ mod tests {
     fn a_checker_whose_answers_keep_waiting_for_tcp_is_blamed() {
         assert_eq!(blamed_after(|machine, at| if machine == "a" { lossy(at) } else { at }), Some(350));
         assert_eq!(blamed_after(|machine, at| if machine == "a" { u64::MAX } else { at }), Some(400));
+    }
+
+    #[test]
+    fn blame_lasts_from_one_lapse_to_the_next_however_short_the_probation() {
+        let mut topology = Topology::empty(1);
+        let [me, checker, third] = ["a", "b", "c"].map(|it| topology.add_node(NodeSpec::new(Role::Checker, "", it)));
+        let suspect = Path { is_suspect: true, ..Path::default() };
+        let mut paths = Paths([(checker, suspect), (third, Path { has_answered: true, ..Path::default() })].into());
+        let config = Config { checker_probation: Duration::ZERO, ..Config::default() };
+        paths.blame_suspects(me, &topology, &config, Time::ZERO);
+        assert!(paths.is_blamed(checker, Time::ZERO + FURTHER_LAPSE));
     }
 
     #[test]

@@ -1,0 +1,24 @@
+"""S5: two machines without a log that both answer for one address on one network both run on, and take each other's connections.
+
+This describes commit 52085ce. Each finds itself under its name. A neighbour talks with one at a time, so it answers only the one that it would find
+(`life_for_neighbours` in crates/operate/ledgerline/src/name.rs). Here the neighbours' tables of addresses keep to the new machine.
+"""
+# Expected to fail until its bug is fixed.
+# Slow set: takes long.
+from rig import *
+from _twins import *
+
+with fleet(PLAIN + ", router = 1", PLAIN + ", router = 1", PLAIN, "checker = 1, storage = 1") as f:
+    last, old = f.hosts[3], f.running[3]
+    os.killpg(old.pid, signal.SIGSTOP)
+    add_machine("new", last)
+    shell("ip -n new link set wire address 02:00:00:00:00:09")
+    for host in f.hosts[:3]:
+        shell(f"ip -n {host} neigh replace {last} lladdr 02:00:00:00:00:09 dev wire nud permanent")
+    shell(f"ip neigh replace {last} lladdr 02:00:00:00:00:09 dev span nud permanent")
+    new = run_as(f, last, "new")
+    time.sleep(1)
+    f.processes("gateway")
+    os.killpg(old.pid, signal.SIGCONT)
+    time.sleep(30)
+    expect((old.poll(), new.poll()), (1, None), (None, 1), what="the exit statuses of `run` on the old machine and on the new one")
