@@ -336,7 +336,9 @@ impl Checker {
     fn receive_check(&mut self, check: Check, context: &mut Context) {
         self.meter(check.footprint.keys.iter().map(|(key, _)| key), context);
         let Check { attempt, revision, .. } = check;
-        if self.intents.len() + self.huge.waiting() >= self.config.max_pending {
+        // A revision takes the room of the one before, which would otherwise keep it out at every try.
+        let others = self.intents.len() - usize::from(self.intents.get(attempt).is_some());
+        if others + self.huge.waiting() >= self.config.max_pending {
             context.send(
                 attempt.gateway,
                 FromChecker::Checked { attempt, revision, result: Err(Refusal::NotNow) },

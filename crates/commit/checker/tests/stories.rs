@@ -189,6 +189,16 @@ fn a_revision_replaces_an_earlier_one_and_never_a_later() {
 }
 
 #[test]
+fn a_revision_needs_no_further_room() {
+    World::new(Config { max_pending: 1, ..Config::default() }).tell(
+        "
+        check a@10 write:x      => a granted
+        revise a@10 write:y     => a granted
+    ",
+    );
+}
+
+#[test]
 fn an_allowance_takes_the_whole_row_until_the_counter_is_known() {
     check(
         "

@@ -25,6 +25,8 @@ use subscriber::{Event, Subscriber, SubscriptionId};
 
 /// An epoch that is just large takes this many turns.
 const TURNS_OF_A_LARGE_EPOCH: usize = 16;
+/// About ten changes. With a turn for each, a node would fall behind a stream of large epochs.
+const LEAST_BYTES_OF_A_TURN: usize = 200;
 /// How often the engine is asked whether it is congested.
 const CONGESTION_POLL: Duration = timing::RETRY_INTERVAL;
 /// A node that has applied nothing new for this long does not call itself ready.
@@ -268,8 +270,8 @@ impl<E: Engine> Storage<E> {
     }
 
     fn continue_large(&mut self, mut large: LargeEpoch, now: Time) -> Result<Time> {
-        let progress =
-            self.store.continue_large(&mut large, self.config.large_epoch_bytes / TURNS_OF_A_LARGE_EPOCH)?;
+        let bytes = LEAST_BYTES_OF_A_TURN.max(self.config.large_epoch_bytes / TURNS_OF_A_LARGE_EPOCH);
+        let progress = self.store.continue_large(&mut large, bytes)?;
         if let Progress::Applied = progress {
             self.rows_written += large.rows_written;
             self.copier.note_applied(large.epoch, large.changes);

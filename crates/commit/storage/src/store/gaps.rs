@@ -20,6 +20,8 @@ use std::ops::ControlFlow;
 
 /// Looking at a key in the log costs about this many times less than fetching its row.
 const LOG_KEYS_PER_ROW: usize = 32;
+/// To empty a table takes a key in every bucket, none of which has a row to fetch. An answer has room for one table's.
+const FREE_EMPTYINGS: usize = 256;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Gap {
@@ -168,7 +170,7 @@ pub struct PageLimit {
     pub bytes: usize,
 }
 
-/// Where in the gap the log first names each of up to `most` keys that matter to `keys`, and where to go on.
+/// Where in the gap the log first names each of up to `most` rows that matter to `keys`, and where to go on.
 fn named_in_log(
     log: &impl Snapshot,
     gap: &Gap,
@@ -176,17 +178,44 @@ fn named_in_log(
     most: usize,
 ) -> Result<(Vec<LogPosition>, Option<LogPosition>)> {
     let (mut named, mut distinct, mut seen, mut rest) = (Vec::new(), HashSet::<Key>::default(), 0, None);
+    let mut emptyings = 0;
     change_log::walk(log, &gap.from, gap.through, |epoch, key| {
-        if named.len() >= most || seen >= most * LOG_KEYS_PER_ROW {
+        if named.len() >= most + FREE_EMPTYINGS.min(emptyings) || seen >= most * LOG_KEYS_PER_ROW {
             rest = Some(LogPosition { epoch, key: key.into() });
             return ControlFlow::Break(());
         }
         seen += 1;
-        let matters = keys.around(key).is_some() || KeyRange::emptied_by(key).is_some();
-        if matters && distinct.insert(key.into()) {
+        let is_emptying = KeyRange::emptied_by(key).is_some();
+        if (is_emptying || keys.around(key).is_some()) && distinct.insert(key.into()) {
+            emptyings += usize::from(is_emptying);
             named.push(LogPosition { epoch, key: key.into() });
         }
         ControlFlow::Continue(())
     })?;
     Ok((named, rest))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::change_log::ChangeLog;
+    use crate::engine::memory::Disk;
+    use protocol::{Change, Operation, TableId};
+
+    #[test]
+    fn an_emptied_table_fits_in_a_small_answer() {
+        let keys =
+            Vec::from_iter((0..=u8::MAX).map(|bucket| Key::to_empty(bucket, TableId::FIRST_FOR_USERS)));
+        let delete = |key| Change { key, attempt: Default::default(), operation: Operation::Delete };
+        let mut engine = Disk::default().open();
+        ChangeLog::default().append(
+            Epoch(1),
+            &keys.iter().map(|key| delete(&key[..])).collect(),
+            &mut engine,
+        );
+        let from = LogPosition { epoch: Epoch(1), key: Key::default() };
+        let gap = Gap { keys: KeySet::from_iter([KeyRange::all()]), from, through: Epoch(1) };
+        let (named, rest) = named_in_log(&engine.commit().unwrap(), &gap, &gap.keys, 16).unwrap();
+        assert_eq!((named.len(), rest.is_none()), (256, true));
+    }
 }
