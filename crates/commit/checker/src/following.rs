@@ -36,6 +36,7 @@ impl Checker {
         if topology.generation != old.generation && topology.succession.from != old.generation {
             // In a generation that we have missed, another checker may have granted our locks to others.
             self.claims.keep_only(&[], context);
+            self.incoming.give_up();
         }
         if ranges == self.ranges {
             return;

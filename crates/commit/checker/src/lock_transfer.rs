@@ -42,6 +42,11 @@ impl Incoming {
         if now < self.grace.1 { self.grace.0 } else { Duration::ZERO }
     }
 
+    /// What is still on its way will be ignored.
+    pub fn give_up(&mut self) {
+        self.awaited.clear();
+    }
+
     pub fn awaits(&self, key: &Key) -> bool {
         self.awaited.iter().any(|awaited| awaited.range.contains(key))
     }

@@ -19,6 +19,8 @@
 //! | `preview b a x y` | `a` answers that its entry, which `b` waits for, replaces `x` and `y` |
 //! | `seat p` | the checker's seat now has just the keys before `p` |
 //! | `cede p` | the same, and another checker has the rest; with `inherit` they come back, since that is hard to reach |
+//! | `transfer a x` | that other checker says that `a` held `x` |
+//! | `miss` | a later generation leaves the seats as they are, and the checker has missed one in between |
 //! | `prepare z` | it may be about to get those before `z` |
 //! | `cut 11 a b` | the stream reaches epoch 11, in which these attempts commit |
 //!
@@ -634,6 +636,48 @@ fn the_locks_of_a_checker_that_is_hard_to_reach_are_awaited_but_only_for_a_stall
 }
 
 #[test]
+fn a_lock_that_is_handed_over_in_time_keeps_its_holder() {
+    check(
+        "
+        cede p                  =>
+        inherit                 =>
+        wait 99                 =>
+        transfer a x            => a is transferred
+        holds a@1 x             => a holds under 10
+        poll b@10 x             => b blocked by a
+    ",
+    );
+}
+
+#[test]
+fn a_lock_that_is_handed_over_too_late_is_lost() {
+    check(
+        "
+        cede p                  =>
+        inherit                 =>
+        wait 100                =>
+        claim b@10 x            => b turn
+        release b               =>
+        transfer a x            =>
+        holds a@1 x             => a has lost
+    ",
+    );
+}
+
+#[test]
+fn so_is_one_that_a_third_checker_may_have_granted_meanwhile() {
+    check(
+        "
+        cede p                  =>
+        inherit                 =>
+        miss                    =>
+        transfer a x            =>
+        holds a@1 x             => a has lost
+    ",
+    );
+}
+
+#[test]
 fn the_next_in_line_may_go_on_from_a_preview_before_the_stream_has_the_commit() {
     check(
         "
@@ -772,6 +816,12 @@ impl World {
             };
             return Some((ROUTER, FromRouter::Topology(TopologyUpdate::Whole(Arc::new(next))).into()));
         }
+        if words[0] == "miss" {
+            let old = self.checker.topology();
+            let (generation, succession) = (Generation(GENERATION.0 + 2), Succession::default());
+            let next = Topology { version: old.version + 2, generation, succession, ..Topology::clone(&old) };
+            return Some((ROUTER, FromRouter::Topology(TopologyUpdate::Whole(Arc::new(next))).into()));
+        }
         if words[0] == "cut" {
             return Some((ROUTER, self.cut(Epoch(words[1].parse().unwrap()), &words[2..]).into()));
         }
@@ -830,6 +880,12 @@ impl World {
             "refresh" => {
                 let (to, footprint) = (Epoch(words[2].parse().unwrap()), footprint(snapshot, &words[3..]));
                 ToChecker::Ask { id: attempt.number, question: Question::Refresh { footprint, to } }
+            }
+            "transfer" => {
+                let places = vec![(transaction, ClaimMode::Exclusive, vec![Tenure(1)])];
+                let queues = vec![(key(words[2]), LockQueue { places, unchanged: None })];
+                let transfer = ToChecker::Transfer(LockTransfer { generation: GENERATION, queues });
+                return Some((OTHER_SEAT.node, transfer.into()));
             }
             "abandon" => ToChecker::Abandon(attempt),
             "preview" => {

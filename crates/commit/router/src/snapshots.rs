@@ -56,7 +56,8 @@ impl Request {
         let place = said.voters.iter().position(|it| *it == voter);
         let Some(own) = place.filter(|place| self.is_outdated(said, *place)) else { return };
         let mut renewed = later.clone();
-        if said.voters == later.voters {
+        // A disk that has been replaced does not speak for its successor.
+        if said.voters == later.voters && said.tenures.get(own) == later.tenures.get(own) {
             let pulses = renewed.pulses.iter_mut().zip(&said.pulses).enumerate();
             pulses.filter(|(place, _)| *place != own).for_each(|(_, (pulse, first))| *pulse = *first);
         }
@@ -251,5 +252,19 @@ mod tests {
         let mut request = Request { number: 0, sent: Time::ZERO, askers: Vec::new(), replies };
         request.renew_reply(NodeId(0), &reply([8, 12, 0]));
         assert!(!request.has_majority(&voters, |_| true));
+    }
+
+    #[test]
+    fn a_replaced_disk_does_not_hide_what_its_successor_knows_of_another() {
+        let voters = [0, 1, 2].map(NodeId).to_vec();
+        let after_replacement = |pulses| {
+            let mut said = reply(pulses);
+            said.tenures[0] = said.tenures[0].next(0);
+            said
+        };
+        let replies = [(NodeId(0), reply([5, 1, 0])), (NodeId(1), after_replacement([8, 2, 0]))].into();
+        let mut request = Request { number: 0, sent: Time::ZERO, askers: Vec::new(), replies };
+        request.renew_reply(NodeId(0), &after_replacement([8, 12, 0]));
+        assert!(!request.has_majority(&voters, |_| true), "the second has been put back");
     }
 }

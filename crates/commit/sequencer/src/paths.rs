@@ -157,9 +157,11 @@ mod tests {
     #[test]
     fn blame_lasts_from_one_lapse_to_the_next_however_short_the_probation() {
         let mut topology = Topology::empty(1);
-        let [me, checker, third] = ["a", "b", "c"].map(|it| topology.add_node(NodeSpec::new(Role::Checker, "", it)));
+        let [me, checker, third] =
+            ["a", "b", "c"].map(|it| topology.add_node(NodeSpec::new(Role::Checker, "", it)));
         let suspect = Path { is_suspect: true, ..Path::default() };
-        let mut paths = Paths([(checker, suspect), (third, Path { has_answered: true, ..Path::default() })].into());
+        let mut paths =
+            Paths([(checker, suspect), (third, Path { has_answered: true, ..Path::default() })].into());
         let config = Config { checker_probation: Duration::ZERO, ..Config::default() };
         paths.blame_suspects(me, &topology, &config, Time::ZERO);
         assert!(paths.is_blamed(checker, Time::ZERO + FURTHER_LAPSE));

@@ -201,6 +201,7 @@ mod tests {
     use crate::change_log::ChangeLog;
     use crate::engine::memory::Disk;
     use protocol::{Change, Operation, TableId};
+    use std::collections::BTreeSet;
 
     #[test]
     fn an_emptied_table_fits_in_a_small_answer() {
@@ -217,5 +218,31 @@ mod tests {
         let gap = Gap { keys: KeySet::from_iter([KeyRange::all()]), from, through: Epoch(1) };
         let (named, rest) = named_in_log(&engine.commit().unwrap(), &gap, &gap.keys, 16).unwrap();
         assert_eq!((named.len(), rest.is_none()), (256, true));
+    }
+
+    #[test]
+    fn pages_of_any_size_name_every_key_among_emptied_tables() {
+        let (mut engine, mut log, mut all) = (Disk::default().open(), ChangeLog::default(), BTreeSet::new());
+        for epoch in 1..=4 {
+            let table = TableId(TableId::FIRST_FOR_USERS.0 + epoch);
+            let emptyings = (0..=u8::MAX).map(|bucket| Key::to_empty(bucket, table));
+            let rows = (0..=u8::MAX).step_by(7).map(|bucket| Key::new(bucket, TableId(table.0 + 1), b"row"));
+            let keys = BTreeSet::from_iter(emptyings.chain(rows));
+            let delete = |key| Change { key, attempt: Default::default(), operation: Operation::Delete };
+            log.append(Epoch(epoch.into()), &keys.iter().map(|key| delete(&key[..])).collect(), &mut engine);
+            all.extend(keys);
+        }
+        let (log, keys) = (engine.commit().unwrap(), KeySet::from_iter([KeyRange::all()]));
+        for most in [1, 2, 16, 255, 256, 257, 512] {
+            let (mut rest, mut found) = (Some(LogPosition::start_of(Epoch(1))), BTreeSet::new());
+            while let Some(from) = rest {
+                let gap = Gap { keys: keys.clone(), from, through: Epoch(4) };
+                let (named, next) = named_in_log(&log, &gap, &keys, most).unwrap();
+                assert!(named.iter().filter(|it| KeyRange::emptied_by(&it.key).is_none()).count() <= most);
+                found.extend(named.into_iter().map(|position| position.key));
+                rest = next;
+            }
+            assert!(found == all, "pages of {most} rows");
+        }
     }
 }

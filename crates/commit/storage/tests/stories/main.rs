@@ -309,6 +309,49 @@ fn a_copy_is_not_called_safe_before_it_is_flushed() {
 }
 
 #[test]
+fn nor_are_the_rows_of_a_founder_that_joins_its_own_range_again() {
+    let (mut world, disks) = (World::new(&[(0, &[0, 1, 2], &[])]), <[Disk; 3]>::default());
+    disks[0].hold_flushes(true);
+    (0..).zip(&disks).for_each(|(number, disk)| world.start(number, disk.open()));
+    world.commit([(1, Put(1))]);
+    world.run_millis(50);
+    assert!(!world.load(0, 0).ranges.is_empty(), "a replica would replay the journals");
+    world.rearrange(&[(0, &[1, 2], &[0])]);
+    world.run_millis(50);
+    assert!(world.load(0, 0).ranges.is_empty());
+    disks[0].hold_flushes(false);
+    world.run_millis(1_100);
+    assert!(!world.load(0, 0).ranges.is_empty());
+}
+
+#[test]
+fn a_copy_returns_to_a_source_that_was_silent_when_the_other_dies_or_loses_its_disk() {
+    for loses_disk in [false, true] {
+        let (mut world, disks) = stocked();
+        world.run_millis(1_100);
+        world.config.copy_bytes_per_second = 1_000;
+        world.start(3, disks[3].open());
+        (1..=2).for_each(|number| world.stop(number));
+        world.rearrange(&[(0, &[1, 2], &[3])]);
+        world.run_millis(5_000);
+        world.start(2, disks[2].open());
+        while world.metric(3, "storage_copied_pages_total") == 0 {
+            world.run_millis(5);
+        }
+        world.stop(2);
+        world.start(1, disks[1].open());
+        if loses_disk {
+            world.run_millis(50);
+            (world.trimmed, world.starved) = (Epoch(10), vec![2]);
+            world.start(2, Disk::default().open());
+        }
+        assert!(world.load(3, 0).ranges.is_empty());
+        world.run_millis(30_000);
+        assert!(!world.load(3, 0).ranges.is_empty(), "the copy is stuck");
+    }
+}
+
+#[test]
 fn a_split_and_a_merge_copy_nothing() {
     let (mut world, _) = stocked();
     let middle = world.load(0, 0).ranges[0].middle.clone().unwrap();
