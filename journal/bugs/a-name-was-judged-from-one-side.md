@@ -18,6 +18,8 @@ A machine without a log also asks a node on each of the next three machines to m
 Two rivals ask the same three, so only one of them is found.
 
 Two machines that both answer for one address on one network are still not told apart. A neighbour talks with one at a time, and finds that one.
+The other hears nothing from it, just like a sound machine that is cut off, which must not stop.
+This is a known issue: `tests/bugs/cluster/one_of_two_machines_without_a_log_at_one_address_stops.py`.
 
 ## Tests
 
@@ -25,7 +27,8 @@ In `tests/bugs/cluster`: `a_name_that_strays_to_a_neighbour_stops_no_machine.py`
 
 ## Attempts to break it
 
-None yet.
+A second reader tried to make a sound machine without a log stop. They cut it off from all its neighbours and from two, for eight seconds each, and killed its processes eight times. It ran on.
+That is now `a_sound_machine_without_a_log_is_not_stopped_by_its_neighbours.py`. By reading, a neighbour that does not know the node gives no answer.
 
 ## Cost
 

@@ -15,11 +15,11 @@ Until its first flush, a node vouches only for the ranges of which it is a repli
 
 ## Tests
 
-The seed is in `seeds_that_once_failed_keep_every_promise`. A change to any role may send it down another path.
+`nor_are_the_rows_of_a_founder_that_joins_its_own_range_again` in `crates/commit/storage/tests/stories`. The seed is in `seeds_that_once_failed_keep_every_promise`. A change to any role may send it down another path.
 
 ## Attempts to break it
 
-None yet.
+A second reader wrote that story, which fails without the fix. The founder vouches while it is a replica, stops when it only joins, and vouches again after its first flush.
 
 ## Cost
 

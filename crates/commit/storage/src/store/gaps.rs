@@ -222,7 +222,7 @@ mod tests {
 
     #[test]
     fn pages_of_any_size_name_every_key_among_emptied_tables() {
-        let (mut engine, mut log, mut all) = (Disk::default().open(), ChangeLog::default(), BTreeSet::new());
+        let (mut engine, log, mut all) = (Disk::default().open(), ChangeLog::default(), BTreeSet::new());
         for epoch in 1..=4 {
             let table = TableId(TableId::FIRST_FOR_USERS.0 + epoch);
             let emptyings = (0..=u8::MAX).map(|bucket| Key::to_empty(bucket, table));

@@ -1,0 +1,26 @@
+# A lock was handed over across a missed generation
+
+## How it showed
+
+By reading, and then in a story of the checker. A checker gains some keys, and waits for their locks. It misses the next generation, in which a third checker has those keys and grants one.
+It then hears of a later generation, in which they are its own again. If the first hand-over came only now, it confirmed that the first holder had held the lock all along.
+
+## Cause
+
+A checker that has missed a generation drops the locks that it has, but it went on waiting for those that were on their way.
+
+## Fix
+
+It gives those up too. Their transactions have lost their locks, as after a checker's failure.
+
+## Tests
+
+`so_is_one_that_a_third_checker_may_have_granted_meanwhile` in `crates/commit/checker/tests/stories.rs`.
+
+## Attempts to break it
+
+None yet.
+
+## Cost
+
+None.
