@@ -235,7 +235,10 @@ fn check(seed: u64, Kind { followers_announce, drags, twins, images }: Kind) {
         wanted.into_iter().all(has_it)
     };
     assert!((0..60).any(|_| is_serving()), "the group did not recover:\n{}", storm.world.describe());
-    assert!(images || !storm.world.complaints.iter().any(|it| it == PUT_BACK), "a sound replica stopped");
+    // A life that has lost its place to a twin may hear of that one's pulse before it hears of its tenure.
+    let put_back = |complaints: &[String]| complaints.iter().filter(|it| *it == PUT_BACK).count();
+    let excused = if twins { put_back(&storm.world.complaints_of_the_replaced) } else { 0 };
+    assert!(images || put_back(&storm.world.complaints) == excused, "a sound replica stopped");
 }
 
 #[test]
@@ -263,7 +266,7 @@ fn nor_does_one_in_which_replaced_machines_run_on() {
     for drags in [false, true] {
         let kind = Kind { followers_announce: drags, drags, twins: true, images: false };
         // A sound replica stopped for the pulses of a life that had claimed at the same time.
-        [900_365, 900_720].into_iter().for_each(|seed| check(seed, kind));
+        [900_365, 900_720, 7_101_178].into_iter().for_each(|seed| check(seed, kind));
         check_all(kind);
     }
 }

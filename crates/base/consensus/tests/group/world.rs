@@ -49,6 +49,8 @@ pub struct World {
     pulses: BTreeMap<usize, u64>,
     /// Why replicas have stopped themselves.
     pub complaints: Vec<String>,
+    /// Those of lives that had a successor, and so had to stop.
+    pub complaints_of_the_replaced: Vec<String>,
     pub network: Vec<Packet>,
     /// Directed links that lose everything.
     pub cut: BTreeSet<(usize, usize)>,
@@ -97,6 +99,7 @@ impl World {
             tenures: BTreeMap::new(),
             pulses: BTreeMap::new(),
             complaints: Vec::new(),
+            complaints_of_the_replaced: Vec::new(),
             network: Vec::new(),
             cut: BTreeSet::new(),
             mischief: 0.0,
@@ -344,6 +347,9 @@ impl World {
             group.receive(NodeId(packet.from as u64), packet.message, context);
         }
         if let Err(fatal) = self.apply(node, &mut process) {
+            if Some(&process.group.tenure_of(NodeId(node as u64))) < self.tenures.get(&node) {
+                self.complaints_of_the_replaced.push(fatal.0.clone());
+            }
             self.complaints.push(fatal.0);
             return self.crash(node);
         }
