@@ -18,7 +18,7 @@ use crate::format::Rows;
 const JOBS_PER_THREAD: usize = 4;
 const PAGE_ROWS: u32 = 4096;
 /// How long one step is retried while the cluster is unwell.
-const PATIENCE: Duration = Duration::from_secs(120);
+pub const PATIENCE: Duration = Duration::from_secs(120);
 
 /// The way to a running cluster.
 #[derive(Clone)]

@@ -8,19 +8,20 @@
 
 use crate::schema::{Schema, decode, plain, storage_of};
 use anyhow::{Context, Result};
-use backup::{Cluster, Rows, Snapshot};
+use backup::{Cluster, PATIENCE, Rows, Snapshot};
 use bytes::Bytes;
 use catalog::{CATALOG, Column, FOUNDER_NAME, Object, Table};
 use futures_util::future::LocalBoxFuture;
 use parser::split_identifiers;
 use session::{Client, Completion, Engine, Formats, Host, OutputColumn, Session};
 use std::rc::Rc;
-use std::time::SystemTime;
+use std::time::{Duration, Instant, SystemTime};
 use tokio::sync::mpsc;
 use types::{Environment, NO_MODIFIER, Type, Value, code, quote_identifier};
 
 /// Pieces of `COPY` data that the reader may be ahead of the session. It waits while there are more.
 const PIECES_AHEAD: usize = 8;
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 /// Returns the new table's name, and how many rows it has. By default it is beside the old one, as `NAME_restored`.
 pub fn restore_table(
@@ -45,16 +46,40 @@ pub fn restore_table(
     let name = parts.iter().map(|part| quote_identifier(part)).collect::<Vec<_>>().join(".");
     let script = ["BEGIN".to_owned(), definition(&schema, &table, &name), format!("COPY {name} FROM STDIN")];
 
+    let mut give_up = None;
+    loop {
+        let error = match try_once(cluster, snapshot, database, &schema, &table, &script) {
+            Ok(rows) => return Ok((name, rows)),
+            Err(error) => error.downcast::<types::Error>()?,
+        };
+        // This code says that nothing was committed, as when the cluster is unwell.
+        let may_pass = error.code == code::SERIALIZATION_FAILURE;
+        if !may_pass || Instant::now() > *give_up.get_or_insert_with(|| Instant::now() + PATIENCE) {
+            return Err(plain(error));
+        }
+        std::thread::sleep(RETRY_PAUSE);
+    }
+}
+
+/// Runs `script` with the rows of `table`, and returns their number.
+fn try_once(
+    cluster: &Cluster,
+    snapshot: &Snapshot,
+    database: &str,
+    schema: &Schema,
+    table: &Table,
+    script: &[String],
+) -> Result<u64> {
     let (pieces, copy_data) = mpsc::channel(PIECES_AHEAD);
     std::thread::scope(|scope| {
         let load = std::thread::Builder::new()
             .stack_size(session::STACK_BYTES)
-            .spawn_scoped(scope, || load(cluster, database, &script, Loader { copy_data, rows: 0 }))?;
-        let read = runtime::block_on(send_rows(snapshot, &schema, &table, pieces));
+            .spawn_scoped(scope, || load(cluster, database, script, Loader { copy_data, rows: 0 }))?;
+        let read = runtime::block_on(send_rows(snapshot, schema, table, pieces));
         // A failure of either side fails the other, which has less to say about it.
         match (read, load.join().expect("a session does not panic")) {
             (Err(error), _) if !error.is::<mpsc::error::SendError<Piece>>() => Err(error),
-            (_, rows) => Ok((name, rows?)),
+            (_, rows) => rows,
         }
     })
 }
@@ -139,14 +164,14 @@ fn load(cluster: &Cluster, database_name: &str, script: &[String], mut loader: L
         let startup = [("user", FOUNDER_NAME), ("database", database_name)].map(|(key, value)| (key.into(), value.into()));
         let mut session = Session::new(engine, 1, &startup).map_err(plain)?;
         session.withhold_default_privileges();
-        session.enter_database(&startup, None).await.map_err(plain)?;
+        session.enter_database(&startup, None).await?;
         // Whatever defaults the database has are meant for applications.
         let settings = "SET ROLE NONE; SET statement_timeout = 0; SET statement_time_limit = 0; SET default_transaction_read_only = off";
         for statement in [settings].into_iter().chain(script.iter().map(String::as_str)) {
-            session.simple(statement, &mut loader).await.map_err(plain)?;
+            session.simple(statement, &mut loader).await?;
         }
         let rows = loader.rows;
-        session.simple("COMMIT", &mut loader).await.map(|()| rows).map_err(plain)
+        Ok(session.simple("COMMIT", &mut loader).await.map(|()| rows)?)
     })
 }
 
