@@ -22,6 +22,17 @@ A superuser is bound by no rights, and can still draw numbers: `a_superuser_draw
 A second reader closed and opened a source with rights of `PUBLIC`, rights that were passed on, and odd names. All came back as the cost below says. A member of `pg_write_all_data` still draws numbers, like a superuser.
 To stop those, a sequence's position, name or limit must change. That would spoil every later dump or import of the source, and no limit stops the first number of a sequence that is unused. So it stays open.
 
+A third reader looked for any other way. For a superuser, `nextval` can fail or wait for four reasons only:
+
+| reason | why it is no fix |
+|---|---|
+| The transaction is read-only | The client decides that |
+| The sequence is locked | A lock needs a session or a prepared transaction that never ends. That holds back vacuum, and the client hangs |
+| The name leads to no sequence | Reads of the sequence fail too, and whoever has its oid still draws |
+| The position is at the limit | The limit cannot go below the first number. So the position must move, and then `last_value` and every dump of the source are wrong |
+
+So each fix gives wrong answers to the source's readers, or hangs. That is worse than a number which the source refuses to store.
+
 ## Cost
 
 The command that opens the source by hand has one more statement. A right that somebody other than the owner had granted comes back as the owner's grant.

@@ -13,7 +13,7 @@ The importer set such a table aside, or did not notice that it was gone, and wen
 A table that is renamed is followed by its oid, under whichever name the target has. Before each commit the importer asks the source whether another table has taken a
 carried one's name. If so, or if a change cannot be followed for another reason, it commits nothing more until the cut-over is asked for. The target stays at a state that the source had.
 A cut-over copies that table again even if another differs, so it leaves a whole state when it is called off for that.
-It still catches up before it copies: `a_cut_over_shows_no_old_rows_before_it_has_copied_a_table_again` is open. To do both in one transaction would fail for a large table that is far behind.
+What it shows while it catches up has [a page of its own](a-stale-table-could-be-read.md).
 
 ## Tests
 
@@ -22,7 +22,7 @@ It still catches up before it copies: `a_cut_over_shows_no_old_rows_before_it_ha
 ## Attempts to break it
 
 A second reader swapped two tables' names, for one transaction and for good, and moved a table to another schema while a new one briefly had its name. Each cut-over with `--no-compare` ended with equal sides.
-A table that the source rewrites shows its old values in the same way: `a_table_that_the_source_rewrites_shows_no_old_rows` is open. That reader added the copy before a calling off, which nobody else has tried.
+A table that the source rewrote [showed its old values](a-stale-table-could-be-read.md) in the same way. That reader added the copy before a calling off, which nobody else has tried.
 
 ## Cost
 

@@ -4,7 +4,6 @@ This describes commit 8a8017f. The cut-over catches up with the other tables fir
 
 A fix: keep readers out of the target meanwhile, or copy the table again beside the stream, at a temporary slot's snapshot.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 from _import import Import
 

@@ -4,7 +4,6 @@ This describes commit 8a8017f. PostgreSQL's stream does not carry a rewrite, and
 
 A fix: stand still, as for a table that has been replaced. That would also suspend following after every VACUUM FULL.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 from _import import Import
 

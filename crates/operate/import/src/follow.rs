@@ -2,8 +2,8 @@
 //!
 //! Invariant: each commit in the target holds whole transactions of the source, and the position after them. All that
 //! arrived during one commit goes into the next, so the importer keeps up with a source that commits far more often.
-//! A change that cannot be followed stops it before that commit. Its table is then *set aside*: from there on the stream
-//! is applied only for the cut-over, which copies that table again.
+//! A change that cannot be followed stops it before that commit. Its table is then *set aside* until the cut-over
+//! copies it again, and no further change is applied while that table can be read.
 
 mod batch;
 
@@ -18,6 +18,7 @@ use client::replication::{Action, Field, Lsn, Message, Stream};
 use tokio::sync::mpsc;
 
 use self::batch::{Batch, Shape, Unfollowable};
+use crate::files::{self, Files};
 use crate::source::Table;
 use crate::sql::{self, literal, qualified};
 use crate::state::{self, State};
@@ -97,8 +98,14 @@ pub struct Follower<'a> {
     /// By relation. There is none for one that is not carried, or has taken the name of another that is. The source also
     /// describes each partition, but sends its changes under its table.
     shapes: HashMap<u32, Option<Rc<Shape>>>,
-    /// The next change is to a partition that is new, and may be dropped again before anyone looks.
-    is_partition_new: bool,
+    /// The next change is to this partition, which is new, and may be dropped again before anyone looks.
+    new_partition: Option<u32>,
+    /// Such partitions that have been changed since the last commit, each with its table.
+    new_partitions: HashMap<u32, u32>,
+    /// The source's transactions since the last commit.
+    transaction_ids: Vec<u32>,
+    /// As they were at the last commit.
+    files: Files,
     /// What has been taken from the queue.
     taken: Lsn,
     is_in_transaction: bool,
@@ -113,6 +120,7 @@ pub async fn follow<T>(
     stream: Stream,
     state: &State,
     tables: &[Table],
+    files: Files,
     work: impl AsyncFnOnce(&mut Follower) -> Result<T>,
 ) -> Result<T> {
     let ((sender, queue), applied) = (mpsc::channel(QUEUED_MESSAGES), &Cell::new(state.position));
@@ -120,14 +128,12 @@ pub async fn follow<T>(
         queue,
         tables,
         carried: state.tables.iter().map(|(name, carried)| (carried.oid, name)).collect(),
-        set_aside: state
-            .tables
-            .iter()
-            .filter(|(_, it)| it.is_set_aside)
-            .map(|(name, _)| name.clone())
-            .collect(),
+        set_aside: state.set_aside().cloned().collect(),
         shapes: HashMap::new(),
-        is_partition_new: false,
+        new_partition: None,
+        new_partitions: HashMap::new(),
+        transaction_ids: Vec::new(),
+        files,
         taken: state.position,
         is_in_transaction: false,
         applied,
@@ -186,7 +192,9 @@ impl Follower<'_> {
             }
             batch = self.next_batch().await?;
         }
+        files::await_alterations(source, &std::mem::take(&mut self.transaction_ids)).await?;
         self.require_same_tables(source).await?;
+        self.require_same_rows(source, target).await?;
         target.run("COMMIT").await?;
         self.applied.set(noted);
         Ok(())
@@ -207,6 +215,25 @@ impl Follower<'_> {
         }
     }
 
+    /// Fails if a followed table has changed in a way that the stream does not carry.
+    async fn require_same_rows(&mut self, source: &mut Connection, target: &mut Connection) -> Result<()> {
+        let followed = self.carried.iter().filter(|(_, name)| !self.set_aside.contains(**name));
+        let now = files::in_source(source, followed.map(|(oid, _)| *oid)).await?;
+        let mut stale = files::stale_tables(source, [&self.files, &now]).await?;
+        let is_gone =
+            |(partition, table): &(u32, u32)| !now.contains_key(partition) && now.contains_key(table);
+        stale.extend(self.new_partitions.drain().filter(is_gone).map(|(_, table)| table));
+        if let Some(table) = stale.first() {
+            let reason = "it has been rewritten, or has gained or lost a partition's rows";
+            return Err(Unfollowed { table: self.carried[table].clone(), reason }.into());
+        }
+        if now != self.files {
+            files::save(target, &now).await?;
+            self.files = now;
+        }
+        Ok(())
+    }
+
     /// It ends within a transaction only if that is large.
     async fn next_batch(&mut self) -> Result<Batch> {
         let mut batch = Batch::default();
@@ -225,7 +252,10 @@ impl Follower<'_> {
 
     fn take(&mut self, message: Message, batch: &mut Batch) -> Result<()> {
         match message {
-            Message::Begin => self.is_in_transaction = true,
+            Message::Begin(id) => {
+                self.is_in_transaction = true;
+                self.transaction_ids.push(id);
+            }
             Message::Commit(end) => {
                 (self.taken, self.is_in_transaction) = (self.taken.max(end), false);
                 self.transactions += 1;
@@ -234,8 +264,9 @@ impl Follower<'_> {
             Message::Keepalive(_) => {}
             Message::Relation(relation) => {
                 let name = qualified(&relation.schema, &relation.name);
-                self.is_partition_new = !self.carried.contains_key(&relation.id)
+                let is_new = !self.carried.contains_key(&relation.id)
                     && self.tables.iter().all(|table| !table.partition_oids.contains(&relation.id));
+                self.new_partition = is_new.then_some(relation.id);
                 let is_anothers = self.carried.iter().any(|(oid, it)| *oid != relation.id && **it == name);
                 let now = self.tables.iter().find(|table| table.oid == relation.id);
                 let shape =
@@ -272,13 +303,15 @@ impl Follower<'_> {
             .shapes
             .get(&relation)
             .context("the source has sent a change of a table that it has not described")?;
+        let new_partition = self.new_partition.take();
         // Any other table is new or has been replaced, which the cut-over finds out by itself.
         let Some(&name) = self.carried.get(&relation).filter(|name| !self.set_aside.contains(**name)) else {
             return Ok(());
         };
         let unfollowed = |reason| Unfollowed { table: name.clone(), reason };
         let shape = shape.as_ref().ok_or_else(|| unfollowed("it has taken the name of another table"))?;
-        if std::mem::take(&mut self.is_partition_new) || shape.new_name.is_some() {
+        self.new_partitions.extend(new_partition.map(|partition| (partition, relation)));
+        if new_partition.is_some() || shape.new_name.is_some() {
             batch.altered.insert(name.clone());
         }
         Ok(add(batch, shape).map_err(unfollowed)?)

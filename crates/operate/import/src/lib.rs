@@ -13,6 +13,7 @@
 mod compare;
 mod copy;
 mod fence;
+mod files;
 mod follow;
 mod schema;
 mod source;

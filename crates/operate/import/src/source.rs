@@ -27,6 +27,7 @@ pub struct Table {
     pub generated_columns: Vec<String>,
     /// Empty unless it tells the stream's rows apart: none of it is generated, and it holds after every row.
     pub primary_key: Vec<String>,
+    pub is_partitioned: bool,
     pub partitions: Vec<String>,
     pub partition_oids: Vec<u32>,
     /// Says for each partition which file has its rows.
@@ -129,7 +130,7 @@ pub async fn tables(source: &mut Connection) -> Result<Vec<Table>> {
         let own = columns.remove(&oid).unwrap_or_default();
         let (table, key) = tables.entry(root.clone()).or_default();
         let has_identity = if name == root {
-            (table.name, table.oid) = (root, oid.parse()?);
+            (table.name, table.oid, table.is_partitioned) = (root, oid.parse()?, kind == "p");
             (table.columns, table.generated_columns) = (own.stored.clone(), own.generated.clone());
             table.primary_key = own.streamed(&own.primary_key).to_vec();
             let identity = own.streamed(&own.identity);

@@ -6,6 +6,7 @@ use anyhow::{Context, Result, anyhow, bail};
 use client::Connection;
 use client::replication::Lsn;
 
+use crate::files::{self, Files};
 use crate::schema::{Outline, Stage, Statement};
 use crate::source::{PAGE_BYTES, Table};
 use crate::sql::{self, literal};
@@ -19,6 +20,7 @@ const TABLES: &str = "
         is_the_one bool PRIMARY KEY, id text NOT NULL, step text NOT NULL, compares_all bool NOT NULL, reason text);
     CREATE TABLE ledgerline_import.tables (
         name text PRIMARY KEY, is_carried bool NOT NULL, piece_pages int, source_oid bigint, fingerprint text, is_set_aside bool);
+    CREATE TABLE ledgerline_import.files (part bigint PRIMARY KEY, source_oid bigint, number bigint, authors text);
     CREATE TABLE ledgerline_import.copied (first_page bigint, part text, PRIMARY KEY (first_page, part));
     CREATE TABLE ledgerline_import.source_schema (checksum text PRIMARY KEY, summary text NOT NULL);
     CREATE TABLE ledgerline_import.statements (number int PRIMARY KEY, is_at_switch bool NOT NULL, text text NOT NULL)";
@@ -98,6 +100,10 @@ pub struct State {
 }
 
 impl State {
+    pub fn set_aside(&self) -> impl Iterator<Item = &String> {
+        self.tables.iter().filter(|(_, carried)| carried.is_set_aside).map(|(name, _)| name)
+    }
+
     /// Whether the table is carried over or skipped.
     pub fn knows(&self, table: &str) -> bool {
         self.tables.contains_key(table) || self.skipped_tables.contains(table)
@@ -184,13 +190,14 @@ impl State {
         Ok(())
     }
 
-    /// Forgets whatever was copied at an earlier snapshot. `tables` are as they were just before this one.
+    /// Forgets whatever was copied at an earlier snapshot. `tables` and `files` are as they were just before this one.
     pub async fn begin_copy(
         &mut self,
         target: &mut Connection,
         snapshot: String,
         lsn: Lsn,
         tables: &[Table],
+        files: &Files,
     ) -> Result<()> {
         for table in tables {
             if let Some(carried) = self.tables.get_mut(&table.name) {
@@ -202,6 +209,8 @@ impl State {
         crate::target::drop_early_objects(target).await?;
         empty(target, self.tables.keys()).await?;
         self.save_tables(target).await?;
+        files::save(target, files).await?;
+        crate::target::keep_readers_from(target, []).await?;
         let progress = format!("snapshot = {}, lsn = '{lsn}'", literal(&snapshot));
         target.run(&format!("UPDATE ledgerline_import.progress SET {progress}; COMMIT")).await?;
         (self.snapshot, self.position) = (Some(snapshot), lsn);

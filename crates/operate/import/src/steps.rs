@@ -14,7 +14,7 @@ use crate::schema::{self, Stage, Statement};
 use crate::source::{self, Table};
 use crate::sql::{self, IS_USERS, literal, qualified};
 use crate::state::{self, Carried, Phase, Request, State, Step};
-use crate::{Arguments, CONNECT_LIMIT, compare, copy, is_passing, passing, target};
+use crate::{Arguments, CONNECT_LIMIT, compare, copy, files, is_passing, passing, target};
 
 const POLL: Duration = Duration::from_millis(100);
 /// The sessions of an importer that was killed take a moment to end.
@@ -288,6 +288,8 @@ impl<'a> Import<'a> {
             source::publish(&mut self.source, name, &tables).await?;
         }
         let before = source::tables(&mut self.source).await?;
+        let files =
+            files::in_source(&mut self.source, state.carried(&before).iter().map(|it| it.oid)).await?;
         let (snapshot, start) = if state.follows {
             eprintln!(
                 "Creating the replication slot {name}, which waits for the source's open transactions."
@@ -319,7 +321,7 @@ impl<'a> Import<'a> {
                 );
             }
         }
-        state.begin_copy(&mut self.target, snapshot.clone(), start, &before).await.map(|()| snapshot)
+        state.begin_copy(&mut self.target, snapshot.clone(), start, &before, &files).await.map(|()| snapshot)
     }
 
     /// Opens the target to writes, in one commit with all that must hold for them.
@@ -329,6 +331,7 @@ impl<'a> Import<'a> {
         schema::begin(&mut self.target).await?;
         state::note_switch(&mut self.target, verdict, request).await?;
         target::drop_early_objects(&mut self.target).await?;
+        target::keep_readers_from(&mut self.target, []).await?;
         run_all(&mut self.target, &statements).await?;
         self.target.run("COMMIT").await?;
         state.phase = Phase::Live;

@@ -1,11 +1,11 @@
-//! What the operator may have done to the target's schema while the import was under way.
+//! What the operator may have done to the target's schema while the import was under way, and what readers may see there.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
 use client::Connection;
 
-use crate::sql::{self, IS_USERS, identifier, qualified};
+use crate::sql::{self, IS_USERS, identifier, literal, qualified};
 
 /// The columns of each table. Names are quoted.
 pub async fn columns(target: &mut Connection) -> Result<BTreeMap<String, BTreeSet<String>>> {
@@ -19,6 +19,23 @@ pub async fn columns(target: &mut Connection) -> Result<BTreeMap<String, BTreeSe
         tables.entry(qualified(&schema, &table)).or_default().insert(identifier(&column));
     }
     Ok(tables)
+}
+
+/// From now on every query of `tables` fails, whatever its role or session, and all others can be read.
+pub async fn keep_readers_from(
+    target: &mut Connection,
+    tables: impl IntoIterator<Item = &String>,
+) -> Result<()> {
+    const SETTING: &str = "ledgerline.stale_tables";
+    let query = format!(
+        "SELECT current_database(), string_agg(to_regclass(name)::oid::text, ' ') FROM unnest(ARRAY[{}]::text[]) name",
+        sql::list(tables.into_iter().map(|name| literal(name)))
+    );
+    let [database, oids] = sql::row(target, &query).await?;
+    let change =
+        if oids.is_empty() { format!("RESET {SETTING}") } else { format!("SET {SETTING} = '{oids}'") };
+    target.run(&format!("ALTER DATABASE {} {change}", identifier(&database))).await?;
+    Ok(())
 }
 
 /// The statements that drop what must wait for the switch, as [`crate::schema::Stage::AtSwitch`] says.

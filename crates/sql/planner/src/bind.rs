@@ -140,6 +140,8 @@ pub struct Binder<'a> {
     conditions: Option<Rc<Conditions>>,
     /// It binds stored SQL to see whether that is sound, and not to use it.
     is_checking: bool,
+    /// The query is that of a view which is being made, and is not going to be run.
+    is_describing: bool,
     /// The tables and views that have been named in FROM so far.
     uses: Vec<lock::Use>,
     /// Within a routine, its variables.
@@ -283,6 +285,7 @@ impl<'a> Binder<'a> {
             row_width: None,
             conditions: None,
             is_checking: false,
+            is_describing: false,
             uses: Vec::new(),
             scope: None,
             references: Vec::new(),
@@ -431,6 +434,21 @@ impl<'a> Binder<'a> {
     /// Whether this is stored SQL, and no draft. An earlier release may have taken what is now rejected.
     fn was_accepted_before(&self) -> bool {
         self.is_in_stored_text() && !self.is_noting() || self.is_lenient()
+    }
+
+    /// An import lists the tables whose rows it knows to be out of date, in a setting of the database. No role reads those.
+    fn require_up_to_date(&self, table: &catalog::Table) -> Result<()> {
+        let database = self.catalog.database_by_oid(self.catalog.database);
+        let mut defaults = database.into_iter().flat_map(|it| &it.defaults);
+        let is_stale = defaults.any(|(name, oids)| {
+            name == "ledgerline.stale_tables" && oids.split(' ').any(|oid| oid.parse() == Ok(table.oid))
+        });
+        if is_stale && self.role.is_some() && !self.is_describing && !self.is_noting() {
+            let message = format!("table \"{}\" is out of date", table.name);
+            return Err(Error::new(code::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
+                .with_hint("It can be read once the import's cut-over has copied it again."));
+        }
+        Ok(())
     }
 
     fn is_in_stored_text(&self) -> bool {

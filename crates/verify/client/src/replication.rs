@@ -18,7 +18,8 @@ pub struct Lsn(pub u64);
 pub enum Message {
     /// The publisher has sent every transaction that committed before this.
     Keepalive(Lsn),
-    Begin,
+    /// With the transaction's id.
+    Begin(u32),
     /// With the position at which to resume after it.
     Commit(Lsn),
     /// Comes before the first change of a table, and again when its definition has changed.
@@ -148,7 +149,8 @@ fn read_message(mut body: &[u8]) -> Option<Option<Message>> {
     // Two positions and a time.
     body.split_off(..24)?;
     Some(Some(match body.try_get_u8().ok()? {
-        b'B' => Message::Begin,
+        // After the position and the time of the commit.
+        b'B' => Message::Begin(body.get(16..)?.try_get_u32().ok()?),
         // After the flags, and the position of the commit itself.
         b'C' => Message::Commit(Lsn(body.get(9..)?.try_get_u64().ok()?)),
         b'R' => Message::Relation(read_relation(body)?),

@@ -17,7 +17,7 @@ use crate::schema::{self, Stage};
 use crate::source::{self, Table};
 use crate::sql::{self, literal};
 use crate::state::{self, Carried, Phase, Request, State, Step};
-use crate::{PROGRESS_EVERY, compare, copy, fence, is_passing, target};
+use crate::{PROGRESS_EVERY, compare, copy, fence, files, is_passing, target};
 
 /// Writes are stopped only once the importer has caught up with a moment of the source within this time.
 const CAUGHT_UP: Duration = Duration::from_secs(1);
@@ -109,23 +109,27 @@ impl Import<'_> {
     /// Applies changes until the cut-over is asked for, and makes that.
     pub(super) async fn follow_and_cut_over(&mut self, state: &mut State) -> Result<()> {
         self.stand_still_if_set_aside(state).await?;
+        self.hide_set_aside(state).await?;
         let tables = source::tables(&mut self.source).await?;
         for table in state.carried(&tables) {
             if table.fingerprint != state.tables[&table.name].fingerprint {
                 state::note_altered(&mut self.target, &table.name).await?;
             }
         }
+        let files = files::load(&mut self.target).await?;
         let replication = self.arguments.connect_for_replication().await?;
         let stream = replication.stream(&state.name, &state.name, state.position).await?;
         eprintln!("Following the source. To end that, run the same command with --cut-over.");
-        let (request, stopped_at) = follow(stream, state, &tables, async |follower| {
+        let (request, stopped_at) = follow(stream, state, &tables, files, async |follower| {
             let request = self.follow_until_asked(follower).await?;
             eprintln!("Catching up, before stopping writes.");
             if let Some(obstacle) = self.obstacle_to_cut_over().await? {
                 bail!(obstacle);
             }
-            while self.catch_up(follower).await? > CAUGHT_UP {}
             // The request may have come with other tables.
+            let state = State::reload(&mut self.target).await?;
+            self.hide_set_aside(&state).await?;
+            while self.catch_up(follower).await? > CAUGHT_UP {}
             let state = State::reload(&mut self.target).await?;
             let (stopped_at, tables) = (Instant::now(), source::tables(&mut self.source).await?);
             let mut closed = state.carried(&tables);
@@ -160,9 +164,23 @@ impl Import<'_> {
     }
 
     /// To apply the changes of the other tables would show readers a part of each transaction.
+    async fn hide_set_aside(&mut self, state: &State) -> Result<()> {
+        let names = Vec::from_iter(state.set_aside());
+        if !names.is_empty() {
+            eprintln!(
+                "These cannot be read in the target until the cut-over has copied them again: {}",
+                sql::list(&names)
+            );
+            target::keep_readers_from(&mut self.target, names).await?;
+        }
+        Ok(())
+    }
+
+    /// So all of the target can still be read. But partitions come and go daily, and the source would keep its log for long.
     async fn stand_still_if_set_aside(&mut self, state: &mut State) -> Result<()> {
-        let mut has_told = false;
-        while let Some((name, _)) = state.tables.iter().find(|(_, carried)| carried.is_set_aside)
+        let (tables, mut has_told) = (source::tables(&mut self.source).await?, false);
+        let is_partitioned = |name: &String| tables.iter().any(|it| it.name == *name && it.is_partitioned);
+        while let Some(name) = { state.set_aside().find(|name| !is_partitioned(name)).cloned() }
             && !state::request(&mut self.target).await?.is_some_and(|request| request.is_open())
         {
             if !std::mem::replace(&mut has_told, true) {
@@ -241,7 +259,7 @@ impl Import<'_> {
     /// Compares the closed source with the target, and returns the verdict if they are the same.
     ///
     /// The stream does not carry all rows of a table that has been replaced or altered, so such a table is always
-    /// compared, and copied again if need be. Any other difference has no known cause, and is an error.
+    /// compared, and copied again if need be. One that is set aside cannot be read, and is copied in any case. Any other difference has no known cause, and is an error.
     async fn make_sides_equal(&mut self, state: &State, compares_all: bool) -> Result<String> {
         let snapshot = sql::export_snapshot(&mut self.source).await?;
         let tables = source::tables(&mut self.source).await?;
@@ -252,11 +270,15 @@ impl Import<'_> {
         let mut chosen = state.carried(&tables);
         // Nor does the stream carry generated columns, whose functions may have been others for a while.
         chosen.retain(|table| compares_all || is_changed(table) || !table.generated_columns.is_empty());
-        let mut differences = self.compare(state, &chosen, &snapshot).await?;
+        let is_set_aside = |table: &Table| state.tables[&table.name].is_set_aside;
+        let readable = Vec::from_iter(chosen.iter().copied().filter(|table| !is_set_aside(table)));
+        let mut differences = self.compare(state, &readable, &snapshot).await?;
         let verdict =
             format!("{} of {} tables were compared, and are the same", chosen.len(), state.tables.len());
         // Even if the cut-over is going to be called off, since readers would go on seeing their old rows beside new ones.
-        chosen.retain(|table| is_changed(table) && differences.remove(&table.name).is_some());
+        chosen.retain(|table| {
+            is_set_aside(table) || is_changed(table) && differences.remove(&table.name).is_some()
+        });
         if !chosen.is_empty() {
             let names = Vec::from_iter(chosen.iter().map(|table| &table.name));
             eprintln!(
@@ -269,9 +291,12 @@ impl Import<'_> {
             for name in &names {
                 state::set_aside(&mut self.target, name).await?;
             }
+            let uncopied = Vec::from_iter(state.set_aside().filter(|name| !names.contains(name)));
+            target::keep_readers_from(&mut self.target, names.iter().chain(&uncopied).copied()).await?;
             state::empty(&mut self.target, names).await?;
             self.target.run("COMMIT").await?;
             copy::copy(self.arguments, &mut self.target, &snapshot, copy::pieces(&chosen, state)).await?;
+            target::keep_readers_from(&mut self.target, uncopied).await?;
             differences.extend(self.compare(state, &chosen, &snapshot).await?);
         }
         self.source.roll_back().await?;

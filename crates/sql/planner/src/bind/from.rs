@@ -150,6 +150,7 @@ impl<'a> Binder<'a> {
         self.uses.push(Use { object: oid, role: self.role });
         Ok(match object {
             Object::Table(table) => {
+                self.require_up_to_date(table)?;
                 let (layout, first) = (self.layout(table)?, self.slots.len());
                 (Plan::scan(layout.clone(), first), self.table_relation(layout, name.name), &table.columns)
             }

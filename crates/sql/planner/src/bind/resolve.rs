@@ -95,6 +95,7 @@ impl<'a> Binder<'a> {
 
     /// The columns of a view of `select`.
     pub fn describe_view(mut self, select: &Syntax) -> Result<Vec<Column>> {
+        self.is_describing = true;
         let mut query: Query = self.within_level(|binder| binder.statement(select))?;
         if !self.parameters.is_empty() {
             return Err(Error::new(code::UNDEFINED_PARAMETER, "there is no parameter $1"));

@@ -27,6 +27,8 @@ impl Binder<'_> {
                 let layout = self.require(purpose, table.oid).and_then(|()| self.layout(table))?;
                 if purpose == Privileges::INSERT {
                     self.require_routines_of(&layout, catalog::Event::Insert, &[])?;
+                } else if purpose == Privileges::SELECT {
+                    self.require_up_to_date(table)?;
                 }
                 Ok(layout)
             }

@@ -175,7 +175,7 @@ impl Recorder<'_> {
             match (message, &mut changes) {
                 (Message::Keepalive(position), None) => replica.position = replica.position.max(position),
                 (Message::Keepalive(_), Some(_)) => {}
-                (Message::Begin, None) => changes = Some(Vec::new()),
+                (Message::Begin(_), None) => changes = Some(Vec::new()),
                 (Message::Relation(relation), _) => {
                     replica.tables.entry(relation.name.clone()).or_default().describe(&relation);
                     names.insert(relation.id, relation.name);

@@ -1,0 +1,106 @@
+//! Notices rows of the source that have come, gone or changed without a word in the stream.
+//!
+//! A rewrite, and the attaching, detaching, dropping or truncating of a partition, show only in the source's catalog.
+//! So the target keeps what that last said of each table and partition, and every commit compares it with the present.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use client::Connection;
+
+use crate::sql::{self, literal};
+
+/// A commit that waits for the importer, as for a synchronous standby, must not wait for ever.
+const SETTLING_LIMIT: Duration = Duration::from_secs(10);
+const POLL: Duration = Duration::from_millis(2);
+
+/// Where the rows of a table or of a partition are.
+#[derive(PartialEq)]
+pub struct File {
+    /// The oid of the table: its own, unless it is a partition.
+    pub table: u32,
+    number: u32,
+    /// The transactions that last changed each column of a table, or the one that attached a partition.
+    authors: String,
+}
+
+/// By the oid of the table or partition.
+pub type Files = BTreeMap<u32, File>;
+
+async fn read(connection: &mut Connection, query: &str) -> Result<Files> {
+    let file = |[oid, table, number, authors]: [String; 4]| {
+        Ok((oid.parse()?, File { table: table.parse()?, number: number.parse()?, authors }))
+    };
+    sql::rows(connection, query).await?.into_iter().map(file).collect()
+}
+
+/// Those of `tables` and of their partitions. It takes no lock.
+pub async fn in_source(source: &mut Connection, tables: impl Iterator<Item = u32>) -> Result<Files> {
+    let query = format!(
+        "WITH RECURSIVE part (oid, root, attacher) AS (
+             SELECT oid, oid, NULL::text FROM unnest('{{{}}}'::oid[]) oid
+             UNION ALL SELECT inhrelid, root, i.xmin::text FROM part JOIN pg_inherits i ON inhparent = oid
+                        WHERE (SELECT relispartition FROM pg_class c WHERE c.oid = inhrelid))
+         SELECT oid, root, relfilenode, coalesce(attacher,
+                (SELECT string_agg(a.xmin::text, ' ' ORDER BY attnum) FROM pg_attribute a WHERE attrelid = oid AND attnum > 0))
+           FROM part JOIN pg_class USING (oid)",
+        sql::list(tables.map(|oid| oid.to_string()))
+    );
+    read(source, &query).await
+}
+
+pub async fn load(target: &mut Connection) -> Result<Files> {
+    read(target, "SELECT * FROM ledgerline_import.files").await
+}
+
+/// Within the transaction that brings the target's rows to the same moment.
+pub async fn save(target: &mut Connection, files: &Files) -> Result<()> {
+    target.run("DELETE FROM ledgerline_import.files").await?;
+    if !files.is_empty() {
+        let row =
+            |(oid, it): (_, &File)| format!("({oid}, {}, {}, {})", it.table, it.number, literal(&it.authors));
+        let rows = sql::list(files.iter().map(row));
+        target.run(&format!("INSERT INTO ledgerline_import.files VALUES {rows}")).await?;
+    }
+    Ok(())
+}
+
+/// PostgreSQL may stream a transaction just before others can see it. Waits for those of `ids` that alter a table.
+pub async fn await_alterations(source: &mut Connection, ids: &[u32]) -> Result<()> {
+    let is_unfinished = format!(
+        "SELECT CASE WHEN pids IS NOT NULL THEN
+                  EXISTS (SELECT FROM pg_locks WHERE pid = ANY (pids) AND mode = 'AccessExclusiveLock' AND locktype = 'relation') END
+           FROM (SELECT array_agg(pid) FROM pg_stat_activity WHERE backend_xid = ANY ('{{{}}}'::xid[])) s (pids)",
+        sql::list(ids.iter().map(u32::to_string))
+    );
+    let began = Instant::now();
+    while !ids.is_empty()
+        && began.elapsed() < SETTLING_LIMIT
+        && sql::value(source, &is_unfinished).await? == "t"
+    {
+        tokio::time::sleep(POLL).await;
+    }
+    Ok(())
+}
+
+/// The tables whose rows may have changed unseen between the two looks. One that is gone is not among them.
+pub async fn stale_tables(source: &mut Connection, [old, new]: [&Files; 2]) -> Result<BTreeSet<u32>> {
+    let has_changed = |(oid, was): &(&u32, &File)| match new.get(oid) {
+        // `TRUNCATE` is in the stream, and `VACUUM FULL` changes no value. Neither touches a column.
+        Some(is) if **oid == was.table => is.number != was.number && is.authors != was.authors,
+        is => is != Some(was),
+    };
+    let mut stale: BTreeSet<_> = old.iter().filter(has_changed).map(|(_, file)| file.table).collect();
+    for (oid, file) in new.iter().filter(|(oid, file)| !old.contains_key(oid) && **oid != file.table) {
+        // Attaching a table updates its columns, so they are then younger than its row type.
+        let came_empty = format!(
+            "EXISTS (SELECT FROM pg_attribute a JOIN pg_type t ON typrelid = attrelid
+                      WHERE attrelid = {oid} AND attnum > 0 AND a.xmin = t.xmin AND a.cmin = t.cmin)
+             OR pg_relation_size({oid}::oid) = 0"
+        );
+        stale.extend((!sql::is_true(source, &came_empty).await?).then_some(file.table));
+    }
+    stale.retain(|table| new.contains_key(table));
+    Ok(stale)
+}

@@ -1,0 +1,37 @@
+# A stale table could be read
+
+## How it showed
+
+An import's read-only target showed a table's old rows beside the new rows of the others, so a reader saw half of a transaction:
+
+- from the request for a cut-over until a replaced table had been copied again, and for good if the cut-over was called off before that;
+- after the source had rewritten the table, as by `ALTER COLUMN … TYPE … USING`;
+- after a partition had been dropped, detached, truncated, or attached with rows.
+
+## Cause
+
+The importer had no way to keep readers from a table. And it looked for what the stream does not carry only at the cut-over.
+
+## Fix
+
+One rule: no change is applied while a table that is set aside can be read. The importer lists those in the database's setting `ledgerline.stale_tables`, and a query
+that names one fails with 55000, for every role and through views too. The list is part of the catalog, so it holds for open sessions, and after the importer is killed.
+Revoking rights would not stop a superuser, and renaming would not stop a view. A table is also on the list while the cut-over copies it.
+
+Before each commit, the importer compares the file of each table and partition with the last that it saw (`files.rs`). A table counts as rewritten if both its file and
+a column have changed, so `TRUNCATE` and `VACUUM FULL` do not. It first waits until the source's own sessions can see the alterations that it has been sent.
+A rewrite makes the target stand still, with all of it readable. A partitioned table goes on the list at once instead, since partitions are dropped daily.
+
+## Tests
+
+In tests/bugs/import: `a_cut_over_shows_no_old_rows_before_it_has_copied_a_table_again`, `a_table_that_the_source_rewrites_shows_no_old_rows` and `a_table_that_loses_or_gains_a_partition_shows_no_old_rows`.
+
+## Attempts to break it
+
+None yet.
+
+## Cost
+
+Two more queries to the source for each commit in the target. After a rewrite, following is suspended until the cut-over, and the source keeps its log.
+A partitioned table cannot be read until then even after `VACUUM FULL` or a `TRUNCATE` of the whole. The cut-over copies a table that is set aside, where it first compared it.
+The list holds about 2,000 tables. With more, the import stops with 54000.
