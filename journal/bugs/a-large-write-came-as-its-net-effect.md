@@ -25,10 +25,10 @@ In tests/bugs/feed: the two named `test_decoding_…`, and `a_large_transaction_
 ## Attempts to break it
 
 A second reader made slots and publications at each point of a commit, and found [five faults](a-watcher-overtook-a-commit.md). One refusal was wider than it had to be.
-The limit beside `test_decoding` stays: a trail travels in one entry, so a larger write could only be sent wrongly.
+The limit beside `test_decoding` stays: a trail travels in one entry, so a larger write could only be sent wrongly. `a_load_of_any_size_commits_beside_a_slot_of_test_decoding` is open.
 
 That reader also checked the two tests of the session's `replication` that had expected a `TRUNCATE`. They now count each kind of change, and expect what PostgreSQL sends.
-But nothing tested the net effect of a load any more, which `a_load_from_before_the_first_publication_replaces_the_rows_that_it_did_not_find_empty` now does.
+But nothing tested the net effect of a load any more, so a test was added. It now expects that [the stream stops there](a-write-from-before-its-publication-came-as-its-net-effect.md).
 The two randomised tests gained statements and faults, and lost no comparison. `tests/backups/record` and the restore test put all four backups in the same order, and compare as much as before.
 
 ## Cost

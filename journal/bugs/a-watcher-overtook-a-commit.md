@@ -20,10 +20,10 @@ or fails with 40001 if it has given that up. So a slot asks nobody and waits for
 
 Whoever adds a table, a schema or a database to a publication touches a key named after that. A commit that has given up a table requires the three keys that would publish it.
 
-A slot remembers the publications that its consumer last asked for, or those that there were when it was made. While one is missing, every table is watched.
+A slot remembers the publications that its consumer last asked for, or those that there were when it was made. While one is missing, a table is rewritten only if one commit cannot hold its changes.
 
-Two cases still come as a net effect, with no row lost. One is a large write from before a publication that is new to the slot:
-`a_large_write_before_a_new_publication_comes_as_it_was_or_not_at_all` is open. The other is a table that is published in the moment in which a large commit
+A write from before its publication has [a page of its own](a-write-from-before-its-publication-came-as-its-net-effect.md).
+One case still comes as a net effect, with no row lost. That is a table that is published in the moment in which a large commit
 finds that the checkers have forgotten its snapshot, since storage cannot confirm a key that is only touched.
 
 ## Tests
@@ -38,5 +38,5 @@ None yet.
 ## Cost
 
 The first slot makes every commit that is under way try again, in all databases. A large commit that a slot of `test_decoding` overtakes fails with 40001, where the slot waited for it.
-While a slot's publication is missing, every table of its database has the limits of a published one. A slot has another stored form, with up to 64 names.
+A slot has another stored form, with up to 64 names.
 A commit that has given up a table always reads the newest catalog, and has three more ranges checked for each such table. Other commits are no longer listed while they are under way.

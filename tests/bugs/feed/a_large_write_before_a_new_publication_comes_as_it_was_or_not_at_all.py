@@ -5,7 +5,6 @@ at present (`adopt` in crates/sql/publisher/src/output/pgoutput.rs). No row is l
 
 A fix: let a trail spill to staged storage, as rows do, and keep it for every table beside any slot.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 from _stream import Stream
 

@@ -1,4 +1,4 @@
-"""S5: Beside a slot of `test_decoding`, or one whose publication is missing, a load or a transaction of over 255 MiB fails with 54000 in any table.
+"""S5: Beside a slot of `test_decoding`, a load or a transaction of over 255 MiB fails with 54000 in any table.
 
 Seen on 18dfe327. It breaks D35. At 95cb781 only published tables had that limit, but such a slot was sent a truncation that nobody had asked for.
 Fix: keep a trail of the changes that are committed in pieces.

@@ -61,7 +61,7 @@ pub fn epoch_before(lsn: Lsn) -> Epoch {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SlotState {
     /// The names of the publications that its consumer last asked for, each ended by a zero. Until it has asked, they are
-    /// those that there were when the slot was made. `has_slot_for_all_tables` reads this by its place.
+    /// those that there were when the slot was made. `has_slot_without_publication` reads this by its place.
     publications: String,
     pub database: Oid,
     pub plugin: String,
@@ -256,19 +256,19 @@ impl Context {
         may.then_some(()).ok_or_else(|| denied(format!("must be superuser or replication role to {action}")))
     }
 
-    /// Whether a slot may be sent any table, as far as this gateway has heard. One whose publication is missing may, since
-    /// that can come back with any. Every transaction that writes asks this, so it copies nothing.
-    fn has_slot_for_all_tables(&self, is_publication: impl Fn(&str) -> bool) -> bool {
-        let lacks_publication = |slot: &Slot| {
+    /// Whether the database has such a logical slot, as far as this gateway has heard. Every transaction that writes
+    /// asks this, so it copies nothing.
+    fn has_slot(&self, is_such: impl Fn(&Slot, Audience) -> bool) -> bool {
+        let is_own =
+            |slot: &Slot| slot.audience.is_some_and(|it| it.database == self.database && is_such(slot, it));
+        self.services.database.topology().slots.values().any(is_own)
+    }
+
+    fn has_slot_without_publication(&self, is_publication: impl Fn(&str) -> bool) -> bool {
+        self.has_slot(|slot, _| {
             let names = postcard::from_bytes::<&str>(&slot.state).unwrap_or_default();
             !names.split_terminator('\0').all(&is_publication)
-        };
-        let is_for_all = |slot: &Slot| {
-            slot.audience.is_some_and(|it| {
-                it.database == self.database && (it.wants_all_tables || lacks_publication(slot))
-            })
-        };
-        self.services.database.topology().slots.values().any(is_for_all)
+        })
     }
 
     pub fn uses_slots(&self) -> bool {

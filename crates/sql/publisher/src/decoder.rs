@@ -8,7 +8,8 @@
 //! transaction, and the changes of schema.
 //!
 //! A transaction's [trail](transaction::Trail) says what it did to the tables that it follows. Of any other table only
-//! the net effect is known. That is so if the write was very large, and no consumer was to be sent the table.
+//! the net effect is known. That is so if the write was very large, and no consumer was to be sent the table. A stream that wants
+//! it for a publication that was made later stops there.
 //!
 //! A change of schema and a write to the same table by another transaction never share an epoch, since the checkers
 //! grant neither while the other is pending. So an epoch's rows are read under the catalog that it leaves, unless their
@@ -64,6 +65,8 @@ pub struct Commit {
     width: u64,
     /// Those of its events' tables that it has gone on to change.
     pub former: Vec<Definition>,
+    /// The tables whose events are what it did. Those of any other are only its net effect.
+    pub followed: HashSet<Oid>,
 }
 
 impl Commit {
@@ -286,9 +289,10 @@ impl<'a> Decoder<'a> {
 
 /// `None` for a transaction without events. It has no numbers yet.
 fn commit(Deeds { rank, trail, .. }: Deeds, events: &Arranging) -> Option<Commit> {
+    let followed = trail.iter().flat_map(Retracing::followed_tables).collect();
     let (time, former) = trail.map(|trail| (Some(trail.time), trail.former)).unwrap_or_default();
     let width = events.width_of(rank);
-    (width > 0).then(|| Commit { time, former, rank, width, ..Commit::default() })
+    (width > 0).then(|| Commit { time, former, followed, rank, width, ..Commit::default() })
 }
 
 /// Gives each change an LSN of its own. Those of a transaction that has more changes than its epoch has room for

@@ -41,6 +41,11 @@ pub trait Output {
         true
     }
 
+    /// For a wanted change of which only the net effect is known. Fails if nobody could know that it would be wanted.
+    fn require_foreseen(&self, _table: &Table, _action: PublishedAction) -> Result<()> {
+        Ok(())
+    }
+
     /// Only for a transaction of which something is wanted.
     fn begin(&mut self, commit: &Commit, time: i64, link: &mut Link) -> Result<()>;
 

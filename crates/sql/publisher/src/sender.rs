@@ -162,20 +162,23 @@ impl<'a> Sender<'a> {
             let lsns = next..next + event.width();
             next = lsns.end;
             lens.show(event);
-            let wants = |table: &Rc<Table>, action| self.output.wants(table, lens.former(table), action);
-            let mut truncated = Vec::new();
-            let is_wanted = match event {
-                Event::Truncate(tables) => {
-                    let mut seen = HashSet::default();
-                    let wanted = tables.iter().filter(|it| wants(it, PublishedAction::Truncate));
-                    truncated.extend(wanted.filter(|it| seen.insert(it.oid)).cloned());
-                    !truncated.is_empty()
-                }
-                Event::Load { table, .. } => wants(table, PublishedAction::Insert),
-                Event::Row(change) => wants(&change.table, action(&change.before, &change.after)),
+            let action = match event {
+                Event::Truncate(_) => PublishedAction::Truncate,
+                Event::Load { .. } => PublishedAction::Insert,
+                Event::Row(change) => action(&change.before, &change.after),
             };
-            if !is_wanted {
+            let wanted = || event.tables().iter().filter(|it| self.output.wants(it, lens.former(it), action));
+            if wanted().next().is_none() {
                 continue;
+            }
+            if event.tables().iter().any(|it| !commit.followed.contains(&it.oid)) {
+                let mut untold = wanted().filter(|it| !commit.followed.contains(&it.oid));
+                untold.try_for_each(|table| self.output.require_foreseen(table, action))?;
+            }
+            let mut truncated = Vec::new();
+            if action == PublishedAction::Truncate {
+                let mut seen = HashSet::default();
+                truncated.extend(wanted().filter(|it| seen.insert(it.oid)).cloned());
             }
             if !std::mem::replace(&mut has_begun, true) {
                 self.output.begin(commit, time, &mut self.link)?;

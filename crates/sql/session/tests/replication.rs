@@ -290,12 +290,21 @@ const CREATE_PGOUTPUT_SLOT: &str = "SELECT pg_create_logical_replication_slot('s
 
 /// Takes all that the slot has for the publication `p`. Returns how many truncations, inserts, updates and deletes came.
 fn count_published(world: &mut World) -> [usize; 4] {
+    let (counts, outcome) = follow_publications(world, "p");
+    outcome.unwrap();
+    counts
+}
+
+/// Likewise for `names`, and says how the stream ended.
+fn follow_publications(world: &mut World, names: &str) -> ([usize; 4], Result<(), String>) {
     let mut consumer = world.connect_for_replication();
     let end = world.ask(&mut consumer, "SELECT pg_current_wal_lsn()");
     let mut transcript = Transcript::consuming_until(end.parse().unwrap());
-    let start = "START_REPLICATION SLOT s LOGICAL 0/0 (proto_version '1', publication_names 'p')";
-    world.cluster.block_on(consumer.session.replicate(start, &mut transcript)).unwrap();
-    ['T', 'I', 'U', 'D'].map(|tag| transcript.lines.iter().filter(|line| line.starts_with(tag)).count())
+    let start =
+        format!("START_REPLICATION SLOT s LOGICAL 0/0 (proto_version '1', publication_names '{names}')");
+    let outcome = world.cluster.block_on(consumer.session.replicate(&start, &mut transcript));
+    let count = |tag| transcript.lines.iter().filter(|line| line.starts_with(tag)).count();
+    (['T', 'I', 'U', 'D'].map(count), outcome.map_err(|error| error.to_string()))
 }
 
 #[test]
@@ -331,8 +340,14 @@ fn a_large_write_fails_if_its_table_is_watched_by_the_time_of_its_commit() {
 
 /// The writer's commit waits for a row that the holder has locked, and that then runs `meanwhile`. Returns how it ends.
 fn commit_overtaken_by(world: &mut World, write: &[&str], meanwhile: &[&str]) -> String {
+    commit_overtaken_after(world, write, &[], meanwhile)
+}
+
+/// Likewise, with `earlier` run between the write and its commit.
+fn commit_overtaken_after(world: &mut World, write: &[&str], earlier: &[&str], meanwhile: &[&str]) -> String {
     let (mut writer, mut holder) = (world.connect(), world.connect());
     run_all(world, &mut writer, &[&["BEGIN"], write, &["UPDATE till SET n = n + 1 WHERE id = 1"]].concat());
+    run_all(world, &mut holder, earlier);
     run_all(world, &mut holder, &["BEGIN", "SELECT FROM till WHERE id = 1 FOR UPDATE"]);
     let overtake = async {
         holder.wait(300).await;
@@ -380,13 +395,25 @@ fn a_large_commit_fails_only_if_what_overtakes_it_would_send_its_table() {
         (CREATE_PGOUTPUT_SLOT, "CREATE VIEW v AS TABLE t", "COMMIT"),
         ("CREATE PUBLICATION p FOR TABLE other", CREATE_PGOUTPUT_SLOT, "COMMIT"),
     ] {
-        let (mut world, mut admin) = world_with_till();
-        run_all(&mut world, &mut admin, &[earlier]);
+        let (mut world, _) = world_with_till();
         assert_eq!(
-            commit_overtaken_by(&mut world, &[LARGE_WRITE, MOVE], &[meanwhile]),
+            commit_overtaken_after(&mut world, &[LARGE_WRITE, MOVE], &[earlier], &[meanwhile]),
             outcome,
             "{meanwhile}"
         );
+    }
+}
+
+#[test]
+fn a_large_write_beside_a_slot_comes_as_it_was_whenever_its_table_is_published() {
+    let (publish, other) = ("CREATE PUBLICATION p FOR TABLE t", "INSERT INTO other VALUES (1)");
+    for (meanwhile, later) in [(publish, "SELECT"), ("SELECT", publish)] {
+        let (mut world, mut admin) = world_with_till();
+        run_all(&mut world, &mut admin, &["CREATE PUBLICATION q FOR TABLE other", CREATE_PGOUTPUT_SLOT]);
+        let write = [other, LARGE_WRITE, "SAVEPOINT s", MOVE, other, "ROLLBACK TO s", other, MOVE];
+        assert_eq!(commit_overtaken_by(&mut world, &write, &[meanwhile]), "COMMIT");
+        run_all(&mut world, &mut admin, &[later]);
+        assert_eq!(follow_publications(&mut world, "p,q"), ([0, 2, 21, 0], Ok(())), "{meanwhile}");
     }
 }
 
@@ -427,24 +454,50 @@ fn a_huge_write_comes_row_by_row_while_the_publication_that_was_last_asked_for_i
     assert_eq!(count_published(&mut world), [0, 0, 300, 0]);
 }
 
+/// Nobody could know that the table would be sent, so only the net effect is known. It is neither sent nor passed over.
 #[test]
-fn a_large_write_while_a_publication_is_missing_comes_as_its_net_effect() {
-    let (mut world, mut writer, _) = loading_world();
-    let story = [LOAD, CREATE_PGOUTPUT_SLOT, "UPDATE t SET n = id", "CREATE PUBLICATION p FOR TABLE t"];
-    run_all(&mut world, &mut writer, &story);
-    assert_eq!(count_published(&mut world), [1, 300, 0, 0]);
+fn a_stream_stops_at_a_huge_write_from_before_its_publication() {
+    let stories: [&[&str]; 4] = [
+        &["UPDATE t SET n = id"],
+        &["INSERT INTO t SELECT generate_series(301, 600)"],
+        &["BEGIN", "DELETE FROM t", LOAD, "COMMIT"],
+        &["CREATE PUBLICATION p", "DROP PUBLICATION p", "DELETE FROM t WHERE id > 1"],
+    ];
+    let stop = "42704: publication \"p\" did not exist at a very large write to \"t\"";
+    for story in stories {
+        let (mut world, mut writer, _) = loading_world();
+        run_all(
+            &mut world,
+            &mut writer,
+            &[&[LOAD, "CREATE PUBLICATION q", CREATE_PGOUTPUT_SLOT], story].concat(),
+        );
+        run_all(&mut world, &mut writer, &["CREATE PUBLICATION p FOR TABLE t"]);
+        for _ in 0..2 {
+            assert_eq!(follow_publications(&mut world, "q,p"), ([0; 4], Err(stop.into())), "{story:?}");
+        }
+        // As the hint says.
+        assert_eq!(follow_publications(&mut world, "q"), ([0; 4], Ok(())));
+        run_all(&mut world, &mut writer, &["INSERT INTO t VALUES (0)"]);
+        assert_eq!(follow_publications(&mut world, "q,p"), ([0, 1, 0, 0], Ok(())));
+    }
 }
 
-/// No row may be lost or left over, although nobody could know that the table would be sent.
 #[test]
-fn a_load_from_before_the_first_publication_replaces_the_rows_that_it_did_not_find_empty() {
-    let more = "INSERT INTO t SELECT generate_series(301, 600)";
-    for (story, inserts) in [(&[more][..], 600), (&["BEGIN", "DELETE FROM t", LOAD, "COMMIT"], 300)] {
-        let (mut world, mut writer, _) = loading_world();
-        run_all(&mut world, &mut writer, &[&[LOAD, CREATE_PGOUTPUT_SLOT], story].concat());
-        run_all(&mut world, &mut writer, &["CREATE PUBLICATION p FOR TABLE t"]);
-        assert_eq!(count_published(&mut world), [1, inserts, 0, 0], "{story:?}");
-    }
+fn a_huge_transaction_commits_while_a_publication_is_missing_and_stops_no_stream_of_other_tables() {
+    let (mut world, mut writer, _) = loading_world();
+    let publish = "CREATE PUBLICATION p FOR TABLE other";
+    let story = [LOAD, "CREATE TABLE other (id int)", publish, CREATE_PGOUTPUT_SLOT, "DROP PUBLICATION p"];
+    run_all(&mut world, &mut writer, &story);
+    let story = [
+        "BEGIN",
+        "UPDATE t SET n = id",
+        "INSERT INTO other VALUES (1)",
+        "UPDATE t SET n = 0",
+        "COMMIT",
+        publish,
+    ];
+    run_all(&mut world, &mut writer, &story);
+    assert_eq!(count_published(&mut world), [0, 1, 0, 0]);
 }
 
 #[test]

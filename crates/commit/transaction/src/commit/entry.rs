@@ -20,8 +20,9 @@ impl State {
     ) -> Vec<(Key, Bytes)> {
         let (trail, spare_bytes) =
             (&self.writes.trail, MOST_WRITTEN_BYTES.saturating_sub(self.writes.bytes()));
-        let first = self.writes.iter().next().filter(|_| trail.is_wanted(topology, spare_bytes));
-        first.map_or(Vec::new(), |(key, _)| trail.pieces(key.bucket(), attempt, now, piece_bytes))
+        let first = self.writes.iter().next().filter(|_| trail.is_wanted(topology));
+        first
+            .map_or(Vec::new(), |(key, _)| trail.pieces(key.bucket(), attempt, now, spare_bytes, piece_bytes))
     }
 
     /// The write set, the trail, the receipt, and a mark for each checker that would not otherwise see it.

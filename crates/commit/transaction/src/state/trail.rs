@@ -18,7 +18,7 @@ use protocol::{AttemptId, Audience, Key, TableId, Time, Topology};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-/// A table that does not have to be followed is given up once the trail is this long.
+/// A table that is followed [if that is cheap](Following::IfCheap) is given up once the trail is this long.
 const MOST_OPTIONAL_BYTES: usize = 8 << 20;
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -109,25 +109,39 @@ pub enum Following {
     Withheld,
     /// Unless that takes much room, or there is no logical slot at the commit.
     IfCheap,
+    /// A slot may come to ask for it. So it is given up only if the transaction would otherwise be too large.
+    WhileItFits,
     Always,
 }
 
 impl Following {
     fn is_followed(self) -> bool {
-        matches!(self, Following::IfCheap | Following::Always)
+        self.is_optional() || self == Following::Always
     }
+
+    fn is_optional(self) -> bool {
+        matches!(self, Following::IfCheap | Following::WhileItFits)
+    }
+}
+
+/// Steps of one table that stand and fall with the write at `mark`.
+struct Run {
+    table: TableId,
+    mark: usize,
+    bytes: usize,
 }
 
 /// A trail in the making.
 #[derive(Default)]
 pub struct Recording {
-    tables: SmallVec<[(TableId, Following); 4]>,
+    /// Each with the bytes of its steps.
+    tables: SmallVec<[(TableId, Following, usize); 4]>,
     /// The storage of the rows that steps have named, each with its table.
     storages: SmallVec<[(TableId, TableId); 4]>,
     /// Each after its length.
     steps: Vec<u8>,
-    /// Where the steps begin that stand and fall with the write at each mark.
-    marks: SmallVec<[(usize, usize); 4]>,
+    /// They divide `steps`, in order.
+    runs: SmallVec<[Run; 4]>,
     /// One moment, by the time of day and by the node's clock.
     clock: Option<(i64, Time)>,
     /// Some table is followed whatever it costs.
@@ -140,12 +154,16 @@ pub struct Recording {
 impl Recording {
     /// What it counts for in the transaction's size.
     pub fn bytes(&self) -> usize {
-        if self.is_required { self.steps.len() } else { 0 }
+        if self.is_required { self.bytes_where(|it| it == Following::Always) } else { 0 }
     }
 
-    /// Whether it goes into an entry that has `spare_bytes` besides those that are counted.
-    pub fn is_wanted(&self, topology: &Topology, spare_bytes: usize) -> bool {
-        self.is_required || topology.audiences().next().is_some() && self.fits(spare_bytes)
+    fn bytes_where(&self, is_chosen: impl Fn(Following) -> bool) -> usize {
+        self.tables.iter().filter(|it| is_chosen(it.1)).map(|it| it.2).sum()
+    }
+
+    /// Whether it goes into an entry.
+    pub fn is_wanted(&self, topology: &Topology) -> bool {
+        self.is_required || topology.audiences().next().is_some()
     }
 
     /// Fails if an attempt under `topology` would lack steps that a slot is owed.
@@ -154,8 +172,10 @@ impl Recording {
         if self.unserved.iter().any(has_come) { Err(Error::SchemaChanged) } else { Ok(()) }
     }
 
-    fn fits(&self, spare_bytes: usize) -> bool {
-        self.is_required || self.steps.len() <= spare_bytes
+    /// Says whose steps go into an entry that has `spare_bytes` besides those that are counted.
+    fn travelling(&self, spare_bytes: usize) -> impl Fn(Following) -> bool + use<> {
+        let fits = self.bytes_where(Following::is_optional) <= spare_bytes;
+        move |it| it == Following::Always || fits && it.is_optional()
     }
 
     fn following(&self, table: TableId) -> Option<Following> {
@@ -167,8 +187,10 @@ impl Recording {
     }
 
     fn set(&mut self, table: TableId, following: Following) {
-        self.tables.retain(|known| known.0 != table);
-        self.tables.push((table, following));
+        match self.tables.iter_mut().find(|known| known.0 == table) {
+            Some(known) => known.1 = following,
+            None => self.tables.push((table, following, 0)),
+        }
         self.is_required |= following == Following::Always;
     }
 
@@ -181,19 +203,31 @@ impl Recording {
     fn push(&mut self, table: TableId, step: &Step, mark: usize) {
         match self.following(table) {
             Some(Following::IfCheap) if self.steps.len() > MOST_OPTIONAL_BYTES => return self.give_up(table),
-            Some(Following::IfCheap | Following::Always) => {}
+            Some(following) if following.is_followed() => {}
             _ => return,
         }
-        if self.marks.last().is_none_or(|last| last.0 < mark) {
-            self.marks.push((mark, self.steps.len()));
-        }
+        let start = self.steps.len();
         put_frame(&mut self.steps, step);
+        let bytes = self.steps.len() - start;
+        *self.bytes_of(table) += bytes;
+        match self.runs.last_mut() {
+            Some(last) if last.table == table && last.mark >= mark => last.bytes += bytes,
+            last => {
+                let mark = last.map_or(mark, |last| last.mark.max(mark));
+                self.runs.push(Run { table, mark, bytes });
+            }
+        }
+    }
+
+    fn bytes_of(&mut self, table: TableId) -> &mut usize {
+        &mut self.tables.iter_mut().find(|known| known.0 == table).expect("it has a step").2
     }
 
     pub fn undo_to(&mut self, mark: usize) {
-        while let Some(&(_, length)) = self.marks.last().filter(|last| last.0 >= mark) {
-            self.marks.pop();
-            self.steps.truncate(length);
+        while let Some(&Run { table, bytes, .. }) = self.runs.last().filter(|last| last.mark >= mark) {
+            self.runs.pop();
+            self.steps.truncate(self.steps.len() - bytes);
+            *self.bytes_of(table) -= bytes;
         }
     }
 
@@ -204,15 +238,29 @@ impl Recording {
     }
 
     /// The keys and the rows in which it travels, in order. None if it has nothing to say.
-    pub fn pieces(&self, bucket: u8, attempt: AttemptId, now: Time, piece_bytes: usize) -> Vec<(Key, Bytes)> {
-        let followed = self.tables_where(Following::is_followed);
+    pub fn pieces(
+        &self,
+        bucket: u8,
+        attempt: AttemptId,
+        now: Time,
+        spare_bytes: usize,
+        piece_bytes: usize,
+    ) -> Vec<(Key, Bytes)> {
+        let followed = self.tables_where(self.travelling(spare_bytes));
         let withheld = self.tables_where(|it| it == Following::Withheld);
         let Some(clock) = self.clock.filter(|_| followed.len() + withheld.len() > 0) else {
             return Vec::new();
         };
         let (time, mut whole) = (clock.0 + (now - clock.1).as_micros() as i64, Vec::new());
-        put_frame(&mut whole, &Trail { time, followed, withheld });
-        whole.extend_from_slice(&self.steps);
+        let (head, mut rest) = (Trail { time, followed, withheld }, &self.steps[..]);
+        put_frame(&mut whole, &head);
+        whole.reserve(self.bytes_where(self.travelling(spare_bytes)));
+        for run in &self.runs {
+            let steps = rest.split_off(..run.bytes).expect("the runs divide the steps");
+            if head.followed.contains(&run.table) {
+                whole.extend_from_slice(steps);
+            }
+        }
         let whole = Bytes::from(whole);
         let piece = |(number, piece): (u32, &[u8])| {
             let mut key = Key::new(bucket, TableId::TRAILS, &codec::encode(&attempt));
@@ -260,8 +308,8 @@ impl Transaction {
     #[inline]
     pub fn given_up_tables(&self) -> Vec<TableId> {
         let writes = &self.state().writes;
-        let fits = writes.trail.fits(MOST_WRITTEN_BYTES.saturating_sub(writes.bytes()));
-        writes.trail.tables_where(|it| it != Following::Never && !(fits && it.is_followed()))
+        let travels = writes.trail.travelling(MOST_WRITTEN_BYTES.saturating_sub(writes.bytes()));
+        writes.trail.tables_where(|it| it != Following::Never && !travels(it))
     }
 
     /// `None` before its first change.
@@ -273,9 +321,9 @@ impl Transaction {
     pub fn note_change_of_publications(&self, is_added: impl Fn(TableId) -> bool) {
         let trail = &mut self.state().writes.trail;
         trail.has_changed_publications = true;
-        for (table, following) in trail.tables.clone().into_iter().filter(|it| is_added(it.0)) {
+        for (table, following, _) in trail.tables.clone().into_iter().filter(|it| is_added(it.0)) {
             match following {
-                Following::IfCheap => trail.set(table, Following::Always),
+                Following::IfCheap | Following::WhileItFits => trail.set(table, Following::Always),
                 Following::GivenUp => trail.set(table, Following::Withheld),
                 _ => {}
             }
@@ -298,9 +346,23 @@ impl Transaction {
     }
 
     /// Adds the change of a row of `table`, from the key `old` to `new`, which has yet to be written. `found` is the
-    /// row as it was, if an earlier step has left it otherwise than the write set has it.
-    pub fn add_step(&self, table: TableId, old: Option<Key>, new: Option<Key>, found: Option<Bytes>) {
+    /// row as it was, if an earlier step has left it otherwise than the write set has it. The trail may grow to
+    /// twice its size, which must fit in `memory_left` unless its table is followed always.
+    pub fn add_step(
+        &self,
+        table: TableId,
+        [old, new]: [Option<Key>; 2],
+        found: Option<Bytes>,
+        memory_left: fn() -> usize,
+    ) {
         let writes = &mut self.state().writes;
+        let bytes = writes.trail.steps.len();
+        if bytes > MOST_OPTIONAL_BYTES
+            && writes.trail.following(table) == Some(Following::WhileItFits)
+            && bytes > MOST_WRITTEN_BYTES.min(memory_left() / 2)
+        {
+            writes.trail.give_up(table);
+        }
         if !writes.trail.following(table).is_some_and(Following::is_followed) {
             return;
         }

@@ -118,9 +118,9 @@ impl Execution<'_> {
         Ok(())
     }
 
-    /// Such a table is never rewritten, so its statement goes on for as long as one commit can hold it.
+    /// Whether the statement goes on for as long as one commit can hold it, before its table may be rewritten.
     pub(super) fn is_watched(&self, write: &Write) -> bool {
-        trail::is_watched(self.context, self.transaction, &write.layout.table)
+        trail::is_rewritten_reluctantly(self.context, self.transaction, &write.layout.table)
     }
 
     async fn change_rows(&self, write: &Write, update: Option<&Update>, input: &Plan) -> Outcome<()> {

@@ -20,7 +20,7 @@ use super::{copy_into, is_empty, replace_empty, with_new_storage};
 use crate::context::Context;
 use crate::ddl;
 use crate::failure::Outcome;
-use crate::replication::trail::is_watched;
+use crate::replication::trail::{is_rewritten_reluctantly, is_watched};
 use crate::services::leases::Lease;
 use crate::stage::{Stage, store_writes};
 use crate::table_locks::{self, Mode};
@@ -129,8 +129,7 @@ impl Spill {
             return Ok(Vec::new());
         }
         let bytes_of = |table: &Table| storages(table).filter_map(|it| written.get(&it)).sum::<usize>();
-        // A change feed would show the copy as a truncation.
-        let may_copy = |table: &&Rc<Table>| bytes_of(table) > 0 && !is_watched(context, transaction, table);
+        let may_copy = |table: &&Rc<Table>| bytes_of(table) > 0 && !must_stay(context, transaction, table);
         let mut tables: Vec<_> = catalog.tables().filter(may_copy).collect();
         tables.sort_by_key(|table| Reverse(bytes_of(table)));
         let (mut copies, committed) = (Vec::new(), transaction.without_own_writes());
@@ -172,6 +171,14 @@ impl Copied {
     }
 }
 
+/// Whether the writes to `table` stay in the write set. A change feed could not tell what they were, once they have left it.
+fn must_stay(context: &Context, transaction: &Transaction, table: &Table) -> bool {
+    match transaction.check_size() {
+        Ok(()) => is_rewritten_reluctantly(context, transaction, table),
+        Err(_) => is_watched(context, transaction, table),
+    }
+}
+
 fn storages(table: &Table) -> impl Iterator<Item = TableId> {
     table.indexes.iter().map(|index| TableId(index.storage))
 }
@@ -180,7 +187,7 @@ fn storages(table: &Table) -> impl Iterator<Item = TableId> {
 /// since a change feed would get its changes in an order that might break a unique index.
 fn leases_to_store_under(context: &Context, transaction: &Transaction) -> Vec<Rc<Lease>> {
     let (catalog, written) = (context.catalog(), transaction.written_bytes_by_table());
-    let watched = catalog.tables().filter(|table| is_watched(context, transaction, table));
+    let watched = catalog.tables().filter(|table| must_stay(context, transaction, table));
     let watched: Vec<_> = watched.map(|table| table.indexes[0].storage).collect();
     let is_wanted = |lease: &&Rc<Lease>| {
         lease.storages.iter().any(|&storage| written.contains_key(&TableId(storage)))

@@ -21,6 +21,8 @@ use crate::failure::Outcome;
 
 /// A larger statement is not worth putting in order for a table that probably nobody reads.
 const MOST_UNWATCHED_ROWS: usize = 1 << 18;
+/// About what it takes to put one row in order.
+const ORDERING_BYTES: usize = 512;
 
 /// What happened to a table as a whole.
 #[derive(Serialize, Deserialize)]
@@ -95,15 +97,16 @@ fn is_published(catalog: &Catalog, table: Oid) -> bool {
     published(catalog).0.contains(&table)
 }
 
-/// A table that nobody watches may be published, or get a slot, before the commit.
+/// A table that nobody watches may be published, or get a slot, before the commit. A slot may also come to ask for a
+/// publication that is made afterwards.
 fn decide(context: &Context, table: &Table) -> Following {
     let catalog = context.catalog();
     if catalog.is_temporary(table.schema) {
         Following::Never
-    } else if is_published(&catalog, table.oid)
-        || context.has_slot_for_all_tables(|name| published(&catalog).1.contains(name))
-    {
+    } else if is_published(&catalog, table.oid) || context.has_slot(|_, it| it.wants_all_tables) {
         Following::Always
+    } else if context.has_slot(|_, _| true) {
+        Following::WhileItFits
     } else {
         Following::IfCheap
     }
@@ -117,6 +120,13 @@ pub(crate) fn is_watched(context: &Context, transaction: &Transaction, table: &T
         Some(Following::GivenUp) => false,
         _ => decide(context, table) == Following::Always,
     }
+}
+
+/// Whether `table` is to be rewritten only if one commit cannot hold its changes. A publication that is missing may come
+/// back with any table.
+pub(crate) fn is_rewritten_reluctantly(context: &Context, transaction: &Transaction, table: &Table) -> bool {
+    is_watched(context, transaction, table)
+        || context.has_slot_without_publication(|name| published(&context.catalog()).1.contains(name))
 }
 
 #[inline]
@@ -293,7 +303,11 @@ fn add_steps(context: &Context, transaction: &Transaction, Changes { layout, row
     if matches!(context.catalog().get(layout.table.oid), Some(Object::Table(table)) if is_successor(table)) {
         return Ok(());
     }
-    if rows.len() > MOST_UNWATCHED_ROWS && !is_watched(context, transaction, &layout.table) {
+    let is_worth_it = || match transaction.following(TableId(layout.table.oid)) {
+        Some(Following::WhileItFits) if rows.len() * ORDERING_BYTES < governor::memory_left() => true,
+        _ => is_watched(context, transaction, &layout.table),
+    };
+    if rows.len() > MOST_UNWATCHED_ROWS && !is_worth_it() {
         transaction.stop_following(TableId(layout.table.oid));
         return Ok(());
     }
@@ -347,9 +361,9 @@ impl Steps<'_> {
             Change::Row { new, .. } => self.add_change(place, new.as_deref()),
             Change::Add { key, .. } => self.transaction.add_step(
                 TableId(self.layout.table.oid),
-                Some(key.clone()),
-                Some(key.clone()),
+                [Some(key.clone()), Some(key.clone())],
                 None,
+                governor::memory_left,
             ),
         }
     }
@@ -360,7 +374,7 @@ impl Steps<'_> {
         let old = parked.as_ref().map_or(sides(&self.rows[place])[0], Option::as_deref);
         let [old, new] = [old, new].map(|row| row.map(|row| layout.row_key(row, scratch)));
         if old.is_some() || new.is_some() {
-            self.transaction.add_step(TableId(layout.table.oid), old, new, found);
+            self.transaction.add_step(TableId(layout.table.oid), [old, new], found, governor::memory_left);
         }
     }
 

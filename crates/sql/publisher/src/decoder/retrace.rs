@@ -125,6 +125,10 @@ impl Retracing {
         self.followed.contains_key(&table.oid) || self.withheld.contains(&TableId(table.oid))
     }
 
+    pub fn followed_tables(&self) -> impl Iterator<Item = Oid> {
+        self.followed.keys().copied()
+    }
+
     pub fn has_row_at(&self, key: &Key) -> bool {
         key.table().is_some_and(|storage| self.storages.contains_key(&storage))
     }

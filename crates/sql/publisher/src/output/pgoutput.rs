@@ -22,6 +22,8 @@ pub struct PgOutput<'a> {
     is_binary: bool,
     /// What `names` mean at the stream's position.
     publications: Vec<Publication>,
+    /// Those of them that are yet to be made there.
+    unmade: Vec<Oid>,
     /// What the consumer has last been told of each table, since the catalog changed.
     described: HashMap<Oid, Rc<Table>>,
 }
@@ -44,7 +46,14 @@ impl<'a> PgOutput<'a> {
             return Err(Error::new(code::INVALID_PARAMETER_VALUE, message));
         }
         names.iter().try_for_each(|name| present.publication(name).map(drop))?;
-        Ok(PgOutput { context, names, is_binary, publications: Vec::new(), described: HashMap::default() })
+        Ok(PgOutput {
+            context,
+            names,
+            is_binary,
+            publications: Vec::new(),
+            unmade: Vec::new(),
+            described: HashMap::default(),
+        })
     }
 
     fn describe(&mut self, table: &Rc<Table>, link: &mut Link) -> Result<()> {
@@ -116,6 +125,8 @@ impl Output for PgOutput<'_> {
             catalog.publication(name).cloned().or_else(later)
         };
         self.publications = self.names.iter().map(find).collect::<Result<_>>()?;
+        self.unmade =
+            self.publications.iter().map(|it| it.oid).filter(|&oid| catalog.get(oid).is_none()).collect();
         self.described.clear();
         Ok(())
     }
@@ -128,6 +139,24 @@ impl Output for PgOutput<'_> {
             let then = named.or_else(|| changed().find(|it| it.oid == last.oid)).unwrap_or(last);
             then.actions.contains(&action) && then.includes(table)
         })
+    }
+
+    /// PostgreSQL stops at any change from before a publication. To pass over this one would lose it, and its net effect is
+    /// not what the application did.
+    fn require_foreseen(&self, table: &Table, action: PublishedAction) -> Result<()> {
+        let mut wanting =
+            self.publications.iter().filter(|it| it.actions.contains(&action) && it.includes(table));
+        let is_unmade = |it: &Publication| self.unmade.contains(&it.oid);
+        let Some(first) = wanting.next().filter(|first| is_unmade(first) && wanting.all(is_unmade)) else {
+            return Ok(());
+        };
+        let message = format!(
+            "publication \"{}\" did not exist at a very large write to \"{}\"",
+            first.name, table.name
+        );
+        Err(Error::new(code::UNDEFINED_OBJECT, message).with_hint(
+            "Leave the publication out until the slot has passed its creation, and then copy its tables. Or start again with a new slot.",
+        ))
     }
 
     fn begin(&mut self, commit: &Commit, time: i64, link: &mut Link) -> Result<()> {
