@@ -12,7 +12,7 @@ A replay had to give the first run's answers, even if those were all still in th
 
 If an answer differs and none has been sent, `session/replay.rs` takes the output back, and writes it again with the new answers in place of the old.
 If a statement now fails, the output ends there. Each step finds the prepared statements as they were when it first ran, so a Parse or a Close after a step that now fails is undone.
-The answers stay if rows were fetched in parts, or if a portal is involved that would outlast the error: a cursor `WITH HOLD`, or one that waits behind a savepoint.
+The answers stay if an earlier transaction's cursor `WITH HOLD` is involved, since that would outlast the error.
 
 ## Tests
 
@@ -25,7 +25,7 @@ A second engineer, who did not write the fix, compared the messages of over thir
 sequences, and errors and timeouts in the second run. No answer was wrong. 40001 remains after a row limit, `PREPARE`, `DECLARE`, an advisory lock, or a `setval` that would now go back. Cancel requests were not tried.
 
 A third found 40001 after any named portal, and after a limit of rows on a statement that returns none, which is how JDBC sends a write. So it was on 95cb781. Both are mended,
-which only their author has tried. `a_pipeline_with_an_unfinished_portal_needs_no_retry` shows what is left.
+which only their author has tried. What was left [came later](a-second-run-had-no-portals.md).
 
 ## Cost
 

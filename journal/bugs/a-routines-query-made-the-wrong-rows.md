@@ -29,11 +29,9 @@ A third compared twenty loops whose bodies write, roll back, load and change the
 schema, as `a_loops_query_misses_the_bodys_changes_of_schema.py` shows. A query that may be overtaken now keeps its first catalog for those tables,
 which only its author has tried.
 
-A loop that cannot end early still takes its locks too soon, as `tests/bugs/locks/a_loop_locks_no_row_before_it_comes_to_it.py` shows. Taking them one by one was tried,
-under PostgreSQL's READ COMMITTED. After a wait the loop then changed a row that had been inserted meanwhile, which is worse.
+A loop that could not end early [still took its locks too soon](a-loop-locked-its-rows-too-soon.md).
 
 ## Cost
 
 A loop that may end early locks its rows one at a time, with a round trip for each. Under PostgreSQL's READ COMMITTED its time then grows with the square
-of its rows: updating 4,000 took 8 s on a busy machine, against 0.1 s on 95cb781. One that cannot takes all its locks at once, since
-each wait for a changed row starts the client's statement again.
+of its rows: updating 4,000 took 8 s on a busy machine, against 0.1 s on 95cb781.

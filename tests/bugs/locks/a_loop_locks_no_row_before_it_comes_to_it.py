@@ -2,7 +2,6 @@
 
 Observed at 4ffff453. On 95cb781 every loop did so. See crates/sql/executor/src/execute/routine/fetch.rs, and journal/bugs/a-routines-query-made-the-wrong-rows.md for why it stays.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 with server() as s:

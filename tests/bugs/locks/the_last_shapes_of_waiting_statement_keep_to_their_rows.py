@@ -5,7 +5,6 @@ Cause: the first is a delta, which waits at its commit and is then tried anew. T
 (`prepare_to_repeat`, crates/sql/executor/src/execute/first_run.rs). In the last two, rows are brought up to date before they are sorted and tested.
 Fix: test each row as it was, and then again by itself if it has changed by its turn.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 from _scenes import read_committed
 

@@ -3,7 +3,6 @@
 Observed at 4ffff453, as at 95cb781. Nothing is committed, so a retry is safe. A second run would have to make those portals and statements anew
 (crates/sql/session/src/session/replay.rs).
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 from _pipelines import *
 

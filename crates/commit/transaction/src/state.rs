@@ -197,11 +197,16 @@ impl State {
 
     /// Nobody has seen what the statement read, so its reads go with its writes.
     pub fn undo_statement(&mut self) {
-        self.reads.forget_since(self.statement_reads);
-        self.writes.undo_to(self.statement_writes);
-        self.places.undo_statement();
         let (writes, reads) = (self.statement_writes, self.statement_reads);
-        self.statements.undo_to(Savepoint { writes, reads, ..Savepoint::default() });
+        self.undo_unseen(Savepoint { writes, reads, ..Savepoint::default() });
+        self.places.undo_statement();
+        self.statements.reruns += 1;
+    }
+
+    fn undo_unseen(&mut self, start: Savepoint) {
+        self.reads.forget_since(start.reads);
+        self.writes.undo_to(start.writes);
+        self.statements.undo_to(start);
     }
 
     /// A statement may write as much as fits in an entry, whatever earlier ones have. Its caller then has to make
@@ -224,7 +229,7 @@ impl Transaction {
         self.state.borrow_mut()
     }
 
-    /// Only before the first read.
+    /// Only before the first read, or once all have been undone.
     pub fn set_isolation(&self, isolation: Isolation) {
         self.state().isolation = isolation;
     }
@@ -354,6 +359,11 @@ impl Transaction {
     pub fn restart_statement(&self) -> Error {
         self.state().undo_statement();
         Error::Rerun
+    }
+
+    /// How often the client's statement, or a part of it, has had to start again.
+    pub fn reruns(&self) -> u32 {
+        self.state().statements.reruns
     }
 
     /// Counts `time` against the statement's patience for reads, and returns what is left of that.

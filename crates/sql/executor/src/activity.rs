@@ -111,7 +111,8 @@ impl Sessions {
             return Ok(self.list(context, canceller, client));
         }
         let holder = services.database.begin_errand();
-        holder.hint(&[crate::ddl::door_key(database)], LockMode::SharedWrite, Wait::Forever).await?;
+        // No commit would make up for a hint that was skipped.
+        holder.take_turn(&[crate::ddl::door_key(database)], LockMode::SharedWrite, Wait::Forever).await?;
         // This fails if the database is gone.
         services.aside(async |errand| services.catalog(errand, database).await).await?;
         let open = &mut *self.open_databases.borrow_mut();

@@ -9,6 +9,7 @@
 //! them sooner (see `nesting`).
 
 mod apply;
+mod as_found;
 mod candidates;
 mod distinct;
 mod effect;
@@ -104,6 +105,8 @@ pub struct Execution<'a> {
     changed: RefCell<HashSet<Key>>,
     /// How many rows some operators have locked at a time, since their consumers may stop early.
     lock_steps: RefCell<HashMap<*const Plan, usize>>,
+    /// Present if it is a loop's query that looks again by itself after a wait.
+    loop_may_end_early: Option<bool>,
     /// The WITH queries that are locked as far as their readers have got.
     partly_locked: RefCell<HashMap<usize, candidates::Progress>>,
     /// It has begun to read some table.
@@ -191,6 +194,7 @@ impl<'a> Execution<'a> {
             changes: RefCell::default(),
             changed: RefCell::default(),
             lock_steps: RefCell::default(),
+            loop_may_end_early: None,
             partly_locked: RefCell::default(),
             has_read: Cell::new(false),
             second_look: Cell::new(None),

@@ -324,6 +324,10 @@ fn wish_below(node: &Node, wish: &Wish) -> (Wish, bool) {
         Node::Limit(limit) => {
             (Wish { order: Vec::new(), limit: limit.is_plain().then(|| limit.clone()) }, false)
         }
+        // A row that has been waited for keeps its place, though all but its key may have changed.
+        Node::Lock(lock) if !wish.order.iter().all(|key| lock.is_of_key(key.slot)) => {
+            (Wish::default(), false)
+        }
         Node::With { .. } | Node::Lock(_) => (wish.clone(), true),
         Node::Project(values) => {
             let mut wish = wish.clone();

@@ -68,6 +68,8 @@ pub struct Session {
     open: Option<Open>,
     /// What the transaction has run, while that may all be run again: until the next Sync.
     history: Option<History>,
+    /// Under READ COMMITTED: when the present request's lone statement found the rows for its deltas.
+    run_with_deltas: Option<transaction::FirstRun>,
     prepared: HashMap<Text, Rc<Prepared>>,
     portals: Vec<Portal>,
     /// A Query message with several statements is being run. They count as a transaction block.
@@ -177,6 +179,7 @@ impl Session {
             status: Status::Idle,
             open,
             history,
+            run_with_deltas: None,
             prepared,
             portals,
             is_in_script: false,
@@ -301,6 +304,8 @@ impl Session {
         let (mut restart, mut attempt, mut next) = (None::<(usize, u64, Mark)>, 0, 0);
         // The statement that last met a conflict, and the time that it had left.
         let mut interrupted = None;
+        // Whether that transaction found any portals, and what the names that it has given to statements stood for.
+        let (mut had_portals, mut renamed) = (false, Vec::new());
         while let Some(statement) = statements.get(next) {
             // In PostgreSQL, each of these statements runs in the unnamed portal.
             self.check_not_failed(statement)?;
@@ -308,8 +313,12 @@ impl Session {
             if self.is_between_transactions() && restart.as_ref().is_none_or(|(first, ..)| *first != next) {
                 self.context.forget_deeds();
                 restart = Some((next, client.position(), self.context.mark()));
+                (had_portals, renamed) = (!self.portals.is_empty(), Vec::new());
             } else if restart.is_none() {
                 self.context.forget_deeds();
+            }
+            if run::only_names_statements(&statement.syntax) {
+                renamed.extend(self.names_at_stake(&statement.syntax));
             }
             let call = Call {
                 statement,
@@ -335,12 +344,13 @@ impl Session {
                 (Err(failure), &Some((first, position, ref beginning)))
                     if (failure.is_conflict()
                         || failure.is_timeout() && statement.can_wait() && attempt < TIMEOUTS)
-                        && statements[first..=next].iter().all(|statement| run::can_repeat(statement))
+                        && statements[first..=next].iter().all(|it| run::can_repeat(it, |_| had_portals))
                         && self.make_way(&mut attempt).await
                         && client.rewind(position) =>
                 {
                     self.rollback();
                     self.context.go_back_between_transactions(beginning);
+                    renamed.drain(..).rev().for_each(|(name, before)| self.name_statement(&name, before));
                     if first < next {
                         interrupted = Some((next, self.micros_left()));
                         self.begin_limits();
@@ -355,6 +365,16 @@ impl Session {
             }
         }
         Ok(())
+    }
+
+    /// The names that a `PREPARE` or a `DEALLOCATE` may change, and what they stand for now.
+    fn names_at_stake(&self, statement: &Syntax) -> Vec<(Text, Option<Rc<Prepared>>)> {
+        let names = match statement {
+            Syntax::PrepareStmt(prepare) => vec![Text::from(&*prepare.name)],
+            Syntax::DeallocateStmt(deallocate) if !deallocate.isall => vec![Text::from(&*deallocate.name)],
+            _ => self.prepared.keys().cloned().collect(),
+        };
+        names.into_iter().map(|name| (name.clone(), self.prepared.get(&name).cloned())).collect()
     }
 
     pub async fn prepare(&mut self, name: &str, text: &str, parameter_oids: &[u32]) -> Result<()> {
@@ -558,7 +578,8 @@ impl Session {
         if prepared.columns.as_ref().is_some_and(|columns| !fits(&result_formats, columns.len())) {
             return Err(wrong_formats());
         }
-        self.add_portal(portal, prepared, result_formats, Progress::Bound(values), false);
+        self.add_portal(portal, prepared, result_formats, Progress::Bound(Rc::new(values)), false);
+        self.note_bind();
         Ok(())
     }
 
@@ -598,6 +619,7 @@ impl Session {
 
     fn conclude<T>(&mut self, done: Outcome<T>) -> Result<T> {
         self.engine.limit_cached_plans();
+        self.run_with_deltas = None;
         done.map_err(|failure: Failure| {
             let error = failure.into_error(&self.context);
             self.fail();

@@ -695,6 +695,124 @@ fn a_statement_that_is_run_again_whole_keeps_to_its_rows_and_sees_them_as_they_a
 }
 
 #[test]
+fn a_rivals_change_neither_makes_a_row_match_nor_moves_it_in_the_order() {
+    let statements = [
+        "UPDATE jobs SET note = 'b' WHERE n <> 1 AND random() < 2",
+        "UPDATE jobs SET note = 'b' WHERE is_even(n)",
+        "UPDATE jobs SET note = 'b' WHERE id = (SELECT id FROM jobs ORDER BY n LIMIT 1 FOR UPDATE)",
+        "UPDATE jobs SET note = 'b' WHERE id = (SELECT id FROM jobs ORDER BY -n DESC LIMIT 1 FOR UPDATE)",
+        "UPDATE jobs SET note = 'b' WHERE id = (SELECT id FROM (TABLE jobs FOR UPDATE) locked ORDER BY n DESC LIMIT 1)",
+        "UPDATE jobs SET note = 'b' FROM done WHERE job = n % 2 AND random() < 2",
+        "UPDATE jobs SET note = 'b' FROM evens WHERE even = n % 2 AND id IN (1, 2) AND random() < 2",
+        "MERGE INTO jobs USING done ON job = n % 2 WHEN MATCHED THEN UPDATE SET note = 'b'",
+        "MERGE INTO jobs USING done ON job + 1 <> n WHEN MATCHED THEN UPDATE SET note = 'b'",
+    ];
+    for (statement, index) in statements.into_iter().flat_map(|it| [(it, "note"), (it, "n")]) {
+        at_read_committed(
+            &format!(
+                "CREATE INDEX ON jobs ({index}); UPDATE jobs SET n = id - 1; INSERT INTO done VALUES (0);
+                CREATE TABLE evens (even int PRIMARY KEY); INSERT INTO evens VALUES (0);
+                CREATE FUNCTION is_even(int) RETURNS bool LANGUAGE plpgsql AS 'begin RETURN $1 % 2 = 0; END'"
+            ),
+            &format!(
+                "
+                a BEGIN; UPDATE jobs SET n = 6 - 2 * id
+                b {statement}                               => …
+                a COMMIT                                    => COMMIT
+                b …
+                b SELECT id, n FROM jobs WHERE note = 'b'   => 1 | 4"
+            ),
+        );
+    }
+}
+
+#[test]
+fn a_lone_update_of_a_counter_that_has_waited_keeps_to_its_rows() {
+    for condition in ["id <> 2", "n >= 0"] {
+        at_read_committed(
+            "UPDATE jobs SET n = -1 WHERE id = 2",
+            &format!(
+                "
+                a BEGIN; UPDATE jobs SET n = 5 WHERE id = 1; INSERT INTO jobs VALUES (3, 0)
+                b UPDATE jobs SET n = n + 1 WHERE {condition}   => …
+                a COMMIT                                        => COMMIT
+                b …                                             => UPDATE 1
+                b UPDATE jobs SET n = n + 1 WHERE {condition}   => UPDATE 2
+                b SELECT n FROM jobs ORDER BY id                => 7; -1; 1"
+            ),
+        );
+    }
+}
+
+#[test]
+fn a_routines_statement_with_effects_is_undone_and_run_again_by_itself() {
+    at_read_committed(
+        "CREATE FUNCTION log(int) RETURNS bool LANGUAGE plpgsql AS 'begin INSERT INTO done VALUES ($1); RETURN true; END';
+        CREATE FUNCTION sweep() RETURNS int LANGUAGE plpgsql AS $$ begin
+            INSERT INTO done SELECT 100 * count(*) FROM jobs; UPDATE jobs SET n = n + 1 WHERE log(n); RETURN 70; END $$",
+        "
+        a BEGIN; UPDATE jobs SET n = 5 WHERE id = 2; INSERT INTO jobs VALUES (3, 9)
+        b INSERT INTO done VALUES (60), (sweep())       => …
+        a COMMIT                                        => COMMIT
+        b …                                             => INSERT 0 2
+        b SELECT n FROM jobs ORDER BY id                => 1; 6; 9
+        b SELECT job FROM done ORDER BY job             => 0; 0; 5; 60; 70; 200",
+    );
+}
+
+#[test]
+fn a_loop_that_has_waited_goes_on_with_the_rows_that_it_found() {
+    for (query, leave) in [("", ""), ("LIMIT 3", ""), ("", "EXIT WHEN j.id > 9;")] {
+        at_read_committed(
+            "INSERT INTO jobs VALUES (3, 0), (4, 0)",
+            &format!(
+                "
+                a BEGIN; UPDATE jobs SET n = 1 WHERE id = 2; INSERT INTO jobs VALUES (0, 0)
+                c BEGIN; UPDATE jobs SET n = 9 WHERE id = 3; UPDATE jobs SET n = -1 WHERE id = 4
+                b DO 'declare j record; begin FOR j IN SELECT * FROM jobs WHERE n < 9 ORDER BY n, id {query} FOR UPDATE LOOP \
+                    {leave} UPDATE jobs SET n = n + 2, note = (SELECT count(*) FROM done) WHERE id = j.id; \
+                    INSERT INTO done VALUES (j.n); END LOOP; END'    => …
+                a COMMIT                                            => COMMIT
+                b …                                                 => …
+                c COMMIT                                            => COMMIT
+                b …                                                 => DO
+                b SELECT n, note FROM jobs ORDER BY id              => 0 | NULL; 2 | 0; 3 | 1; 9 | NULL; 1 | 2
+                b SELECT job FROM done ORDER BY job                 => -1; 0; 1"
+            ),
+        );
+    }
+}
+
+#[test]
+fn a_cursor_that_has_met_a_changed_row_keeps_to_its_rows_and_their_order() {
+    at_read_committed(
+        "INSERT INTO jobs VALUES (3, 0), (4, 0), (5, 0)",
+        "
+        b BEGIN; DECLARE c CURSOR FOR SELECT id, n FROM jobs ORDER BY n, id LIMIT 4 FOR UPDATE
+        b FETCH c                                                                       => 1 | 0
+        a UPDATE jobs SET n = 1 WHERE id = 2; DELETE FROM jobs WHERE id = 3; INSERT INTO jobs VALUES (0, 0), (3, 0)
+        b FETCH ALL c                                                                   => 2 | 1; 4 | 0; 5 | 0
+        b COMMIT                                                                        => COMMIT",
+    );
+}
+
+#[test]
+fn a_login_that_cannot_reach_a_checker_does_not_pass_a_drop_of_its_database() {
+    let mut world = World::new();
+    let mut dropper = world.set_up("CREATE DATABASE shop");
+    let (_inside, outside) = (world.connect_to("shop", "ledgerline").unwrap(), world.connect());
+    let startup = [("user".into(), "ledgerline".into()), ("database".into(), "shop".into())];
+    let mut session = session::Session::new(outside.engine.clone(), 9, &startup).unwrap();
+    disturb_gateway(&mut world, &outside, Effect::Lose { percent: 100 }, 4000);
+    let login = Box::pin(async {
+        outside.wait(100).await;
+        session.enter_database(&startup, None).await.is_ok()
+    });
+    let first = world.cluster.block_on(select(login, Box::pin(dropper.ask("DROP DATABASE shop"))));
+    assert!(!matches!(first, Either::Left((true, _))), "it got in while the sessions were being counted");
+}
+
+#[test]
 fn a_locking_query_that_has_waited_keeps_to_the_rows_that_it_found() {
     at_read_committed(
         "INSERT INTO jobs VALUES (3, 0, ''); INSERT INTO done VALUES (1), (2), (3), (4)",

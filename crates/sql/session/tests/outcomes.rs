@@ -386,6 +386,70 @@ fn each_statement_of_a_second_run_has_its_own_timeout() {
 }
 
 #[test]
+fn a_replay_leaves_each_portal_where_it_was() {
+    let mut world = World::new();
+    let (mut rival, mut client, mut out) = (world.set_up(WALLETS), world.connect(), Transcript::default());
+    world.cluster.block_on(async {
+        rival.run("INSERT INTO orders SELECT generate_series(1, 3)").await.unwrap();
+        let (session, formats) = (&mut client.session, Formats::default());
+        session.prepare("all", "SELECT id FROM orders ORDER BY id", &[]).await.unwrap();
+        let before = [
+            "BEGIN",
+            "SELECT balance > 0 FROM wallets WHERE id = 1",
+            "PREPARE last AS SELECT max(id) FROM orders",
+            "DECLARE down CURSOR FOR SELECT -id FROM orders ORDER BY id",
+            "FETCH down",
+        ];
+        pipe(session, &before, &mut out).await.unwrap();
+        for name in ["paused", "ahead", "closed"] {
+            session.bind(name, "all", &[], &formats, Formats::default()).await.unwrap();
+        }
+        session.execute("paused", 1, false, &mut out).await.unwrap();
+        session.close_portal("closed");
+        pipe(session, &["INSERT INTO orders VALUES (4)"], &mut out).await.unwrap();
+        session.execute("paused", 1, false, &mut out).await.unwrap();
+        out.sent = std::mem::take(&mut out.lines).len() as u64;
+        rival.run("UPDATE wallets SET balance = 150 WHERE id = 1").await.unwrap();
+        pipe(session, &[WRITE, "FETCH 9 down", "EXECUTE last"], &mut out).await.unwrap();
+        for name in ["paused", "ahead"] {
+            session.execute(name, 0, false, &mut out).await.unwrap();
+        }
+        assert!(session.describe_portal("closed").is_err());
+    });
+    assert_eq!(
+        out.lines.join("; "),
+        "UPDATE 1; -2; -3; FETCH 2; 4; SELECT 1; 3; SELECT 1; 1; 2; 3; SELECT 3"
+    );
+}
+
+#[test]
+fn a_script_with_cursors_and_prepared_statements_is_run_again_unless_it_has_moved_an_older_cursor() {
+    let script = |fetch| {
+        format!(
+            "BEGIN; DEALLOCATE ALL; PREPARE old AS SELECT 7; DECLARE own CURSOR FOR {READ}; FETCH own; {fetch}; {WRITE}; COMMIT"
+        )
+    };
+    for (older, fetch, answer) in [
+        (
+            "SELECT",
+            "CLOSE own",
+            "BEGIN; DEALLOCATE ALL; PREPARE; DECLARE CURSOR; balance:int4; 150; CLOSE CURSOR; UPDATE 1; COMMIT",
+        ),
+        ("DECLARE held CURSOR WITH HOLD FOR TABLE wallets", "FETCH held", "ERROR 40001"),
+    ] {
+        let story = format!(
+            "a BEGIN; UPDATE wallets SET balance = 150 WHERE id = 1
+            b PREPARE old AS SELECT 6; {older}
+            b {}    => …
+            a COMMIT
+            b …     => {answer}",
+            script(fetch)
+        );
+        tell_at("REPEATABLE READ", WALLETS, &story);
+    }
+}
+
+#[test]
 fn a_replay_finds_each_prepared_statement_as_it_was() {
     let mut world = World::new();
     let (mut rival, mut client, mut out) = (world.set_up(WALLETS), world.connect(), Transcript::default());

@@ -201,6 +201,11 @@ impl Places {
         self.stop_relying_since(self.reliances_before_statement);
     }
 
+    /// The same for a part of the statement.
+    pub fn undo_since(&mut self, start: Locked) {
+        self.stop_relying_since(start.reliances);
+    }
+
     /// Returns the keys that are now needed less than they were.
     fn stop_relying_since(&mut self, count: usize) -> Vec<Key> {
         let mut keys = Vec::new();

@@ -5,7 +5,7 @@
 //!
 //! Invariant: the snapshot is behind an earlier one only until the client's statement ends.
 
-use super::State;
+use super::{Savepoint, State};
 use crate::read::holds::InUse;
 use crate::{Isolation, Result, Transaction};
 use protocol::{Epoch, Key};
@@ -46,6 +46,13 @@ impl Transaction {
             state.statements.newest = Some(newest);
             state.statements.locks_before_snapshot = outer.locks_before_snapshot;
         }
+    }
+
+    /// Undoes a routine's statement that began at `start`, to run it again. Unlike a rollback, this gives back no key.
+    pub fn undo_inner_statement(&self, start: Savepoint) {
+        let state = &mut *self.state();
+        state.undo_unseen(start);
+        state.places.undo_since(start.locks);
     }
 
     /// A key that a routine has locked may have changed between its caller's snapshot and its own. To find it locked

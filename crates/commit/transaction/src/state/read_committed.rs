@@ -40,10 +40,14 @@ pub(crate) struct Statements {
     /// The snapshot from which the transaction has [gone back](super::nesting) to its present one.
     pub(super) newest: Option<Epoch>,
     has_moved_on: bool,
+    /// The snapshot up to which all was last confirmed.
+    last_confirmed: Option<Epoch>,
     pub(super) found: Option<FoundRows>,
     pub(super) first_run: Option<FirstRun>,
     /// How often the running statement has been started again by [`Transaction::catch_up_with_sharers_of_rows`].
     catch_ups: u32,
+    /// See [`Transaction::reruns`].
+    pub(super) reruns: u32,
     /// How often writes or reads have been undone, after which a mark may stand for others than it did.
     undos: u64,
 }
@@ -82,7 +86,7 @@ impl Statements {
     }
 
     pub(super) fn begin(&mut self) {
-        (self.catch_ups, self.found, self.first_run) = (0, None, None);
+        (self.catch_ups, self.reruns, self.found, self.first_run) = (0, 0, None, None);
     }
 
     /// All that was done at earlier snapshots is known to be unchanged at the present one.
@@ -194,7 +198,8 @@ impl State {
     pub(super) fn has_old_base(&self, present: Epoch, limit: Duration) -> bool {
         let limit = limit + DELAY_FOR_EACH_WRITE * self.writes.iter().len().try_into().unwrap_or(u32::MAX);
         let oldest = self.statements.bases.iter().map(|base| base.snapshot).min().or(self.snapshot);
-        oldest.is_some_and(|oldest| present.since(oldest) > limit)
+        // A loop goes back to its old snapshot for each lock. To confirm all after each would take quadratic time.
+        oldest.max(self.statements.last_confirmed).is_some_and(|oldest| present.since(oldest) > limit)
     }
 }
 
@@ -317,7 +322,9 @@ impl Transaction {
                     continue 'asking;
                 }
             }
-            self.state().statements.forget_bases();
+            let statements = &mut self.state().statements;
+            statements.forget_bases();
+            statements.last_confirmed = Some(to);
             return Ok(());
         }
     }

@@ -1,16 +1,18 @@
 //! Under READ COMMITTED, a statement that has waited for a row, and cannot [look again](super::found_rows) by itself.
 //!
 //! It is run again whole, but reads at the snapshot of its first run. Only the rows that it is to lock or change are
-//! then brought up to date, before any condition sees them.
+//! then brought up to date. Conditions see them both so and [as they were found](super::as_found).
 //!
 //! Invariant: as in PostgreSQL, such a statement meets no row that was inserted while it waited.
 
-use std::cell::{Cell, OnceCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::BTreeSet;
 use std::pin::pin;
+use std::rc::Rc;
 
+use bytes::Bytes;
 use planner::plan::Scan;
-use protocol::{Epoch, Key, KeyRange};
+use protocol::{Epoch, HashMap, Key, KeyRange};
 use transaction::{FirstRun, Isolation, Past, Reading, Transaction};
 
 use super::Execution;
@@ -19,11 +21,15 @@ use crate::failure::{Failure, Outcome};
 use crate::table_locks::marker_of_moves;
 
 /// How rows that were found at an earlier snapshot are read again.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub struct Renewal {
     found_at: Epoch,
     reading: Reading,
+    changed: Changed,
 }
+
+/// The rows that have been found to differ by now, as they were at first.
+type Changed = Rc<RefCell<HashMap<Key, Bytes>>>;
 
 /// What one run of a statement knows of the others.
 #[derive(Default)]
@@ -31,9 +37,10 @@ pub(super) struct Runs {
     /// The snapshot of the first, if this one is to keep to that.
     first: OnceCell<Option<Epoch>>,
     /// It is a routine's statement, and can be run again while the client's stands.
-    may_repeat_alone: bool,
+    pub may_repeat_alone: bool,
     /// Its snapshot, if that has become necessary.
     pub must_repeat: Cell<Option<Epoch>>,
+    changed: OnceCell<Changed>,
 }
 
 impl Execution<'_> {
@@ -57,20 +64,27 @@ impl Execution<'_> {
         locked
     }
 
-    /// For a routine's statement, whose caller will heed [`Runs::must_repeat`] and then name the `first_run`.
+    /// For a routine's statement, whose caller will heed [`Runs::must_repeat`], undo its effects, and name the `first_run`.
     pub(super) async fn prepare_to_repeat(&mut self, first_run: Option<&FirstRun>) -> Outcome<()> {
-        let nesting = &self.program.nesting;
-        let has_triggers = nesting.tables.iter().any(|layout| !layout.table.triggers.is_empty());
-        // A run that is given up must have had no effect but its locks.
-        let is_query = !self.program.changes_rows;
-        self.runs.may_repeat_alone =
-            !nesting.is_interleaved && !nesting.has_effects && (is_query || !has_triggers);
+        self.runs.may_repeat_alone = true;
         let Some(first_run) = first_run else { return Ok(()) };
-        if !Box::pin(self.may_keep_to(first_run)).await? {
-            return Err(self.transaction.restart_statement().into());
+        Box::pin(self.keep_to(first_run)).await
+    }
+
+    /// From now on it reads as `first_run` did. If it cannot, the client's statement starts afresh.
+    pub(super) async fn keep_to(&self, first_run: &FirstRun) -> Outcome<()> {
+        let is_kept = self.try_to_keep_to(first_run).await?;
+        if is_kept { Ok(()) } else { Err(self.transaction.restart_statement().into()) }
+    }
+
+    /// The same, or else false.
+    pub async fn try_to_keep_to(&self, first_run: &FirstRun) -> Outcome<bool> {
+        let is_kept = self.may_keep_to(first_run).await?;
+        if is_kept {
+            let first = self.runs.first.get_or_init(|| Some(first_run.snapshot));
+            assert_eq!(*first, Some(first_run.snapshot), "a statement has one first run");
         }
-        self.runs.first = Some(first_run.snapshot).into();
-        Ok(())
+        Ok(is_kept)
     }
 
     async fn may_keep_to(&self, first_run: &FirstRun) -> Outcome<bool> {
@@ -105,9 +119,12 @@ impl Execution<'_> {
             self.transaction.set_first_run(is_kept.then_some(first_run));
         }
         if let Some(&Some(found_at)) = statement.runs.first.get() {
-            let is_target = self.program.nesting.targets.contains(&(scan.layout.table.oid, scan.first));
+            let is_target = self.is_target(scan);
             reader.reading = Reading::Earlier(found_at);
-            reader.renewal = is_target.then_some(Renewal { found_at, reading: scan.reading });
+            reader.renewal = is_target.then(|| {
+                let changed = self.runs.changed.get_or_init(Changed::default).clone();
+                Renewal { found_at, reading: scan.reading, changed }
+            });
             if is_target && reader.indirect {
                 let points = reader.points.iter().cloned().map(KeyRange::only);
                 reader.bounds = points.chain(reader.ranges.iter().cloned()).collect();
@@ -126,19 +143,48 @@ impl Execution<'_> {
             range.is_some_and(|range| range.contains(&entry.key))
         }))
     }
+
+    /// Whether any row may differ from [what was found](Self::row_as_found).
+    #[inline]
+    pub(super) fn has_renewed_rows(&self) -> bool {
+        self.runs.changed.get().is_some()
+    }
+
+    /// The row of `scan` that is in the frame, if a rival has changed it since.
+    pub(super) fn row_as_found(&self, scan: &Scan) -> Option<Bytes> {
+        let changed = self.runs.changed.get().filter(|_| self.is_target(scan))?.borrow();
+        let row = &self.frame.borrow()[scan.first..];
+        let is_present = !changed.is_empty() && !row[scan.layout.key[0]].is_null();
+        changed.get(&is_present.then(|| scan.layout.row_key(row, &mut Vec::new()))?).cloned()
+    }
+
+    fn is_target(&self, scan: &Scan) -> bool {
+        self.program.nesting.targets.contains(&(scan.layout.table.oid, scan.first))
+    }
 }
 
 impl Renewal {
-    /// The rows at `keys` as they are now. One that was deleted and inserted again counts as gone.
-    pub(super) async fn read(
-        self,
+    /// Brings rows up to date, and leaves out those that have gone. So has one that was deleted and inserted again.
+    pub(super) async fn renew(
+        &self,
         transaction: &Transaction,
         past: Option<&Past>,
-        keys: &[Key],
-    ) -> Outcome<Vec<Option<bytes::Bytes>>> {
-        let rows = transaction.get_as_of(past, keys, &[], self.reading).await?;
-        let mut lasting = BTreeSet::from_iter(keys.iter().cloned());
+        batches: Vec<&mut Vec<(Key, Bytes)>>,
+    ) -> Outcome<()> {
+        let keys = Vec::from_iter(batches.iter().flat_map(|batch| batch.iter()).map(|row| row.0.clone()));
+        let mut rows = transaction.get_as_of(past, &keys, &[], self.reading).await?.into_iter();
+        let mut lasting = BTreeSet::from_iter(keys);
         transaction.leave_out_deleted(&mut lasting, self.found_at).await?;
-        Ok(keys.iter().zip(rows).map(|(key, row)| row.filter(|_| lasting.contains(key))).collect())
+        let mut changed = self.changed.borrow_mut();
+        for batch in batches {
+            batch.retain_mut(|(key, row)| {
+                let Some(now) = rows.next().flatten().filter(|_| lasting.contains(key)) else { return false };
+                if now != *row {
+                    changed.insert(key.clone(), std::mem::replace(row, now));
+                }
+                true
+            });
+        }
+        Ok(())
     }
 }

@@ -67,7 +67,7 @@ impl Execution<'_> {
         while has_left {
             self.evaluate_all(keys[0], &mut key).await?;
             let places = table.get(&key[..]).into_iter().flatten().copied();
-            self.probe(join, &mut candidates, places, &inputs[1]).await?;
+            self.probe(join, &mut candidates, places, inputs).await?;
             has_left = left.next().await?;
         }
         self.emit_unpaired(join, &candidates, &inputs[0]).await;
@@ -81,12 +81,15 @@ impl Execution<'_> {
         join: &Join,
         candidates: &mut Candidates<'_>,
         places: impl Iterator<Item = usize>,
-        right: &Plan,
+        inputs: &[Plan],
     ) -> Outcome<()> {
         let mut any = false;
         for place in places {
             pace(1);
             candidates.rows.restore(place);
+            if self.has_renewed_rows() && Box::pin(self.is_new_pair(join, inputs)).await? {
+                continue;
+            }
             if self.passes(&join.condition).await? {
                 (any, candidates.paired[place]) = (true, true);
                 if !self.matched(join.kind).await {
@@ -95,7 +98,7 @@ impl Execution<'_> {
             }
         }
         if !any {
-            self.unmatched(join.kind, right).await;
+            self.unmatched(join.kind, &inputs[1]).await;
         }
         Ok(())
     }
@@ -193,7 +196,7 @@ impl Execution<'_> {
             while let Some(row) = left.row().filter(|row| row.starts_with(&key)) {
                 number.set(row[key_columns].int());
                 self.restore(&inputs[0].live, &row[key_columns + 1..]);
-                self.probe(join, &mut candidates, 0..count, &inputs[1]).await?;
+                self.probe(join, &mut candidates, 0..count, inputs).await?;
                 left.advance()?;
             }
             self.emit_unpaired(join, &candidates, &inputs[0]).await;

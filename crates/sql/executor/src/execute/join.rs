@@ -32,6 +32,9 @@ impl Execution<'_> {
         while left.next().await? {
             let (mut right, mut any, mut more) = (self.open(&inputs[1]), false, true);
             while more && right.next().await? {
+                if self.has_renewed_rows() && Box::pin(self.is_new_pair(join, inputs)).await? {
+                    continue;
+                }
                 (any, more) = (true, self.matched(join.kind).await);
             }
             if !any {
@@ -62,6 +65,9 @@ impl Execution<'_> {
                 rows.restore(place);
                 let (mut any, mut more) = (false, true);
                 while more && self.next_match(scan, &mut reader).await? {
+                    if self.has_renewed_rows() && Box::pin(self.is_new_pair(join, inputs)).await? {
+                        continue;
+                    }
                     (any, more) = (true, self.matched(join.kind).await);
                 }
                 if !any {

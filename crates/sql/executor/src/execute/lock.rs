@@ -3,9 +3,9 @@
 use std::future::poll_fn;
 use std::pin::{Pin, pin};
 
-use planner::plan::{Lock, LockScope, LockWait, Node, Plan};
-use protocol::{Key, TableId};
-use transaction::{LockMode, RowVersion, Transaction, Wait, existence_key};
+use planner::plan::{Lock, LockScope, LockWait, Node, Plan, Program};
+use protocol::{HashMap, Key, TableId};
+use transaction::{Isolation, LockMode, RowVersion, Transaction, Wait, existence_key};
 use types::{Error, code};
 
 use super::Execution;
@@ -21,6 +21,21 @@ pub(super) const MOST_LOCKS: usize = 1 << 21;
 
 /// Fewer locks than this are not worth leaving out of a statement's account.
 const FEWEST_UNCHARGED: usize = 1024;
+
+/// Each wait for a changed row has a loop's query read again, or all of the client's statement run again. After so many,
+/// a loop that is sure to want all of its rows takes them at once. On a busy table it might otherwise never end.
+const MOST_WAITS_OF_A_LOOP: u32 = 8;
+
+/// The keys of the rows that a loop has had or passed over, and how often. A join may give the same again.
+type Behind = HashMap<Vec<Key>, usize>;
+
+/// The locking clause of the query itself, as opposed to one in a part of it.
+fn own_lock(mut plan: &Plan) -> Option<&Lock> {
+    while let Node::Project(_) | Node::Limit(_) | Node::With { .. } = plan.node {
+        plan = &plan.inputs[0];
+    }
+    if let Node::Lock(lock) = &plan.node { Some(lock) } else { None }
+}
 
 /// As [`Transaction::lock`], for any number of rows.
 pub(super) async fn lock_rows(
@@ -78,31 +93,93 @@ impl Execution<'_> {
         plan.inputs.iter().for_each(|input| self.expect_at_most(input, rows));
     }
 
+    /// For the query of a routine's loop: has it lock its rows one by one, or two such loops could each hold a row of
+    /// the other's batch.
+    pub(super) fn lock_for_loop(&mut self, may_end_early: bool) {
+        let Program { plan, nesting, row_uses, .. } = self.program;
+        let is_repeatable = |lock: &Lock| {
+            let has_effects = nesting.calls_volatile || nesting.has_effects;
+            lock.tables.len() == row_uses.len() && (lock.has_calm_input || !has_effects)
+        };
+        let is_read_committed = self.transaction.isolation() == Isolation::ReadCommitted;
+        if is_read_committed && own_lock(plan).is_some_and(is_repeatable) {
+            self.runs.may_repeat_alone = true;
+            self.loop_may_end_early = Some(may_end_early);
+        } else if may_end_early || self.transaction.reruns() < MOST_WAITS_OF_A_LOOP {
+            self.expect_at_most(plan, 1);
+        }
+    }
+
     pub(super) async fn lock(&self, lock: &Lock, plan: &Plan) -> Outcome<()> {
         let input = &plan.inputs[0];
         let mut wanted = self.rows_wanted(&lock.limit).await?;
         let step = self.lock_steps.borrow().get(&std::ptr::from_ref(plan)).copied().unwrap_or(usize::MAX);
+        if let Some(may_end_early) = self.loop_may_end_early {
+            return Box::pin(self.lock_between_rounds(lock, input, wanted, step, may_end_early)).await;
+        }
         if wanted.min(step) == usize::MAX && self.may_look_again(Finder::Lock(lock)) {
             return Box::pin(self.lock_all(lock, input)).await;
         }
+        self.lock_in_steps(lock, input, &mut wanted, step, None).await
+    }
+
+    /// After a wait it reads `input` again [as at first](super::first_run), while the loop's earlier rounds stand.
+    async fn lock_between_rounds(
+        &self,
+        lock: &Lock,
+        input: &Plan,
+        mut wanted: usize,
+        step: usize,
+        may_end_early: bool,
+    ) -> Outcome<()> {
+        let (mut behind, mut first_run, mut waits) = (Behind::default(), None, 0);
+        loop {
+            let step = if may_end_early || waits < MOST_WAITS_OF_A_LOOP { 1 } else { step };
+            let done = self.lock_in_steps(lock, input, &mut wanted, step, Some(&mut behind)).await;
+            let Some(snapshot) = self.runs.must_repeat.take() else { return done };
+            self.keep_to(first_run.get_or_insert_with(|| self.transaction.first_run_at(snapshot))).await?;
+            self.rescans.take();
+            waits += 1;
+        }
+    }
+
+    /// Locks and emits as many rows as are still `wanted`. It leaves out those that are `behind` it, and adds to them.
+    async fn lock_in_steps(
+        &self,
+        lock: &Lock,
+        input: &Plan,
+        wanted: &mut usize,
+        step: usize,
+        mut behind: Option<&mut Behind>,
+    ) -> Outcome<()> {
+        let mut to_pass = behind.as_deref().cloned();
         let (queues, table) =
             (&self.context.services.queues, lock.tables.first().map_or(0, |it| it.0.table.oid));
         let (skips, mut skipped) = (lock.wait == LockWait::Skip, 0);
-        let mut batch = if skips { queues.candidates_for(table, wanted.min(step)) } else { wanted.min(step) };
+        let mut batch =
+            if skips { queues.candidates_for(table, step.min(*wanted)) } else { step.min(*wanted) };
         let (mut cursor, mut rows) = (self.open(input), self.spool(&input.live));
-        while wanted > 0 {
+        while *wanted > 0 {
             let mut keys = Vec::new();
             while rows.len() < batch && cursor.next().await? {
+                let own = self.in_scope(self.locked_keys(lock), lock.scope);
+                if let Some(count @ 1..) = to_pass.as_mut().and_then(|it| it.get_mut(&own)) {
+                    *count -= 1;
+                    continue;
+                }
                 rows.push()?;
-                keys.push(self.in_scope(self.locked_keys(lock), lock.scope));
+                keys.push(own);
             }
             let Some(last) = rows.len().checked_sub(1) else { break };
             let mut next = 0;
-            while next <= last && wanted > 0 {
+            while next <= last && *wanted > 0 {
                 let taken =
-                    self.keeping_to_its_rows(self.lock_first(lock, &keys[next..], wanted.min(step))).await?;
+                    self.keeping_to_its_rows(self.lock_first(lock, &keys[next..], step.min(*wanted))).await?;
                 let reached =
-                    taken.last().filter(|_| taken.len() == wanted.min(step)).map_or(last, |it| next + it);
+                    taken.last().filter(|_| taken.len() == step.min(*wanted)).map_or(last, |it| next + it);
+                if let Some(behind) = &mut behind {
+                    keys[next..=reached].iter().for_each(|row| *behind.entry(row.clone()).or_default() += 1);
+                }
                 if skips {
                     skipped += reached + 1 - next - taken.len();
                     queues.note_skipped(table, skipped);
@@ -112,7 +189,7 @@ impl Execution<'_> {
                     if keys[next + place].iter().any(|key| self.is_overtaken_at(key)) {
                         continue;
                     }
-                    wanted -= 1;
+                    *wanted -= 1;
                     // A row that is never fetched would be kept from the rivals that it is meant for.
                     if skips {
                         self.context.check_effect()?;
@@ -125,7 +202,7 @@ impl Execution<'_> {
             rows.clear();
             batch = batch.saturating_mul(4);
         }
-        if wanted > 0 && skips {
+        if *wanted > 0 && skips {
             self.transaction.check_none_is_missed()?;
         }
         Ok(())
@@ -219,11 +296,7 @@ impl Execution<'_> {
 
     /// The rows that the query's own locking clause has locked for the row that its cursor is at.
     pub fn locked_rows(&self) -> Vec<RowVersion> {
-        let mut plan = &self.program.plan;
-        while let Node::Project(_) | Node::Limit(_) | Node::With { .. } = plan.node {
-            plan = &plan.inputs[0];
-        }
-        let Node::Lock(lock) = &plan.node else { return Vec::new() };
+        let Some(lock) = own_lock(&self.program.plan) else { return Vec::new() };
         self.locked_keys(lock).into_iter().map(|key| self.transaction.version_of(key)).collect()
     }
 

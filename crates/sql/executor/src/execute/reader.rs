@@ -145,9 +145,9 @@ impl Reader {
                         }
                     }
                 }
-                if let Some(renewal) = self.renewal.filter(|_| self.order.is_some()) {
+                if let Some(renewal) = self.renewal.as_ref().filter(|_| self.order.is_some()) {
                     let mut rows = Vec::from(std::mem::take(&mut self.ready));
-                    Box::pin(renew(transaction, self.past.as_ref(), renewal, vec![&mut rows])).await?;
+                    Box::pin(renewal.renew(transaction, self.past.as_ref(), vec![&mut rows])).await?;
                     self.ready = rows.into();
                 }
                 return Ok(true);
@@ -307,24 +307,9 @@ pub async fn fetch(transaction: &Transaction, readers: &mut [Reader]) -> Outcome
             None => Box::pin(follow(transaction, past.as_ref(), reading, locks, &filters, entries)).await?,
         }
     }
-    if let Some(renewal) = readers[0].renewal.filter(|_| readers[0].order.is_none()) {
+    if let Some(renewal) = readers[0].renewal.clone().filter(|_| readers[0].order.is_none()) {
         let batches = readers.iter_mut().map(|reader| &mut reader.waiting).collect();
-        Box::pin(renew(transaction, past.as_ref(), renewal, batches)).await?;
-    }
-    Ok(())
-}
-
-/// Brings rows up to date, and leaves out those that have gone.
-async fn renew(
-    transaction: &Transaction,
-    past: Option<&Past>,
-    renewal: Renewal,
-    batches: Vec<&mut Vec<(Key, Bytes)>>,
-) -> Outcome<()> {
-    let keys = Vec::from_iter(batches.iter().flat_map(|batch| batch.iter()).map(|row| row.0.clone()));
-    let mut rows = renewal.read(transaction, past, &keys).await?.into_iter();
-    for batch in batches {
-        batch.retain_mut(|(_, row)| rows.next().flatten().map(|new| *row = new).is_some());
+        Box::pin(renewal.renew(transaction, past.as_ref(), batches)).await?;
     }
     Ok(())
 }

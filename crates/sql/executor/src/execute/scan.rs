@@ -86,6 +86,9 @@ impl Execution<'_> {
                     continue;
                 }
                 self.decode(scan, &stored)?;
+                if reader.renewal.is_some() && Box::pin(self.failed_scan_at_first(scan)).await? {
+                    continue;
+                }
                 if self.passes(&scan.filter).await? {
                     self.show_first_row(&self.frame.borrow()[scan.layout.slots(scan.first)]);
                     return Ok(true);
@@ -158,7 +161,11 @@ impl Execution<'_> {
         let is_wide = reader.ranges.len() >= WIDE_RANGES;
         let has_hard_filter =
             sharing == 1 && !reader.ranges.is_empty() && scan.filter.len() > reader.filters.len();
-        if access.index == 0 && (is_wide || has_hard_filter) && scan.locks.is_none() {
+        if access.index == 0
+            && (is_wide || has_hard_filter)
+            && scan.locks.is_none()
+            && reader.renewal.is_none()
+        {
             reader.reduction = Some(self.reduction_to_rows(scan));
         } else if self.is_index_only(scan) {
             reader.covering = Some((scan.layout.clone(), access.index));

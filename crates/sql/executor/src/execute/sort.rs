@@ -16,9 +16,28 @@ impl Execution<'_> {
     pub(super) async fn sort(&self, keys: &[SortKey], keep: &Option<Limit>, input: &Plan) -> Outcome<()> {
         let keep = self.rows_wanted(keep).await?;
         let mut cursor = self.open_for_top(input, keys, keep);
+        if !self.program.nesting.targets.is_empty() && self.repeated_statement().is_some() {
+            return Box::pin(self.sort_as_at_first(keys, keep, cursor, input)).await;
+        }
         let mut rows = self.sorter(among(keys, &input.live), input.live.len()).keeping(keep);
         while cursor.next().await? {
             rows.push([], &input.live)?;
+        }
+        self.emit_sorted(rows, &input.live).await
+    }
+
+    /// A row that a rival has changed keeps the place that it had [when it was found](super::as_found).
+    async fn sort_as_at_first(
+        &self,
+        keys: &[SortKey],
+        keep: usize,
+        mut cursor: Cursor<'_>,
+        input: &Plan,
+    ) -> Outcome<()> {
+        let slots = Vec::from_iter(keys.iter().map(|key| key.slot));
+        let mut rows = self.sorter(among(keys, &slots), slots.len() + input.live.len()).keeping(keep);
+        while cursor.next().await? {
+            rows.push(self.values_at_first(input, &slots).await?, &input.live)?;
         }
         self.emit_sorted(rows, &input.live).await
     }

@@ -23,8 +23,6 @@ pub struct Open {
     pub has_paused: bool,
     /// Its first statement has failed at a tentative snapshot, and is being tried again.
     pub has_started_afresh: bool,
-    /// A bound portal has rows or a mark of this transaction that no statement has asked for, and no replay would renew.
-    pub has_started_portals: bool,
     /// Under READ COMMITTED: the snapshot was taken for an earlier statement, or before the client's latest message.
     pub is_snapshot_spent: bool,
 
@@ -55,7 +53,6 @@ impl Session {
                 is_fresh: true,
                 has_paused: false,
                 has_started_afresh: false,
-                has_started_portals: false,
                 is_snapshot_spent: false,
 
                 before: state.clone(),

@@ -14,7 +14,7 @@ use executor::execute::{Candidate, Candidates, Execution, LockingQuery};
 use executor::failure::{Failure, Outcome};
 use planner::plan::{LockWait, Program};
 use protocol::{Epoch, HashMap, HashSet, Key};
-use transaction::{Isolation, Past, Transaction};
+use transaction::{FirstRun, Isolation, Past, Transaction};
 use types::Value;
 
 use super::overtaken::Overtaken;
@@ -27,6 +27,8 @@ pub struct Locking {
     parameters: Vec<Value>,
     /// The transaction when the cursor was opened.
     past: Past,
+    /// Under READ COMMITTED: its snapshot then.
+    first_run: Option<FirstRun>,
     candidates: Candidates,
     /// That at which they were made, and what that has put in the transaction's read set.
     snapshot: Epoch,
@@ -58,12 +60,15 @@ impl Locking {
     ) -> Outcome<Locking> {
         let execution = Execution::new(context, transaction, program, parameters);
         let candidates = execution.candidates(query_of(program).expect("it suits"), 0).await?;
+        let snapshot = transaction.snapshot().await?;
+        let is_read_committed = transaction.isolation() == Isolation::ReadCommitted;
         Ok(Locking {
             program: program.clone(),
             parameters: parameters.to_vec(),
             past: transaction.past(),
+            first_run: is_read_committed.then(|| transaction.first_run_at(snapshot)),
             candidates,
-            snapshot: transaction.snapshot().await?,
+            snapshot,
             reads: transaction.reads_of_statement(),
             passed: 0,
             counted: 0,
@@ -130,6 +135,11 @@ impl Locking {
     async fn make_again(&mut self, context: &Context, transaction: &Transaction) -> Outcome<()> {
         let mut execution = Execution::new(context, transaction, &self.program, &self.parameters);
         execution.past = Some(Overtaken::at(self.past.clone(), self.program.clone()).past(context)?);
+        if let Some(first_run) = &self.first_run
+            && !execution.try_to_keep_to(first_run).await?
+        {
+            self.first_run = None;
+        }
         transaction.retract_reads(self.reads.clone());
         let spare = FEWEST_SPARE.max(self.candidates.rows.len());
         let query = query_of(&self.program).expect("it suits");

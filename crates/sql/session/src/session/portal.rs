@@ -1,6 +1,6 @@
 //! Portals: statements that have been given their parameters. A cursor is one too.
 //!
-//! Invariant: a portal's statement is run once. Executing the portal again fetches more of its rows, or fails.
+//! Invariant: a portal's statement is run once in a transaction. Executing the portal again fetches more of its rows, or fails.
 
 use std::collections::VecDeque;
 use std::rc::Rc;
@@ -12,6 +12,7 @@ use types::{Error, Result, Text, Value, code};
 
 use super::overtaken::Overtaken;
 use super::rest::Rest;
+use super::run::only_names_statements;
 use super::sink::Sink;
 use super::{Call, Prepared, Session, check_room};
 use crate::{Client, Completion, Formats};
@@ -31,9 +32,18 @@ pub struct Portal {
     pub savepoints: usize,
 }
 
+/// What an Execute message asks for.
+#[derive(Clone, Copy)]
+pub struct Execute {
+    /// Zero stands for all.
+    pub max_rows: u32,
+    /// See [`Call::is_last`].
+    pub is_last: bool,
+}
+
 pub enum Progress {
     /// It has yet to run, with these parameters.
-    Bound(Vec<Value>),
+    Bound(Rc<Vec<Value>>),
     /// The present message is running it.
     Running,
     /// It has the rows that have not been fetched, and how its statement ended.
@@ -53,11 +63,6 @@ impl Portal {
         matches!(self.progress, Progress::Bound(_))
             && self.overtaken.is_none()
             && self.prepared.statement.as_ref().is_some_and(|it| matches!(it.syntax, Syntax::SelectStmt(_)))
-    }
-
-    /// Whether it has yet to run, and is older than the last of so many `savepoints`. An error would leave it usable.
-    pub fn waits_behind(&self, savepoints: usize) -> bool {
-        matches!(self.progress, Progress::Bound(_)) && self.savepoints < savepoints
     }
 
     /// The size of the rows that were made ahead of their fetching.
@@ -113,7 +118,7 @@ impl Session {
 
     pub fn close_portal(&mut self, name: &str) {
         for portal in self.portals.extract_if(.., |portal| portal.name == name) {
-            self.history.iter_mut().for_each(|history| history.note_use(&portal));
+            self.history.iter_mut().for_each(|history| history.note_close(&portal));
         }
     }
 
@@ -137,8 +142,28 @@ impl Session {
         };
         self.context.activity.begin_statement(statement.shown.get().cloned());
         self.check_not_failed(statement)?;
+        let is_last = matches!(self.portals[place].progress, Progress::Bound(_))
+            && match &statement.syntax {
+                // A Sync that comes before the data is ignored.
+                Syntax::CopyStmt(copy) if copy.is_from => false,
+                // It is not run again, so the commit is left to the Sync.
+                other if only_names_statements(other) => false,
+                other => sync_follows || must_be_alone(other) && self.is_between_transactions(),
+            };
+        self.run_in_pipeline(place, statement, Execute { max_rows, is_last }, &formats, client).await
+    }
+
+    /// Runs the portal's statement, or fetches more of its rows, and ends the answer.
+    pub(super) async fn execute_portal(
+        &mut self,
+        name: &str,
+        Execute { max_rows, is_last }: Execute,
+        sink: &mut Sink<'_>,
+    ) -> Outcome<()> {
+        let place = self.find_portal(name)?;
+        let prepared = self.portals[place].prepared.clone();
+        let statement = prepared.statement.as_ref().expect("an empty query is never run");
         let progress = std::mem::replace(&mut self.portals[place].progress, Progress::Running);
-        let mut sink = Sink::new(client, &formats, false);
         let done = async {
             let most = if max_rows == 0 { u64::MAX } else { max_rows.into() };
             let (mut rest, completion) = match progress {
@@ -148,25 +173,17 @@ impl Session {
                         (sink.kept, sink.unkept) = (Some(VecDeque::new()), most);
                         sink.wanted = matches!(statement.syntax, Syntax::SelectStmt(_)).then_some(most);
                     }
-                    let is_last = match &statement.syntax {
-                        // A Sync that comes before the data is ignored.
-                        Syntax::CopyStmt(copy) if copy.is_from => false,
-                        other => sync_follows || must_be_alone(other) && self.is_between_transactions(),
-                    };
                     let call =
                         Call { statement, prepared: Some(&prepared), parameters: &parameters, is_last };
                     let reads = self.context.volatile_reads.get();
-                    let completion = self.run_in_pipeline(call, &prepared, &mut sink).await?;
+                    let completion = self.run(call, sink).await?;
                     let Some(rows) = sink.kept.take().filter(|_| prepared.columns.is_some()) else {
                         let rest = sink.rest.take().unwrap_or_default();
                         if rest.is_paused() {
-                            sink.client.suspended()
+                            sink.suspended()
                         } else {
-                            sink.client.complete(completion)
+                            sink.complete(completion)
                         }
-                        self.history
-                            .iter_mut()
-                            .for_each(|history| history.end_answer(sink.client.position()));
                         return Ok(match prepared.columns {
                             Some(_) => Progress::Fetching(rest, completion),
                             None => Progress::Spent,
@@ -174,7 +191,7 @@ impl Session {
                     };
                     let is_query = matches!(statement.syntax, Syntax::SelectStmt(_));
                     // The statement may have committed, so nothing that could fail is left to do.
-                    end_part(sink.passed, most, completion, sink.client);
+                    end_part(sink.passed, most, completion, sink);
                     let rest = Rest::made(
                         rows,
                         std::mem::take(&mut sink.locked),
@@ -183,15 +200,13 @@ impl Session {
                     return Ok(Progress::Fetching(rest, completion));
                 }
                 Progress::Fetching(rest, completion) => {
-                    self.history.iter_mut().for_each(|history| history.note_use(&self.portals[place]));
                     self.context.statement_time.set(self.context.services.host.now_micros());
                     (rest, completion)
                 }
                 Progress::Running | Progress::Spent => return Err(cannot_be_run(name).into()),
             };
-            let count =
-                Box::pin(self.fetch_rest(&mut rest, most, prepared.columns.as_deref(), &mut sink)).await?;
-            end_part(count, most, completion, sink.client);
+            let count = Box::pin(self.fetch_rest(&mut rest, most, prepared.columns.as_deref(), sink)).await?;
+            end_part(count, most, completion, sink);
             Ok(Progress::Fetching(rest, completion))
         };
         let done = done.await;

@@ -3,6 +3,8 @@
 //! Invariant: the new transaction takes the old one's place only if every statement has given the same rows, count,
 //! notices and COPY data, and the client has not been told of a lock. Otherwise nothing is left of either.
 //! But if none of the answers has left the gateway, they are taken back, and the client is given the new ones.
+//!
+//! The transaction's portals end with it. The new one gets its own, from the same Bind, Execute and Close messages.
 
 use std::ops::Range;
 use std::rc::Rc;
@@ -13,16 +15,16 @@ use parser::{Syntax, ast};
 use protocol::HashMap;
 use types::{Text, Value, code};
 
-use super::portal::Portal;
-use super::rest::Rest;
-use super::run::can_repeat;
+use super::portal::{Execute, Portal, Progress};
+use super::run::{can_repeat, only_names_statements};
 use super::sink::Sink;
-use super::{Call, Prepared, Session, Status};
-use crate::{Client, Completion, Formats};
+use super::statement::Statement;
+use super::{Prepared, Session, Status};
+use crate::{Client, Formats};
 
 /// A longer pipeline is not run again: its conflict goes to the client.
 const LONGEST_HISTORY: usize = 4096;
-/// The same, for its messages that make or close a statement. A Parse may do both.
+/// The same, for its messages that make or close a statement, or a portal. A Parse or a Bind may do both.
 const MOST_NAMINGS: usize = 4 * LONGEST_HISTORY;
 
 /// What a pipeline's transaction has run.
@@ -36,6 +38,15 @@ pub struct History {
     namings: Vec<Naming>,
     /// How many of those are in force. All are, but during a second run.
     namings_done: usize,
+    bindings: Vec<Binding>,
+}
+
+/// A message that has made or closed a portal.
+struct Binding {
+    steps_before: usize,
+    name: Text,
+    /// `None` for a Close.
+    bound: Option<(Rc<Prepared>, Formats, Rc<Vec<Value>>)>,
 }
 
 /// A message that has made or closed a prepared statement.
@@ -46,17 +57,33 @@ struct Naming {
     other: Option<Rc<Prepared>>,
 }
 
-/// A statement of a pipeline, and what it gave.
+/// An Execute message, and what it gave.
 struct Step {
-    prepared: Rc<Prepared>,
-    parameters: Vec<Value>,
+    portal: Text,
+    execute: Execute,
     formats: Formats,
-    result: (Completion, Option<u64>),
+    digest: Option<u64>,
     /// Where that is in the output. Between two steps lie the answers to Parse, Bind and Describe.
     answer: Range<u64>,
 }
 
 impl History {
+    /// At a transaction's first statement, which finds these `portals`.
+    fn new(beginning: Mark, portals: &[Portal]) -> History {
+        let (steps, namings, bindings) = Default::default();
+        let mut history = History {
+            beginning,
+            steps,
+            first_lock: None,
+            has_fixed_answers: false,
+            namings,
+            namings_done: 0,
+            bindings,
+        };
+        portals.iter().for_each(|portal| history.note_bind(portal));
+        history
+    }
+
     /// A replay lets go of all locks. A client that has heard of one may be acting in the belief that it is alone.
     fn may_be_replayed(&self, client: &dyn Client) -> bool {
         self.first_lock.is_none_or(|position| client.sent_position() <= position)
@@ -84,14 +111,22 @@ impl History {
         Some((start, client.take_back(start)?))
     }
 
-    /// To be called when a portal is fetched from or closed. An earlier error would end any other with its transaction.
-    pub fn note_use(&mut self, portal: &Portal) {
-        self.has_fixed_answers |= portal.committed;
+    fn note_bind(&mut self, portal: &Portal) {
+        let Progress::Bound(parameters) = &portal.progress else { return };
+        let bound = Some((portal.prepared.clone(), portal.formats.clone(), parameters.clone()));
+        self.bindings.push(Binding { steps_before: self.steps.len(), name: portal.name.clone(), bound });
     }
 
-    /// To be called once the last step's answer is whole.
-    pub fn end_answer(&mut self, position: u64) {
-        self.steps.last_mut().into_iter().for_each(|step| step.answer.end = position);
+    pub fn note_close(&mut self, portal: &Portal) {
+        if portal.committed {
+            self.has_fixed_answers = true;
+        } else {
+            self.bindings.push(Binding {
+                steps_before: self.steps.len(),
+                name: portal.name.clone(),
+                bound: None,
+            });
+        }
     }
 }
 
@@ -118,67 +153,82 @@ impl Session {
         }
     }
 
-    /// Runs a statement of the extended protocol, whose earlier results cannot be taken back.
+    /// To be called when a Bind has added its portal.
+    pub(super) fn note_bind(&mut self) {
+        self.history.take_if(|history| history.bindings.len() >= MOST_NAMINGS);
+        if let (Some(history), Some(portal)) = (&mut self.history, self.portals.last()) {
+            history.note_bind(portal);
+        }
+    }
+
+    /// Executes the portal at `place`, although the results of earlier messages may have been sent.
     pub(super) async fn run_in_pipeline(
         &mut self,
-        call: Call<'_>,
-        prepared: &Rc<Prepared>,
-        sink: &mut Sink<'_>,
-    ) -> Outcome<Completion> {
-        let (is_first, mut history) = (self.is_between_transactions(), self.history.take());
-        if is_first || history.is_none() {
+        place: usize,
+        statement: &Statement,
+        execute: Execute,
+        formats: &Formats,
+        client: &mut dyn Client,
+    ) -> Outcome<()> {
+        let (name, is_committed) = (self.portals[place].name.clone(), self.portals[place].committed);
+        let is_first = self.is_between_transactions() && !is_committed;
+        if is_first || self.history.is_none() {
             self.context.forget_deeds();
         }
         if is_first {
-            history = Some(History {
-                beginning: self.context.mark(),
-                steps: Vec::new(),
-                first_lock: None,
-                has_fixed_answers: false,
-                namings: Vec::new(),
-                namings_done: 0,
-            });
+            self.history = Some(History::new(self.context.mark(), &self.portals));
         }
-        let mut history = history.filter(|it| it.steps.len() < LONGEST_HISTORY && can_repeat(call.statement));
-        sink.digest = (history.is_some() && !call.is_last).then_some(0);
-        let mut attempt = 0;
-        let completion = loop {
-            match (self.run(call, sink).await, &mut history) {
-                (Err(failure), Some(history))
-                    if failure.is_conflict()
-                        && history.may_be_replayed(sink.client)
-                        && !self.open.as_ref().is_some_and(|open| open.has_started_portals)
-                        && sink.retract() =>
-                {
-                    Box::pin(self.replay(failure, history, &mut attempt, sink.client)).await?;
-                    sink.start = sink.client.position();
-                }
-                (done, _) => break done?,
-            }
+        if is_committed || only_names_statements(&statement.syntax) {
+            // No rollback undoes these, so they are no steps.
+            self.history.iter_mut().for_each(|history| history.has_fixed_answers |= is_committed);
+            let mut sink = Sink::new(client, formats, false);
+            return Box::pin(self.execute_portal(&name, execute, &mut sink)).await;
+        }
+        let is_older = |name: Option<&str>| {
+            self.portals.iter().any(|portal| portal.committed && name.is_none_or(|name| portal.name == name))
         };
-        let is_rolled_back = matches!(&call.statement.syntax, Syntax::TransactionStmt(control) if control.kind() == ast::TransactionStmtKind::TransStmtRollbackTo);
-        let is_paused = sink.rest.as_ref().is_some_and(Rest::is_paused);
-        let outlasts_error = self.portals.iter().any(|portal| portal.waits_behind(self.savepoints()));
-        self.history = history.filter(|_| !call.is_last && !is_rolled_back && !is_paused);
-        match (&mut self.history, &self.open) {
-            (Some(history), Some(open)) if !open.has_started_portals => {
-                if history.first_lock.is_none() && open.transaction.has_asked_for_locks() {
-                    history.first_lock = Some(sink.start);
-                }
-                // The rest of its rows may have been fetched by other messages.
-                history.has_fixed_answers |= sink.unkept > 0 && prepared.columns.is_some();
-                history.has_fixed_answers |= outlasts_error;
-                history.steps.push(Step {
-                    prepared: prepared.clone(),
-                    parameters: call.parameters.to_vec(),
-                    formats: sink.formats.clone(),
-                    result: (completion, sink.digest),
-                    answer: sink.start..sink.start,
-                });
+        let may_repeat = can_repeat(statement, is_older);
+        let mut history = self.history.take().filter(|it| may_repeat && it.steps.len() < LONGEST_HISTORY);
+        let mut attempt = 0;
+        let (digest, answer) = loop {
+            let mut sink = Sink::new(client, formats, false);
+            sink.digest = (history.is_some() && !execute.is_last).then_some(0);
+            let failure = match self.execute_portal(&name, execute, &mut sink).await {
+                Ok(()) => break (sink.digest, sink.start..sink.position()),
+                Err(failure) => failure,
+            };
+            let may_replay = |it: &&mut History| failure.is_conflict() && it.may_be_replayed(sink.client);
+            let Some(history) = history.as_mut().filter(may_replay).filter(|_| sink.retract()) else {
+                return Err(failure);
+            };
+            drop(sink);
+            Box::pin(self.replay(failure, history, &mut attempt, client)).await?;
+        };
+        let is_rolled_back = matches!(&statement.syntax, Syntax::TransactionStmt(control) if control.kind() == ast::TransactionStmtKind::TransStmtRollbackTo);
+        if let (Some(mut history), Some(open), false) =
+            (history, &self.open, execute.is_last || is_rolled_back)
+        {
+            if history.first_lock.is_none() && open.transaction.has_asked_for_locks() {
+                history.first_lock = Some(answer.start);
             }
-            (history, _) => *history = None,
+            history.steps.push(Step { portal: name, execute, formats: formats.clone(), digest, answer });
+            self.history = Some(history);
         }
-        Ok(completion)
+        Ok(())
+    }
+
+    /// Does again what the messages did that came just before `step`, or else before the present one.
+    fn come_to(&mut self, step: usize, history: &mut History) {
+        history.name_as_at(step, &mut self.prepared);
+        let first = history.bindings.partition_point(|binding| binding.steps_before < step);
+        for Binding { name, bound, .. } in
+            history.bindings[first..].iter().take_while(|it| it.steps_before == step)
+        {
+            self.portals.retain(|portal| portal.committed || portal.name != *name);
+            if let Some((prepared, formats, parameters)) = bound.clone() {
+                self.add_portal(name, prepared, formats, Progress::Bound(parameters), false);
+            }
+        }
     }
 
     pub(super) async fn commit_pipeline(&mut self, client: &mut dyn Client) -> Outcome<()> {
@@ -208,7 +258,7 @@ impl Session {
         // A commit that failed has ended its block already.
         let status = if self.status == Status::Idle { Status::Idle } else { Status::Failed };
         let (time, mut as_told) = (self.context.transaction_time.get(), None);
-        let (portals, mut taken_back) = (std::mem::take(&mut self.portals), None::<(u64, Vec<u8>)>);
+        let mut taken_back = None::<(u64, Vec<u8>)>;
         while self.make_way(attempt).await {
             self.rollback();
             as_told.get_or_insert_with(|| self.context.mark());
@@ -228,8 +278,7 @@ impl Session {
                 |failure: &Failure| matches!(failure, Failure::Sql(it) if it.code == code::QUERY_CANCELED);
             match (repeated, &taken_back) {
                 (Ok(true), _) => {
-                    history.name_as_at(usize::MAX, &mut self.prepared);
-                    self.portals = portals;
+                    self.come_to(history.steps.len(), history);
                     return Ok(());
                 }
                 (Err(failure), None) if failure.is_conflict() => continue,
@@ -243,7 +292,6 @@ impl Session {
                             && is_stop(&failure)
                             && client.rewind(history.steps[reached].answer.start) =>
                 {
-                    self.portals.extend(portals.into_iter().filter(|portal| portal.committed));
                     return Err(failure);
                 }
                 (Err(failure), _) if is_stop(&failure) => conflict = failure,
@@ -261,7 +309,6 @@ impl Session {
             self.context.go_back_between_transactions(&as_told);
             self.status = status;
         }
-        self.portals.extend(portals.into_iter().filter(|portal| portal.committed));
         Err(conflict)
     }
 
@@ -275,21 +322,18 @@ impl Session {
         let (start, mut results) = (history.steps[0].answer.start, Vec::new());
         let mut copied = 0;
         for place in 0..history.steps.len() {
-            history.name_as_at(place, &mut self.prepared);
+            self.come_to(place, history);
             self.begin_limits();
-            let Step { prepared, parameters, formats, answer, .. } = &history.steps[place];
+            let Step { portal, execute, formats, answer, .. } = &history.steps[place];
             client.put_back(&output[copied..(answer.start - start) as usize]);
             copied = (answer.end - start) as usize;
-            let statement = prepared.statement.as_ref().expect("an empty query is never run");
-            let call = Call { statement, prepared: Some(prepared), parameters, is_last: false };
             let mut sink = Sink::new(client, formats, false);
             sink.digest = Some(0);
-            let completion = self.run(call, &mut sink).await?;
-            sink.complete(completion);
-            results.push(((completion, sink.digest), sink.start..sink.position()));
+            self.execute_portal(portal, *execute, &mut sink).await?;
+            results.push((sink.digest, sink.start..sink.position()));
         }
         client.put_back(&output[copied..]);
-        history.steps.iter_mut().zip(results).for_each(|(step, new)| (step.result, step.answer) = new);
+        history.steps.iter_mut().zip(results).for_each(|(step, new)| (step.digest, step.answer) = new);
         history.first_lock = self.begin().transaction.has_asked_for_locks().then_some(start);
         Ok(())
     }
@@ -304,18 +348,17 @@ impl Session {
         let (formats, is_unseen) = (Formats::default(), history.is_unseen(client));
         for place in 0..history.steps.len() {
             *reached = place;
-            history.name_as_at(place, &mut self.prepared);
+            self.come_to(place, history);
             if is_unseen {
                 self.begin_limits();
             }
-            let Step { prepared, parameters, result, .. } = &history.steps[place];
-            let statement = prepared.statement.as_ref().expect("an empty query is never run");
-            let call = Call { statement, prepared: Some(prepared), parameters, is_last: false };
+            let Step { portal, execute, digest, .. } = &history.steps[place];
             let mut sink = Sink::mute(client, &formats);
             self.context.note_replay(true);
-            let completion = self.run(call, &mut sink).await;
+            let done = self.execute_portal(portal, *execute, &mut sink).await;
             self.context.note_replay(false);
-            if (completion?, sink.digest) != *result {
+            done?;
+            if sink.digest != *digest {
                 return Ok(false);
             }
         }

@@ -24,7 +24,7 @@ use super::overtaken::Overtaken;
 use super::portal::{Portal, Progress};
 use super::sink::Sink;
 use super::{Call, Session};
-use crate::{Completion, OutputColumn};
+use crate::{Client, Completion, OutputColumn};
 
 /// A snapshot lasts five minutes, so a query that is fetched for this long is run ahead.
 const LONGEST_RUN_MICROS: i64 = 180_000_000;
@@ -215,7 +215,7 @@ impl Rest {
             sink.send(&row, columns, context)?;
             if sink.kept.is_some() {
                 memory.add_row(&row)?;
-            } else if sink.client.is_full() {
+            } else if sink.is_full() {
                 sink.client.flush().await?;
             }
         }
@@ -339,7 +339,6 @@ impl Session {
             match planned {
                 Ok(program) if program.writes || program.nesting.has_effects => {
                     self.portals[place].overtaken = Overtaken::new(&transaction, program).map(Box::new);
-                    self.begin().has_started_portals |= self.portals[place].overtaken.is_some();
                     continue;
                 }
                 Ok(program) => rest = Rest::of(&self.context, &transaction, &program, parameters, None),
@@ -347,7 +346,6 @@ impl Session {
             }
             self.portals[place].progress =
                 Progress::Fetching(rest, Completion { tag: "SELECT", rows: Some(0) });
-            self.begin().has_started_portals = true;
         }
         Ok(())
     }

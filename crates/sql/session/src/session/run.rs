@@ -21,15 +21,22 @@ use super::statement::Statement;
 use super::{Call, Session, Status};
 use crate::{Client, Completion};
 
-/// Whether rolling back undoes all that the statement did.
-pub fn can_repeat(statement: &Statement) -> bool {
+/// Whether rolling back undoes all that the statement does, its [names of statements](only_names_statements) aside.
+/// `is_older` tells whether a portal, or with `None` any, is one that a second run would not make anew.
+pub fn can_repeat(statement: &Statement, is_older: impl Fn(Option<&str>) -> bool) -> bool {
     match &statement.syntax {
         Syntax::CopyStmt(copy) => !copy.is_from,
         Syntax::TransactionStmt(control) => !control.chain,
-        Syntax::PrepareStmt(_) | Syntax::DeallocateStmt(_) | Syntax::DiscardStmt(_) => false,
-        Syntax::DeclareCursorStmt(_) | Syntax::FetchStmt(_) | Syntax::ClosePortalStmt(_) => false,
+        Syntax::DiscardStmt(_) => false,
+        Syntax::FetchStmt(fetch) => !is_older(Some(&fetch.portalname)),
+        Syntax::ClosePortalStmt(close) => !is_older(Some(&*close.portalname).filter(|it| !it.is_empty())),
         _ => true,
     }
+}
+
+/// Whether it does what a Parse or a Close message would.
+pub fn only_names_statements(statement: &Syntax) -> bool {
+    matches!(statement, Syntax::PrepareStmt(_) | Syntax::DeallocateStmt(_))
 }
 
 impl Session {
@@ -189,9 +196,14 @@ impl Session {
             prepared.check_columns(program.columns.as_ref())?;
         }
         let may_pass = is_alone && program.without_deltas.is_some() && program.nesting.targets.len() <= 1;
-        if may_pass && transaction.isolation() == Isolation::ReadCommitted && !self.may_run_routines(&program)
-        {
-            // With one statement the levels are alike, and a delta that is refused at commit is tried again unseen.
+        let is_read_committed = transaction.isolation() == Isolation::ReadCommitted;
+        let mut first_run = self.run_with_deltas.clone().filter(|_| may_pass && is_read_committed);
+        if may_pass && is_read_committed && first_run.is_none() && !self.may_run_routines(&program) {
+            // With one statement the levels are alike until it has to wait. If its deltas are refused at commit, it is
+            // tried again unseen, and then locks the rows that it has found now.
+            if !program.nesting.targets.is_empty() {
+                self.run_with_deltas = Some(transaction.first_run_at(transaction.snapshot().await?));
+            }
             transaction.set_isolation(Isolation::Snapshot);
         }
         if is_alone && !program.writes {
@@ -226,6 +238,9 @@ impl Session {
                 let lookout = |row: &[Value]| super::predict::predict_from_row(row, &transaction);
                 self.as_statement(&transaction, &program, async |program| {
                     sink.start_over()?;
+                    if first_run.is_some() {
+                        transaction.set_first_run(first_run.take());
+                    }
                     let (context, Call { statement, parameters, .. }) = (&self.context, call);
                     match stream(context, &transaction, program, parameters, &lookout, sink).await {
                         Err(failure) if program.may_rewrite && failure.is_too_many_rows() => {
@@ -268,6 +283,10 @@ impl Session {
                 match (done, &program.without_deltas) {
                     (Err(Failure::CounterMatters), Some(plain)) => {
                         transaction.restart_statement();
+                        if self.context.isolation_level() == Isolation::ReadCommitted {
+                            // It may have left that level for the sake of its deltas.
+                            transaction.set_isolation(Isolation::ReadCommitted);
+                        }
                         program = plain;
                     }
                     (Err(failure), _) if failure.is_rerun() => {}

@@ -31,7 +31,7 @@ pub struct Sink<'a> {
     pub rest: Option<Rest>,
     /// If present, the query does not see what its transaction has written since.
     pub past: Option<Past>,
-    /// If present, sums up the rows, notices and COPY data, to tell whether a second run gave the same.
+    /// If present, sums up the rows, count, notices and COPY data, to tell whether a second run gave the same.
     pub digest: Option<u64>,
     /// Nothing goes to the client, which has had it all from an earlier run.
     is_mute: bool,
@@ -90,10 +90,11 @@ impl<'a> Sink<'a> {
             self.add_to_digest(cells);
         }
         match &mut self.kept {
-            _ if self.is_mute => {}
             Some(kept) if self.passed == self.unkept => kept.push_back(row.to_vec()),
             _ => {
-                self.client.row(row, columns, self.formats, context)?;
+                if !self.is_mute {
+                    self.client.row(row, columns, self.formats, context)?;
+                }
                 self.passed += 1;
             }
         }
@@ -193,7 +194,10 @@ impl Client for Sink<'_> {
     }
 
     fn complete(&mut self, completion: Completion) {
-        self.client.complete(completion);
+        self.add_to_digest((completion.tag, completion.rows));
+        if !self.is_mute {
+            self.client.complete(completion);
+        }
     }
 
     fn empty(&mut self) {
@@ -201,7 +205,10 @@ impl Client for Sink<'_> {
     }
 
     fn suspended(&mut self) {
-        self.client.suspended();
+        self.add_to_digest("suspended");
+        if !self.is_mute {
+            self.client.suspended();
+        }
     }
 
     fn position(&self) -> u64 {

@@ -298,7 +298,8 @@ impl Session {
 
     /// The unnamed statement belongs to the protocol, and SQL cannot reach it.
     fn deallocate_all(&mut self) {
-        self.prepared.retain(|name, _| name.is_empty());
+        let names = Vec::from_iter(self.prepared.keys().filter(|name| !name.is_empty()).cloned());
+        names.iter().for_each(|name| self.close_statement(name));
     }
 
     fn discard(&mut self, target: ast::DiscardMode, is_alone: bool) -> Result<&'static str> {

@@ -77,13 +77,9 @@ impl<'a> Activation<'a> {
         each: RowLoop<'a>,
     ) -> Outcome<(Option<Flow<'a>>, bool)> {
         let [first, later] = if self.is_outside_block() { [1; 2] } else { BATCHES };
-        let execution = self.begin(program, parameters, true).await?;
+        let mut execution = self.begin(program, parameters, true).await?;
         let _looping = Looping::over(program, execution.context);
-        // A lock that has to be waited for starts the client's statement again, so those that are sure to come are taken at once.
-        if may_leave(each.body) {
-            // One by one, or two such loops could each hold a row of the other's batch.
-            execution.expect_at_most(&program.plan, 1);
-        }
+        execution.lock_for_loop(may_leave(each.body));
         let (mut cursor, mut has_run) = (execution.start(), false);
         loop {
             let (mut rows, mut memory) = (Vec::new(), execution.reservation());

@@ -64,6 +64,14 @@ fn unfit_for_loop(statement: &Syntax) -> Option<Error> {
         .then(|| parser::unsupported(statement))
 }
 
+/// Whether a run that is given up for a row's sake may have done more than to take locks.
+fn may_wait_after_effects(program: &Program) -> bool {
+    let nesting = &program.nesting;
+    let has_triggers = || nesting.tables.iter().any(|layout| !layout.table.triggers.is_empty());
+    !nesting.targets.is_empty()
+        && (nesting.is_interleaved || nesting.has_effects || program.changes_rows && has_triggers())
+}
+
 impl<'a> Activation<'a> {
     /// Runs the body of a routine in SQL, whose result is that of its last statement.
     pub async fn run_statements(&mut self, statements: &[Sql]) -> Outcome<()> {
@@ -323,13 +331,23 @@ impl<'a> Activation<'a> {
     }
 
     async fn execute(&self, program: &Program, parameters: &[Value], wanted: Wanted) -> Outcome<Answer> {
-        let mut first_run = None;
+        let Execution { context, transaction, .. } = *self.caller;
+        let (mut first_run, mut start) = (None, None);
+        if transaction.isolation() == Isolation::ReadCommitted && may_wait_after_effects(program) {
+            // Written any later, the callers' changes would be undone with its own.
+            Box::pin(self.caller.write_early(None)).await?;
+            start = Some(Box::new((transaction.savepoint(), context.mark())));
+        }
         loop {
             let mut execution = self.begin(program, parameters, false).await?;
             execution.prepare_to_repeat(first_run.as_ref()).await?;
             let answer = Self::answer(&execution, wanted).await;
             let Some(snapshot) = execution.runs.must_repeat.get() else { return answer };
-            first_run.get_or_insert_with(|| execution.transaction.first_run_at(snapshot));
+            first_run.get_or_insert_with(|| transaction.first_run_at(snapshot));
+            if let Some((savepoint, mark)) = start.as_deref() {
+                transaction.undo_inner_statement(*savepoint);
+                context.go_back_to(mark);
+            }
         }
     }
 

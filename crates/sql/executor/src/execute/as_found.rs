@@ -1,0 +1,119 @@
+//! The rows that a rival changed while a statement waited, as the statement's [first run](super::first_run) found them.
+//!
+//! PostgreSQL tests, joins and sorts a row as it was, and tests it again if it has changed by its turn. Here the row is
+//! brought up to date first, so operators take a second look at it as it was.
+//!
+//! Invariant: a rival's change neither makes a row match, nor moves it in the order in which rows are locked.
+
+use planner::expression::{Expr, Slot};
+use planner::plan::{Join, JoinKind, JoinMethod, KeyValues, Node, Plan, Scan};
+use types::Value;
+
+use super::Execution;
+use crate::failure::Outcome;
+
+/// What has made the row in the frame, short of any lock or write.
+#[derive(Default)]
+struct Origin<'p> {
+    scans: Vec<&'p Scan>,
+    /// What has been computed from them since any join or sort, outermost first.
+    computed: Vec<&'p [(Slot, Expr)]>,
+}
+
+impl<'p> Origin<'p> {
+    fn of(inputs: &'p [Plan]) -> Origin<'p> {
+        let mut origin = Origin::default();
+        inputs.iter().for_each(|input| origin.add(input, inputs.len() == 1));
+        origin
+    }
+
+    fn add(&mut self, plan: &'p Plan, mut is_direct: bool) {
+        governor::work(1);
+        match &plan.node {
+            Node::Scan(scan) => self.scans.push(scan),
+            Node::Project(values) if is_direct => self.computed.push(values),
+            Node::Project(_) | Node::Filter(_) | Node::With { .. } | Node::Limit(_) => {}
+            Node::Join(_) | Node::Sort { .. } => is_direct = false,
+            _ => return,
+        }
+        plan.inputs.iter().for_each(|input| self.add(input, is_direct));
+    }
+}
+
+impl Execution<'_> {
+    /// Whether the row that `scan` has put in the frame failed its filter at first.
+    pub(super) async fn failed_scan_at_first(&self, scan: &Scan) -> Outcome<bool> {
+        let origin = Origin { scans: vec![scan], ..Origin::default() };
+        Ok(self.as_found(origin, self.passes(&scan.filter)).await? == Some(false))
+    }
+
+    /// The same for a row of `inputs`, and other conditions.
+    pub(super) async fn failed_at_first(&self, inputs: &[Plan], conjuncts: &[Expr]) -> Outcome<bool> {
+        Ok(self.as_found(Origin::of(inputs), self.passes(conjuncts)).await? == Some(false))
+    }
+
+    /// Whether a change has made a pair of the two rows in the frame.
+    pub(super) async fn is_new_pair(&self, join: &Join, inputs: &[Plan]) -> Outcome<bool> {
+        // A row that has a partner now fails its second test, whatever it had at first.
+        if join.kind == JoinKind::Anti {
+            return Ok(false);
+        }
+        match (&join.method, &inputs[1].node) {
+            (JoinMethod::Hash { left, right, .. }, _) => {
+                Ok(self.has_changed_any(inputs, left.iter().chain(right)).await?
+                    || self.failed_at_first(inputs, &join.condition).await?)
+            }
+            // A scan has seen to its own rows.
+            (_, Node::Scan(scan)) => {
+                let prefix = if let [bounds] = &scan.access.ranges[..] { &bounds.prefix[..] } else { &[] };
+                let keys = prefix.iter().filter_map(|values| match values {
+                    KeyValues::One(value) => Some(value),
+                    KeyValues::Any(_) | KeyValues::Null => None,
+                });
+                Ok(self.has_changed_any(&inputs[..1], keys).await?
+                    || self.failed_at_first(&inputs[..1], &scan.filter).await?)
+            }
+            _ => Ok(false),
+        }
+    }
+
+    async fn has_changed_any(&self, inputs: &[Plan], values: impl Iterator<Item = &Expr>) -> Outcome<bool> {
+        for value in values {
+            let at_first = self.as_found(Origin::of(inputs), async { self.evaluate(value).await }).await?;
+            let Some(at_first) = at_first else { break };
+            if at_first != self.evaluate(value).await? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// What `slots` held at first for the row of `input`.
+    pub(super) async fn values_at_first(&self, input: &Plan, slots: &[Slot]) -> Outcome<Vec<Value>> {
+        let values = || Vec::from_iter(slots.iter().map(|&slot| self.get(slot)));
+        let at_first = self.as_found(Origin::of(std::slice::from_ref(input)), async { Ok(values()) });
+        Ok(at_first.await?.unwrap_or_else(values))
+    }
+
+    /// Takes a `look` with the rows as they were found in the frame. `None` if none of them has changed.
+    async fn as_found<T>(
+        &self,
+        origin: Origin<'_>,
+        look: impl Future<Output = Outcome<T>>,
+    ) -> Outcome<Option<T>> {
+        let mut now = None;
+        for scan in origin.scans {
+            if let Some(stored) = self.row_as_found(scan) {
+                now.get_or_insert_with(|| self.frame.borrow().clone());
+                self.decode(scan, &stored)?;
+            }
+        }
+        let Some(now) = now else { return Ok(None) };
+        for values in origin.computed.iter().rev() {
+            self.compute(values).await?;
+        }
+        let seen = look.await?;
+        self.frame.replace(now);
+        Ok(Some(seen))
+    }
+}
