@@ -4,7 +4,6 @@ Seen on 18dfe327 by tests/promises, while a checker's machine lost packets. It b
 Now each fetch locks its rows and takes their newest versions. That is whole only while the locks on the earlier rows last, and no fetch asks.
 Fix: a fetch that moves on to a newer snapshot fails with 40001 unless those locks have lasted, or the rows that it has given are unchanged.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 with cluster() as c:

@@ -46,6 +46,30 @@ fn after_silence(setting: &str, before: &str, rival: &str, after: &str) -> Strin
 }
 
 #[test]
+fn a_cursor_or_a_loop_that_has_lost_a_lock_shows_no_half_of_a_transfer() {
+    const QUERY: &str = "SELECT n FROM jobs ORDER BY id FOR UPDATE";
+    const TRANSFER: &str = "UPDATE jobs SET n = CASE id WHEN 1 THEN 9 ELSE -9 END";
+    let cursor = format!("DECLARE c CURSOR FOR {QUERY}; FETCH c");
+    assert_eq!(after_silence(READ_COMMITTED, &cursor, TRANSFER, "FETCH c"), "ERROR 40001");
+
+    let mut world = World::new();
+    world.set_up(&format!(
+        "{SETUP}; INSERT INTO jobs SELECT generate_series(3, 11), 0; {READ_COMMITTED};
+        CREATE FUNCTION total() RETURNS int LANGUAGE plpgsql AS $$ DECLARE part int; total int := 0; BEGIN
+            FOR part IN {QUERY} LOOP total := total + part; PERFORM pg_sleep(0.2); END LOOP; RETURN total; END $$"
+    ));
+    let (mut holder, mut other) = (world.connect(), world.connect());
+    let probe = holder.database.begin(Isolation::Snapshot);
+    world.cluster.block_on(probe.snapshot()).unwrap();
+    world.ask(&mut holder, "BEGIN");
+    let mut total = Box::pin(holder.ask("SELECT total()"));
+    world.cluster.block_on(select(total.as_mut(), Box::pin(other.wait(100))));
+    disturb(&mut world, vec![probe.id().gateway], Effect::Lose { percent: 100 }, 1000);
+    let answers = world.cluster.block_on(futures_util::future::join(total, other.ask(TRANSFER)));
+    assert_eq!(answers, ("ERROR 40001".into(), "UPDATE 11".into()));
+}
+
+#[test]
 fn whoever_has_lost_a_lock_to_a_rival_does_not_commit() {
     let locks = [
         "SELECT FROM jobs WHERE id = 1 FOR UPDATE",

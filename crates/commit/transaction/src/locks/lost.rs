@@ -69,6 +69,14 @@ impl Transaction {
         try_join(self.confirm_locks(), self.confirm_earlier_statements()).await.map(drop)
     }
 
+    /// Fails unless each of its locks has lasted until now. The rows that it has locked are then the same at its
+    /// snapshot as when it locked them.
+    pub async fn confirm_locks_so_far(&self) -> Result<()> {
+        // The stream then tells of any checker that has been replaced.
+        self.database.fresh_epoch(Duration::ZERO).await?;
+        self.confirm_locks().await
+    }
+
     /// Fails unless the checkers have had the transaction down for each of its locks all along.
     pub(crate) async fn confirm_locks(&self) -> Result<()> {
         self.confirm_holdings(|topology| gather(self.state().places.locks(), topology)).await

@@ -138,6 +138,10 @@ impl Execution<'_> {
             let done = self.lock_in_steps(lock, input, &mut wanted, step, Some(&mut behind)).await;
             let Some(snapshot) = self.runs.must_repeat.take() else { return done };
             self.keep_to(first_run.get_or_insert_with(|| self.transaction.first_run_at(snapshot))).await?;
+            if !behind.is_empty() {
+                // Otherwise the newer rows could show the other half of a transaction that has changed those.
+                self.transaction.confirm_locks_so_far().await?;
+            }
             self.rescans.take();
             waits += 1;
         }

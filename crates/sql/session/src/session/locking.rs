@@ -3,7 +3,8 @@
 //! If one has changed by then, the snapshot moves on and the rows are made again. Under READ COMMITTED the cursor then
 //! keeps to those that it had found. At the other levels it becomes the query at the new snapshot.
 //!
-//! Invariant: at those levels, all that has been fetched is what that query gives, or else the fetch fails.
+//! Invariant: at those levels, all that has been fetched is what that query gives, or else the fetch fails. Under READ
+//! COMMITTED it fails if a lock has been lost, since the newer rows could then show half of another's transaction.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -146,7 +147,12 @@ impl Locking {
         let mut new = execution.candidates(query, spare).await?;
         let (passed, ahead) = self.candidates.rows.split_at(self.passed);
         let rest = match transaction.isolation() {
-            Isolation::ReadCommitted => among_those_found(new.rows, passed, ahead, self.candidates.are_all),
+            Isolation::ReadCommitted => {
+                if !passed.is_empty() {
+                    Box::pin(transaction.confirm_locks_so_far()).await?;
+                }
+                among_those_found(new.rows, passed, ahead, self.candidates.are_all)
+            }
             _ => after_the_same(new.rows, passed, query.lock.is_ordered)?,
         };
         new.rows = passed.iter().cloned().chain(rest).collect();
