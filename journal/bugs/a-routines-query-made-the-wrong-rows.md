@@ -33,5 +33,5 @@ A loop that could not end early [still took its locks too soon](a-loop-locked-it
 
 ## Cost
 
-A loop that may end early locks its rows one at a time, with a round trip for each. Under PostgreSQL's READ COMMITTED its time then grows with the square
-of its rows: updating 4,000 took 8 s on a busy machine, against 0.1 s on 95cb781.
+A loop locks its rows one at a time, with a round trip for each. Under PostgreSQL's READ COMMITTED updating 4,000
+took 1.6 s on a busy machine, against 0.1 s on 95cb781.
