@@ -14,7 +14,12 @@ def first_answer(holds, then_wants):
     a, b = Session(s.urls[0]), Session(s.urls[1])
     a.must(holds[0])
     b.must(holds[1])
-    done, _ = wait([a.waiting(then_wants[0]), b.waiting(then_wants[1])], 15, FIRST_COMPLETED)
+    both = [a.waiting(then_wants[0]), b.waiting(then_wants[1])]
+    end = time.monotonic() + 15
+    done, _ = wait(both, 15, FIRST_COMPLETED)
+    # The victim hears only once its locks are free, so its rival's row may come first.
+    if [it.result() for it in done] == [1]:
+        done, _ = wait(both, end - time.monotonic())
     return sorted(str(it.result()) for it in done)[-1] if done else "no answer in 15 s"
 
 
