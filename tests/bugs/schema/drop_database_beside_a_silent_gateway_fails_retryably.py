@@ -3,7 +3,6 @@
 Seen on 18dfe327. It breaks B8. At 95cb781 nobody was asked.
 Cause: `require_unused` in crates/sql/executor/src/ddl/database.rs. Fix: say 40001 if the only obstacle is a gateway that does not answer.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 from rig import *
 

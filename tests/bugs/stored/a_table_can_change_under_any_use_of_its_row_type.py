@@ -1,14 +1,13 @@
-"""S5: a change of a table is refused with 0A000 if a view casts a subquery's row to its row type, or if CASCADE would have to reach a view through a call in FROM. Drop the view, and make it again.
+"""S5: a change of a table is refused with 0A000 if a view casts a subquery's row to its row type. Drop the view, and make it again.
 
-This describes commit 00fd20b8. crates/sql/planner/src/bind/row_type.rs notes no shape or use for these, so the change would break the view.
+This describes commit 00fd20b8. crates/sql/planner/src/bind/row_type.rs notes no shape for it, so the change would break the view.
 
-A fix: note them as it does the others.
+A fix: note it as it does the others. The view must then be printed with a `ROW(…)` that names the subquery's columns, or its dump would not restore.
 """
 # Expected to fail until its bug is fixed.
 from rig import *
 
-CASES = [("SELECT (s::t)::text FROM (SELECT 1, 2) s", "ADD c int"),
-         ("SELECT b FROM jsonb_populate_record(NULL::t, '{}')", "DROP b CASCADE")]
+CASES = [("SELECT (s::t)::text FROM (SELECT 1, 2) s", "ADD c int")]
 with server() as c:
     s = Session(c.url)
 

@@ -379,7 +379,7 @@ fn a_database_that_is_in_use_is_dropped_only_by_force() {
     assert_eq!(world.ask(&mut admin, "DROP DATABASE shop"), "ERROR 55006");
     drop(inside);
     world.silent_gateways.borrow_mut().push(protocol::NodeId::visitor(1));
-    assert_eq!(world.ask(&mut admin, "DROP DATABASE shop"), "ERROR 55006");
+    assert_eq!(world.ask(&mut admin, "DROP DATABASE shop"), "ERROR 40001");
     world.silent_gateways.take();
     assert_eq!(world.ask(&mut admin, "DROP DATABASE shop"), "DROP DATABASE");
 }

@@ -144,17 +144,22 @@ impl Editor<'_> {
             let count = |answer: &Answer| {
                 if let Answer::Count { of_database, .. } = answer { *of_database } else { 0 }
             };
-            let detail = match (survey.answers.iter().map(count).sum(), survey.silent.first()) {
+            let in_use = |detail: String| {
+                let message = format!("database \"{name}\" is being accessed by other users");
+                Error::new(code::OBJECT_IN_USE, message).with_detail(detail)
+            };
+            let obstacle = match (survey.answers.iter().map(count).sum(), survey.silent.first()) {
                 (0, None) => return Ok(()),
-                (0, Some(gateway)) => {
-                    format!("Gateway {gateway} did not answer, and may have sessions in it.")
-                }
-                (1, _) => "There is 1 other session using the database.".to_owned(),
-                (count, _) => format!("There are {count} other sessions using the database."),
+                // That is a fault of ours, which passes.
+                (0, Some(gateway)) => Error::new(
+                    code::SERIALIZATION_FAILURE,
+                    format!("gateway {gateway} did not answer, and may have sessions in database \"{name}\""),
+                ),
+                (1, _) => in_use("There is 1 other session using the database.".to_owned()),
+                (count, _) => in_use(format!("There are {count} other sessions using the database.")),
             };
             if services.database.now() >= give_up {
-                let message = format!("database \"{name}\" is being accessed by other users");
-                return Err(Error::new(code::OBJECT_IN_USE, message).with_detail(detail));
+                return Err(obstacle);
             }
             services.database.sleep(WAIT_FOR_SESSIONS / 50).await;
         }

@@ -89,7 +89,7 @@ impl Printer<'_> {
             }
             (Meaning::BuiltIn(name), _) => self.built_in(name, written),
             (Meaning::Type(oid), _) => self.type_name(*oid),
-            (Meaning::Field { of, place, .. }, _) => {
+            (Meaning::Field { of, place, .. }, _) if !written.is_empty() => {
                 let (_, field) = catalog.get(*of)?.placed_fields()?.find(|(own, _)| own == place)?;
                 Some(quote_identifier(&field.name))
             }

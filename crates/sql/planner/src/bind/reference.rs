@@ -16,7 +16,7 @@ use super::resolve::{Edit, Notes};
 use super::row_type::reshaped;
 use super::scope::{Relation, only_match};
 use super::{Binder, Output};
-use crate::plan::expression::{Expr, Op};
+use crate::plan::expression::{Expr, Op, Slot};
 use crate::plan::{Pinned, PinnedSettings};
 
 /// The stored SQL that is being bound.
@@ -242,6 +242,11 @@ impl Binder<'_> {
     pub(super) fn note_results(&self, location: i32, is_listed: bool, results: Results) {
         self.note(location, || Meaning::Results(results.clone()));
         self.with_notes(location, |notes, start| notes.results.push((start, is_listed, results)));
+    }
+
+    /// Notes that the column in `slot`, of the calls in FROM that start here, is this `field` of a row type.
+    pub(super) fn note_result_field(&self, location: i32, slot: Slot, field: Meaning) {
+        self.with_notes(location, |notes, start| notes.result_fields.push((start, slot, field)));
     }
 
     /// The routine that a resolved call means. `None` if it is built in.

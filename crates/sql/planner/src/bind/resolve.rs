@@ -38,6 +38,8 @@ pub(super) struct Notes {
     pub fields: Vec<(usize, usize, Meaning)>,
     /// The calls in FROM that give a row type, and whether they are listed in ROWS FROM.
     pub results: Vec<(usize, bool, catalog::Results)>,
+    /// For each column of those calls: where they start, its slot, and the field that it is.
+    pub result_fields: Vec<(usize, Slot, Meaning)>,
     /// The strings that are read as some type which needs no reference.
     pub plain_literals: BTreeSet<usize>,
     /// The strings that another session would read otherwise.
@@ -330,7 +332,11 @@ impl Notes {
                 meaning: Meaning::Results(results),
             })
         };
-        others.chain(self.fields.into_iter().map(field)).chain(self.results.into_iter().map(alias)).collect()
+        // Such a column goes by its alias, so no text stands for the field.
+        let taken = self.result_fields.into_iter().filter(|(_, slot, _)| self.named_slots.contains(slot));
+        let taken = taken.map(|(start, _, meaning)| Ok(Reference { span: start..start, meaning }));
+        let fields = self.fields.into_iter().map(field).chain(taken);
+        others.chain(fields).chain(self.results.into_iter().map(alias)).collect()
     }
 }
 

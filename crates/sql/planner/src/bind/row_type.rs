@@ -166,6 +166,15 @@ impl Binder<'_> {
             });
         }
         let mut columns = relation.columns.iter();
+        for &(ty, width) in widths {
+            let slots: Vec<_> = columns.by_ref().take(width).filter_map(|it| it.value.as_slot()).collect();
+            let Some(of) = self.relation_of(ty) else { continue };
+            for ((place, field), slot) in fields_of(of).zip(slots) {
+                let field = Meaning::Field { of: of.oid(), place, name: field.name.clone() };
+                self.note_result_field(first.location, slot, field);
+            }
+        }
+        let mut columns = relation.columns.iter();
         let call = |(places, (ty, _)): (&Vec<usize>, &(Type, usize))| {
             let mut names = Vec::new();
             for (&place, column) in places.iter().zip(&mut columns) {

@@ -288,3 +288,32 @@ DROP TABLE orders, prices;
 --> DROP TABLE
 DROP ROLE stored_clerk;
 --> DROP ROLE
+-- A view depends on the columns that it takes from a call in FROM, and on no others.
+CREATE TABLE parcels (a int, b int, c int, d int);
+--> CREATE TABLE
+CREATE VIEW by_alias AS SELECT n, a FROM ROWS FROM (generate_series(7, 7), jsonb_populate_record(NULL::parcels, '{"a": 1, "b": 2}')) p (n, b, a);
+--> CREATE VIEW
+CREATE VIEW by_name AS SELECT d FROM jsonb_populate_record(NULL::parcels, '{"d": 4}');
+--> CREATE VIEW
+ALTER TABLE parcels DROP a;
+--> ALTER TABLE
+ALTER TABLE parcels DROP b;
+--> ERROR 2BP01
+ALTER TABLE parcels DROP c;
+--> ALTER TABLE
+ALTER TABLE parcels RENAME d TO e;
+--> ALTER TABLE
+ALTER TABLE parcels ALTER e TYPE text;
+--> ERROR 0A000
+DO $$ BEGIN EXECUTE 'CREATE VIEW copied AS ' || pg_get_viewdef('by_alias'); END $$;
+--> DO
+SELECT * FROM by_alias, by_name, copied;
+--> n:int4 | a:int4 | d:int4 | n:int4 | a:int4
+--> 7 | 2 | NULL | 7 | 2
+ALTER TABLE parcels DROP b CASCADE;
+--> ALTER TABLE
+TABLE by_alias;
+--> ERROR 42P01
+TABLE by_name;
+--> d:int4
+--> NULL

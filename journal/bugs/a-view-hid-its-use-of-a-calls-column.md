@@ -1,0 +1,26 @@
+# A view hid its use of a call's column
+
+## How it showed
+
+If a view took a column from `jsonb_populate_record(NULL::t, …)` in `FROM`, dropping that column of `t` was refused with 0A000, even with `CASCADE`.
+
+## Cause
+
+The view noted the names of the call's columns, but not which of them it used. So nothing depended on the column, and the change only found that it would break the view.
+
+## Fix
+
+Each column of such a call that the view names is noted as a field of the row type, on which the view then depends.
+
+## Tests
+
+`tests/bugs/stored/a_cascade_reaches_a_view_through_a_call_in_from.py`, whose case has moved unchanged from `a_table_can_change_under_any_use_of_its_row_type.py`,
+and the end of `crates/sql/session/tests/scripts/stored_changes.sql`.
+
+## Attempts to break it
+
+None yet.
+
+## Cost
+
+None.
