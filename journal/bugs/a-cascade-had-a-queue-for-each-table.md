@@ -27,5 +27,5 @@ All agreed, but for 47 that PostgreSQL failed with 23503. It checks a row's othe
 
 ## Cost
 
-If only a table further down has a trigger, the actions are now taken for one parent at a time. The children are still read at once, unless a trigger or another key changes their table meanwhile.
-No time was measured.
+If only a table further down has a trigger, the actions are now taken for one parent at a time. The children are still read at once, unless a trigger changes their table meanwhile.
+Deleting 2,000 parents with one child each took 0.13 s, and 0.18 to 0.24 s with two keys, where it took 0.09 s (single runs on a busy machine).

@@ -31,4 +31,4 @@ But where each row took the key that an earlier one had given up, the triggers l
 
 ## Cost
 
-The children of all rows are still read at once. If a trigger or another key changes their table meanwhile, each parent takes a search of its own.
+The children of all rows are still read at once. If a trigger changes their table meanwhile, each parent takes a search of its own.

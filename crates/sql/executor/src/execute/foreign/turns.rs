@@ -9,18 +9,18 @@ use std::collections::BTreeMap;
 use std::iter::repeat_n;
 use std::rc::Rc;
 
-use catalog::{Catalog, Event, ForeignKey, Table};
+use catalog::{Catalog, Event, ForeignKey, Oid, Table};
 use protocol::{Epoch, TableId};
 use transaction::{Past, Wait};
 use types::{Value, code};
 
 use super::{
-    act, act_at_once, children, event_for_children, keep_out_children, key_of, moves, parents_acted_on,
+    Keys, act, act_at_once, children, event_for_children, keep_out_children, key_of, moves, parents_acted_on,
     verify, without_hidden_values,
 };
 use crate::context::Side;
 use crate::execute::trigger::Ending;
-use crate::execute::{Changes, Execution, pace};
+use crate::execute::{Change, Changes, Execution, pace};
 use crate::failure::{Failure, Outcome};
 use crate::table_locks;
 
@@ -41,20 +41,20 @@ enum Turn {
     Statement(Ending),
 }
 
-/// The children of all the rows by one key. They are read at once, since each search may be of a whole table.
-struct Children<'a> {
-    table: &'a Rc<Table>,
-    key: &'a ForeignKey,
-    /// `None` once anything else may have changed them.
-    known: Option<Known>,
-}
+/// The children of all the rows of a round, by their table. They are read at once, since each search may be of a whole
+/// table. The round's own actions keep them current. A table that anything else may have changed is forgotten.
+#[derive(Default)]
+struct Children<'a>(BTreeMap<Oid, Known<'a>>);
 
-struct Known {
-    by_parent: BTreeMap<Row, Vec<Row>>,
+struct Known<'a> {
+    by_key: Vec<(&'a ForeignKey, ByParent)>,
     /// When that was last true.
     snapshot: Epoch,
     past: Past,
 }
+
+/// For each parent that is yet to come, its children by their primary keys.
+type ByParent = BTreeMap<Row, BTreeMap<Row, Row>>;
 
 /// Whether a foreign key acts on `changes`, and a trigger could tell when.
 pub fn are_needed(statement: &Execution<'_>, changes: &[Changes]) -> bool {
@@ -213,15 +213,15 @@ impl Round {
             }
             return Ok((next, false));
         }
-        let mut tables = Vec::new();
+        let (mut tables, mut children) = (Vec::new(), Children::default());
         for changes in &self.changes {
-            let (oid, mut all_children) = (changes.layout.table.oid, Vec::new());
-            for (table, key) in catalog.references_to(oid) {
-                all_children.push(Children::find(statement, table, key, changes, wait).await?);
-            }
+            let mut keys: Vec<_> = catalog.references_to(changes.layout.table.oid).collect();
             // PostgreSQL names the triggers of its keys by their oids.
-            all_children.sort_by_key(|children| children.key.oid);
-            tables.push((changes.rows.iter(), all_children, statement.take_firings(oid)));
+            keys.sort_by_key(|(_, key)| key.oid);
+            for &(table, key) in &keys {
+                children.find(statement, table, key, changes, wait).await?;
+            }
+            tables.push((changes.rows.iter(), keys, statement.take_firings(changes.layout.table.oid)));
         }
         for turn in &self.queue {
             pace(1);
@@ -233,12 +233,12 @@ impl Round {
                     continue;
                 }
             };
-            let (rows, all_children, [early, late]) = &mut tables[place];
+            let (rows, keys, [early, late]) = &mut tables[place];
             let change = rows.next().expect("each row has one turn");
             statement.fire_if_next(early, change).await?;
             let parent = Changes { layout: self.changes[place].layout.clone(), rows: vec![change.clone()] };
-            for children in all_children {
-                children.follow(statement, &parent, &mut next, wait).await?;
+            for &(table, key) in keys.iter() {
+                children.follow(statement, table, key, &parent, &mut next, wait).await?;
             }
             is_broken = is_broken || is_doubtful && !keys_hold(statement, &parent, wait).await?;
             if !is_broken {
@@ -251,60 +251,92 @@ impl Round {
 }
 
 impl<'a> Children<'a> {
+    /// Reads those in `table` that `key` acts on.
     async fn find(
+        &mut self,
         statement: &Execution<'_>,
-        table: &'a Rc<Table>,
+        table: &Rc<Table>,
         key: &'a ForeignKey,
         parents: &Changes,
         wait: Option<Wait>,
-    ) -> Outcome<Children<'a>> {
+    ) -> Outcome<()> {
         let Execution { context, transaction, .. } = *statement;
-        let moved = parents_acted_on(parents, key);
+        let moved: Keys = parents_acted_on(parents, key).into_keys().collect();
         if moved.is_empty() {
-            return Ok(Children { table, key, known: None });
+            return Ok(());
         }
         if wait.is_some() {
             table_locks::lock_for_writing(context, transaction, table.oid).await?;
         }
-        let mut by_parent: BTreeMap<_, _> = moved.keys().map(|old| (old.clone(), Vec::new())).collect();
         let snapshot = transaction.snapshot().await?;
-        for row in children(context, transaction, table, key, &moved.into_keys().collect()).await?.1 {
-            by_parent.entry(key_of(&key.columns, &row)).or_default().push(row);
+        let (layout, rows) = children(context, transaction, table, key, &moved).await?;
+        let mut by_parent: ByParent = moved.into_iter().map(|old| (old, BTreeMap::new())).collect();
+        for row in rows {
+            by_parent.entry(key_of(&key.columns, &row)).or_default().insert(key_of(&layout.key, &row), row);
         }
-        Ok(Children { table, key, known: Some(Known { by_parent, snapshot, past: transaction.past() }) })
+        let nothing = || Known { by_key: Vec::new(), snapshot, past: transaction.past() };
+        self.0.entry(table.oid).or_insert_with(nothing).by_key.push((key, by_parent));
+        Ok(())
     }
 
-    /// Takes the action for one parent, and queues what that calls for.
+    /// Takes the action of `key` for one parent, and queues what that calls for.
     async fn follow(
         &mut self,
         statement: &Execution<'_>,
+        table: &Rc<Table>,
+        key: &ForeignKey,
         parent: &Changes,
         next: &mut Round,
         wait: Option<Wait>,
     ) -> Outcome<()> {
-        let (table, key, transaction) = (self.table, self.key, statement.transaction);
         let Some((old, new)) = parents_acted_on(parent, key).pop_first() else { return Ok(()) };
+        let (transaction, storage) = (statement.transaction, TableId(table.indexes[0].storage));
         let snapshot = transaction.snapshot().await?;
-        self.known.take_if(|known| {
-            known.snapshot != snapshot
-                || transaction.has_replaced_any_since(&known.past, TableId(table.indexes[0].storage))
+        let mut known = self.0.remove(&table.oid).filter(|known| {
+            known.snapshot == snapshot && !transaction.has_replaced_any_since(&known.past, storage)
         });
-        let found = self.known.as_mut().and_then(|known| known.by_parent.remove(&old));
+        let found = known.as_mut().and_then(|known| known.take(key, &old));
         let writes_before = statement.writes_to(table.oid);
         let changed = act(statement, table, key, parent, found, wait).await;
         let changed = changed.map_err(|failure| without_hidden_values(statement.context, table, failure))?;
-        // A BEFORE trigger may have changed other children, or these may have moved to a parent that is yet to come.
-        self.known.take_if(|known| {
-            let mut new_keys =
-                changed.iter().flat_map(|it| moves(it, &key.columns)).filter_map(|[_, new]| new);
-            statement.writes_to(table.oid) - writes_before > changed.as_ref().map_or(0, |it| it.rows.len())
-                || new_keys.any(|new| known.by_parent.contains_key(&new))
-        });
-        self.known.iter_mut().for_each(|known| known.past = transaction.past());
+        // A BEFORE trigger may have changed other children.
+        let own_writes = changed.as_ref().map_or(0, |changed| changed.rows.len());
+        if let Some(mut known) =
+            known.filter(|_| statement.writes_to(table.oid) - writes_before <= own_writes)
+        {
+            changed.iter().for_each(|changed| known.apply(changed));
+            self.0.insert(table.oid, Known { past: transaction.past(), ..known });
+        }
         changed.into_iter().for_each(|changed| next.add(changed));
         if let Some(event) = event_for_children(key, new.is_none()) {
             next.queue.extend(statement.end_again(table.oid, event, &key.columns)?.map(Turn::Statement));
         }
         Ok(())
+    }
+}
+
+impl Known<'_> {
+    fn take(&mut self, key: &ForeignKey, parent: &Row) -> Option<Vec<Row>> {
+        let (_, by_parent) = self.by_key.iter_mut().find(|(known, _)| known.oid == key.oid)?;
+        Some(by_parent.remove(parent)?.into_values().collect())
+    }
+
+    fn apply(&mut self, changes: &Changes) {
+        let primary_key = |row: &Row| key_of(&changes.layout.key, row);
+        for (key, by_parent) in &mut self.by_key {
+            for change in governor::paced(&changes.rows) {
+                let Change::Row { old, new } = change else { unreachable!("a cascade makes no deltas") };
+                if let Some(old) = old
+                    && let Some(rows) = by_parent.get_mut(&key_of(&key.columns, old))
+                {
+                    rows.remove(&primary_key(old));
+                }
+                if let Some(new) = new
+                    && let Some(rows) = by_parent.get_mut(&key_of(&key.columns, new))
+                {
+                    rows.insert(primary_key(new), new.clone());
+                }
+            }
+        }
     }
 }
