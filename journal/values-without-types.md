@@ -15,7 +15,7 @@ Each function is one line of a table, such as `"round(numeric, int4?) numeric"`,
 a table, a test can walk it: every overload with every combination of awkward arguments, and every mix of
 argument types to see which overload is chosen.
 
-    POSTGRES_URL=… cargo test --release -p types --test conformance -- --ignored --nocapture
+    cargo test --release --workspace --test conformance -- --nocapture
 
 ## What that found
 

@@ -22,7 +22,7 @@ use checks::Checks;
 use conduct::Conduct;
 use history::{History, check_page, covered};
 use order::{Order, Ordered};
-use protocol::message::check::{Check, FromChecker, Question, ToChecker};
+use protocol::message::check::{Check, FromChecker, Question, Refusal, ToChecker};
 use protocol::message::detour::Detour;
 use protocol::message::read::{Answer, Lookup, Page, Read, Scan};
 use protocol::message::stream::{Batch, FromRouter, ToRouter};
@@ -54,6 +54,8 @@ pub struct Oracle {
     conduct: HashMap<TransactionId, Conduct>,
     acknowledged: HashSet<TransactionId>,
     aborted: HashSet<TransactionId>,
+    /// Those that a checker has refused as older than its history.
+    too_old: HashSet<TransactionId>,
     sessions: HashMap<(NodeId, u64), Vec<KeyRange>>,
     reads: HashMap<(NodeId, u64), Read>,
 }
@@ -74,6 +76,7 @@ impl Oracle {
             conduct: HashMap::default(),
             acknowledged: HashSet::default(),
             aborted: HashSet::default(),
+            too_old: HashSet::default(),
             sessions: HashMap::default(),
             reads: HashMap::default(),
         }
@@ -116,6 +119,9 @@ impl Oracle {
                 if let Some(checks) = self.attempts.get_mut(attempt) {
                     checks.hear_grant(from, *revision, *grant);
                 }
+            }
+            Message::FromChecker(FromChecker::Checked { attempt, result: Err(Refusal::TooOld), .. }) => {
+                self.too_old.extend(self.attempts.get(attempt).map(|checks| checks.transaction));
             }
             Message::ToRouter(ToRouter::Subscribe(subscribe)) => {
                 self.sessions.entry((from, subscribe.session)).or_insert_with(|| {
@@ -167,7 +173,9 @@ impl Oracle {
                 None => checks.judged_snapshot(),
             };
             let verdict = match conduct {
-                Some(conduct) => conduct.check_commit(&self.history, snapshot, changes),
+                Some(conduct) => {
+                    conduct.check_commit(&self.history, snapshot, self.too_old.contains(&id), changes)
+                }
                 None => self.check_stranger(snapshot, changes),
             };
             let generation = self.topology().generation;

@@ -353,14 +353,17 @@ impl Run {
         // As after any restart, it takes on the present ranges. One that was split off later needs no old digest.
         let (mut topology, disk) = (self.cluster.topology(), self.cluster.disks[&id].copy());
         let present = topology.ranges.get(&keys.start).0.clone();
-        let keys = if keys.start == present.start && present.end <= keys.end {
-            present
+        let wanted: Vec<_> = if keys.covers(&present) {
+            // If the range has been split, it must have each part that has not been taken from it.
+            let parts = topology.ranges.pieces().iter().filter(|(part, _)| keys.covers(part));
+            let kept = parts.filter(|(part, spec)| *part == present || spec.keepers().any(|it| it == id));
+            kept.map(|(part, _)| part.clone()).collect()
         } else {
             // It has yet to hear that its range was merged with keys that it never claimed to have. So the disk must
             // have all that it did claim, with the ranges that it has there, which an older topology leaves alone.
             let ranges = Topology::empty(topology.cluster).ranges;
             topology = Arc::new(Topology { version: 0, ranges, ..Topology::clone(&topology) });
-            keys
+            vec![keys.clone()]
         };
         let engine = disk.rows().expect("it is a storage node").open();
         let mut node =
@@ -373,7 +376,7 @@ impl Run {
         };
         let kept: KeySet = load.ranges.into_iter().map(|range| range.keys).collect();
         assert!(
-            kept.covers(&keys),
+            wanted.iter().all(|part| kept.covers(part)),
             "not durable: {id} calls its copy of {keys:?} safe, and has flushed {kept:?}"
         );
         self.stage.count("copies_found_on_disks_total");

@@ -270,7 +270,9 @@ impl Cluster {
             // Real storage would answer, so routers get no help here that they could lean on.
             (None, Message::ToRouter(ToRouter::GetTopology { .. })) => {}
             // A real checker answers the pings of the sequencer's leader too.
-            (None, Message::Detour(Detour::Ping)) => context.send(from, Detour::Pong),
+            (None, Message::Detour(Detour::Ping)) if SEQUENCERS.contains(&from) && CHECKERS.contains(&to) => {
+                context.send(from, Detour::Pong)
+            }
             (None, message) => {
                 assert!(matches!(message, Message::AppendReply(AppendReply::Durable { .. })), "{message:?}")
             }

@@ -12,7 +12,7 @@ use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 /// Only a hang takes this long.
-const PATIENCE: Duration = Duration::from_secs(180);
+pub const PATIENCE: Duration = Duration::from_secs(180);
 const COMMAND_PATIENCE: Duration = Duration::from_secs(600);
 pub const SMALL: &str = "--gateways 2 --journals 2 --subscribers 6";
 

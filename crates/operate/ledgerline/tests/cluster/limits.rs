@@ -1,6 +1,7 @@
 //! One client cannot hurt the others. `scripts/hostile-statements` tries far more, and also judges how soon each ends.
 
 use crate::harness::*;
+use std::time::{Duration, Instant};
 use tempfile::tempdir;
 
 const SHAPE: &str = "--gateways 1 --journals 1 --subscribers 3";
@@ -95,6 +96,12 @@ fn a_gateway_that_is_short_of_memory_refuses_those_who_hold_it() {
         assert_eq!(failure(&mut bystander, "SELECT 1").await, "none");
         hoarder.run("CLOSE ALL").await.unwrap();
         assert_eq!(failure(&mut hoarder, "SELECT length(repeat('x', 3000000))").await, "none");
+        // A large statement must also wait until the allocator has given the memory back.
+        let give_up_at = Instant::now() + PATIENCE;
+        while failure(&mut hoarder, "SELECT length(repeat('x', 20000000))").await != "none" {
+            assert!(Instant::now() < give_up_at, "a large statement is still refused");
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
         for number in 0..1000 {
             outcome =
                 failure(&mut hoarder, &format!("PREPARE p{number} AS SELECT repeat('x', 400000)")).await;

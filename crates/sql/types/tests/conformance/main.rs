@@ -1,6 +1,7 @@
 //! Holds every type and function to its laws, and to PostgreSQL.
 
 mod calls;
+mod postgres;
 mod samples;
 mod volatility;
 
@@ -8,6 +9,7 @@ use std::collections::BTreeMap;
 use std::hash::{BuildHasher, RandomState};
 
 use calls::{Case, NewYork, values};
+use postgres::Postgres;
 use types::*;
 
 fn key(value: &Value) -> Vec<u8> {
@@ -90,15 +92,11 @@ async fn ask(postgres: &mut client::Connection, sql: &str) -> Answer {
 }
 
 #[tokio::test]
-#[ignore = "needs POSTGRES_URL: PostgreSQL 15 with UTF8 and the C locale"]
 async fn every_answer_is_postgresqls_or_a_refusal() {
-    let url = std::env::var("POSTGRES_URL").unwrap().parse().unwrap();
-    let mut postgres = client::Connection::open(&url).await.unwrap();
+    let Some(server) = Postgres::start() else { return };
+    let mut postgres = server.connect().await;
+    postgres.run("CREATE EXTENSION pgcrypto; CREATE EXTENSION \"uuid-ossp\"").await.unwrap();
     postgres.run(&format!("SET timezone = '{}'; SET statement_timeout = 200", calls::ZONE)).await.unwrap();
-    postgres
-        .run("CREATE EXTENSION IF NOT EXISTS pgcrypto; CREATE EXTENSION IF NOT EXISTS \"uuid-ossp\"")
-        .await
-        .unwrap();
     let mut tally = BTreeMap::<_, u32>::new();
     for Case { sql, answer } in
         [calls::inputs_and_casts(), calls::resolutions(), calls::functions()].into_iter().flatten()
@@ -135,4 +133,5 @@ async fn every_answer_is_postgresqls_or_a_refusal() {
     }
     println!("{tally:?}");
     assert_eq!(tally.get("wrong"), None);
+    assert!(tally["same"] > tally.values().sum::<u32>() / 10 * 9, "too few answers could be compared");
 }

@@ -6,6 +6,7 @@ use std::rc::Rc;
 use types::*;
 
 use crate::calls::{call_sql, combinations, concrete, resolve, spelling, values};
+use crate::postgres::Postgres;
 use crate::samples;
 
 /// An environment that notes whether it was asked anything.
@@ -141,10 +142,9 @@ const STRICTER_HERE: [&str; 2] = ["pg_catalog.age(c1184, c1184)", "pg_catalog.ac
 
 /// What only we call immutable is left to the test above: PostgreSQL has settings that we lack.
 #[tokio::test]
-#[ignore = "needs POSTGRES_URL: PostgreSQL 15"]
 async fn a_function_may_be_indexed_if_postgresql_allows_it() {
-    let url = std::env::var("POSTGRES_URL").unwrap().parse().unwrap();
-    let mut postgres = client::Connection::open(&url).await.unwrap();
+    let Some(server) = Postgres::start() else { return };
+    let mut postgres = server.connect().await;
     let columns =
         Vec::from_iter(samples::types().into_iter().map(|ty| format!("c{} {}", ty.oid(), spelling(ty))));
     postgres.run(&format!("CREATE TEMPORARY TABLE every_type ({})", columns.join(", "))).await.unwrap();

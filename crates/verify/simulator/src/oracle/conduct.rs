@@ -140,17 +140,19 @@ impl Conduct {
         &self,
         history: &History,
         last_snapshot: Epoch,
+        was_too_old: bool,
         entry: &Changes,
     ) -> Result<(), String> {
         let mut passes_a_write = false;
         // A transaction that only puts rows where there were none, and at its last snapshot are none, overwrites
-        // nothing. It alone may be moved to that snapshot by comparing values, past rows that came and went.
+        // nothing. It alone may be moved to that snapshot by comparing values, past rows that came and went, and only
+        // once a checker has said that it cannot tell.
         let only_inserts = self.writes.iter().all(|(key, write)| {
             matches!(write.replacement, Some(Some(_)))
                 && [write.at, last_snapshot].iter().all(|&epoch| history.row(key, epoch).is_none())
         });
         for (key, write) in &self.writes {
-            if only_inserts && history.versions_after(key, last_snapshot).is_empty() {
+            if was_too_old && only_inserts && history.versions_after(key, last_snapshot).is_empty() {
                 continue;
             }
             let mut unseen = history.versions_after(key, write.at).iter();
