@@ -18,7 +18,8 @@ The note is in [the transaction's own list](a-second-run-keeps-its-locks.md) of 
 
 ## Attempts to break it
 
-None yet.
+A second reader tried seven orders of a session's lock, a transaction's lock, savepoints, caught exceptions and unlocks, beside PostgreSQL. No lock was freed early or kept too long.
+One thing differs: a shared lock that a transaction takes under its session's exclusive one keeps other sharers out until the transaction ends, even if the session unlocks.
 
 ## Cost
 

@@ -27,6 +27,8 @@ directions matched a model, at the present, at old snapshots and after a restore
 
 A crash between the ingestion of a copy's two files leaves long values without stand-ins. Nothing reads them, but they take room until their keys are written or dropped. That was left as it is.
 
+A third reader went through crashes between flushes and ingestions, range deletions from before the second family was made, forks and salvage, and found nothing. They ran nothing.
+
 ## Cost
 
 The stored form has changed, but only for a store that has had a long value. There each write also asks a filter whether its key had one, and the second family has write buffers of its own. Long rows are not kept in RocksDB's cache.

@@ -33,6 +33,8 @@ Storage processes were killed twelve times, and it was scaled out. Some 70,000 r
 
 The simulator's three new settings are taken from values that it had already drawn, so no seed lost a fault or a check by them.
 
+A third reader looked at what goes on between two slices: saving a snapshot, trimming both logs, a salvage and a crash. They found nothing, and ran nothing.
+
 ## Cost
 
 One more pass over a large epoch, and a thread for its commit. Small epochs take the same path as before. Whoever reads the rows that a large write changes still waits until it has been applied.

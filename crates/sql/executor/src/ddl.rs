@@ -501,6 +501,9 @@ impl<'a> Editor<'a> {
         let name = reindex.relation.as_ref().map(Name::of);
         let only = name.filter(|_| reindex.kind() == ReindexObjectIndex).map(|name| name.name);
         let kind = if only.is_some() { ast::ObjectType::ObjectIndex } else { ast::ObjectType::ObjectTable };
+        if matches!(reindex.kind(), ReindexObjectDatabase | ReindexObjectSystem) {
+            self.require_own(self.catalog.database)?;
+        }
         let mut tables: Vec<_> = self.catalog.tables().cloned().collect();
         match (name, reindex.kind()) {
             (Some(name), _) => {

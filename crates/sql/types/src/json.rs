@@ -207,13 +207,13 @@ impl FromStr for Json {
     type Err = Error;
 
     fn from_str(input: &str) -> Result<Json> {
-        Parser { rest: input, allows_zero: false }.document()
+        Parser { rest: input, only_checks: false }.document()
     }
 }
 
-/// Whether this is a value of the type `json`, which may have `\u0000` since it is kept as written.
+/// Whether this is a value of the type `json`, which is kept as written. So only its syntax counts.
 pub(crate) fn check_written(input: &str) -> Result<()> {
-    Parser { rest: input, allows_zero: true }.document().map(drop)
+    Parser { rest: input, only_checks: true }.document().map(drop)
 }
 
 /// A member or element of a `json` value, exactly as written.
@@ -224,7 +224,7 @@ pub(crate) struct Raw<'a> {
 
 /// The members or elements of a valid document; none if it is a scalar.
 pub(crate) fn raw_children(document: &str) -> Result<Vec<Raw<'_>>> {
-    let (mut parser, mut children) = (Parser { rest: document.trim_ascii(), allows_zero: false }, Vec::new());
+    let (mut parser, mut children) = (Parser { rest: document.trim_ascii(), only_checks: false }, Vec::new());
     parser.container(|parser, key| {
         let start = parser.rest;
         parser.value(0)?;
@@ -237,8 +237,8 @@ pub(crate) fn raw_children(document: &str) -> Result<Vec<Raw<'_>>> {
 /// Our own, because the libraries' parsers keep neither a number's scale nor a member's spelling.
 struct Parser<'a> {
     rest: &'a str,
-    /// The strings will not be used as text, and so may have the character zero.
-    allows_zero: bool,
+    /// No value will be used. So a string may have `\u0000` or half of a surrogate pair, and a number be of any size.
+    only_checks: bool,
 }
 
 impl Parser<'_> {
@@ -313,9 +313,16 @@ impl Parser<'_> {
     }
 
     fn string(&mut self) -> Result<Text> {
+        if self.only_checks && self.rest.starts_with('"') {
+            let mut strings =
+                serde_json::Deserializer::from_str(self.rest).into_iter::<serde::de::IgnoredAny>();
+            strings.next().and_then(Result::ok).ok_or_else(|| self.unexpected())?;
+            self.advance(strings.byte_offset());
+            return Ok("".into());
+        }
         let mut strings = serde_json::Deserializer::from_str(self.rest).into_iter::<String>();
         let text = strings.next().and_then(Result::ok).ok_or_else(|| self.unexpected())?;
-        if !self.allows_zero && text.contains('\0') {
+        if text.contains('\0') {
             return Err(Error::new(code::UNTRANSLATABLE_CHARACTER, "unsupported Unicode escape sequence")
                 .with_detail("\\u0000 cannot be converted to text."));
         }
@@ -328,6 +335,6 @@ impl Parser<'_> {
         let token = &self.rest[..length];
         serde_json::from_str::<serde::de::IgnoredAny>(token).map_err(|_| self.unexpected())?;
         self.advance(length);
-        token.parse()
+        if self.only_checks { "0" } else { token }.parse()
     }
 }

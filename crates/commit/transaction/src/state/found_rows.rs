@@ -130,9 +130,7 @@ impl Transaction {
 
     /// False if the rows of that run may be under other keys by now. `markers` are those of their tables.
     pub async fn may_keep_to(&self, first_run: &FirstRun, markers: &[Key]) -> Result<bool> {
-        let (first, now) = (first_run.snapshot, self.snapshot().await?);
-        let has_same_catalog = self.database.schema_log(|log| log.version(first) == log.version(now));
-        Ok(has_same_catalog && !self.may_have_changed(markers, first, now).await?)
+        Ok(!self.may_have_changed(markers, first_run.snapshot, self.snapshot().await?).await?)
     }
 
     /// Keeps those of `rows` that have not been deleted since `from`, even to be inserted again.

@@ -20,6 +20,8 @@ use subscriber::{Subscriber, SubscriptionId};
 
 /// A listener whose unread notifications come to more than this fails.
 const MOST_UNREAD_BYTES: usize = limits::UNREAD_BYTES;
+/// A thread's listeners are held to their common bound whenever this much more has come for them.
+const BYTES_BETWEEN_REVIEWS: usize = 256 << 10;
 /// How long [`Listener::catch_up`] waits. It only makes notifications prompt, and none is lost if it gives up.
 const CATCH_UP_TIMEOUT: Duration = timing::FAILURE_TIMEOUT;
 
@@ -117,6 +119,17 @@ impl Inbox {
         }
     }
 
+    /// Its part of what it has unread. The listeners of a channel share each notification.
+    fn own_bytes(&self) -> usize {
+        self.unread.borrow().iter().map(|it| it.size_bytes() / Rc::strong_count(it)).sum()
+    }
+
+    fn give_up(&self) {
+        self.unread.take();
+        self.unread_bytes.set(0);
+        self.fail(Error::NotificationsMissed("too many were left unread while memory was scarce"));
+    }
+
     fn fail(&self, error: Error) {
         self.failure.borrow_mut().get_or_insert(error);
         self.waker.take().into_iter().for_each(Waker::wake);
@@ -136,7 +149,13 @@ struct Feed {
 
 /// All the listeners of one thread.
 #[derive(Default)]
-pub(crate) struct Listeners(BTreeMap<Scope, Feed>);
+pub(crate) struct Listeners {
+    feeds: BTreeMap<Scope, Feed>,
+    /// How much they may now have unread together.
+    bound: Option<Box<dyn Fn() -> usize>>,
+    /// What has come since they were last held to that.
+    unreviewed_bytes: usize,
+}
 
 impl Listeners {
     fn add(
@@ -147,7 +166,7 @@ impl Listeners {
         after: Epoch,
         subscriber: &mut Subscriber,
     ) {
-        let feed = self.0.entry(scope).or_insert_with(|| Feed {
+        let feed = self.feeds.entry(scope).or_insert_with(|| Feed {
             subscription: subscriber
                 .subscribe(vec![KeyRange::with_prefix(Notification::prefix(scope))], Some(after)),
             position: after,
@@ -158,7 +177,7 @@ impl Listeners {
     }
 
     fn remove(&mut self, scope: Scope, channel: &str, inbox: &Rc<Inbox>, subscriber: &mut Subscriber) {
-        let Some(feed) = self.0.get_mut(&scope) else { return };
+        let Some(feed) = self.feeds.get_mut(&scope) else { return };
         let Some(listeners) = feed.channels.get_mut(channel) else { return };
         listeners.retain(|(other, _)| !Rc::ptr_eq(other, inbox));
         if listeners.is_empty() {
@@ -166,44 +185,81 @@ impl Listeners {
         }
         if feed.channels.is_empty() {
             subscriber.unsubscribe(feed.subscription);
-            self.0.remove(&scope);
+            self.feeds.remove(&scope);
         }
     }
 
     pub fn has(&self, subscription: SubscriptionId) -> bool {
-        self.0.values().any(|feed| feed.subscription == subscription)
+        self.feeds.values().any(|feed| feed.subscription == subscription)
     }
 
     pub fn deliver(&mut self, subscription: SubscriptionId, epochs: &[(Epoch, Changes)], through: Epoch) {
-        let Some(feed) = self.0.values_mut().find(|feed| feed.subscription == subscription) else { return };
+        let Some(feed) = self.feeds.values_mut().find(|feed| feed.subscription == subscription) else {
+            return;
+        };
         for (epoch, changes) in epochs {
             // A mark repeats the key that it is filed under.
             let touches = changes.iter().filter(|change| change.operation == protocol::Operation::Touch);
             for notification in touches.filter_map(|change| Notification::from_key(change.key)).map(Rc::new) {
+                self.unreviewed_bytes += notification.size_bytes();
                 let listeners = feed.channels.get(&notification.channel).into_iter().flatten();
                 listeners.filter(|(_, after)| epoch > after).for_each(|(inbox, _)| inbox.push(&notification));
             }
         }
         feed.position = through;
         feed.waiters.drain(..).for_each(Waker::wake);
+        if self.unreviewed_bytes >= BYTES_BETWEEN_REVIEWS {
+            self.unreviewed_bytes = 0;
+            self.keep_within(self.bound.as_ref().map_or(usize::MAX, |bound| bound()));
+        }
+    }
+
+    /// Fails the listeners that have the most unread, until the others have no more than this together.
+    fn keep_within(&self, most_bytes: usize) {
+        if most_bytes == usize::MAX {
+            return;
+        }
+        let listening = self.feeds.values().flat_map(|feed| feed.channels.values().flatten());
+        let distinct: BTreeMap<_, _> = listening.map(|(inbox, _)| (Rc::as_ptr(inbox), inbox)).collect();
+        let mut inboxes = Vec::from_iter(distinct.into_values());
+        if inboxes.iter().map(|inbox| inbox.unread_bytes.get()).sum::<usize>() <= most_bytes {
+            return;
+        }
+        let mut total: usize = inboxes.iter().map(|inbox| inbox.own_bytes()).sum();
+        inboxes.sort_by_key(|inbox| inbox.unread_bytes.get());
+        while total > most_bytes
+            && let Some(fullest) = inboxes.pop()
+        {
+            let unshared =
+                |it: &Rc<Notification>| if Rc::strong_count(it) == 1 { it.size_bytes() } else { 0 };
+            total = total.saturating_sub(fullest.unread.borrow().iter().map(unshared).sum());
+            fullest.give_up();
+        }
     }
 
     /// Fails the listeners of a subscription whose history is gone.
     pub fn fail(&mut self, subscription: SubscriptionId) {
-        for (_, feed) in self.0.extract_if(.., |_, feed| feed.subscription == subscription) {
+        for (_, feed) in self.feeds.extract_if(.., |_, feed| feed.subscription == subscription) {
             let reason = Error::NotificationsMissed("this gateway was out of touch for too long");
             feed.channels.values().flatten().for_each(|(inbox, _)| inbox.fail(reason.clone()));
         }
     }
 
     fn poll_position(&mut self, scope: Scope, epoch: Epoch, task: &Context) -> Poll<()> {
-        let Some(feed) = self.0.get_mut(&scope).filter(|feed| feed.position < epoch) else {
+        let Some(feed) = self.feeds.get_mut(&scope).filter(|feed| feed.position < epoch) else {
             return Poll::Ready(());
         };
         if !feed.waiters.iter().any(|known| known.will_wake(task.waker())) {
             feed.waiters.push(task.waker().clone());
         }
         Poll::Pending
+    }
+}
+
+impl Database {
+    /// From now on, `bound` says how many bytes all of this thread's listeners may have unread.
+    pub fn bound_unread_notifications(&self, bound: impl Fn() -> usize + 'static) {
+        self.listeners(|listeners, _| listeners.bound = Some(Box::new(bound)));
     }
 }
 

@@ -142,7 +142,7 @@ impl Editor<'_> {
         let what = object.description();
         // It goes first, since what depends on it may be among what it depends on.
         self.catalog.remove(oid);
-        let (mut dependants, mut oids) = (Vec::new(), vec![oid]);
+        let (mut dependants, mut oids, mut extensions) = (Vec::new(), vec![oid], &[][..]);
         let contents = governor::paced(self.catalog.objects()).filter(|other| other.identity().1 == oid);
         dependants.extend(contents.map(Object::oid));
         let routines = governor::paced(self.catalog.routines())
@@ -169,15 +169,24 @@ impl Editor<'_> {
                 }
                 self.drop_columns(&what, is_of_type, cascade)?;
             }
+            Object::Schema(schema) => {
+                extensions = &schema.extensions;
+                for extension in extensions {
+                    depended_on(cascade, &what, &format!("extension {}", extension.name))?;
+                }
+            }
             Object::View(_)
             | Object::Sequence(_)
-            | Object::Schema(_)
             | Object::Role(_)
             | Object::Database(_)
             | Object::Publication(_) => {}
         }
         self.drop_dependants(&what, dependants, cascade, doomed)?;
-        self.drop_uses(&what, &|sql| sql.foundations().iter().any(|it| oids.contains(it)), cascade, doomed)?;
+        let uses_it = |sql: &Sql| {
+            sql.foundations().iter().any(|it| oids.contains(it))
+                || extensions.iter().any(|it| sql.extensions().any(|used| used == it.name))
+        };
+        self.drop_uses(&what, &uses_it, cascade, doomed)?;
         let owned = self.owned_sequences(oid, None);
         self.cascaded.extend(owned.iter().map(|sequence| sequence.oid));
         owned.iter().try_for_each(|sequence| self.drop_object(sequence.oid, cascade, doomed))

@@ -67,7 +67,9 @@ impl Editor<'_> {
                     self.catalog.put(schema);
                 }
                 Err(missing) if drop.missing_ok => {
-                    self.context.notice(format!("{}, skipping", missing.message))
+                    // Only its removal from a schema shows that the role may cascade to what is not its own.
+                    self.context.notice(format!("{}, skipping", missing.message));
+                    continue;
                 }
                 Err(missing) => return Err(missing),
             }

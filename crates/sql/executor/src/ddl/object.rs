@@ -48,6 +48,7 @@ impl Editor<'_> {
         let oid = match self.catalog.named(schema, &relation.relname) {
             Some(Object::View(old)) if create.replace => {
                 self.require_own(old.oid)?;
+                self.require(catalog::Privileges::CREATE, schema)?;
                 let kept = old.columns.iter().zip(&view.columns).filter(|(old, new)| {
                     old.name == new.name
                         && (old.ty, old.modifier, old.collation) == (new.ty, new.modifier, new.collation)

@@ -12,7 +12,7 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use planner::plan::Scan;
-use protocol::{Epoch, HashMap, Key, KeyRange};
+use protocol::{Epoch, HashMap, Key, KeyRange, TableId};
 use transaction::{FirstRun, Isolation, Past, Reading, Transaction};
 
 use super::Execution;
@@ -90,7 +90,29 @@ impl Execution<'_> {
     async fn may_keep_to(&self, first_run: &FirstRun) -> Outcome<bool> {
         let markers =
             BTreeSet::from_iter(self.program.nesting.targets.iter().map(|it| marker_of_moves(it.0)));
-        Ok(self.transaction.may_keep_to(first_run, &Vec::from_iter(markers)).await?)
+        Ok(self.transaction.may_keep_to(first_run, &Vec::from_iter(markers)).await?
+            && Box::pin(self.had_same_tables_at(first_run.snapshot)).await?)
+    }
+
+    /// Whether each table that it may read was there at `first`, as it is now. Any other would seem to lack rows.
+    async fn had_same_tables_at(&self, first: Epoch) -> Outcome<bool> {
+        // It still has the catalog of that run, and to use a table that has changed since will fail the transaction.
+        if self.transaction.schema_version().await? <= first {
+            return Ok(true);
+        }
+        let (context, nesting) = (self.context, &self.program.nesting);
+        let (database, now) = (&context.services.database, self.transaction.snapshot().await?);
+        let earlier = context.services.catalog(&database.begin_reading_at(first), context.database).await?;
+        let (catalog, state) = (context.catalog(), context.state.borrow());
+        let is_same = |definition: TableId| {
+            (earlier.exists(definition.0) || state.staged.own_objects.contains(&definition.0))
+                && !database.may_have_changed(definition, first, now)
+        };
+        let is_in_reach = |schema| !catalog.is_temporary(schema) || catalog.temporary_schema == Some(schema);
+        let may_read_any = nesting.calls_stable || nesting.fires_stable;
+        let others = catalog.tables().filter(|table| may_read_any && is_in_reach(table.schema));
+        let named = nesting.tables.iter().flat_map(|layout| layout.definitions.iter().copied());
+        Ok(named.chain(others.map(|table| TableId(table.oid))).all(is_same))
     }
 
     /// The statement whose view of the rows this one has, if that has been run before.

@@ -17,6 +17,7 @@ use catalog::{Object, Timing};
 use planner::bind::row_type;
 use planner::plan::{Callee, OutputColumn};
 use protocol::TableId;
+use transaction::Isolation;
 use types::{Error, Type, Value, code as sql_state};
 
 use self::activation::{Activation, record};
@@ -37,18 +38,30 @@ impl Execution<'_> {
         if routine.strict && arguments.iter().any(Value::is_null) {
             return Ok(Vec::from_iter((!routine.returns_set).then_some(Value::Null)));
         }
+        if routine.oid != 0 && self.needs_newer_catalog([TableId(routine.oid)].into_iter()) {
+            Box::pin(self.transaction.catch_up_with_sharers_of_rows()).await?;
+        }
         let code = Code::of(routine, routine.oid, &self.context.catalog())?;
         if routine.security_definer {
             // It lends its owner's rights, so nothing that it writes may commit once it has been replaced or dropped.
             self.transaction.guard_schema(TableId(routine.oid));
         }
-        if routine.oid != 0 {
+        // Under READ COMMITTED a statement may go on with a routine that has been replaced since, as in PostgreSQL.
+        if routine.oid != 0 && self.transaction.isolation() != Isolation::ReadCommitted {
             self.transaction.use_schema(TableId(routine.oid));
         }
         let mut activation = Activation::new(self, &code, columns.clone());
         activation.collation = *collation;
         activation.declare_parameters(arguments);
         self.run_activation(activation).await
+    }
+
+    /// Under READ COMMITTED, whether the snapshot has moved past a change of one of these `definitions`. The client's
+    /// statement must then be run again, since only that can take another catalog.
+    fn needs_newer_catalog(&self, mut definitions: impl Iterator<Item = TableId>) -> bool {
+        self.transaction.isolation() == Isolation::ReadCommitted
+            && self.context.routines_may_change_schema.get()
+            && definitions.any(|it| self.transaction.has_outrun_definition(it))
     }
 
     /// The visible columns of the row that a BEFORE trigger for each row returns, unless that is NULL.

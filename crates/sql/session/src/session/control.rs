@@ -312,6 +312,9 @@ impl Session {
                 Ok(if commits { "COMMIT" } else { "ROLLBACK" })
             }
             TransStmtSavepoint | TransStmtRelease | TransStmtRollbackTo => {
+                if kind == TransStmtSavepoint {
+                    self.check_may_grow()?;
+                }
                 Ok(self.savepoint(kind, &control.savepoint_name)?)
             }
             _ => Err(Error::unsupported("two-phase commit").into()),

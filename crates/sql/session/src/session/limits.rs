@@ -109,6 +109,14 @@ impl Session {
         statements.chain(settings).chain(cursors().map(Portal::stored_bytes)).sum()
     }
 
+    /// For a statement that adds to what the session holds, and has no checkpoint of its own.
+    pub(super) fn check_may_grow(&self) -> Outcome<()> {
+        if !governor::process_has_room(0) {
+            governor::stoppable(|| governor::work(1)).map_err(types::stopped)?;
+        }
+        Ok(())
+    }
+
     /// A script of many short statements can be preempted and cancelled too.
     pub(super) fn check_between_statements(&self) -> Outcome<()> {
         executor::execute::pace(1);

@@ -13,6 +13,9 @@ use types::Result;
 
 use super::Session;
 
+/// While memory is scarce, unread notifications may take one part in this many of it.
+const SCARCE_MEMORY_SHARE: usize = 4;
+
 impl Session {
     /// Whether it listens on any channel.
     #[inline]
@@ -40,6 +43,10 @@ impl Session {
     pub(super) async fn begin_listening(&mut self) -> Outcome<()> {
         let channels = self.context.state.borrow().channels.clone().unwrap_or_default();
         let (database, scope) = (&self.context.services.database, self.context.database);
+        let share = self.context.services.host.thread_bytes() / SCARCE_MEMORY_SHARE;
+        database.bound_unread_notifications(
+            move || if governor::process_has_room(0) { usize::MAX } else { share },
+        );
         let listener = self.listener.get_or_insert_with(|| Box::new(Listener::new(database.clone(), scope)));
         Ok(listener.listen(&channels).await?)
     }

@@ -96,6 +96,7 @@ impl Session {
                 self.context.change_channels(listen)?
             }
             Syntax::NotifyStmt(notify) => {
+                self.check_may_grow()?;
                 self.run_portals_ahead().await?;
                 let transaction = self.load_catalog().await?;
                 self.context.notify(&transaction, &notify.conditionname, &notify.payload).await?;
@@ -244,6 +245,7 @@ impl Session {
                 self.context.set_identity(name, value.as_deref(), set.is_local, &catalog)?;
             }
             (VarSetValue, name) => {
+                self.check_may_grow()?;
                 self.context.set(name, Some(&settings::written_value(set)?), set.is_local)?
             }
             (VarSetDefault | VarReset, name) => self.context.set(name, None, set.is_local)?,

@@ -305,12 +305,9 @@ impl<'a> Activation<'a> {
         if !program.row_uses.is_empty() && context.locks_keys() {
             Box::pin(table_locks::lock_for_statement(context, transaction, program)).await?;
         }
-        if transaction.isolation() == Isolation::ReadCommitted && context.routines_may_change_schema.get() {
-            // Only the client's statement can take another catalog.
-            let mut definitions = program.nesting.tables.iter().flat_map(|layout| &layout.definitions);
-            if definitions.any(|&table| transaction.has_outrun_definition(table)) {
-                Box::pin(transaction.catch_up_with_sharers_of_rows()).await?;
-            }
+        let definitions = program.nesting.tables.iter().flat_map(|layout| &layout.definitions);
+        if self.caller.needs_newer_catalog(definitions.copied()) {
+            Box::pin(transaction.catch_up_with_sharers_of_rows()).await?;
         }
         let (is_volatile, is_outside_block) = (self.code.routine.is_volatile(), self.is_outside_block());
         Execution::inner(

@@ -1,0 +1,26 @@
+# A replaced function failed its caller
+
+## How it showed
+
+Under PostgreSQL's READ COMMITTED, a transaction got 40001 if a function that it called was replaced while it waited for a row.
+
+## Cause
+
+A call counted as a read of the function's definition, which the snapshot could not move past.
+
+## Fix
+
+At that level it does not count. A volatile routine that comes to call a function which has been replaced has the client's statement [run again](a-routine-outruns-its-catalog.md), and so calls the new one.
+The functions of triggers, and those with `SECURITY DEFINER`, are guarded as before.
+
+## Tests
+
+`tests/bugs/locks/a_routine_at_read_committed_outlives_a_replaced_function.py`.
+
+## Attempts to break it
+
+None yet.
+
+## Cost
+
+Each call of a routine tests the isolation level.

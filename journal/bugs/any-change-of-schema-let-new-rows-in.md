@@ -1,0 +1,26 @@
+# Any change of schema let a waiting statement take new rows
+
+## How it showed
+
+Under PostgreSQL's READ COMMITTED, a `MERGE` or a `DELETE` that had waited removed a row that was inserted meanwhile, because another session had made a temporary table.
+
+## Cause
+
+A second run [keeps to the snapshot of the first](a-second-run-met-new-rows.md), but did so only if the cluster's whole catalog was the same.
+
+## Fix
+
+A second run that still has the catalog of the first always keeps to it. One that has taken a newer catalog does so if each table that it reads was there at the first snapshot, as it is now.
+A stable function may read any table, so then all count that the session can name.
+
+## Tests
+
+`tests/bugs/locks/a_waiting_statement_keeps_to_its_rows_beside_changes_of_schema.py`.
+
+## Attempts to break it
+
+None yet.
+
+## Cost
+
+A second run with a newer catalog needs that of the first, which its gateway may have to load again.

@@ -1,0 +1,25 @@
+# The type json rejected values that it need not read
+
+## How it showed
+
+`'"\ud83d"'::json`, which has half of a surrogate pair, and `'1e1000000'::json` failed. PostgreSQL keeps both as they are written.
+
+## Cause
+
+The check of a value decoded its strings and numbers.
+
+## Fix
+
+It checks only their syntax. Taking such a value apart, or making `jsonb` of it, fails as before.
+
+## Tests
+
+`tests/bugs/queries/json_takes_whatever_has_the_right_syntax.py`.
+
+## Attempts to break it
+
+None yet.
+
+## Cost
+
+None.

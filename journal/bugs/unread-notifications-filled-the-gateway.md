@@ -1,0 +1,25 @@
+# Unread notifications filled the gateway
+
+## How it showed
+
+A role with no grant opened twenty listeners, kept them in transactions, and sent each 47 MB. A gateway that was limited to 512 MB took 1,013 MB.
+
+## Cause
+
+Each listener may have 64 MB unread. That is allocated by the thread, and so counted for no session.
+
+## Fix
+
+While a gateway is over three quarters full, the listeners of a thread may have a quarter of its memory unread together. Beyond that, the one that has the most fails, and what it had is freed at once.
+
+## Tests
+
+`tests/bugs/limits/unread_notifications_stay_within_the_gateways_memory.py`.
+
+## Attempts to break it
+
+None yet.
+
+## Cost
+
+While memory is scarce, a listener can lose its connection with less than 64 MB unread. It still never misses a notification and carries on.
