@@ -348,6 +348,10 @@ impl Reader {
                 let rest = Some(KeyRange { start: keys.end, end: asked.end }).filter(|rest| !rest.is_empty());
                 asker.answer(Answer::Size { bytes, rest }, context);
             }
+            // If its sisters have restarted too, the reader must not go on asking.
+            (Subject::Read(_), None) if asker.snapshot < store.loaded_at() => {
+                self.call_too_old(asker, context)
+            }
             (Subject::Read(_), _) => self.refuse(asker, store.applied(), context),
             (Subject::Probe(Question::Contents(keys)), Some(_)) => {
                 let cursor = Cursor::new(Scan::whole(keys), Sink::Checksum(Contents::default()));
@@ -474,12 +478,15 @@ impl Reader {
         }
     }
 
-    /// A replica that restarted has lost versions that its sisters still have, so a snapshot is
-    /// called too old only when it is past the retention.
+    fn call_too_old(&mut self, asker: Asker, context: &mut Context) {
+        self.counters.too_old += 1;
+        asker.answer(Answer::TooOld, context);
+    }
+
+    /// A snapshot within the retention may still be read at another replica, or here at a later try.
     fn refuse(&mut self, asker: Asker, applied: Epoch, context: &mut Context) {
         if asker.snapshot < applied.before(self.config.retention) {
-            self.counters.too_old += 1;
-            asker.answer(Answer::TooOld, context);
+            self.call_too_old(asker, context);
         } else {
             self.counters.elsewhere += 1;
             asker.answer(Answer::Elsewhere, context);

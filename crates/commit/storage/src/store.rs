@@ -89,6 +89,8 @@ pub struct Store<E: Engine> {
     pub row_log: RowLog,
     owner: Owner,
     applied: Epoch,
+    /// What the disk had applied when it was opened. All earlier versions are lost, but for those of holds.
+    loaded_at: Epoch,
     held: Arc<KeySet>,
     gaps: Gaps,
     /// Keys that have moved away, and may still take room in the cache.
@@ -114,6 +116,7 @@ impl<E: Engine> Store<E> {
             barren: Barren::new(config.least_barren_rows),
             owner,
             applied: Epoch(0),
+            loaded_at: Epoch(0),
             held,
             unswept,
             replicas,
@@ -142,6 +145,7 @@ impl<E: Engine> Store<E> {
             }
         }
         self.applied = Record::Applied.read(&[], &rows)?.unwrap_or_default();
+        self.loaded_at = self.applied;
         self.held = Record::Held.read(&[], &rows)?.unwrap_or_default();
         self.gaps = Gaps::new(Record::Gaps.read(&[], &rows)?.unwrap_or_default());
         self.log = ChangeLog::load(&rows)?;
@@ -174,6 +178,7 @@ impl<E: Engine> Store<E> {
     /// Forgets everything, until [`Self::begin`].
     pub fn erase(&mut self) -> Result<()> {
         self.unload();
+        self.loaded_at = Epoch(0);
         self.engine.erase()
     }
 
@@ -222,6 +227,10 @@ impl<E: Engine> Store<E> {
                 .for_each(|keys| self.cache.cover(keys.clone(), std::iter::empty(), epoch));
         }
         self.publish(epoch)
+    }
+
+    pub fn loaded_at(&self) -> Epoch {
+        self.loaded_at
     }
 
     pub fn applied(&self) -> Epoch {

@@ -205,6 +205,18 @@ fn a_crash_is_made_good_by_replay() {
 }
 
 #[test]
+fn a_snapshot_that_a_restart_has_lost_is_called_too_old() {
+    let (mut world, disks) = stocked();
+    let lost = world.commit([(1, Put(1))]);
+    world.run_millis(10);
+    world.commit([(1, Put(2))]);
+    world.run_millis(1_100);
+    world.start(0, disks[0].copy().open());
+    assert_eq!([0, 1].map(|node| world.get(node, lost, 1)), ["TooOld", "1"]);
+    assert_eq!(world.get(0, world.epoch, 1), "2");
+}
+
+#[test]
 fn an_empty_disk_is_not_mistaken_for_an_empty_range() {
     let (mut world, _) = stocked();
     world.trimmed = Epoch(10);
