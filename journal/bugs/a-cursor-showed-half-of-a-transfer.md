@@ -19,7 +19,8 @@ At the other levels a cursor already compared the rows that it had given, and a 
 
 ## Attempts to break it
 
-None yet.
+A second reader killed the checkers between the two rows of a transfer, under 19 shapes of cursor, loop and statement, in both kinds of database.
+Among them were `FOR SHARE`, `NOWAIT`, a join, a `WITH` query, a row that was deleted, and another statement between the fetches. Each gave a whole total or 40001.
 
 ## Cost
 
