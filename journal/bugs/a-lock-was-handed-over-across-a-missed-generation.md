@@ -19,7 +19,7 @@ It gives those up too. Their transactions have lost their locks, as after a chec
 
 ## Attempts to break it
 
-None yet.
+A second reader only read the fix, and found nothing. A late transfer matches nothing that is awaited, so none of its queues is adopted. Nor is one that came early, since nothing is awaited after a missed generation.
 
 ## Cost
 

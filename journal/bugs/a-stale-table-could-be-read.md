@@ -28,7 +28,18 @@ In tests/bugs/import: `a_cut_over_shows_no_old_rows_before_it_has_copied_a_table
 
 ## Attempts to break it
 
-None yet.
+A second reader tried 18 kinds of upkeep and of changes to partitions at a real source, `VACUUM FULL` and `CLUSTER` among them, and each cut-over ended with equal sides and an empty list.
+Views, routines, prepared statements, cursors, `COPY` and open transactions at each level showed no old row beside a new one. Only the database's owner can set the list, and a role's own setting of that name does nothing.
+A restored backup has the list, and the import clears it when it copies again. `restore --table` gives a listed table as it was stored. Found:
+
+- `export` wrote a listed table's old rows. It now fails as a query does. The test is `an_export_shows_no_old_rows_of_an_imports_target`.
+- A partition that was made, filled and truncated between two looks kept its rows in the target. A new partition is now trusted only if it still has its first file.
+  The test is `a_new_partition_that_is_truncated_shows_no_old_rows`.
+- **Open:** if one transaction does all three, PostgreSQL keeps the file, and leaves no trace in its catalog. The cut-over puts it right. See `a_partition_that_its_maker_truncates_shows_no_old_rows`.
+  To distrust each partition that its maker writes would hide every table whose partitions are made on demand.
+- **Open:** the cost below for `VACUUM FULL` and `TRUNCATE` is new with this fix. It stays, since the alternative is a wrong answer. See `a_partitioned_table_is_followed_through_upkeep`.
+
+Both would be mended by publishing partitions under their own names, which has not been tried. A stream out of the target was not tried either.
 
 ## Cost
 

@@ -23,8 +23,7 @@ Whoever adds a table, a schema or a database to a publication touches a key name
 A slot remembers the publications that its consumer last asked for, or those that there were when it was made. While one is missing, a table is rewritten only if one commit cannot hold its changes.
 
 A write from before its publication has [a page of its own](a-write-from-before-its-publication-came-as-its-net-effect.md).
-One case still comes as a net effect, with no row lost. That is a table that is published in the moment in which a large commit
-finds that the checkers have forgotten its snapshot, since storage cannot confirm a key that is only touched.
+Storage cannot confirm a key that is only touched. So a large commit whose checkers have forgotten its snapshot is not read again, but commits as a load does, which compares two catalogs.
 
 ## Tests
 
@@ -33,7 +32,8 @@ In the session's `replication`: the five from `a_commit_that_a_new_slot_overtake
 
 ## Attempts to break it
 
-None yet.
+This page once said that a net effect is sent if a table is published just as a large commit finds that the checkers have forgotten its snapshot. A second reader tried to force that, and could not:
+`a_large_commit_whose_checkers_are_lost_sends_no_net_effect_whenever_its_table_is_published` holds such a commit still every 0.7 ms, and publishes its table there. It fails with 40001, or comes first and is not sent.
 
 ## Cost
 

@@ -115,6 +115,7 @@ async fn plan(database: &Database, database_name: &str, names: &[String]) -> Res
 
     let mut jobs = Vec::new();
     for table in tables {
+        schema.catalog.require_up_to_date(&table).map_err(crate::schema::plain)?;
         let ranges: Vec<_> = (0..BUCKETS).map(|bucket| keys_of(&table, bucket)).collect();
         let measure = async || database.begin(Isolation::Snapshot).size_bytes(ranges.clone()).await;
         let count = (persist(database, measure).await? / JOB_BYTES).clamp(1, BUCKETS as u64) as usize;

@@ -99,7 +99,10 @@ pub async fn stale_tables(source: &mut Connection, [old, new]: [&Files; 2]) -> R
                       WHERE attrelid = {oid} AND attnum > 0 AND a.xmin = t.xmin AND a.cmin = t.cmin)
              OR pg_relation_size({oid}::oid) = 0"
         );
-        stale.extend((!sql::is_true(source, &came_empty).await?).then_some(file.table));
+        // A table's first file is named after it. With any other, rows that the stream has sent may be gone again.
+        let has_first_file = [0, *oid].contains(&file.number);
+        let is_followed = has_first_file && sql::is_true(source, &came_empty).await?;
+        stale.extend((!is_followed).then_some(file.table));
     }
     stale.retain(|table| new.contains_key(table));
     Ok(stale)

@@ -174,6 +174,20 @@ impl Catalog {
         if let Object::Database(database) = self.get(oid)? { Some(database) } else { None }
     }
 
+    /// An import lists the tables whose rows it knows to be out of date, in a setting of the database. Nobody reads those.
+    pub fn require_up_to_date(&self, table: &Table) -> Result<()> {
+        let mut defaults = self.database_by_oid(self.database).into_iter().flat_map(|it| &it.defaults);
+        let is_stale = defaults.any(|(name, oids)| {
+            name == "ledgerline.stale_tables" && oids.split(' ').any(|oid| oid.parse() == Ok(table.oid))
+        });
+        if is_stale {
+            let message = format!("table \"{}\" is out of date", table.name);
+            return Err(Error::new(code::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
+                .with_hint("It can be read once the import's cut-over has copied it again."));
+        }
+        Ok(())
+    }
+
     /// That of all text for which none is named.
     pub fn default_collation(&self) -> Result<Collation> {
         self.database_by_oid(self.database).map_or(Ok(Collation::DEFAULT), |it| it.locale.collation())

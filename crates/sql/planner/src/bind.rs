@@ -436,19 +436,10 @@ impl<'a> Binder<'a> {
         self.is_in_stored_text() && !self.is_noting() || self.is_lenient()
     }
 
-    /// An import lists the tables whose rows it knows to be out of date, in a setting of the database. No role reads those.
+    /// Only for a query that is going to be run, by whatever role.
     fn require_up_to_date(&self, table: &catalog::Table) -> Result<()> {
-        let database = self.catalog.database_by_oid(self.catalog.database);
-        let mut defaults = database.into_iter().flat_map(|it| &it.defaults);
-        let is_stale = defaults.any(|(name, oids)| {
-            name == "ledgerline.stale_tables" && oids.split(' ').any(|oid| oid.parse() == Ok(table.oid))
-        });
-        if is_stale && self.role.is_some() && !self.is_describing && !self.is_noting() {
-            let message = format!("table \"{}\" is out of date", table.name);
-            return Err(Error::new(code::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
-                .with_hint("It can be read once the import's cut-over has copied it again."));
-        }
-        Ok(())
+        let will_read = self.role.is_some() && !self.is_describing && !self.is_noting();
+        if will_read { self.catalog.require_up_to_date(table) } else { Ok(()) }
     }
 
     fn is_in_stored_text(&self) -> bool {

@@ -2,10 +2,11 @@
 
 mod support;
 
+use std::pin::pin;
 use std::time::Duration;
 
 use executor::replication::{epoch_before, lsn_after};
-use futures_util::future::{join, select};
+use futures_util::future::{Either, join, select};
 use protocol::{Epoch, NodeId, Role};
 use session::{BulkSizes, Stride};
 use simulator::Cluster;
@@ -401,6 +402,41 @@ fn a_large_commit_fails_only_if_what_overtakes_it_would_send_its_table() {
             outcome,
             "{meanwhile}"
         );
+    }
+}
+
+/// Storage cannot confirm a key that is only touched, as that of a publication's member is.
+#[test]
+fn a_large_commit_whose_checkers_are_lost_sends_no_net_effect_whenever_its_table_is_published() {
+    let insert = "INSERT INTO t SELECT id, repeat('x', 250000) FROM generate_series(2, 41) id;
+                  UPDATE t SET body = '' WHERE id > 1";
+    // Such a transaction catches up with the present, as a load does.
+    let migrate = "CREATE TABLE new (id int)";
+    let stories: [(&[&str], &[&str]); 2] =
+        [(&[insert], &["ERROR 40001"]), (&[insert, migrate], &["ERROR 40001", "COMMIT"])];
+    for (write, outcomes) in stories {
+        let mut answers = Vec::new();
+        for steps in 0.. {
+            let (mut world, mut admin) = world_with_till();
+            let mut writer = world.connect();
+            run_all(&mut world, &mut admin, &["CREATE PUBLICATION p"]);
+            run_all(&mut world, &mut writer, &[&["BEGIN"], write].concat());
+            run_all(&mut world, &mut admin, &[CREATE_PGOUTPUT_SLOT]);
+            world.cluster.block_on(admin.wait(2_000));
+            world.cluster.restart(Role::Checker);
+            world.cluster.block_on(admin.wait(2_000));
+            let mut committing = pin!(writer.ask("COMMIT"));
+            let moment = pin!(world.cluster.clock().sleep(Duration::from_micros(700) * steps));
+            if let Either::Left((answer, _)) = world.cluster.block_on(select(committing.as_mut(), moment)) {
+                answers.push(answer);
+                break;
+            }
+            run_all(&mut world, &mut admin, &["ALTER PUBLICATION p ADD TABLE t"]);
+            answers.push(world.cluster.block_on(committing));
+            assert_eq!(count_published(&mut world), [0; 4], "after {steps} steps of {write:?}");
+        }
+        answers.dedup();
+        assert_eq!(answers, outcomes, "{write:?}");
     }
 }
 
