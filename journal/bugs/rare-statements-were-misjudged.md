@@ -24,7 +24,10 @@ Each now has PostgreSQL's rule. The domains of `information_schema` are refused.
 
 ## Attempts to break it
 
-None yet.
+A second reader compared with PostgreSQL 134 recursions, 25 groupings, 216 conditions of `ON CONFLICT`, 48 frames, 24 comparisons of dates, aliased joins and new labels.
+One query had worked and now failed: [a subquery that groups by an outer column](an-outer-column-had-to-be-grouped.md). Five that PostgreSQL rejects still run. See `doubtful_names_and_locks_are_judged_as_in_postgresql.py`.
+Views that the new rules reject were restored from a backup of 18dfe327. They answered, also after their table and its columns had been renamed.
+They found the cases that moved to other files as strict as before.
 
 ## Cost
 

@@ -10,7 +10,7 @@ Each listener may have 64 MB unread. That is allocated by the thread, and so cou
 
 ## Fix
 
-While a gateway is over three quarters full, the listeners of a thread may have a quarter of its memory unread together. Beyond that, the one that has the most fails, and what it had is freed at once.
+While a gateway is over half full ([at first three quarters](listeners-queues-were-not-counted.md)), the listeners of a thread may have a quarter of its memory unread together. Beyond that, the one that has the most fails, and what it had is freed at once.
 
 ## Tests
 
@@ -18,8 +18,9 @@ While a gateway is over three quarters full, the listeners of a thread may have 
 
 ## Attempts to break it
 
-None yet.
+A second reader got past the bound with [many listeners of one channel](listeners-queues-were-not-counted.md).
 
 ## Cost
 
 While memory is scarce, a listener can lose its connection with less than 64 MB unread. It still never misses a notification and carries on.
+That is a weaker promise, which `a_listener_may_leave_64_mb_unread_in_a_full_gateway.py` in the same folder shows.

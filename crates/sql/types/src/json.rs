@@ -224,7 +224,16 @@ pub(crate) struct Raw<'a> {
 
 /// The members or elements of a valid document; none if it is a scalar.
 pub(crate) fn raw_children(document: &str) -> Result<Vec<Raw<'_>>> {
-    let (mut parser, mut children) = (Parser { rest: document.trim_ascii(), only_checks: false }, Vec::new());
+    split(Parser { rest: document.trim_ascii(), only_checks: false })
+}
+
+/// The elements of a valid array, whatever their strings and numbers are.
+pub(crate) fn unread_elements(array: &str) -> Result<Vec<Raw<'_>>> {
+    split(Parser { rest: array.trim_ascii(), only_checks: true })
+}
+
+fn split(mut parser: Parser<'_>) -> Result<Vec<Raw<'_>>> {
+    let mut children = Vec::new();
     parser.container(|parser, key| {
         let start = parser.rest;
         parser.value(0)?;

@@ -22,6 +22,8 @@ use subscriber::{Subscriber, SubscriptionId};
 const MOST_UNREAD_BYTES: usize = limits::UNREAD_BYTES;
 /// A thread's listeners are held to their common bound whenever this much more has come for them.
 const BYTES_BETWEEN_REVIEWS: usize = 256 << 10;
+/// The allocator hands out no less than this.
+const SMALLEST_BLOCK_BYTES: usize = 16;
 /// How long [`Listener::catch_up`] waits. It only makes notifications prompt, and none is lost if it gives up.
 const CATCH_UP_TIMEOUT: Duration = timing::FAILURE_TIMEOUT;
 
@@ -58,9 +60,12 @@ impl Notification {
         let (length, rest) = key.get(Key::PREFIX_LENGTH + size_of::<Scope>()..)?.split_first()?;
         let (sender, text) = rest.get(usize::from(*length) + size_of::<u64>()..)?.split_first_chunk()?;
         let (channel, payload) = std::str::from_utf8(text).ok()?.split_once('\0')?;
+        // The process counts what it asks for. Of a short text, that would be a fraction of the block that it gets.
+        let owned =
+            |text: &str| String::with_capacity(text.len().next_multiple_of(SMALLEST_BLOCK_BYTES)) + text;
         Some(Notification {
-            channel: channel.into(),
-            payload: payload.into(),
+            channel: owned(channel),
+            payload: owned(payload),
             sender: i32::from_be_bytes(*sender),
         })
     }
@@ -97,10 +102,53 @@ impl Transaction {
     }
 }
 
+/// Is kept in pieces, none of them empty. The queues of a channel's listeners all grow at the same moment, and would
+/// leave much waste behind if each had to move.
+#[derive(Default)]
+struct Queue(VecDeque<VecDeque<Rc<Notification>>>);
+
+impl Queue {
+    const PIECE_LENGTH: usize = 1024;
+
+    fn push_back(&mut self, notification: Rc<Notification>) {
+        match self.0.back_mut().filter(|last| last.len() < Self::PIECE_LENGTH) {
+            Some(last) => last.push_back(notification),
+            None => self.0.push_back([notification].into()),
+        }
+    }
+
+    fn pop_front(&mut self) -> Option<Rc<Notification>> {
+        let first = self.0.front_mut()?;
+        let oldest = first.pop_front().expect("no piece is empty");
+        if first.is_empty() {
+            self.0.pop_front();
+        }
+        Some(oldest)
+    }
+
+    fn retain(&mut self, is_kept: impl Fn(&Rc<Notification>) -> bool) {
+        self.0.iter_mut().for_each(|piece| piece.retain(&is_kept));
+        self.0.retain(|piece| !piece.is_empty());
+    }
+
+    fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    fn iter(&self) -> impl Iterator<Item = &Rc<Notification>> {
+        self.0.iter().flatten()
+    }
+
+    /// Without the notifications. Where many listeners share short ones, this is the larger part.
+    fn size_bytes(&self) -> usize {
+        self.0.iter().map(VecDeque::capacity).sum::<usize>() * size_of::<Rc<Notification>>()
+    }
+}
+
 /// The notifications that one listener has yet to take.
 #[derive(Default)]
 struct Inbox {
-    unread: RefCell<VecDeque<Rc<Notification>>>,
+    unread: RefCell<Queue>,
     unread_bytes: Cell<usize>,
     /// It has missed a notification for this reason, and gets no more.
     failure: RefCell<Option<Error>>,
@@ -121,7 +169,8 @@ impl Inbox {
 
     /// Its part of what it has unread. The listeners of a channel share each notification.
     fn own_bytes(&self) -> usize {
-        self.unread.borrow().iter().map(|it| it.size_bytes() / Rc::strong_count(it)).sum()
+        let parts: usize = self.unread.borrow().iter().map(|it| it.size_bytes() / Rc::strong_count(it)).sum();
+        parts + self.unread.borrow().size_bytes()
     }
 
     fn give_up(&self) {
@@ -221,7 +270,7 @@ impl Listeners {
         }
         let listening = self.feeds.values().flat_map(|feed| feed.channels.values().flatten());
         let distinct: BTreeMap<_, _> = listening.map(|(inbox, _)| (Rc::as_ptr(inbox), inbox)).collect();
-        let mut inboxes = Vec::from_iter(distinct.into_values());
+        let mut inboxes = Vec::from_iter(distinct.into_values().filter(|inbox| inbox.unread_bytes.get() > 0));
         if inboxes.iter().map(|inbox| inbox.unread_bytes.get()).sum::<usize>() <= most_bytes {
             return;
         }
@@ -232,7 +281,9 @@ impl Listeners {
         {
             let unshared =
                 |it: &Rc<Notification>| if Rc::strong_count(it) == 1 { it.size_bytes() } else { 0 };
-            total = total.saturating_sub(fullest.unread.borrow().iter().map(unshared).sum());
+            let freed = fullest.unread.borrow().iter().map(unshared).sum::<usize>()
+                + fullest.unread.borrow().size_bytes();
+            total = total.saturating_sub(freed);
             fullest.give_up();
         }
     }
@@ -347,13 +398,25 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_queue_keeps_its_order_from_piece_to_piece() {
+        let mut queue = Queue::default();
+        for sender in 0..4000 {
+            queue.push_back(Rc::new(Notification { channel: "c".into(), payload: String::new(), sender }));
+        }
+        queue.retain(|it| !(1000..3000).contains(&it.sender));
+        let senders = Vec::from_iter(std::iter::from_fn(|| queue.pop_front()).map(|it| it.sender));
+        assert_eq!(senders, Vec::from_iter((0..1000).chain(3000..4000)));
+        assert!(queue.is_empty());
+    }
+
+    #[test]
     fn an_inbox_that_overflows_keeps_what_came_before_and_takes_no_more() {
         let large = Rc::new(Notification { channel: "c".into(), payload: "x".repeat(1 << 20), sender: 1 });
         let inbox = Inbox::default();
         (0..100).for_each(|_| inbox.push(&large));
-        assert_eq!(inbox.unread.borrow().len(), 63);
+        assert_eq!(inbox.unread.borrow().iter().count(), 63);
         inbox.push(&Rc::new(Notification { channel: "c".into(), payload: String::new(), sender: 1 }));
-        assert_eq!(inbox.unread.borrow().len(), 63, "a notification got past a gap");
+        assert_eq!(inbox.unread.borrow().iter().count(), 63, "a notification got past a gap");
         assert!(inbox.failure.borrow().is_some());
     }
 }

@@ -429,7 +429,33 @@ impl Binder<'_> {
         if !is_systems || Extension::providing(name.name).is_some() {
             self.note(call.location, || catalog::Meaning::BuiltIn(name.name.into()));
         }
-        is_there.then_some(name.name).ok_or_else(missing)
+        match self.require_home_of_built_in(name) {
+            Ok(()) if is_there => Ok(name.name),
+            // The search for a bare name passes over such a schema.
+            Err(denied) if is_there && name.schema.is_some() => Err(denied),
+            _ => Err(missing()),
+        }
+    }
+
+    /// Naming an extension's function takes USAGE on its schema. Stored text was named by whoever wrote its draft.
+    pub(super) fn require_home_of_built_in(&self, name: Name) -> Result<()> {
+        let home = match Extension::providing(name.name) {
+            Some(extension) => self.catalog.extension(extension.name),
+            // PostgreSQL has `gen_random_uuid` both there and in `pg_catalog`.
+            None if name.name == "gen_random_uuid" => {
+                self.catalog.extension("pgcrypto").filter(|(home, _)| name.schema == Some(&home.name))
+            }
+            None => None,
+        };
+        let is_named_now = !self.is_resolved() && !self.is_lenient();
+        // The body of a function in a table's expression must mean the same for every writer.
+        let is_asked = self.is_noting() || self.role.is_some() && self.conditions.is_none();
+        match home.filter(|_| is_named_now && is_asked) {
+            Some((home, _)) => {
+                self.context.require(self.catalog, self.context.role(), catalog::Privileges::USAGE, home.oid)
+            }
+            None => Ok(()),
+        }
     }
 
     /// An extension's functions are there once it has been created, and are in its schema.

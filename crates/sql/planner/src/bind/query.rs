@@ -317,7 +317,7 @@ impl Binder<'_> {
             // A cast to a wider integer leaves the slot as it is. To group by that is not to group by the column.
             let mut narrower = None;
             expr.any(&mut |part| {
-                narrower = part.as_slot().filter(|slot| {
+                narrower = part.as_slot().filter(|slot| inputs.contains(slot)).filter(|slot| {
                     let mut types = keys.iter().zip(&key_types).filter(|key| key.0 == slot).peekable();
                     types.peek().is_some() && types.all(|key| is_widening(part.ty, *key.1))
                 });

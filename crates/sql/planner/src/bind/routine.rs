@@ -37,6 +37,7 @@ impl Binder<'_> {
         let with_builtins = name.schema.is_none()
             && !self.is_resolved()
             && self.may_be_built_in(name)
+            && self.require_home_of_built_in(name).is_ok()
             && names.iter().all(Option::is_none);
         let ahead =
             &self.search_path[..self.search_path.iter().position(|it| it == "pg_catalog").unwrap_or(0)];

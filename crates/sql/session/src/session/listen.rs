@@ -13,7 +13,8 @@ use types::Result;
 
 use super::Session;
 
-/// While memory is scarce, unread notifications may take one part in this many of it.
+/// Once half of the memory is in use, unread notifications may take one part in this many of it. Three quarters would be
+/// too late, since the allocator keeps much of what short ones leave behind.
 const SCARCE_MEMORY_SHARE: usize = 4;
 
 impl Session {
@@ -44,9 +45,9 @@ impl Session {
         let channels = self.context.state.borrow().channels.clone().unwrap_or_default();
         let (database, scope) = (&self.context.services.database, self.context.database);
         let share = self.context.services.host.thread_bytes() / SCARCE_MEMORY_SHARE;
-        database.bound_unread_notifications(
-            move || if governor::process_has_room(0) { usize::MAX } else { share },
-        );
+        database.bound_unread_notifications(move || {
+            if governor::process_is_half_full() { share } else { usize::MAX }
+        });
         let listener = self.listener.get_or_insert_with(|| Box::new(Listener::new(database.clone(), scope)));
         Ok(listener.listen(&channels).await?)
     }

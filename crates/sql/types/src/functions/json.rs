@@ -3,7 +3,7 @@
 use super::aggregates::collect;
 use super::function::{Call, Table};
 use super::{check_size, count, rows};
-use crate::json::raw_children;
+use crate::json::{raw_children, unread_elements};
 use crate::large::check_length;
 use crate::{
     Attribute, Error, Field, Json, Result, Rows, Text, Type, Value, calendar, code, composite, parse_text,
@@ -25,12 +25,12 @@ pub(super) fn define(table: &mut Table) {
         aggregate "" "_agg" "(anyelement) T lax stable" => collect, |all, call| if all.is_empty() { Ok(Value::Null) } else { build_array(all, call) };
         aggregate "" "_object_agg" "(any, any) T lax stable" => collect, object_aggregate;
         scalar "" "_typeof" "(T) text" => |json, _| Ok(Node::of(&json[0]).kind().into());
-        scalar "" "_array_length" "(T) int4" => |json, _| Ok(count(Node::of(&json[0]).children_of("array")?.len()));
+        scalar "" "_array_length" "(T) int4" => |json, _| Ok(count(Node::of(&json[0]).elements()?.len()));
         scalar "" "_extract_path" "(T, text...) T" => |all, _| Ok(follow(&all[0], &all[1..])?.map(Node::value).into());
         scalar "" "_extract_path_text" "(T, text...) text" => |all, _| as_text(follow(&all[0], &all[1..])?);
         scalar "" "_populate_record" "(anyelement, T) anyelement lax stable" => populate_record;
         set "" "_populate_recordset" "(anyelement, T) anyelement lax stable" => populate_recordset;
-        set "" "_array_elements" "(T) T value:T" => |json, _| each(json, "array", |_, node| Ok(node.value()));
+        set "" "_array_elements" "(T) T value:T" => |json, _| rows(governor::paced(Node::of(&json[0]).elements()?).map(Node::value).collect::<Vec<_>>());
         set "" "_array_elements_text" "(T) text value:text" => |json, _| each(json, "array", |_, node| as_text(Some(node)));
         set "" "_object_keys" "(T) text" => |json, _| each(json, "object", |key, _| Ok(key.into()));
         set "" "_each" "(T) record key:text value:T" => |json, call| each(json, "object", |key, node| Ok(call.record([key.into(), node.value()])));
@@ -106,6 +106,16 @@ impl<'a> Node<'a> {
             )));
         }
         self.children()
+    }
+
+    /// For those who take no text from an array's elements, which may therefore have `\u0000`.
+    fn elements(self) -> Result<Vec<Node<'a>>> {
+        Ok(match self {
+            Node::Written(text) if self.kind() == "array" => {
+                unread_elements(text)?.into_iter().map(|raw| Node::Written(raw.text)).collect()
+            }
+            _ => self.children_of("array")?.into_iter().map(|(_, node)| node).collect(),
+        })
     }
 
     fn member(self, name: &str) -> Result<Option<Node<'a>>> {

@@ -1,0 +1,25 @@
+# Splitting a JSON array read its elements
+
+## How it showed
+
+`json_array_elements` and `json_array_length` failed if an element had `\u0000`, half of a surrogate pair or a huge number.
+
+## Cause
+
+They decoded each element to find its end.
+
+## Fix
+
+Those two check only its syntax. Functions and operators that may need an element's text fail as before.
+
+## Tests
+
+`tests/bugs/queries/a_json_array_is_split_whatever_its_elements_are.py`.
+
+## Attempts to break it
+
+None yet.
+
+## Cost
+
+None.

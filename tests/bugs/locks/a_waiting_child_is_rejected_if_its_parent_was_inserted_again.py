@@ -1,0 +1,18 @@
+"""S5: under PostgreSQL's READ COMMITTED, a child that has waited for its parent is accepted if that was deleted and inserted again. PostgreSQL fails it with 23503. It is no orphan.
+
+Seen on 255b9289. The check looks for the parent as it is after the wait.
+"""
+# Expected to fail until its bug is fixed.
+from rig import *
+from _scenes import read_committed
+
+with server() as s:
+    a, b, c = read_committed(s, 3)
+    a.must("CREATE TABLE halls (id int PRIMARY KEY)", "CREATE TABLE seats (hall int REFERENCES halls)", "INSERT INTO halls VALUES (1)",
+           "BEGIN; DELETE FROM halls; INSERT INTO halls VALUES (1)")
+    b.must("BEGIN")
+    waiting = b.waiting("INSERT INTO seats VALUES (1)", 0.02)
+    while not waiting.done() and not c("SELECT count(*) FROM pg_locks WHERE NOT granted"):
+        time.sleep(0.02)
+    a.must("COMMIT")
+    expect(waiting.result(20), "23503")
