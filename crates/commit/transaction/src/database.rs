@@ -332,9 +332,15 @@ impl Database {
         look(&self.parts().stream.schema_log)
     }
 
-    pub(crate) fn read(&self, snapshot: Epoch, lookup: Lookup, waited: Duration) -> Receiver<Result<Answer>> {
+    pub(crate) fn read(
+        &self,
+        snapshot: Epoch,
+        lookup: Lookup,
+        waited: Duration,
+        blocks_others: bool,
+    ) -> Receiver<Result<Answer>> {
         let patience = self.config().read_patience.saturating_sub(waited);
-        self.request(|parts, sender| parts.reads.start(snapshot, lookup, patience, sender))
+        self.request(|parts, sender| parts.reads.start(snapshot, lookup, patience, blocks_others, sender))
     }
 
     pub(crate) fn probe(

@@ -147,6 +147,10 @@ pub(crate) struct State {
 }
 
 impl State {
+    fn may_block_others(&self) -> bool {
+        self.statement_is_writing || !self.places.is_empty()
+    }
+
     pub fn note(&mut self, reading: Reading, target: impl FnOnce() -> Target) {
         if self.redefined.is_empty() {
             self.note_as_asked(reading, target);
@@ -547,7 +551,8 @@ impl Transaction {
             || self.is_cached(&key);
         if let Some(snapshot) = state.snapshot.filter(|_| !is_known) {
             let lookup = Lookup::Key(key.clone());
-            let answer = self.database.read(state.staged.epoch_for(&lookup, snapshot), lookup, state.waited);
+            let epoch = state.staged.epoch_for(&lookup, snapshot);
+            let answer = self.database.read(epoch, lookup, state.waited, state.may_block_others());
             state.nearby.expect(key, answer);
         }
     }
@@ -653,6 +658,7 @@ impl Transaction {
                 |lookup: &Lookup| if let Lookup::Scan(scan) = lookup { Some(scan.limit) } else { None };
             let page_rows = missing.iter().filter_map(|(_, lookup)| limit(lookup)).min().unwrap_or(0);
             let pending: SmallVec<[_; 2]> = {
+                let blocks_others = self.state().may_block_others();
                 let State { nearby, waited, staged, .. } = &mut *self.state();
                 let mut read = |lookup| {
                     let known = match &lookup {
@@ -663,7 +669,7 @@ impl Transaction {
                     };
                     known.unwrap_or_else(|| {
                         let epoch = staged.epoch_for(&lookup, earlier.unwrap_or(snapshot));
-                        self.database.read(epoch, lookup, *waited)
+                        self.database.read(epoch, lookup, *waited, blocks_others)
                     })
                 };
                 missing.into_iter().map(|(place, lookup)| (place, read(lookup))).collect()

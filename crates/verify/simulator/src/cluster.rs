@@ -107,10 +107,12 @@ impl Cluster {
 
     /// Kills every node in `role`, and starts it again.
     pub fn restart(&mut self, role: Role) {
-        for node in self.topology().nodes_in(role) {
-            self.crash(node, true);
-            self.start_node(node);
-        }
+        self.topology().nodes_in(role).for_each(|node| self.restart_node(node));
+    }
+
+    pub fn restart_node(&mut self, node: NodeId) {
+        self.crash(node, true);
+        self.start_node(node);
     }
 
     /// Kills a storage node and starts it on an empty disk. Runs until it is ready, and every other node too.

@@ -1,7 +1,7 @@
 //! Inserts that were kept waiting, and rows that are long.
 
 use bytes::Bytes;
-use futures_util::future::{join, select};
+use futures_util::future::{Either, join, select};
 use protocol::codec::{self, MAX_ROW_BYTES};
 use protocol::row::{self, Cell, Columns};
 use protocol::{Key, Message, Node, Role, TableId};
@@ -123,6 +123,35 @@ fn a_write_does_not_wait_on_for_a_dead_replica_once_the_others_have_let_its_snap
             clock.now() - began
         );
     }
+}
+
+#[test]
+fn but_a_query_waits_for_the_last_replica_that_has_its_snapshot() {
+    let mut cluster = Cluster::start_adjusted(|settings| settings.gateway.hold_after = Duration::MAX);
+    let (database, clock) = (cluster.add_gateway(), cluster.clock());
+    let [first, insert, query] = [(); 3].map(|()| database.begin(Isolation::Snapshot));
+    [&first, &insert, &query].into_iter().for_each(|it| _ = cluster.block_on(it.snapshot()).unwrap());
+    commit(&mut cluster, &database, |transaction| transaction.put(key(1), row(1)));
+    cluster.block_on(clock.sleep(2 * storage::Config::default().flush_interval));
+    let replicas = database.topology().ranges.get(&key(1)).1.replicas.clone();
+    for restarted in &replicas[1..] {
+        cluster.restart_node(*restarted);
+        cluster.block_on(clock.sleep(Duration::from_secs(1)));
+    }
+    cluster.world.pause(replicas[0], true);
+    let keys = [key(1)];
+    assert!(cluster.block_on(first.get(&keys, Columns::NONE)).is_err());
+    insert.expect_writes();
+    let given_up = Error::Unavailable("a replica that still has the snapshot");
+    assert_eq!(cluster.block_on(insert.get(&keys, Columns::NONE)), Err(given_up));
+
+    let answer = Box::pin(query.get(&keys, Columns::NONE));
+    let pause = Box::pin(clock.sleep(Duration::from_millis(500)));
+    let Either::Right((_, answer)) = cluster.block_on(select(answer, pause)) else {
+        panic!("the query has given up")
+    };
+    cluster.world.pause(replicas[0], false);
+    assert_eq!(cluster.block_on(answer), Ok(vec![None]));
 }
 
 #[test]

@@ -66,6 +66,8 @@ struct Pending {
     lookup: Lookup,
     hash: u64,
     patience: Duration,
+    /// Whether all its waiters may be holding up other transactions.
+    blocks_others: bool,
     began: Option<Time>,
     /// The replica in whose window it counts. `None` until it has been sent.
     first_choice: Option<NodeId>,
@@ -117,6 +119,7 @@ impl Reads {
         snapshot: Epoch,
         lookup: Lookup,
         patience: Duration,
+        blocks_others: bool,
         sender: Sender<Result<Answer>>,
     ) {
         let hash = self.by_hash.hasher().hash_one((snapshot, &lookup));
@@ -125,13 +128,23 @@ impl Reads {
         if let Some(twin) = twin.filter(|twin| twin.snapshot == snapshot && twin.lookup == lookup) {
             twin.waiters.push(sender);
             twin.patience = twin.patience.min(patience);
+            twin.blocks_others &= blocks_others;
             self.merged += 1;
             return;
         }
         self.last_id += 1;
         let (waiters, asks) = (SmallVec::from_buf([sender]), SmallVec::new());
-        let read =
-            Pending { snapshot, lookup, hash, patience, began: None, first_choice: None, waiters, asks };
+        let read = Pending {
+            snapshot,
+            lookup,
+            hash,
+            patience,
+            blocks_others,
+            began: None,
+            first_choice: None,
+            waiters,
+            asks,
+        };
         self.pending.insert(self.last_id, read);
         self.by_hash.insert(hash, self.last_id);
         self.to_send.push(self.last_id);
@@ -259,7 +272,7 @@ impl Reads {
         if read.began.is_some_and(|began| now - began >= read.patience) || read.is_abandoned() {
             return self.finish(id, Err(STORAGE_IS_SLOW));
         }
-        if self.is_hopeless(read, topology, config, now) {
+        if read.blocks_others && self.is_hopeless(read, topology, config, now) {
             return self.finish(id, Err(NO_REPLICA_REMEMBERS));
         }
         if let Some(ask) = read.asks.last().filter(|ask| ask.state == AskState::Waiting) {
@@ -277,6 +290,7 @@ impl Reads {
 
     /// Whether the snapshot has expired at all replicas but those that have long been of no use. A writer that waited
     /// for them would hold its locks meanwhile, until the snapshots of those in line behind it had expired too.
+    /// It is only a guess, since a silent replica may have just come back, so a mere query does not go by it.
     fn is_hopeless(&self, read: &Pending, topology: &Topology, config: &Config, now: Time) -> bool {
         let is_too_old = |ask: &Ask| ask.state == AskState::TooOld;
         let is_gone = |node: &NodeId| self.selector.silence(*node, now) >= config.read_patience;
