@@ -22,6 +22,8 @@ At the other levels a cursor already compared the rows that it had given, and a 
 A second reader killed the checkers between the two rows of a transfer, under 19 shapes of cursor, loop and statement, in both kinds of database.
 Among them were `FOR SHARE`, `NOWAIT`, a join, a `WITH` query, a row that was deleted, and another statement between the fetches. Each gave a whole total or 40001.
 
+Another took the loop's part of the fix out, and the test still passed: the confirmation that comes every half second had noticed first. The test now puts that off, and without the fix the loop's total is -9.
+
 ## Cost
 
 Two more round trips each time that a changed row is met.

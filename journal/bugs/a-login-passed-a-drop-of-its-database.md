@@ -18,7 +18,7 @@ The login takes its turn at the door, and fails if it cannot.
 
 ## Attempts to break it
 
-None yet.
+A second reader took the fix out, and the test still passed: the login reached its checker in spite of the lost packets. The test now sends more logins than the checker has room for, and fails without the fix.
 
 ## Cost
 

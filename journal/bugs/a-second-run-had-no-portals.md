@@ -20,7 +20,9 @@ unless they use an earlier transaction's cursor. In a pipeline, `PREPARE` and `D
 
 ## Attempts to break it
 
-None yet.
+A second reader sent some 560 random pipelines and scripts against a rival, with portals, partial fetches, savepoints, cursors, `PREPARE` and errors that only a second run met.
+Each got PostgreSQL's answers and left its rows, portals and statements as if the rival had gone first, but for two kinds. Some that had flushed their answers or found a held cursor got 40001.
+And `FETCH` from a write that has only been bound is refused. `a_pipeline_may_fetch_from_any_portal.py` shows both.
 
 ## Cost
 

@@ -19,7 +19,8 @@ A stable function may read any table, so then all count that the session can nam
 
 ## Attempts to break it
 
-None yet.
+A second reader tried 16 locking cursors beside changes of schema, of their own and of a rival's. None took a new row. Those that can no longer keep to their first run
+give their rows in another order than PostgreSQL's (`a_locking_cursor_keeps_its_order_beside_moves_and_migrations.py`).
 
 ## Cost
 

@@ -24,7 +24,10 @@ The first three started afresh, in a new transaction or with all of the client's
 
 ## Attempts to break it
 
-None yet.
+A second reader compared about 45 waiting statements of routines with PostgreSQL, whose triggers or conditions wrote, drew numbers, made settings, raised notices or took advisory locks. Nothing was lost or done twice.
+Of 55 job queues and other locks under `LIMIT`, 53 locked as many rows as PostgreSQL's. The other two sort by the key outside the subquery, and lock fewer (`a_sort_outside_a_locking_subquery_locks_all_its_rows.py`).
+A subquery in `SET`, and a lone counter whose row was deleted and inserted again, differ as they did before (`a_waiting_update_computes_and_finds_as_postgresql_does.py`).
+Of PostgreSQL's isolation specs 27 gave the same output. The 28th, `nowait-3`, now and then shows a `NOWAIT` as waiting before its error on a busy machine, as it does on 18dfe327.
 
 ## Cost
 

@@ -52,7 +52,10 @@ fn a_cursor_or_a_loop_that_has_lost_a_lock_shows_no_half_of_a_transfer() {
     let cursor = format!("DECLARE c CURSOR FOR {QUERY}; FETCH c");
     assert_eq!(after_silence(READ_COMMITTED, &cursor, TRANSFER, "FETCH c"), "ERROR 40001");
 
-    let mut world = World::new();
+    // The confirmation that comes with time would notice too, but only by luck before the loop's next row.
+    let mut world = World::on(simulator::Cluster::start_adjusted(|settings| {
+        settings.gateway.confirm_statements_after = Duration::from_secs(60)
+    }));
     world.set_up(&format!(
         "{SETUP}; INSERT INTO jobs SELECT generate_series(3, 11), 0; {READ_COMMITTED};
         CREATE FUNCTION total() RETURNS int LANGUAGE plpgsql AS $$ DECLARE part int; total int := 0; BEGIN
@@ -822,18 +825,23 @@ fn a_cursor_that_has_met_a_changed_row_keeps_to_its_rows_and_their_order() {
 
 #[test]
 fn a_login_that_cannot_reach_a_checker_does_not_pass_a_drop_of_its_database() {
-    let mut world = World::new();
+    let mut world =
+        World::on(simulator::Cluster::start_adjusted(|settings| settings.checker.max_pending = 2));
     let mut dropper = world.set_up("CREATE DATABASE shop");
     let (_inside, outside) = (world.connect_to("shop", "ledgerline").unwrap(), world.connect());
     let startup = [("user".into(), "ledgerline".into()), ("database".into(), "shop".into())];
-    let mut session = session::Session::new(outside.engine.clone(), 9, &startup).unwrap();
-    disturb_gateway(&mut world, &outside, Effect::Lose { percent: 100 }, 4000);
-    let login = Box::pin(async {
+    let login = async |number| {
+        let mut session = session::Session::new(outside.engine.clone(), number, &startup).unwrap();
         outside.wait(100).await;
-        session.enter_database(&startup, None).await.is_ok()
-    });
-    let first = world.cluster.block_on(select(login, Box::pin(dropper.ask("DROP DATABASE shop"))));
-    assert!(!matches!(first, Either::Left((true, _))), "it got in while the sessions were being counted");
+        session.enter_database(&startup, None).await
+    };
+    // More than the checker has room for, even among errands.
+    let logins =
+        select_all((0..protocol::limits::BACKLOG as i32 + 10).map(|number| Box::pin(login(100 + number))));
+    let first = world.cluster.block_on(select(logins, Box::pin(dropper.ask("DROP DATABASE shop"))));
+    let Either::Left(((entered, ..), _)) = first else { panic!("no login has been turned away") };
+    let refusal = entered.err().expect("it got in while the sessions were being counted");
+    assert_eq!(refusal.code, "40001");
 }
 
 #[test]

@@ -37,6 +37,13 @@ fn own_lock(mut plan: &Plan) -> Option<&Lock> {
     if let Node::Lock(lock) = &plan.node { Some(lock) } else { None }
 }
 
+/// Whether any part of `plan` has `SKIP LOCKED`.
+fn skips_locked(plan: &Plan) -> bool {
+    governor::work(1);
+    matches!(&plan.node, Node::Lock(lock) if lock.wait == LockWait::Skip)
+        || plan.inputs.iter().any(skips_locked)
+}
+
 /// As [`Transaction::lock`], for any number of rows.
 pub(super) async fn lock_rows(
     transaction: &Transaction,
@@ -96,7 +103,11 @@ impl Execution<'_> {
     /// For the query of a routine's loop: has it lock its rows one by one, or two such loops could each hold a row of
     /// the other's batch.
     pub(super) fn lock_for_loop(&mut self, may_end_early: bool) {
-        let Program { plan, nesting, row_uses, .. } = self.program;
+        let Program { plan, ctes, nesting, row_uses, .. } = self.program;
+        // `SKIP LOCKED` waits for nobody, and would pass over each free row that has changed during the earlier rounds.
+        if !may_end_early && (skips_locked(plan) || ctes.iter().any(|cte| skips_locked(&cte.plan))) {
+            return;
+        }
         let is_repeatable = |lock: &Lock| {
             let has_effects = nesting.calls_volatile || nesting.has_effects;
             lock.tables.len() == row_uses.len() && (lock.has_calm_input || !has_effects)

@@ -1,0 +1,25 @@
+# A loop passed over free rows
+
+## How it showed
+
+A `FOR` loop over `SKIP LOCKED` left out a row that nobody held, because somebody had updated it during an earlier round.
+
+## Cause
+
+`SKIP LOCKED` passes over a row that has changed since its statement's snapshot. That is a moment ago for a query, but not for a loop that [locks its rows one by one](a-loop-locked-its-rows-too-soon.md).
+
+## Fix
+
+A loop with `SKIP LOCKED` that cannot end early takes its rows at once again. One that can end early still has the bug, which it had before.
+
+## Tests
+
+`a_loop_with_skip_locked_misses_no_free_row.py` in `tests/bugs/locks`. `a_loop_with_skip_locked_takes_each_row_in_its_turn.py` shows what is left.
+
+## Attempts to break it
+
+None yet.
+
+## Cost
+
+Such a loop holds rows that PostgreSQL has yet to lock, so a second worker finds none unless the first has a `LIMIT`.
