@@ -41,6 +41,8 @@ A restored backup has the list, and the import clears it when it copies again. `
 
 Both would be mended by publishing partitions under their own names, which has not been tried. A stream out of the target was not tried either.
 
+A third reader read the rule of the first file, which can only distrust more. They made, filled and dropped a partition between two looks, in one transaction and in three, and the table could not be read until the cut-over.
+
 ## Cost
 
 Two more queries to the source for each commit in the target. After a rewrite, following is suspended until the cut-over, and the source keeps its log.

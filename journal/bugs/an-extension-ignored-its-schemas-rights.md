@@ -19,7 +19,11 @@ A bare name is still found if its schema is not in the search path.
 
 ## Attempts to break it
 
-None yet.
+A second reader compared about 30 statements of an ordinary role with PostgreSQL: overloads, inlined bodies, `SECURITY DEFINER`, `SET ROLE`, views, domains, defaults and copies of a table.
+With pgcrypto and uuid-ossp in `public`, none lacked a right. With them in a closed schema, two things differ:
+
+- **Open:** a function in a generated column or a check can still call them (`a_generated_column_needs_usage_on_an_extensions_schema.py`). Asking whoever makes the expression has not been tried.
+- **Open:** the bare name above (`an_extensions_functions_are_found_by_the_search_path.py`).
 
 ## Cost
 
