@@ -50,3 +50,19 @@ And every part of a split range begins after the last epoch on the disk of a nod
 | Lost disks no longer excuse a lost row log, and no lock may have two holders | **Stricter** |
 
 The simulator puts a machine back with its memory only if both peers have heard from it since. The other case is [a known issue](one-history.md#what-is-left).
+
+## Changed since 18dfe327, and two older changes
+
+These verdicts are by reading alone.
+
+| change | verdict |
+|---|---|
+| `fuzz-outcomes` also reads by cursors, portals and prepared statements | **As strict.** The verdicts are the same. Up to two in five reads take the new ways |
+| The integrity fuzzer has one more kind of rewrite, more stalls, and counts an index's entries | **Stricter.** It now looks for orphans after a migration, and not between its statements. There the key had just been dropped, or was not being changed |
+| Two mutants quote new lines | **As strict.** Each removes the same step. Its line now also serves `nesting.rs`, so a mutant could be caught there alone. They were not planted again |
+| The simulator's `restart_node`, and five more fixed seeds | **Stricter.** `restart` does what it did, and no seed has gone |
+| `a_superuser_draws_no_number_from_a_closed_source.py` has a second role | **Stricter.** The first check and the mark are as they were. The second check is reached only once the first holds |
+| `hostile-statements` has crowds, long rows and definitions | **Stricter.** No limit was raised and no statement removed, and there are two new verdicts. Seed 1, which `make test` uses, now deals other statements, and storage has 256 MB |
+| `hostile-statements` looks at its clock before it takes an answer | **Stricter.** A script whose answers keep coming is now cancelled or hung up on in time |
+| `PROMISES.md` lost 21 lines | **No promise was weakened or dropped.** Two rows name more checks. The rest was the list of caveats: each is still there, has a test, or is said to have gone. Of a silent gateway's `DROP DATABASE`, only the code has changed: it fails with 40001, which B8 allows |
+| `ARCHITECTURE.md` says that an override of the sequencer may lose the last epochs | **Not weaker.** At 95cb781 the runbook said that forcing an old or empty disk "can lose acknowledged commits", and it is still only then. D105 is unchanged. The sentence had left that condition out, and now has it |
