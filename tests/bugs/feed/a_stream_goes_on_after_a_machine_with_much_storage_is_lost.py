@@ -7,7 +7,6 @@ Fix: try the node whose last failure is oldest, and keep the count for the time-
 
 A seed goes down another path after any change to a role. So passing here proves nothing, and the fix needs a scripted test in the simulator's row_log.rs.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: depends on a race.
 from rig import *
 

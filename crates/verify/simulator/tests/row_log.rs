@@ -99,6 +99,38 @@ fn a_slot_that_is_lost_holds_up_no_repair_and_takes_no_other_slot_with_it() {
 }
 
 #[test]
+fn replicas_that_have_often_failed_are_asked_again_after_one_try_of_each_dead_node() {
+    let mut cluster = Cluster::start_wide(|_| ());
+    let (database, clock) = (cluster.add_gateway(), cluster.clock());
+    let after = slot_behind(&mut cluster, &database, "s");
+    let ranges = cluster.topology().ranges.pieces().to_vec();
+    let (replicas, strangers) = (&ranges[1].1.replicas, &ranges[2].1.replicas);
+    let mut reader = database.read_log(LogQuery { keys: ranges[1].0.clone(), tables: Tables::All }, after);
+
+    // The other nodes say once that they have no log of these keys, and the replicas fail again and again.
+    replicas.iter().for_each(|node| cluster.world.pause(*node, true));
+    let until = clock.now() + Duration::from_secs(120);
+    while clock.now() < until {
+        assert_eq!(
+            cluster.block_on(reader.next(after.next())).err(),
+            Some(Error::Unavailable("the row log"))
+        );
+    }
+    replicas.iter().for_each(|node| cluster.world.pause(*node, false));
+    wait(&mut cluster, 10);
+
+    // Under a new topology every node is worth asking again.
+    strangers.iter().for_each(|node| cluster.world.pause(*node, true));
+    cluster.rearrange(|topology| strangers.iter().for_each(|node| topology.drain(*node)));
+    wait(&mut cluster, 1);
+    let began = clock.now();
+    while cluster.block_on(reader.next(after.next())).is_err() {
+        assert!(clock.now() - began < Duration::from_secs(5), "the reader stands still");
+    }
+    assert!(clock.now() - began < Duration::from_secs(5), "the reader stood still");
+}
+
+#[test]
 fn a_new_process_reads_a_snapshot_from_before_its_ranges_moved() {
     let mut cluster = Cluster::start_wide(|_| ());
     let (database, ranges) = (cluster.add_gateway(), cluster.topology().ranges.clone());

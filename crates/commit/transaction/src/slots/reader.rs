@@ -14,7 +14,8 @@ use futures_util::future::join_all;
 use protocol::message::probe::{Finding, LogPosition, Question};
 use protocol::message::row_log::{FOUND, LogPage, ReadLog, Tables};
 use protocol::{
-    AttemptId, Change, Changes, Epoch, Key, KeyRange, KeySet, Node, NodeId, Operation, Role, Topology, timing,
+    AttemptId, Change, Changes, Epoch, Key, KeyRange, KeySet, Node, NodeId, Operation, Role, Time, Topology,
+    timing,
 };
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
@@ -95,6 +96,12 @@ struct Cursor {
     lacking: BTreeSet<NodeId>,
 }
 
+/// A node's failures to answer since it last did.
+struct Failures {
+    count: u32,
+    latest: Time,
+}
+
 /// Reads the row log in order. It may be dropped, or a call to it cancelled, at any time.
 pub struct LogReader<G = Vec<RowChange>> {
     database: Database,
@@ -103,8 +110,7 @@ pub struct LogReader<G = Vec<RowChange>> {
     cursors: Vec<Cursor>,
     /// What has come of the epochs after `yielded`.
     fetched: BTreeMap<Epoch, G>,
-    /// How often in a row each node has failed to answer.
-    failures: BTreeMap<NodeId, u32>,
+    failures: BTreeMap<NodeId, Failures>,
     /// A node has said that this epoch is further back than its log may reach.
     overrun_at: Option<Epoch>,
     /// The version of the topology under which the nodes said what they lack.
@@ -190,7 +196,7 @@ impl<G: Gather> LogReader<G> {
         });
         let answers = join_all(answers).await;
 
-        let mut all_answered = true;
+        let (now, mut all_answered) = (self.database.now(), true);
         for ((index, node, keys), answer) in questions.into_iter().zip(answers) {
             let mut has_answered = false;
             if let Some(Finding::RowLog(page)) = answer {
@@ -201,7 +207,8 @@ impl<G: Gather> LogReader<G> {
             if has_answered {
                 self.failures.remove(&node);
             } else {
-                *self.failures.entry(node).or_default() += 1;
+                let failures = Failures { count: self.failures_of(node) + 1, latest: now };
+                self.failures.insert(node, failures);
                 all_answered = false;
             }
         }
@@ -210,12 +217,12 @@ impl<G: Gather> LogReader<G> {
     }
 
     fn failures_of(&self, node: NodeId) -> u32 {
-        self.failures.get(&node).copied().unwrap_or(0)
+        self.failures.get(&node).map_or(0, |failures| failures.count)
     }
 
     /// Chooses whom to ask about each of a cursor's keys. A range's replicas are the likeliest to have its log, but
     /// any node may, since the log stays behind when a range moves. Each node that is asked reads all of its log, so
-    /// few are chosen.
+    /// few are chosen. Those that have failed take turns, however often each has, since any of them may be back.
     fn assign(&self, cursor: &Cursor, topology: &Topology) -> Result<BTreeMap<NodeId, KeySet>> {
         let mut chosen = BTreeMap::<NodeId, Vec<KeyRange>>::new();
         for (keys, range) in topology.ranges.pieces().iter().filter(|(keys, _)| cursor.keys.overlaps(keys)) {
@@ -230,9 +237,10 @@ impl<G: Gather> LogReader<G> {
             let healthy =
                 range.replicas.iter().copied().filter(|node| may_have(node) && self.failures_of(*node) == 0);
             let any = topology.nodes_in(Role::Storage).filter(may_have);
+            let last_failure = |node: &NodeId| self.failures.get(node).map(|failures| failures.latest);
             let node = healthy
                 .min_by_key(|node| Reverse(chosen.contains_key(node)))
-                .or_else(|| any.min_by_key(|node| (self.failures_of(*node), !range.replicas.contains(node))))
+                .or_else(|| any.min_by_key(|node| (last_failure(node), !range.replicas.contains(node))))
                 .ok_or(Error::HistoryLost)?;
             chosen.entry(node).or_default().push(keys.clone());
         }
