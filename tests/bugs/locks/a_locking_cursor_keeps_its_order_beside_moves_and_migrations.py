@@ -4,7 +4,6 @@ Seen on 18dfe327 and 255b9289. It gives the right rows, but PostgreSQL keeps the
 Cause: it cannot read as its first run did (`may_keep_to`, crates/sql/executor/src/execute/first_run.rs), so its rows are sorted anew (`make_again`, crates/sql/session/src/session/locking.rs).
 Fix: keep the order of the rows that it has found.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 from _scenes import read_committed
 

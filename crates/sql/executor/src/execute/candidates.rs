@@ -4,7 +4,7 @@
 
 use planner::expression::{Expr, Slot};
 use planner::plan::{Cte, Lock, LockWait, Node, Plan};
-use protocol::Key;
+use protocol::{HashMap, Key};
 use types::Value;
 
 use super::Execution;
@@ -67,6 +67,18 @@ impl<'a> LockingQuery<'a> {
 impl Execution<'_> {
     /// Makes as many as the query may return, and `spare` more.
     pub async fn candidates(&self, query: LockingQuery<'_>, spare: usize) -> Outcome<Candidates> {
+        self.candidates_including(query, spare, &[]).await
+    }
+
+    /// The same, and also those of the rows `found` earlier that now come later.
+    pub async fn candidates_including(
+        &self,
+        query: LockingQuery<'_>,
+        spare: usize,
+        found: &[&Candidate],
+    ) -> Outcome<Candidates> {
+        let (mut missing, mut left) = (HashMap::<&[Key], usize>::default(), found.len());
+        found.iter().for_each(|row| *missing.entry(&row.keys).or_default() += 1);
         let (mut plan, mut projections) = (query.plan, Vec::new());
         while !matches!(plan.node, Node::Lock(_)) {
             match &plan.node {
@@ -82,8 +94,13 @@ impl Execution<'_> {
         };
         let (mut cursor, mut rows, mut memory) = (self.open(&plan.inputs[0]), Vec::new(), self.reservation());
         let (most, was_making) = (bounds.1.saturating_add(spare), self.makes_candidates.replace(true));
-        while rows.len() < most && cursor.next().await? {
+        while (rows.len() < most || left > 0) && cursor.next().await? {
             let mut candidate = Candidate { keys: self.locked_keys(query.lock), row: Vec::new() };
+            match missing.get_mut(&candidate.keys[..]) {
+                Some(count @ 1..) => (*count, left) = (*count - 1, left - 1),
+                _ if rows.len() >= most => continue,
+                _ => {}
+            }
             for values in projections.iter().rev() {
                 self.compute(values).await?;
             }

@@ -1,12 +1,12 @@
 //! A cursor or a portal with `FOR UPDATE` or its kin. Its rows are made when it is opened, and each is locked when it is fetched.
 //!
 //! If one has changed by then, the snapshot moves on and the rows are made again. Under READ COMMITTED the cursor then
-//! keeps to those that it had found. At the other levels it becomes the query at the new snapshot.
+//! keeps to those that it had found, in their order. At the other levels it becomes the query at the new snapshot.
 //!
 //! Invariant: at those levels, all that has been fetched is what that query gives, or else the fetch fails. Under READ
 //! COMMITTED it fails if a lock has been lost, since the newer rows could then show half of another's transaction.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use std::rc::Rc;
 
@@ -14,7 +14,7 @@ use executor::context::Context;
 use executor::execute::{Candidate, Candidates, Execution, LockingQuery};
 use executor::failure::{Failure, Outcome};
 use planner::plan::{LockWait, Program};
-use protocol::{Epoch, HashMap, HashSet, Key};
+use protocol::{Epoch, HashMap, Key};
 use transaction::{FirstRun, Isolation, Past, Transaction};
 use types::Value;
 
@@ -30,6 +30,8 @@ pub struct Locking {
     past: Past,
     /// Under READ COMMITTED: its snapshot then.
     first_run: Option<FirstRun>,
+    /// It can no longer read as it did then, so its query sorts the rows by their new values.
+    sorts_anew: bool,
     candidates: Candidates,
     /// That at which they were made, and what that has put in the transaction's read set.
     snapshot: Epoch,
@@ -68,6 +70,7 @@ impl Locking {
             parameters: parameters.to_vec(),
             past: transaction.past(),
             first_run: is_read_committed.then(|| transaction.first_run_at(snapshot)),
+            sorts_anew: false,
             candidates,
             snapshot,
             reads: transaction.reads_of_statement(),
@@ -137,21 +140,30 @@ impl Locking {
         let mut execution = Execution::new(context, transaction, &self.program, &self.parameters);
         execution.past = Some(Overtaken::at(self.past.clone(), self.program.clone()).past(context)?);
         if let Some(first_run) = &self.first_run
-            && !execution.try_to_keep_to(first_run).await?
+            && !self.sorts_anew
         {
-            self.first_run = None;
+            self.sorts_anew = !execution.try_to_keep_to(first_run).await?;
         }
         transaction.retract_reads(self.reads.clone());
         let spare = FEWEST_SPARE.max(self.candidates.rows.len());
         let query = query_of(&self.program).expect("it suits");
-        let mut new = execution.candidates(query, spare).await?;
+        // A row that was deleted and inserted again is another, and has no claim to its place.
+        let mut lasting = BTreeSet::new();
+        if self.sorts_anew {
+            lasting.extend(self.candidates.rows.iter().flat_map(|row| &row.keys).cloned());
+            Box::pin(transaction.leave_out_deleted(&mut lasting, self.snapshot)).await?;
+        }
+        let keeps_place =
+            |row: &Candidate| self.sorts_anew && row.keys.iter().all(|key| lasting.contains(key));
+        let found = Vec::from_iter(self.candidates.rows.iter().filter(|row| keeps_place(row)));
+        let mut new = execution.candidates_including(query, spare, &found).await?;
         let (passed, ahead) = self.candidates.rows.split_at(self.passed);
         let rest = match transaction.isolation() {
             Isolation::ReadCommitted => {
                 if !passed.is_empty() {
                     Box::pin(transaction.confirm_locks_so_far()).await?;
                 }
-                among_those_found(new.rows, passed, ahead, self.candidates.are_all)
+                among_those_found(new.rows, passed, ahead, self.candidates.are_all, keeps_place)
             }
             _ => after_the_same(new.rows, passed, query.lock.is_ordered)?,
         };
@@ -174,18 +186,29 @@ fn count_off(count: Option<&mut usize>) -> bool {
 }
 
 /// Those of the `new` rows that have not been `passed`. If the cursor `had_all`, it takes only those that were `ahead`.
+/// Any of those that `keeps_place` comes before the others, in the order that they had.
 fn among_those_found(
-    mut new: Vec<Candidate>,
+    new: Vec<Candidate>,
     passed: &[Candidate],
     ahead: &[Candidate],
     had_all: bool,
+    keeps_place: impl Fn(&Candidate) -> bool,
 ) -> Vec<Candidate> {
     let mut passed = count(passed.iter().map(|row| row.keys.clone()));
-    let ahead = HashSet::from_iter(ahead.iter().map(|row| &row.keys[..]));
-    new.retain(|row| {
-        !count_off(passed.get_mut(&row.keys[..])) && (!had_all || ahead.contains(&row.keys[..]))
-    });
-    new
+    // A join may give the same keys several times.
+    let mut places = HashMap::<&[Key], Vec<usize>>::default();
+    for (place, row) in ahead.iter().enumerate().rev() {
+        places.entry(&row.keys).or_default().extend(keeps_place(row).then_some(place));
+    }
+    let mut placed = Vec::new();
+    for row in new.into_iter().filter(|row| !count_off(passed.get_mut(&row.keys[..]))) {
+        let places = places.get_mut(&row.keys[..]);
+        if places.is_some() || !had_all {
+            placed.push((places.and_then(Vec::pop).unwrap_or(ahead.len()), row));
+        }
+    }
+    placed.sort_by_key(|(place, _)| *place);
+    placed.into_iter().map(|(_, row)| row).collect()
 }
 
 /// The other `new` rows. Fails unless all that were `passed` are among them, and come first if the query `is_ordered`.

@@ -1,0 +1,28 @@
+# A locking cursor sorted its rows anew
+
+## How it showed
+
+Under PostgreSQL's READ COMMITTED, a cursor with `ORDER BY n FOR UPDATE` gave a row in the place of its new `n`, which a rival had set meanwhile. PostgreSQL gives it where it was found.
+It took a change of any primary key in the table, or a change of schema if the query called a stable routine.
+
+## Cause
+
+A cursor makes its rows again when one has changed. After such a change it [cannot read as it did at first](any-change-of-schema-let-new-rows-in.md), so its sort saw the new values.
+
+## Fix
+
+The rows that a cursor has found keep their places, however they are made again. One with a `LIMIT` reads on until it has met them all, since a changed row may now come far later.
+A row that was deleted and inserted again has no claim to its place. A row whose own primary key has changed can still be left out (`a_locking_cursor_follows_a_row_whose_key_has_changed.py`).
+
+## Tests
+
+`a_locking_cursor_keeps_its_order_beside_moves_and_migrations.py` and `a_locking_cursor_keeps_its_order_with_a_limit_or_a_join.py` in `tests/bugs/locks`.
+
+## Attempts to break it
+
+None yet.
+
+## Cost
+
+After such a change, a cursor with a `LIMIT` reads its query to the end if one of its rows has gone. It keeps no more rows for that.
+Any such cursor keeps its first snapshot in use, and asks the checkers which rows were deleted each time it makes them again.
