@@ -13,18 +13,27 @@ They are built in. The schema was asked for only when an object of the catalog w
 Naming one takes `USAGE`. Without it a qualified name fails with 42501, and a bare name is not found. Views, defaults, checks and indexes go on working for whoever may use those.
 A bare name is still found if its schema is not in the search path.
 
+The body of a function in a check, generated column, index or domain is bound once for all roles, and at first nobody was asked there.
+It still means the same to all, but binding now lists the extensions' schemas that it names. `USAGE` on them is asked of whoever makes the expression,
+whoever leads a table's expression to them by replacing a function, and, as in PostgreSQL, whoever computes it by a write or a cast. Reading the table and deleting from it ask for nothing.
+
 ## Tests
 
-`tests/bugs/access/an_extensions_functions_need_usage_on_their_schema.py`.
+`tests/bugs/access/an_extensions_functions_need_usage_on_their_schema.py`, `a_generated_column_needs_usage_on_an_extensions_schema.py`
+and `a_body_in_a_tables_expression_needs_usage_on_an_extensions_schema.py`.
 
 ## Attempts to break it
 
 A second reader compared about 30 statements of an ordinary role with PostgreSQL: overloads, inlined bodies, `SECURITY DEFINER`, `SET ROLE`, views, domains, defaults and copies of a table.
 With pgcrypto and uuid-ossp in `public`, none lacked a right. With them in a closed schema, two things differ:
 
-- **Open:** a function in a generated column or a check can still call them (`a_generated_column_needs_usage_on_an_extensions_schema.py`). Asking whoever makes the expression has not been tried.
+- **Fixed since:** a function in a generated column or a check could still call them. A second reader found that the first form of that fix
+  refused an update which left a domain's column as it was. Such an update now asks nothing for that domain's checks, not `EXECUTE` either.
 - **Open:** the bare name above (`an_extensions_functions_are_found_by_the_search_path.py`).
+
+**Open:** a replaced body can likewise reach a user's function in a closed schema (`a_replaced_function_needs_usage_on_the_schema_of_what_it_calls.py`).
 
 ## Cost
 
-A role that made such calls now needs the grant, as in PostgreSQL.
+A role that made such calls now needs the grant, as in PostgreSQL. That includes the writers of a table whose expression calls a function with such a body.
+Some refusals come earlier than in PostgreSQL: when the check is made or the function replaced, and not at the next write.

@@ -3,7 +3,6 @@
 Seen on d7c49732. `require_home_of_built_in` does not ask in the body of a function in a table's expression, which must mean the same for every writer.
 Fix: ask whoever makes the expression.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 from _roles import *
 

@@ -154,6 +154,8 @@ pub struct Binder<'a> {
     callees: Rc<RefCell<Vec<Rc<Routine>>>>,
     /// Likewise the users' types that are named, and the relations that strings name.
     named_objects: Rc<RefCell<Vec<Oid>>>,
+    /// Likewise the schemas of the extensions whose functions are named by the bodies within a table's expressions.
+    homes: Rc<RefCell<Vec<Oid>>>,
     /// Within stored SQL, where each `ROW(…)` is. It is known by the address of the names of its fields.
     rows: Vec<(Rc<[Text]>, i32)>,
     /// A value has been cast to a domain.
@@ -292,6 +294,7 @@ impl<'a> Binder<'a> {
             unsettled_arrays: 0,
             callees: Rc::default(),
             named_objects: Rc::default(),
+            homes: Rc::default(),
             rows: Vec::new(),
             casts_to_domain: false,
             is_in_default_argument: false,

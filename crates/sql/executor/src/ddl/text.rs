@@ -110,6 +110,7 @@ impl Editor<'_> {
         let dangles =
             object.named_in_sql().into_iter().any(|oid| !has(&self.catalog, oid) && has(before, oid));
         refuse([(dangles, "dropping what a default, constraint, index or view names")])?;
+        self.require_new_homes(before, object)?;
         let faults = self.binder().faults(object);
         let old = before.get(object.oid()).filter(|_| !faults.is_empty());
         let known = old.map(|old| Binder::new(self.context, before).faults(old)).unwrap_or_default();
@@ -121,6 +122,21 @@ impl Editor<'_> {
                 Err(error.with_detail(&why.message))
             }
         }
+    }
+
+    /// Whoever leads a table's expression to an extension, as by replacing a function, needs USAGE on its schema.
+    /// Filling an index or rewriting the table would otherwise call it with nobody asked.
+    fn require_new_homes(&self, before: &Catalog, object: &Object) -> Result<()> {
+        let Some(old @ Object::Table(_)) = before.get(object.oid()) else { return Ok(()) };
+        for (holder, _) in object.sql().into_iter().filter(|(_, sql)| sql.routines().next().is_some()) {
+            let mut homes = self.binder().homes_bound_with(object, holder);
+            if !homes.is_empty() && old.sql().iter().any(|(own, _)| *own == holder) {
+                let known = Binder::new(self.context, before).homes_bound_with(old, holder);
+                homes.retain(|home| !known.contains(home));
+            }
+            homes.into_iter().try_for_each(|home| self.require(catalog::Privileges::USAGE, home))?;
+        }
+        Ok(())
     }
 
     fn refill_changed_indexes(&mut self, before: &Catalog, old: &Rc<Table>, new: &Rc<Table>) -> Result<()> {

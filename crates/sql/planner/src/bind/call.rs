@@ -429,6 +429,9 @@ impl Binder<'_> {
         if !is_systems || Extension::providing(name.name).is_some() {
             self.note(call.location, || catalog::Meaning::BuiltIn(name.name.into()));
         }
+        if self.scope.is_some() && self.conditions.is_some() && !self.is_lenient() {
+            self.homes.borrow_mut().extend(self.home_of_built_in(name));
+        }
         match self.require_home_of_built_in(name) {
             Ok(()) if is_there => Ok(name.name),
             // The search for a bare name passes over such a schema.
@@ -437,8 +440,8 @@ impl Binder<'_> {
         }
     }
 
-    /// Naming an extension's function takes USAGE on its schema. Stored text was named by whoever wrote its draft.
-    pub(super) fn require_home_of_built_in(&self, name: Name) -> Result<()> {
+    /// The schema of the extension that has this function.
+    fn home_of_built_in(&self, name: Name) -> Option<catalog::Oid> {
         let home = match Extension::providing(name.name) {
             Some(extension) => self.catalog.extension(extension.name),
             // PostgreSQL has `gen_random_uuid` both there and in `pg_catalog`.
@@ -447,12 +450,18 @@ impl Binder<'_> {
             }
             None => None,
         };
+        home.map(|(home, _)| home.oid)
+    }
+
+    /// Naming an extension's function takes USAGE on its schema. Stored text was named by whoever wrote its draft.
+    pub(super) fn require_home_of_built_in(&self, name: Name) -> Result<()> {
         let is_named_now = !self.is_resolved() && !self.is_lenient();
-        // The body of a function in a table's expression must mean the same for every writer.
+        // The body of a function in a table's expression must mean the same for every writer. So its `homes` are
+        // asked for only once it has been bound.
         let is_asked = self.is_noting() || self.role.is_some() && self.conditions.is_none();
-        match home.filter(|_| is_named_now && is_asked) {
-            Some((home, _)) => {
-                self.context.require(self.catalog, self.context.role(), catalog::Privileges::USAGE, home.oid)
+        match self.home_of_built_in(name).filter(|_| is_named_now && is_asked) {
+            Some(home) => {
+                self.context.require(self.catalog, self.context.role(), catalog::Privileges::USAGE, home)
             }
             None => Ok(()),
         }

@@ -14,6 +14,7 @@ struct Entry {
     /// Over slot 0.
     test: Expr,
     routines: Vec<Oid>,
+    homes: Vec<Oid>,
 }
 
 impl Binder<'_> {
@@ -63,10 +64,12 @@ impl Binder<'_> {
             None => {
                 let binder = Binder::new(self.context, self.catalog).unrestricted();
                 let test = binder.enter_domain(Expr::slot(0, ty.ty()), Some(domain))?;
-                Rc::new(Entry { test, routines: binder.callees.take().iter().map(|it| it.oid).collect() })
+                let routines = binder.callees.take().iter().map(|it| it.oid).collect();
+                Rc::new(Entry { test, routines, homes: binder.homes.take() })
             }
         };
         self.catalog.keep_derived(domain, entry.clone());
+        self.require_homes(&entry.homes)?;
         self.require_routines(&entry.routines).map(|()| Some(entry))
     }
 

@@ -100,6 +100,7 @@ impl Binder<'_> {
             context,
             search_path,
             callees: Rc::default(),
+            homes: Rc::default(),
             conditions: self.conditions.clone(),
             ..self.for_stored()
         };
@@ -117,6 +118,7 @@ impl Binder<'_> {
             }
         });
         self.callees.borrow_mut().append(&mut binder.callees.take());
+        self.homes.borrow_mut().append(&mut binder.homes.take());
         Ok(Some(body))
     }
 }

@@ -22,6 +22,7 @@ impl Binder<'_> {
             search_path: self.search_path.clone(),
             callees: self.callees.clone(),
             named_objects: self.named_objects.clone(),
+            homes: self.homes.clone(),
             role: self.role.map(|_| self.context.role()),
             resolving: self.resolving.clone(),
             is_checking: self.is_checking,
@@ -50,6 +51,13 @@ impl Binder<'_> {
         let binder = Binder { is_checking: true, ..Binder::new(self.context, self.catalog).unrestricted() };
         _ = binder.bind_part(object, holder);
         binder.callees.take().iter().map(|routine| routine.oid).chain(binder.named_objects.take()).collect()
+    }
+
+    /// The schemas of the extensions whose functions are named by the bodies that are bound with a part of an object.
+    pub fn homes_bound_with(&self, object: &Object, holder: Holder) -> Vec<Oid> {
+        let binder = Binder { is_checking: true, ..Binder::new(self.context, self.catalog).unrestricted() };
+        _ = binder.bind_part(object, holder);
+        binder.homes.take()
     }
 
     pub(super) fn bind_part(&self, object: &Object, holder: Holder) -> Result<()> {
@@ -172,7 +180,11 @@ impl Binder<'_> {
             if sql.is_draft() { Err(error) } else { Ok(Expr::new(Op::Broken(error), columns, ty)) }
         };
         let (callees, mut routines) = (self.callees.clone(), Vec::new());
-        let mut note_calls = |holder| routines.extend(callees.take().iter().map(|it| (holder, it.oid)));
+        let (named_homes, mut homes) = (self.homes.clone(), Vec::new());
+        let mut note_calls = |holder| {
+            routines.extend(callees.take().iter().map(|it| (holder, it.oid)));
+            homes.extend(named_homes.take().into_iter().map(|home| (holder, home)));
+        };
         let mut indexes = Vec::new();
         for index in &table.indexes {
             indexes.push(self.index_layout(table, index).or_else(|error| {
@@ -232,6 +244,7 @@ impl Binder<'_> {
             is_referenced,
             definitions,
             routines,
+            homes,
         })
     }
 
@@ -334,10 +347,26 @@ impl Binder<'_> {
                 own.flat_map(|(_, index)| index.keys.iter().chain(&index.predicate))
                     .any(|part| part.reads(is_set))
             }
+            // No value enters the domain of a column that stays as it is.
+            Holder::Check(oid) if !sets_all && table.own_checks().all(|check| check.oid != oid) => {
+                let mut checks = table.checks.iter().zip(&layout.checks);
+                checks.any(|(check, test)| check.oid == oid && test.reads(is_set))
+            }
             _ => true,
         };
-        let called = layout.routines.iter().filter(|(holder, _)| is_computed(*holder));
-        self.require_routines(&called.map(|(_, routine)| *routine).collect::<Vec<_>>())
+        let needed = |all: &[(Holder, Oid)]| -> Vec<Oid> {
+            all.iter().filter(|(holder, _)| is_computed(*holder)).map(|(_, oid)| *oid).collect()
+        };
+        self.require_routines(&needed(&layout.routines))?;
+        self.require_homes(&needed(&layout.homes))
+    }
+
+    /// A body names its functions anew for each role that has it computed, which so needs USAGE on their schemas.
+    pub(super) fn require_homes(&self, homes: &[Oid]) -> Result<()> {
+        let require = |&home: &Oid| {
+            self.context.require(self.catalog, self.context.role(), catalog::Privileges::USAGE, home)
+        };
+        homes.iter().filter(|_| self.role.is_some()).try_for_each(require)
     }
 
     pub(super) fn require_routines(&self, routines: &[Oid]) -> Result<()> {
@@ -351,7 +380,10 @@ impl Binder<'_> {
     pub fn stored_expression(&mut self, clause: &'static str, sql: &Sql) -> Result<Expr> {
         let node = self.enter_expression(sql)?;
         self.conditions = self.conditions_of(sql);
-        self.row_expression(clause, &node)
+        let known = self.homes.borrow().len();
+        let value = self.row_expression(clause, &node)?;
+        self.require_homes(&self.homes.borrow()[known..])?;
+        Ok(value)
     }
 
     /// An expression that needs nothing but a row.
