@@ -20,7 +20,8 @@ A row that was deleted and inserted again has no claim to its place. A row whose
 
 ## Attempts to break it
 
-None yet.
+A second reader compared 201 cursors with PostgreSQL 15: with limits, offsets, joins and a stable routine, beside updates, deletes, inserts, key moves and migrations. 60 differed before the fix and 29 after it, and none that had agreed.
+All 29 follow a key's move. The moved row is left out, or a row that was deleted and inserted again is given after the others. Portals were not tried.
 
 ## Cost
 

@@ -29,6 +29,7 @@ With pgcrypto and uuid-ossp in `public`, none lacked a right. With them in a clo
 
 - **Fixed since:** a function in a generated column or a check could still call them. A second reader found that the first form of that fix
   refused an update which left a domain's column as it was. Such an update now asks nothing for that domain's checks, not `EXECUTE` either.
+  On the final form, 76 statements agreed with PostgreSQL: nested and generated domains, `MERGE`, `ON CONFLICT`, a trigger that sets the column, and changes of schema by an owner without `USAGE`.
 - **Open:** the bare name above (`an_extensions_functions_are_found_by_the_search_path.py`).
 
 **Open:** a replaced body can likewise reach a user's function in a closed schema (`a_replaced_function_needs_usage_on_the_schema_of_what_it_calls.py`).
