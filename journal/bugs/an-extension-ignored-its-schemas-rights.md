@@ -14,7 +14,7 @@ Naming one takes `USAGE`. Without it a qualified name fails with 42501, and a ba
 A bare name is still found if its schema is not in the search path.
 
 The body of a function in a check, generated column, index or domain is bound once for all roles, and at first nobody was asked there.
-It still means the same to all, but binding now lists the extensions' schemas that it names. `USAGE` on them is asked of whoever makes the expression,
+It still means the same to all, but binding now lists the schemas of the functions that it names, an extension's or a user's. `USAGE` on them is asked of whoever makes the expression,
 whoever leads a table's expression to them by replacing a function, and, as in PostgreSQL, whoever computes it by a write or a cast. Reading the table and deleting from it ask for nothing.
 
 ## Tests
@@ -32,7 +32,7 @@ With pgcrypto and uuid-ossp in `public`, none lacked a right. With them in a clo
   On the final form, 76 statements agreed with PostgreSQL: nested and generated domains, `MERGE`, `ON CONFLICT`, a trigger that sets the column, and changes of schema by an owner without `USAGE`.
 - **Open:** the bare name above (`an_extensions_functions_are_found_by_the_search_path.py`).
 
-**Open:** a replaced body can likewise reach a user's function in a closed schema (`a_replaced_function_needs_usage_on_the_schema_of_what_it_calls.py`).
+**Fixed since:** a replaced body could likewise reach a user's function in a closed schema (`a_replaced_function_needs_usage_on_the_schema_of_what_it_calls.py`).
 
 ## Cost
 

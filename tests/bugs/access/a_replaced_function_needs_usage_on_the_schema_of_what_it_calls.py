@@ -3,7 +3,6 @@
 Seen on d7c49732. A write asks for EXECUTE on the routines that a body in a table's expression names, but not for their schemas.
 Fix: list those schemas among the binder's `homes`, as is done for an extension's.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 from _roles import *
 

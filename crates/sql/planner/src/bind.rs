@@ -154,7 +154,7 @@ pub struct Binder<'a> {
     callees: Rc<RefCell<Vec<Rc<Routine>>>>,
     /// Likewise the users' types that are named, and the relations that strings name.
     named_objects: Rc<RefCell<Vec<Oid>>>,
-    /// Likewise the schemas of the extensions whose functions are named by the bodies within a table's expressions.
+    /// Likewise the schemas of the functions that are named by the bodies within a table's expressions.
     homes: Rc<RefCell<Vec<Oid>>>,
     /// Within stored SQL, where each `ROW(…)` is. It is known by the address of the names of its fields.
     rows: Vec<(Rc<[Text]>, i32)>,

@@ -124,7 +124,7 @@ impl Editor<'_> {
         }
     }
 
-    /// Whoever leads a table's expression to an extension, as by replacing a function, needs USAGE on its schema.
+    /// Whoever leads a table's expression to another function, as by replacing one, needs USAGE on its schema.
     /// Filling an index or rewriting the table would otherwise call it with nobody asked.
     fn require_new_homes(&self, before: &Catalog, object: &Object) -> Result<()> {
         let Some(old @ Object::Table(_)) = before.get(object.oid()) else { return Ok(()) };

@@ -429,14 +429,19 @@ impl Binder<'_> {
         if !is_systems || Extension::providing(name.name).is_some() {
             self.note(call.location, || catalog::Meaning::BuiltIn(name.name.into()));
         }
-        if self.scope.is_some() && self.conditions.is_some() && !self.is_lenient() {
-            self.homes.borrow_mut().extend(self.home_of_built_in(name));
-        }
+        self.note_home(self.home_of_built_in(name));
         match self.require_home_of_built_in(name) {
             Ok(()) if is_there => Ok(name.name),
             // The search for a bare name passes over such a schema.
             Err(denied) if is_there && name.schema.is_some() => Err(denied),
             _ => Err(missing()),
+        }
+    }
+
+    /// Lists the schema of a function, if a body within a table's expression names it.
+    pub(super) fn note_home(&self, home: Option<catalog::Oid>) {
+        if self.scope.is_some() && self.conditions.is_some() && !self.is_lenient() {
+            self.homes.borrow_mut().extend(home);
         }
     }
 

@@ -68,6 +68,7 @@ impl Binder<'_> {
             return Err(Error::new(code::WRONG_OBJECT_TYPE, format!("{name} is a {}", routine.kind())));
         }
         self.note(call.location, || Meaning::Routine(routine.oid));
+        self.note_home((!self.is_resolved()).then_some(routine.schema));
         if self.is_checking && self.is_resolved() {
             self.check_unrivalled(routine, &names, &types_of(&arguments))?;
         }

@@ -53,7 +53,7 @@ impl Binder<'_> {
         binder.callees.take().iter().map(|routine| routine.oid).chain(binder.named_objects.take()).collect()
     }
 
-    /// The schemas of the extensions whose functions are named by the bodies that are bound with a part of an object.
+    /// The schemas of the functions that are named by the bodies that are bound with a part of an object.
     pub fn homes_bound_with(&self, object: &Object, holder: Holder) -> Vec<Oid> {
         let binder = Binder { is_checking: true, ..Binder::new(self.context, self.catalog).unrestricted() };
         _ = binder.bind_part(object, holder);

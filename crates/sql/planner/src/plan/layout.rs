@@ -38,7 +38,7 @@ pub struct Layout {
     pub definitions: Vec<TableId>,
     /// Those that each of its expressions calls. A write needs the right to those of the expressions that it computes.
     pub routines: Vec<(catalog::Holder, catalog::Oid)>,
-    /// Likewise the schemas of the extensions whose functions the bodies of those routines name.
+    /// Likewise the schemas of the functions that the bodies of those routines name.
     pub homes: Vec<(catalog::Holder, catalog::Oid)>,
 }
 
