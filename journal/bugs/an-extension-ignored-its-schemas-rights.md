@@ -34,6 +34,12 @@ With pgcrypto and uuid-ossp in `public`, none lacked a right. With them in a clo
 
 **Fixed since:** a replaced body could likewise reach a user's function in a closed schema (`a_replaced_function_needs_usage_on_the_schema_of_what_it_calls.py`).
 
+A second reader tried that fix with about 450 statements beside PostgreSQL 15: nested functions in checks, indexes, generated columns, domains and defaults,
+parameters' defaults, a view, a cascade, a `SECURITY DEFINER` writer, and `USAGE` on `public` revoked. No write was refused that a new session of PostgreSQL allows.
+`SECURITY DEFINER` functions in a table's expression, and `RETURN` and `BEGIN ATOMIC` bodies, are refused with 0A000, as before.
+
+- **Open:** a role whose index led to a schema before it lost `USAGE` there can still call into it, by replacing the function behind the index (`refilling_an_index_needs_usage_that_was_revoked.py`).
+
 ## Cost
 
 A role that made such calls now needs the grant, as in PostgreSQL. That includes the writers of a table whose expression calls a function with such a body.
