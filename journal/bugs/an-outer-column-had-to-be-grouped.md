@@ -20,7 +20,7 @@ It applies only to the query's own columns.
 
 A second reader compared some 240 subqueries with PostgreSQL 15. None was refused wrongly. Some that PostgreSQL rejects with 42803 are run, if they group by a widened column or sum. `tests/bugs/queries/doubtful_names_and_locks_are_judged_as_in_postgresql.py` has one of that kind.
 
-**Under `ROLLUP`, a widened outer column gives a wrong answer,** as it did on 18dfe327. That is open: `tests/bugs/queries/a_rollup_leaves_a_widened_outer_column_as_it_is.py`.
+Under `ROLLUP`, a widened outer column gave a wrong answer, as it did on 18dfe327. [That is fixed too](a-rollup-made-an-outer-column-null.md).
 
 ## Cost
 

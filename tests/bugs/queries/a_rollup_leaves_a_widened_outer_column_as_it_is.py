@@ -2,7 +2,6 @@
 
 Seen on 18dfe327 and 3d2ff08b. A cast to a wider integer leaves the slot as it is, so the key and the outer column cannot be told apart.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 with server() as s:

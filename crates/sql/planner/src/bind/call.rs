@@ -286,7 +286,8 @@ impl Binder<'_> {
     }
 
     pub(super) fn apply(&mut self, mut function: Function, arguments: Vec<Expr>) -> Result<Expr> {
-        let coerce = |(argument, &ty)| self.coerce(argument, ty).map(Expr::without_noop_casts);
+        let coerce =
+            |(argument, &ty)| self.coerce_for(function.name, argument, ty).map(Expr::without_noop_casts);
         let arguments: Vec<_> =
             arguments.into_iter().zip(&function.arguments).map(coerce).collect::<Result<_>>()?;
         if function.collation.is_some() {

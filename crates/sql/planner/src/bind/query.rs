@@ -63,6 +63,8 @@ impl Binder<'_> {
     fn simple_select(&mut self, select: &ast::SelectStmt) -> Result<Query> {
         let mut from = self.from(&select.from_clause)?;
         let inputs = from.written();
+        let has_sets = select.group_clause.iter().any(|item| unpack!(item, GroupingSet).is_ok());
+        self.level().has_grouping_sets = has_sets;
         for definition in &select.window_clause {
             self.define_window(unpack!(definition, WindowDef)?)?;
         }
@@ -83,7 +85,6 @@ impl Binder<'_> {
             self.within_clause("SELECT", Allows::Everything, |it| it.selection(select, outputs))?;
         let grouped =
             having.is_some() || !select.group_clause.is_empty() || !self.level().aggregates.is_empty();
-        let has_sets = select.group_clause.iter().any(|item| unpack!(item, GroupingSet).is_ok());
         if has_sets || !self.level().groupings.is_empty() {
             plan = self.group_by_sets(plan, &inputs, select, &mut selection, having)?;
         } else if grouped {
@@ -507,7 +508,7 @@ pub(super) fn items_of_list(item: &ast::Node) -> &[ast::Node] {
     }
 }
 
-fn is_widening(from: Type, to: Type) -> bool {
+pub(super) fn is_widening(from: Type, to: Type) -> bool {
     matches!((from, to), (Type::INT2, Type::INT4 | Type::INT8) | (Type::INT4, Type::INT8))
 }
 

@@ -37,6 +37,8 @@ pub struct Level {
     pub run: Option<Slot>,
     /// Its select list has been bound, so a call that is written again means the one there.
     pub has_outputs: bool,
+    /// Its GROUP BY has GROUPING SETS, ROLLUP or CUBE.
+    pub has_grouping_sets: bool,
 }
 
 /// Which special calls a clause may have. Each allows those before it.

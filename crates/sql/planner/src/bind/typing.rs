@@ -10,8 +10,9 @@ use types::{
 };
 
 use super::Binder;
+use super::query::is_widening;
 use crate::plan::TimeLiterals;
-use crate::plan::expression::{Expr, Op};
+use crate::plan::expression::{Comparison, Expr, Op};
 
 /// PostgreSQL has these, so they are refused rather than unknown.
 const MISSING_TYPES: &str = "box cidr circle line lseg macaddr macaddr8 money path point polygon \
@@ -107,10 +108,34 @@ impl Binder<'_> {
         }
         let loses_declaration = how == Coercion::Explicit
             && (self.modifier(&expr) != NO_MODIFIER || self.domain_of(&expr).is_some());
-        Ok(Some(match cast.is_noop() && !loses_declaration {
+        let must_show = self.must_show_widening(&expr, to);
+        let value = match cast.is_noop() && !loses_declaration {
             true => Expr { ty: to, ..expr },
             false => Expr::new(Op::Cast(Rc::new(cast)), vec![expr], to),
-        }))
+        };
+        // Unlike a cast that changes no value, a COALESCE of one value is never taken off.
+        Ok(Some(if must_show { Expr::new(Op::Coalesce, vec![value], to) } else { value }))
+    }
+
+    /// A cast to a wider integer usually leaves no trace. But grouping sets make a key NULL wherever it is written, and
+    /// an outer query's value may stand there without being a key. So it must differ from its widened self.
+    fn must_show_widening(&self, expr: &Expr, to: Type) -> bool {
+        self.levels.last().is_some_and(|level| {
+            level.has_grouping_sets
+                && is_widening(expr.ty, to)
+                && expr.reads(|_| true)
+                && !expr.reads(|slot| slot >= level.first_slot)
+        })
+    }
+
+    /// Coerces an argument of `function`. In PostgreSQL, comparisons and arithmetic take integers of two widths with no cast.
+    pub(super) fn coerce_for(&mut self, function: &str, expr: Expr, to: Type) -> Result<Expr> {
+        let mixes_widths =
+            || Comparison::from_symbol(function).is_some() || matches!(function, "+" | "-" | "*" | "/");
+        if self.must_show_widening(&expr, to) && mixes_widths() {
+            return Ok(Expr { ty: to, ..expr });
+        }
+        self.coerce(expr, to)
     }
 
     /// `ROW(…)` as a value of a composite type, whose fields give the literals in it their types.
