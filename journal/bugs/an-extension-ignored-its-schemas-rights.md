@@ -38,7 +38,8 @@ A second reader tried that fix with about 450 statements beside PostgreSQL 15: n
 parameters' defaults, a view, a cascade, a `SECURITY DEFINER` writer, and `USAGE` on `public` revoked. No write was refused that a new session of PostgreSQL allows.
 `SECURITY DEFINER` functions in a table's expression, and `RETURN` and `BEGIN ATOMIC` bodies, are refused with 0A000, as before.
 
-- **Open:** a role whose index led to a schema before it lost `USAGE` there can still call into it, by replacing the function behind the index (`refilling_an_index_needs_usage_that_was_revoked.py`).
+- **Fixed since:** a role whose index led to a schema before it lost `USAGE` there could still call into it, by replacing the function behind the index (`refilling_an_index_needs_usage_that_was_revoked.py`).
+  Whoever changes a body is now asked for all the schemas that the expression reaches, and not only the new ones.
 
 ## Cost
 

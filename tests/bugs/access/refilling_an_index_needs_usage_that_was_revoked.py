@@ -3,7 +3,6 @@
 Seen on 268a4a67. Replacing a function refills the index, but `require_new_homes` asks only for the schemas that the old body did not name.
 Fix: ask for all the schemas of an index's expressions whenever it is refilled.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 from _roles import *
 

@@ -130,7 +130,15 @@ impl Editor<'_> {
         let Some(old @ Object::Table(_)) = before.get(object.oid()) else { return Ok(()) };
         for (holder, _) in object.sql().into_iter().filter(|(_, sql)| sql.routines().next().is_some()) {
             let mut homes = self.binder().homes_bound_with(object, holder);
-            if !homes.is_empty() && old.sql().iter().any(|(own, _)| *own == holder) {
+            // A new body may call anything in a schema that the old one was allowed to name.
+            let has_new_body = |&oid: &Oid| {
+                let [was, is] = [before, &self.catalog].map(|it| it.routine(oid).map(|it| &it.body));
+                was != is
+            };
+            if !homes.is_empty()
+                && old.sql().iter().any(|(own, _)| *own == holder)
+                && !self.binder().objects_bound_with(object, holder).iter().any(has_new_body)
+            {
                 let known = Binder::new(self.context, before).homes_bound_with(old, holder);
                 homes.retain(|home| !known.contains(home));
             }
