@@ -18,7 +18,10 @@ In a query with grouping sets, widening an outer query's value leaves a trace. C
 
 ## Attempts to break it
 
-None yet.
+A second reader tried 156 subqueries beside PostgreSQL 15: casts, mixed arithmetic, `COALESCE`, `CASE`, `IN`, rows, arrays, aggregates and windows. Before the fix 26 differed, and after it 8, none of them new.
+Five are `GROUPING` of an outer value, which fails with 0A000 and not 42803.
+
+**Open:** the other three. A key that is a subquery on the outer row, written again in the select list, is not NULL in the total (`tests/bugs/queries/a_rollup_makes_a_subquery_that_is_its_key_null.py`).
 
 ## Cost
 

@@ -41,7 +41,13 @@ parameters' defaults, a view, a cascade, a `SECURITY DEFINER` writer, and `USAGE
 - **Fixed since:** a role whose index led to a schema before it lost `USAGE` there could still call into it, by replacing the function behind the index (`refilling_an_index_needs_usage_that_was_revoked.py`).
   Whoever changes a body is now asked for all the schemas that the expression reaches, and not only the new ones.
 
+A second reader tried that with 19 changes by a role that had lost `USAGE`, beside PostgreSQL 15. Replacing a body and making an overload are now refused. Adding a column, granting, dropping the index and replacing another index's function still work.
+
+- **Open:** the index is still refilled with nobody asked when no body changes. Renaming a function, or moving it to another schema, so that it becomes a closer overload reaches any immutable SQL function there
+  (`a_renamed_overload_needs_usage_that_was_revoked.py`). A parameter's new default, and `ALTER COLUMN … TYPE … USING`, give new arguments to the function that was already reached.
+
 ## Cost
 
 A role that made such calls now needs the grant, as in PostgreSQL. That includes the writers of a table whose expression calls a function with such a body.
 Some refusals come earlier than in PostgreSQL: when the check is made or the function replaced, and not at the next write.
+Replacing a function also takes `USAGE` on the schemas that the other functions of the same index or check reach. PostgreSQL allows that change, and refuses the role's next write.
