@@ -43,8 +43,9 @@ parameters' defaults, a view, a cascade, a `SECURITY DEFINER` writer, and `USAGE
 
 A second reader tried that with 19 changes by a role that had lost `USAGE`, beside PostgreSQL 15. Replacing a body and making an overload are now refused. Adding a column, granting, dropping the index and replacing another index's function still work.
 
-- **Open:** the index is still refilled with nobody asked when no body changes. Renaming a function, or moving it to another schema, so that it becomes a closer overload reaches any immutable SQL function there
-  (`a_renamed_overload_needs_usage_that_was_revoked.py`). A parameter's new default, and `ALTER COLUMN … TYPE … USING`, give new arguments to the function that was already reached.
+- **Fixed since:** the index was still refilled with nobody asked when no body changed. Renaming a function, or moving it to another schema, so that it became a closer overload reached any immutable SQL function there
+  (`a_renamed_overload_needs_usage_that_was_revoked.py`). A parameter's new default, and `ALTER COLUMN … TYPE … USING`, gave new arguments to the function that was already reached.
+  Now whoever has an index filled, a check validated or a table rewritten is asked for the schemas that those expressions reach, whatever led to it.
 
 ## Cost
 

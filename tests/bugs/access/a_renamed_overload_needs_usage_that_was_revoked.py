@@ -3,7 +3,6 @@
 Seen on ff73964b and before. `require_new_homes` asks for the old schemas only if a body has changed. A new default of a parameter, or a rewrite of the table, gets past it too.
 Fix: ask for all the schemas of an index's expressions whenever it is refilled.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 from _roles import *
 

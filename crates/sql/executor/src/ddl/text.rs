@@ -94,6 +94,26 @@ impl Editor<'_> {
                 self.refill_changed_indexes(before, old, new)?;
             }
         }
+        self.tasks.iter().try_for_each(|task| self.require_homes_for(task))
+    }
+
+    /// Whoever has an expression computed over a table's rows needs USAGE on the schemas that it reaches, as a writer does.
+    fn require_homes_for(&self, task: &Task) -> Result<()> {
+        let (table, computed) = match *task {
+            Task::Fill { table, index } => (table, Some(Holder::Index(index))),
+            Task::Validate { table, constraint, .. } => (table, Some(Holder::Check(constraint))),
+            Task::Rewrite { ref old, .. } => (old.table.oid, None),
+            Task::Mirror { table, .. } => (table, None),
+            Task::NotNull { .. } => return Ok(()),
+        };
+        let Some(object) = self.catalog.get(table) else { return Ok(()) };
+        for (holder, sql) in object.sql() {
+            if computed.is_none_or(|it| it == holder) && sql.routines().next().is_some() {
+                for home in self.binder().homes_bound_with(object, holder) {
+                    self.require(catalog::Privileges::USAGE, home)?;
+                }
+            }
+        }
         Ok(())
     }
 
