@@ -23,6 +23,9 @@ Five are `GROUPING` of an outer value, which fails with 0A000 and not 42803.
 
 **Open:** the other three. A key that is a subquery on the outer row, written again in the select list, is not NULL in the total (`tests/bugs/queries/a_rollup_makes_a_subquery_that_is_its_key_null.py`).
 
+**Open:** a second reader found the same fault, before and after the fix, for a query's own column in `ROLLUP (n, n::bigint)`, and for `varchar` cast to `text`, of an own or an outer column
+(`tests/bugs/queries/a_rollup_tells_a_column_from_its_cast.py`). Also, `SELECT n … GROUP BY ROLLUP (n::bigint)` is accepted, where PostgreSQL fails with 42803.
+
 ## Cost
 
 None.

@@ -47,6 +47,12 @@ A second reader tried that with 19 changes by a role that had lost `USAGE`, besi
   (`a_renamed_overload_needs_usage_that_was_revoked.py`). A parameter's new default, and `ALTER COLUMN … TYPE … USING`, gave new arguments to the function that was already reached.
   Now whoever has an index filled, a check validated or a table rewritten is asked for the schemas that those expressions reach, whatever led to it.
 
+A second reader tried that with 40 changes of schema on up to five kinds of table each, with and without `USAGE`, beside PostgreSQL 15. None computed an expression through a closed schema, and a role with `USAGE` saw no change.
+The routes by a default and by `USING` are closed (`new_arguments_for_an_index_need_usage_that_was_revoked.py`).
+
+- **Open, and new with that fix:** a rewrite asks for the table's checks, generated columns and domains even when it concerns other columns, and dropping a primary key counts as a rewrite.
+  PostgreSQL allows those changes (`a_rewrite_needs_no_usage_for_what_it_leaves_alone.py`).
+
 ## Cost
 
 A role that made such calls now needs the grant, as in PostgreSQL. That includes the writers of a table whose expression calls a function with such a body.
