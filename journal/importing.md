@@ -35,6 +35,7 @@ When the target's disks were filled in mid-copy, the importer kept trying, and w
 ## What we got wrong
 
 - **Partitions are described, though never named.** With `publish_via_partition_root`, PostgreSQL sends a partition's changes under its table, but also sends a description of the partition. We took that for a renamed table, and stopped.
+  Nor does it then send a partition's truncation, so partitions are now [published under their own names](bugs/an-import-missed-a-partitions-truncation.md).
 - **The stream is silent about much.** It has no new index, function or constraint, nor the rows of a partition that is dropped. The comparison would have found some of that, but only after the cut-over.
   Now the schema is dumped again before writes are stopped, and any difference must be accepted by the operator.
 - **A transaction may be larger than a commit.** One with over 16 MB of changes was applied in parts, and [readers of the target saw them](bugs/an-import-showed-parts-of-a-transaction.md). Now it is one commit.

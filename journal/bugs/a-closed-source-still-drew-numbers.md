@@ -11,7 +11,7 @@ No trigger fires for `nextval`, and only a superuser may create one for changes 
 ## Fix
 
 Closing also revokes the rights to draw numbers and to create objects, from their owners too. A function in the source gives them back, and opening calls it.
-A superuser is bound by no rights, and can still draw numbers: `a_superuser_draws_no_number_from_a_closed_source` is open.
+A superuser is bound by no rights, which took [another fix](a-superuser-drew-numbers-in-a-closed-source.md).
 
 ## Tests
 
@@ -19,19 +19,19 @@ A superuser is bound by no rights, and can still draw numbers: `a_superuser_draw
 
 ## Attempts to break it
 
-A second reader closed and opened a source with rights of `PUBLIC`, rights that were passed on, and odd names. All came back as the cost below says. A member of `pg_write_all_data` still draws numbers, like a superuser.
-To stop those, a sequence's position, name or limit must change. That would spoil every later dump or import of the source, and no limit stops the first number of a sequence that is unused. So it stays open.
+A second reader closed and opened a source with rights of `PUBLIC`, rights that were passed on, and odd names. All came back as the cost below says. A member of `pg_write_all_data` still drew numbers, like a superuser.
+To stop those, a sequence's position, name or limit must change. That shows in every later dump of the source, and no limit stops the first number of a sequence that is unused.
 
 A third reader looked for any other way. For a superuser, `nextval` can fail or wait for four reasons only:
 
-| reason | why it is no fix |
+| reason | its drawback |
 |---|---|
 | The transaction is read-only | The client decides that |
 | The sequence is locked | A lock needs a session or a prepared transaction that never ends. That holds back vacuum, and the client hangs |
 | The name leads to no sequence | Reads of the sequence fail too, and whoever has its oid still draws |
-| The position is at the limit | The limit cannot go below the first number. So the position must move, and then `last_value` and every dump of the source are wrong |
+| The position is at the limit | The limit cannot go below the first number. So the position of an unused sequence must move, and dumps of the source have other limits |
 
-So each fix gives wrong answers to the source's readers, or hangs. That is worse than a number which the source refuses to store.
+The other fix takes the last of these, and keeps what is needed to undo it.
 
 ## Cost
 

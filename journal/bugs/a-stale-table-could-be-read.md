@@ -35,16 +35,15 @@ A restored backup has the list, and the import clears it when it copies again. `
 - `export` wrote a listed table's old rows. It now fails as a query does. The test is `an_export_shows_no_old_rows_of_an_imports_target`.
 - A partition that was made, filled and truncated between two looks kept its rows in the target. A new partition is now trusted only if it still has its first file.
   The test is `a_new_partition_that_is_truncated_shows_no_old_rows`.
-- **Open:** if one transaction does all three, PostgreSQL keeps the file, and leaves no trace in its catalog. The cut-over puts it right. See `a_partition_that_its_maker_truncates_shows_no_old_rows`.
-  To distrust each partition that its maker writes would hide every table whose partitions are made on demand.
-- **Open:** the cost below for `VACUUM FULL` and `TRUNCATE` is new with this fix. It stays, since the alternative is a wrong answer. See `a_partitioned_table_is_followed_through_upkeep`.
+- If one transaction does all three, PostgreSQL keeps the file, and leaves no trace in its catalog.
+- A partitioned table could not be read after `VACUUM FULL` or a `TRUNCATE` of the whole, which was new with this fix.
 
-Both would be mended by publishing partitions under their own names, which has not been tried. A stream out of the target was not tried either.
+Both were mended by [publishing partitions under their own names](an-import-missed-a-partitions-truncation.md). A stream out of the target was not tried.
 
 A third reader read the rule of the first file, which can only distrust more. They made, filled and dropped a partition between two looks, in one transaction and in three, and the table could not be read until the cut-over.
 
 ## Cost
 
 Two more queries to the source for each commit in the target. After a rewrite, following is suspended until the cut-over, and the source keeps its log.
-A partitioned table cannot be read until then even after `VACUUM FULL` or a `TRUNCATE` of the whole. The cut-over copies a table that is set aside, where it first compared it.
+The cut-over copies a table that is set aside, where it first compared it.
 The list holds about 2,000 tables. With more, the import stops with 54000.

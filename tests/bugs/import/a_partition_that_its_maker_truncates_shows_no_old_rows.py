@@ -3,7 +3,6 @@
 Seen on 255b928. PostgreSQL empties such a file in place, so neither its stream nor its catalog tells of that. The cut-over puts it right.
 Fix: publish partitions under their own names, so that the stream has their truncations.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 from _import import Import
 from _scenes import until

@@ -3,7 +3,6 @@
 Seen on 255b928, and it held on 18dfe32. A partition with a new file may have been truncated alone, which the stream does not carry (crates/operate/import/src/files.rs).
 Fix: publish partitions under their own names, so that the stream has their truncations.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 from _import import Import
 from _scenes import until

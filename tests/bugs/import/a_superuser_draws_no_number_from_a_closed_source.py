@@ -4,7 +4,6 @@ This describes commit f785ab8. Closing revokes the right to draw, and these need
 
 A fix: lower each sequence's limit to its position. That would show in the source's dumps, which the cut-over compares.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 from _import import Import
 

@@ -5,6 +5,8 @@
 //! is for `target_session_attrs`. Nobody is kept from connecting, because libpq tries no other host after a refusal.
 //! No trigger fires for `nextval`, and only a superuser may make one for changes of schema. So those rights are revoked.
 
+pub mod sequences;
+
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
@@ -22,7 +24,7 @@ const END_LIMIT: Duration = Duration::from_secs(10);
 /// Writers that connect anew may keep the triggers from their locks.
 const MOST_TRIES: u32 = 5;
 
-/// Gives back the rights that closing has revoked. It exists from the commit that revokes them.
+/// Gives back the rights that closing has revoked, and the limits of [`sequences`]. It exists from the commit that revokes them.
 const GRANT_AGAIN: &str = "ledgerline_import.grant_again()";
 const REFUSE: &str =
     "RAISE read_only_sql_transaction USING MESSAGE = 'this database has moved, and takes no writes'";
@@ -54,8 +56,7 @@ pub async fn close(source: &mut Connection, name: &str, tables: &[&Table]) -> Re
         source.run(&statements).await?;
     }
     source.run(&read_only).await?;
-    // The limit is longer than autovacuum takes to give way.
-    let mut triggers = "SET LOCAL lock_timeout = '3s'".to_owned();
+    let mut triggers = String::new();
     for part in tables.iter().flat_map(|table| table.partitions.iter().chain([&table.name])) {
         triggers += &format!(
             "; CREATE OR REPLACE TRIGGER {TRIGGER} BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON {part}
@@ -66,23 +67,39 @@ pub async fn close(source: &mut Connection, name: &str, tables: &[&Table]) -> Re
     if !has_revoked(source).await? {
         triggers += &revocations(source).await?;
     }
-    for tries in 1.. {
-        let remaining = end_sessions(source).await?;
-        ensure!(remaining.is_empty(), "these sessions of the source do not end: {remaining}");
-        match source.run(&triggers).await {
-            Err(error) if matches!(error.code(), "55P03" | "40P01") => {
-                ensure!(tries < MOST_TRIES, "the source's tables stay locked by others ({error})");
-            }
-            made => {
-                made?;
-                break;
-            }
-        }
-    }
+    require_end_of_sessions(source).await?;
+    commit_despite_sessions(source, &triggers).await?;
     // Its commit also flushes those that did not wait for the disk.
     let marker =
         "SET synchronous_commit = local; SELECT pg_logical_emit_message(true, 'ledgerline import', '')";
     Ok(sql::value(source, marker).await?.parse()?)
+}
+
+/// Runs `statements` as one transaction. If others keep it from its locks, their sessions are ended.
+async fn commit_despite_sessions(source: &mut Connection, statements: &str) -> Result<()> {
+    let mut tries = 1;
+    loop {
+        // The limit is longer than autovacuum takes to give way.
+        match source.run(&format!("SET LOCAL lock_timeout = '3s'; {statements}")).await {
+            Err(error) if matches!(error.code(), "55P03" | "40P01") => {
+                ensure!(tries < MOST_TRIES, "the source's tables stay locked by others ({error})");
+            }
+            made => return Ok(made.map(drop)?),
+        }
+        tries += 1;
+        require_end_of_sessions(source).await?;
+    }
+}
+
+async fn require_end_of_sessions(source: &mut Connection) -> Result<()> {
+    let remaining = end_sessions(source).await?;
+    ensure!(remaining.is_empty(), "these sessions of the source do not end: {remaining}");
+    Ok(())
+}
+
+async fn is_closed_by(source: &mut Connection, name: &str) -> Result<bool> {
+    let closer = "obj_description(to_regnamespace('ledgerline_import'), 'pg_namespace')";
+    sql::is_true(source, &format!("{closer} = {}", literal(name))).await
 }
 
 async fn has_revoked(source: &mut Connection) -> Result<bool> {
@@ -137,8 +154,7 @@ pub async fn is_closed(source: &mut Connection, tables: &[&Table]) -> Result<boo
 
 /// Does nothing unless it was the import `name` that closed the source.
 pub async fn open(source: &mut Connection, name: &str) -> Result<()> {
-    let closer = "obj_description(to_regnamespace('ledgerline_import'), 'pg_namespace')";
-    if !sql::is_true(source, &format!("{closer} = {}", literal(name))).await? {
+    if !is_closed_by(source, name).await? {
         return Ok(());
     }
     // Readers would hold up the dropping of the triggers, and their sessions would stay read-only.

@@ -1,6 +1,6 @@
 //! Notices rows of the source that have come, gone or changed without a word in the stream.
 //!
-//! A rewrite, and the attaching, detaching, dropping or truncating of a partition, show only in the source's catalog.
+//! A rewrite, and the attaching, detaching or dropping of a partition, show only in the source's catalog.
 //! So the target keeps what that last said of each table and partition, and every commit compares it with the present.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,13 +16,25 @@ const SETTLING_LIMIT: Duration = Duration::from_secs(10);
 const POLL: Duration = Duration::from_millis(2);
 
 /// Where the rows of a table or of a partition are.
-#[derive(PartialEq)]
+#[derive(Clone, PartialEq)]
 pub struct File {
     /// The oid of the table: its own, unless it is a partition.
     pub table: u32,
     number: u32,
-    /// The transactions that last changed each column of a table, or the one that attached a partition.
+    /// The transactions that last changed each column. For a partition, the one that attached it comes first, with a
+    /// colon. Then comes its place in the publication or, since it may have been unlogged without one, its file.
     authors: String,
+}
+
+impl File {
+    /// A table or a partition that has partitions holds none itself.
+    pub fn holds_rows(&self) -> bool {
+        self.number != 0
+    }
+
+    fn attacher(&self) -> Option<&str> {
+        self.authors.split_once(':').map(|(attacher, _)| attacher)
+    }
 }
 
 /// By the oid of the table or partition.
@@ -35,16 +47,19 @@ async fn read(connection: &mut Connection, query: &str) -> Result<Files> {
     sql::rows(connection, query).await?.into_iter().map(file).collect()
 }
 
-/// Those of `tables` and of their partitions. It takes no lock.
+/// Those of `tables` and of their partitions. Of two tables that have a partition, the upper one counts. It takes no lock.
 pub async fn in_source(source: &mut Connection, tables: impl Iterator<Item = u32>) -> Result<Files> {
     let query = format!(
-        "WITH RECURSIVE part (oid, root, attacher) AS (
-             SELECT oid, oid, NULL::text FROM unnest('{{{}}}'::oid[]) oid
-             UNION ALL SELECT inhrelid, root, i.xmin::text FROM part JOIN pg_inherits i ON inhparent = oid
+        "WITH RECURSIVE part (oid, root, attacher, depth) AS (
+             SELECT oid, oid, NULL::text, 0 FROM unnest('{{{}}}'::oid[]) oid
+             UNION ALL SELECT inhrelid, root, i.xmin::text, depth + 1 FROM part JOIN pg_inherits i ON inhparent = oid
                         WHERE (SELECT relispartition FROM pg_class c WHERE c.oid = inhrelid))
-         SELECT oid, root, relfilenode, coalesce(attacher,
+         SELECT oid, root, relfilenode, concat(
+                attacher || ': ' || coalesce(
+                    (SELECT 'member ' || max(m.oid) FROM pg_publication_rel m JOIN pg_publication p ON p.oid = prpubid
+                      WHERE prrelid = part.oid AND pubname ~ '^ledgerline_import_'), 'file ' || relfilenode) || ' ',
                 (SELECT string_agg(a.xmin::text, ' ' ORDER BY attnum) FROM pg_attribute a WHERE attrelid = oid AND attnum > 0))
-           FROM part JOIN pg_class USING (oid)",
+           FROM part JOIN pg_class USING (oid) ORDER BY depth",
         sql::list(tables.map(|oid| oid.to_string()))
     );
     read(source, &query).await
@@ -87,23 +102,29 @@ pub async fn await_alterations(source: &mut Connection, ids: &[u32]) -> Result<(
 /// The tables whose rows may have changed unseen between the two looks. One that is gone is not among them.
 pub async fn stale_tables(source: &mut Connection, [old, new]: [&Files; 2]) -> Result<BTreeSet<u32>> {
     let has_changed = |(oid, was): &(&u32, &File)| match new.get(oid) {
+        Some(is) if (is.table, is.attacher()) != (was.table, was.attacher()) => true,
         // `TRUNCATE` is in the stream, and `VACUUM FULL` changes no value. Neither touches a column.
-        Some(is) if **oid == was.table => is.number != was.number && is.authors != was.authors,
-        is => is != Some(was),
+        Some(is) => is.number != was.number && is.authors != was.authors,
+        None => true,
     };
     let mut stale: BTreeSet<_> = old.iter().filter(has_changed).map(|(_, file)| file.table).collect();
-    for (oid, file) in new.iter().filter(|(oid, file)| !old.contains_key(oid) && **oid != file.table) {
+    for (oid, file) in new.iter().filter(|(oid, file)| **oid != file.table) {
+        if let Some(was) = old.get(oid) {
+            stale.extend((was.table != file.table).then_some(file.table));
+            continue;
+        }
         // Attaching a table updates its columns, so they are then younger than its row type.
         let came_empty = format!(
-            "EXISTS (SELECT FROM pg_attribute a JOIN pg_type t ON typrelid = attrelid
-                      WHERE attrelid = {oid} AND attnum > 0 AND a.xmin = t.xmin AND a.cmin = t.cmin)
-             OR pg_relation_size({oid}::oid) = 0"
+            "(EXISTS (SELECT FROM pg_attribute a JOIN pg_type t ON typrelid = attrelid
+                       WHERE attrelid = {oid} AND attnum > 0 AND a.xmin = t.xmin AND a.cmin = t.cmin)
+              OR NOT EXISTS (SELECT FROM pg_partition_tree({oid}::oid) WHERE pg_relation_size(relid) > 0))
+             AND (SELECT relpersistence = 'p' FROM pg_class WHERE oid = {oid})"
         );
-        // A table's first file is named after it. With any other, rows that the stream has sent may be gone again.
+        // A table's first file is named after it. With any other, it may have been rewritten, or have come with rows.
         let has_first_file = [0, *oid].contains(&file.number);
         let is_followed = has_first_file && sql::is_true(source, &came_empty).await?;
         stale.extend((!is_followed).then_some(file.table));
     }
-    stale.retain(|table| new.contains_key(table));
+    stale.retain(|table| new.get(table).is_some_and(|file| file.table == *table));
     Ok(stale)
 }

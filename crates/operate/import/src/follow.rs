@@ -6,6 +6,7 @@
 //! copies it again, and no further change is applied while that table can be read.
 
 mod batch;
+mod partitions;
 
 use std::cell::Cell;
 use std::collections::{HashMap, HashSet};
@@ -14,12 +15,13 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use client::Connection;
-use client::replication::{Action, Field, Lsn, Message, Stream};
+use client::replication::{Action, Field, Lsn, Message, Relation, Stream};
 use tokio::sync::mpsc;
 
 use self::batch::{Batch, Shape, Unfollowable};
+use self::partitions::Layout;
 use crate::files::{self, Files};
-use crate::source::Table;
+use crate::source::{self, Table};
 use crate::sql::{self, literal, qualified};
 use crate::state::{self, State};
 use crate::target;
@@ -32,6 +34,7 @@ const QUEUED_MESSAGES: usize = 8192;
 const BATCH_BYTES: usize = 1 << 20;
 /// …and the changes of a large one are sent to the target in parts of this size.
 const PART_BYTES: usize = 16 << 20;
+const HAS_ANOTHERS_NAME: Unfollowable = "it has taken the name of another table";
 
 /// The target cannot take a transaction of the source in one commit.
 #[derive(Debug)]
@@ -88,23 +91,31 @@ async fn receive(mut stream: Stream, queue: mpsc::Sender<Message>, applied: &Cel
     }
 }
 
+/// A followed table, or one of its partitions, as the stream last described it.
+struct Described {
+    /// The oid of the table.
+    table: u32,
+    /// None if it has taken the name of another that is carried.
+    shape: Option<Rc<Shape>>,
+    /// Only a partition has one.
+    layout: Option<Layout>,
+}
+
 /// The receiving end of the queue, and what is known of the stream so far.
 pub struct Follower<'a> {
     queue: mpsc::Receiver<Message>,
+    publication: &'a str,
     tables: &'a [Table],
     /// The names of the carried tables, by their oids in the source.
     carried: HashMap<u32, &'a String>,
     set_aside: HashSet<String>,
-    /// By relation. There is none for one that is not carried, or has taken the name of another that is. The source also
-    /// describes each partition, but sends its changes under its table.
-    shapes: HashMap<u32, Option<Rc<Shape>>>,
-    /// The next change is to this partition, which is new, and may be dropped again before anyone looks.
-    new_partition: Option<u32>,
-    /// Such partitions that have been changed since the last commit, each with its table.
-    new_partitions: HashMap<u32, u32>,
+    /// By relation. There is none for one whose changes are passed over.
+    described: HashMap<u32, Option<Described>>,
+    /// The partitions that the stream has named since the last commit, and that `files` lacks.
+    new_partitions: Files,
     /// The source's transactions since the last commit.
     transaction_ids: Vec<u32>,
-    /// As they were at the last commit.
+    /// As they were last seen, at a commit.
     files: Files,
     /// What has been taken from the queue.
     taken: Lsn,
@@ -126,12 +137,12 @@ pub async fn follow<T>(
     let ((sender, queue), applied) = (mpsc::channel(QUEUED_MESSAGES), &Cell::new(state.position));
     let mut follower = Follower {
         queue,
+        publication: &state.name,
         tables,
         carried: state.tables.iter().map(|(name, carried)| (carried.oid, name)).collect(),
         set_aside: state.set_aside().cloned().collect(),
-        shapes: HashMap::new(),
-        new_partition: None,
-        new_partitions: HashMap::new(),
+        described: HashMap::new(),
+        new_partitions: Files::new(),
         transaction_ids: Vec::new(),
         files,
         taken: state.position,
@@ -158,7 +169,7 @@ impl Follower<'_> {
     /// Waits for the source's next word, and commits all whole transactions that have come by then.
     pub async fn apply_next(&mut self, source: &mut Connection, target: &mut Connection) -> Result<()> {
         const LIMIT_EXCEEDED: &str = "54000";
-        let batch = self.next_batch().await?;
+        let batch = self.next_batch(source).await?;
         if self.taken == self.applied() && batch.is_empty() {
             return Ok(());
         }
@@ -186,11 +197,12 @@ impl Follower<'_> {
         loop {
             state::advance(target, noted, self.taken).await?;
             noted = self.taken;
+            self.note_new_names(source, &mut batch).await?;
             batch.apply(target).await?;
             if !self.is_in_transaction {
                 break;
             }
-            batch = self.next_batch().await?;
+            batch = self.next_batch(source).await?;
         }
         files::await_alterations(source, &std::mem::take(&mut self.transaction_ids)).await?;
         self.require_same_tables(source).await?;
@@ -200,10 +212,53 @@ impl Follower<'_> {
         Ok(())
     }
 
+    /// The oids and names of the tables that are carried, and not set aside.
+    fn followed(&self) -> impl Iterator<Item = (u32, &String)> {
+        self.carried
+            .iter()
+            .map(|(oid, name)| (*oid, *name))
+            .filter(|(_, name)| !self.set_aside.contains(*name))
+    }
+
+    fn is_followed(&self, table: u32) -> bool {
+        self.carried.get(&table).is_some_and(|name| !self.set_aside.contains(*name))
+    }
+
+    fn is_partitioned(&self, table: u32) -> bool {
+        self.files.get(&table).is_some_and(|file| !file.holds_rows())
+    }
+
+    fn is_anothers(&self, name: &str, table: u32) -> bool {
+        self.carried.iter().any(|(oid, it)| *oid != table && *it == name)
+    }
+
+    fn unfollowed(&self, table: u32, reason: Unfollowable) -> anyhow::Error {
+        Unfollowed { table: self.carried[&table].clone(), reason }.into()
+    }
+
+    /// The stream never names a partitioned table, so only the catalog says that one has been renamed.
+    async fn note_new_names(&self, source: &mut Connection, batch: &mut Batch) -> Result<()> {
+        let changed = self.followed().filter(|(oid, name)| self.is_partitioned(*oid) && batch.has(name));
+        let oids = sql::list(changed.map(|(oid, _)| oid.to_string()));
+        if oids.is_empty() {
+            return Ok(());
+        }
+        let query = format!(
+            "SELECT c.oid, nspname, relname FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid IN ({oids})"
+        );
+        for [oid, schema, name] in sql::rows(source, &query).await? {
+            let (table, name) = (oid.parse()?, qualified(&schema, &name));
+            if self.is_anothers(&name, table) {
+                return Err(self.unfollowed(table, HAS_ANOTHERS_NAME));
+            }
+            batch.rename(self.carried[&table], &name);
+        }
+        Ok(())
+    }
+
     /// A new table under a carried one's name is not published, so the stream lacks its part of each transaction.
     async fn require_same_tables(&self, source: &mut Connection) -> Result<()> {
-        let followed = self.carried.iter().filter(|(_, name)| !self.set_aside.contains(**name));
-        let rows = sql::list(followed.map(|(oid, name)| format!("({}, {oid}::oid)", literal(name))));
+        let rows = sql::list(self.followed().map(|(oid, name)| format!("({}, {oid}::oid)", literal(name))));
         if rows.is_empty() {
             return Ok(());
         }
@@ -217,29 +272,35 @@ impl Follower<'_> {
 
     /// Fails if a followed table has changed in a way that the stream does not carry.
     async fn require_same_rows(&mut self, source: &mut Connection, target: &mut Connection) -> Result<()> {
-        let followed = self.carried.iter().filter(|(_, name)| !self.set_aside.contains(**name));
-        let now = files::in_source(source, followed.map(|(oid, _)| *oid)).await?;
+        let now = files::in_source(source, self.followed().map(|(oid, _)| oid)).await?;
         let mut stale = files::stale_tables(source, [&self.files, &now]).await?;
-        let is_gone =
-            |(partition, table): &(u32, u32)| !now.contains_key(partition) && now.contains_key(table);
-        stale.extend(self.new_partitions.drain().filter(is_gone).map(|(_, table)| table));
-        if let Some(table) = stale.first() {
-            let reason = "it has been rewritten, or has gained or lost a partition's rows";
-            return Err(Unfollowed { table: self.carried[table].clone(), reason }.into());
+        for (oid, was) in &self.new_partitions {
+            let has_left = now.get(oid).is_none_or(|is| is.table != was.table);
+            stale.extend((has_left && now.contains_key(&was.table)).then_some(was.table));
         }
-        if now != self.files {
-            files::save(target, &now).await?;
-            self.files = now;
+        if let Some(&table) = stale.iter().find(|table| self.is_followed(**table)) {
+            return Err(
+                self.unfollowed(table, "it has been rewritten, or has gained or lost a partition's rows")
+            );
+        }
+        let added = now.iter().filter(|(oid, file)| file.holds_rows() && !self.files.contains_key(oid));
+        source::keep_logged(source, self.publication, added.map(|(oid, _)| *oid)).await?;
+        // What is gone or set aside is remembered, because the stream may yet name it.
+        let mut files = self.files.clone();
+        files.extend(std::mem::take(&mut self.new_partitions).into_iter().chain(now));
+        if files != self.files {
+            files::save(target, &files).await?;
+            self.files = files;
         }
         Ok(())
     }
 
     /// It ends within a transaction only if that is large.
-    async fn next_batch(&mut self) -> Result<Batch> {
+    async fn next_batch(&mut self, source: &mut Connection) -> Result<Batch> {
         let mut batch = Batch::default();
         loop {
             let message = self.queue.recv().await.context("the stream has ended")?;
-            self.take(message, &mut batch)?;
+            self.take(source, message, &mut batch).await?;
             let is_enough = match self.is_in_transaction {
                 true => batch.bytes >= PART_BYTES,
                 false => batch.bytes >= BATCH_BYTES || self.queue.is_empty(),
@@ -250,7 +311,7 @@ impl Follower<'_> {
         }
     }
 
-    fn take(&mut self, message: Message, batch: &mut Batch) -> Result<()> {
+    async fn take(&mut self, source: &mut Connection, message: Message, batch: &mut Batch) -> Result<()> {
         match message {
             Message::Begin(id) => {
                 self.is_in_transaction = true;
@@ -263,58 +324,108 @@ impl Follower<'_> {
             Message::Keepalive(position) if !self.is_in_transaction => self.taken = self.taken.max(position),
             Message::Keepalive(_) => {}
             Message::Relation(relation) => {
-                let name = qualified(&relation.schema, &relation.name);
-                let is_new = !self.carried.contains_key(&relation.id)
-                    && self.tables.iter().all(|table| !table.partition_oids.contains(&relation.id));
-                self.new_partition = is_new.then_some(relation.id);
-                let is_anothers = self.carried.iter().any(|(oid, it)| *oid != relation.id && **it == name);
-                let now = self.tables.iter().find(|table| table.oid == relation.id);
-                let shape =
-                    |carried: &&String| Shape::new(carried, now.map_or(&[], |it| &it.primary_key), &relation);
-                let shape = self.carried.get(&relation.id).filter(|_| !is_anothers).map(shape);
-                self.shapes.insert(relation.id, shape.map(Rc::new));
+                let (id, described) = (relation.id, self.describe(source, relation).await?);
+                self.described.insert(id, described);
             }
-            Message::Row { relation, action: Action::Insert, new: Some(new), .. } => {
-                self.change(relation, batch, |batch, shape| batch.insert(shape, new))?
-            }
-            Message::Row { relation, old, new, .. } => {
-                self.change(relation, batch, |batch, shape| batch.replace(shape, old, new))?
-            }
-            Message::Truncate(relations) => {
-                for relation in relations {
-                    self.change(relation, batch, |batch, shape| {
-                        batch.truncate(shape);
-                        Ok(())
-                    })?;
+            Message::Row { relation, action, mut old, mut new } => {
+                let Some((described, shape)) = self.begin_change(relation, batch)? else { return Ok(()) };
+                if let Some(layout) = &described.layout {
+                    if !layout.identifies_rows && !matches!(action, Action::Insert) {
+                        return Err(
+                            self.unfollowed(described.table, "a partition has another key than its table")
+                        );
+                    }
+                    (old, new) = (old.map(|row| layout.arrange(row)), new.map(|row| layout.arrange(row)));
                 }
+                let added = match (action, new) {
+                    (Action::Insert, Some(new)) => batch.insert(shape, new),
+                    (_, new) => batch.replace(shape, old, new),
+                };
+                added.map_err(|reason| self.unfollowed(described.table, reason))?;
+            }
+            Message::Truncate(relations) => self.truncate(&relations, batch)?,
+        }
+        Ok(())
+    }
+
+    async fn describe(
+        &mut self,
+        source: &mut Connection,
+        mut relation: Relation,
+    ) -> Result<Option<Described>> {
+        let Some(table) = self.table_of(source, &relation).await?.filter(|table| self.is_followed(*table))
+        else {
+            return Ok(None);
+        };
+        let (carried, now) = (self.carried[&table], self.tables.iter().find(|it| it.oid == table));
+        if table == relation.id {
+            let name = qualified(&relation.schema, &relation.name);
+            let shape = Shape::new(carried, now.map_or(&[], |it| &it.primary_key), &relation).named(&name);
+            let shape = (!self.is_anothers(&name, table)).then(|| Rc::new(shape));
+            return Ok(Some(Described { table, shape, layout: None }));
+        }
+        if partitions::generates_alone(source, relation.id, table).await? {
+            return Err(self.unfollowed(table, "only a partition generates one of its columns"));
+        }
+        let key = now.map_or(&[][..], |it| &it.key);
+        let layout = Some(Layout::new(&mut relation, key));
+        Ok(Some(Described { table, shape: Some(Rc::new(Shape::new(carried, key, &relation))), layout }))
+    }
+
+    /// The oid of the carried table that `relation` is, or is a partition of.
+    async fn table_of(&mut self, source: &mut Connection, relation: &Relation) -> Result<Option<u32>> {
+        if self.is_followed(relation.id) {
+            return Ok(Some(relation.id));
+        }
+        if let Some(file) = self.files.get(&relation.id).or(self.new_partitions.get(&relation.id)) {
+            return Ok(Some(file.table));
+        }
+        files::await_alterations(source, &self.transaction_ids).await?;
+        let found = files::in_source(source, self.carried.keys().copied()).await?.remove(&relation.id);
+        if let Some(file) = found.filter(|file| file.table != relation.id) {
+            return Ok(Some(self.new_partitions.entry(relation.id).or_insert(file).table));
+        }
+        let strangers = partitions::strangers_to(source, relation, self.publication).await?;
+        match self.followed().find(|(oid, _)| self.is_partitioned(*oid) && !strangers.contains(oid)) {
+            Some((table, _)) => {
+                Err(self.unfollowed(table, "a partition that may have been its own has come and gone"))
+            }
+            None => Ok(None),
+        }
+    }
+
+    /// The target cannot tell the rows of one partition from those of another, so only all can be truncated.
+    fn truncate(&self, relations: &[u32], batch: &mut Batch) -> Result<()> {
+        let (relations, mut truncated) =
+            (HashSet::<u32>::from_iter(relations.iter().copied()), HashSet::new());
+        for &relation in &relations {
+            let Some((&Described { table, .. }, shape)) = self.begin_change(relation, batch)? else {
+                continue;
+            };
+            if truncated.insert(table) {
+                let mut parts = self.files.iter().chain(&self.new_partitions);
+                if parts
+                    .any(|(oid, file)| file.table == table && file.holds_rows() && !relations.contains(oid))
+                {
+                    return Err(self.unfollowed(table, "only some of its partitions have been truncated"));
+                }
+                batch.truncate(shape);
             }
         }
         Ok(())
     }
 
-    /// Has `add` put a change of `relation` into the batch, unless its table is set aside.
-    fn change(
-        &mut self,
-        relation: u32,
-        batch: &mut Batch,
-        add: impl FnOnce(&mut Batch, &Rc<Shape>) -> Result<(), Unfollowable>,
-    ) -> Result<()> {
-        let shape = self
-            .shapes
-            .get(&relation)
-            .context("the source has sent a change of a table that it has not described")?;
-        let new_partition = self.new_partition.take();
-        // Any other table is new or has been replaced, which the cut-over finds out by itself.
-        let Some(&name) = self.carried.get(&relation).filter(|name| !self.set_aside.contains(**name)) else {
-            return Ok(());
-        };
-        let unfollowed = |reason| Unfollowed { table: name.clone(), reason };
-        let shape = shape.as_ref().ok_or_else(|| unfollowed("it has taken the name of another table"))?;
-        self.new_partitions.extend(new_partition.map(|partition| (partition, relation)));
-        if new_partition.is_some() || shape.new_name.is_some() {
-            batch.altered.insert(name.clone());
+    /// What a change of `relation` is put into the batch by, unless it is passed over.
+    fn begin_change(&self, relation: u32, batch: &mut Batch) -> Result<Option<(&Described, &Rc<Shape>)>> {
+        let described = self.described.get(&relation);
+        let described =
+            described.context("the source has sent a change of a table that it has not described")?;
+        let Some(described @ Described { table, shape, .. }) = described else { return Ok(None) };
+        let shape = shape.as_ref().ok_or_else(|| self.unfollowed(*table, HAS_ANOTHERS_NAME))?;
+        if shape.new_name.is_some() {
+            batch.altered.insert(self.carried[table].clone());
         }
-        Ok(add(batch, shape).map_err(unfollowed)?)
+        Ok(Some((described, shape)))
     }
 }
 

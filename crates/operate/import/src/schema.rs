@@ -118,7 +118,8 @@ pub async fn dump(
         .await
         .context("running pg_dump, which must be installed and no older than the source")?;
     ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr).trim());
-    translate(&String::from_utf8(output.stdout)?, &guarded, &owners)
+    let limits = fence::sequences::original_limits(source).await?.join(";\n");
+    translate(&format!("{}\n{limits};", String::from_utf8(output.stdout)?), &guarded, &owners)
 }
 
 /// Takes out the two commands for psql, which a recent `pg_dump` puts around its statements. Both have a random key, so

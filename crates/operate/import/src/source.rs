@@ -27,6 +27,8 @@ pub struct Table {
     pub generated_columns: Vec<String>,
     /// Empty unless it tells the stream's rows apart: none of it is generated, and it holds after every row.
     pub primary_key: Vec<String>,
+    /// The columns of its replica identity, or else of its primary key. Every partition must log them.
+    pub key: Vec<String>,
     pub is_partitioned: bool,
     pub partitions: Vec<String>,
     pub partition_oids: Vec<u32>,
@@ -109,8 +111,7 @@ pub async fn tables(source: &mut Connection) -> Result<Vec<Table>> {
     );
     let rows = sql::rows(source, &query).await?;
     let mut columns = columns(source).await?;
-    // Each with the columns by which the stream tells its rows apart.
-    let mut tables = BTreeMap::<String, (Table, Vec<String>)>::new();
+    let mut tables = BTreeMap::<String, Table>::new();
     for [
         schema,
         name,
@@ -128,20 +129,21 @@ pub async fn tables(source: &mut Connection) -> Result<Vec<Table>> {
     {
         let (name, root) = (qualified(&schema, &name), qualified(&root_schema, &root));
         let own = columns.remove(&oid).unwrap_or_default();
-        let (table, key) = tables.entry(root.clone()).or_default();
+        let table = tables.entry(root.clone()).or_default();
         let has_identity = if name == root {
             (table.name, table.oid, table.is_partitioned) = (root, oid.parse()?, kind == "p");
             (table.columns, table.generated_columns) = (own.stored.clone(), own.generated.clone());
             table.primary_key = own.streamed(&own.primary_key).to_vec();
             let identity = own.streamed(&own.identity);
-            *key = if identity.is_empty() { &table.primary_key } else { identity }.to_vec();
+            table.key = if identity.is_empty() { &table.primary_key } else { identity }.to_vec();
             !identity.is_empty()
         } else {
             table.partitions.push(name.clone());
             table.partition_oids.push(oid.parse()?);
             table.partition_files.push(format!("the partition {name}, in file {file}"));
-            // Its old rows are logged by its own identity, but sent as if by its table's.
-            kind == "p" || !key.is_empty() && key.iter().all(|column| own.identity.contains(column))
+            // Its old rows are logged by its own identity, but looked for in the whole table.
+            kind == "p"
+                || !table.key.is_empty() && table.key.iter().all(|column| own.identity.contains(column))
         };
         let facts = format!("{oid} {file} {identity} {history} {:?} {}", own.identity, own.definitions);
         table.fingerprint = xxh3_64_with_seed(facts.as_bytes(), table.fingerprint);
@@ -159,7 +161,7 @@ pub async fn tables(source: &mut Connection) -> Result<Vec<Table>> {
             table.parts.push((name, heap_bytes.parse::<u64>()?.div_ceil(PAGE_BYTES)));
         }
     }
-    Ok(tables.into_values().map(|(table, _)| table).collect())
+    Ok(tables.into_values().collect())
 }
 
 /// Tells this database from any other.
@@ -302,12 +304,40 @@ pub async fn release_snapshot(source: &mut Connection, name: &str) -> Result<()>
     Ok(())
 }
 
-/// Changes to a partition come under the name of its table, also those to a partition that is added later.
+/// Each partition is published under its own name, also one that is added later.
 pub async fn publish(source: &mut Connection, name: &str, tables: &[&String]) -> Result<()> {
     let each_alone = sql::list(tables.iter().map(|table| format!("ONLY {table}")));
     let members = if tables.is_empty() { String::new() } else { format!("FOR TABLE {each_alone}") };
-    source.run(&format!("CREATE PUBLICATION {name} {members} WITH (publish_via_partition_root)")).await?;
+    source.run(&format!("CREATE PUBLICATION {name} {members}")).await?;
     Ok(())
+}
+
+/// Lists `partitions` in the publication, so that PostgreSQL refuses to make them unlogged. To have
+/// been so for a while looks just like `VACUUM FULL`. One that is locked is left out, and then trusted in no other file.
+pub async fn keep_logged(
+    source: &mut Connection,
+    publication: &str,
+    partitions: impl Iterator<Item = u32>,
+) -> Result<()> {
+    for oid in partitions {
+        let add = format!(
+            "SET LOCAL synchronous_commit = local; SET LOCAL lock_timeout = '100ms';
+             DO $$ BEGIN EXECUTE 'ALTER PUBLICATION {publication} ADD TABLE ONLY ' || {oid}::oid::regclass;
+             EXCEPTION WHEN OTHERS THEN END $$"
+        );
+        source.run(&add).await?;
+    }
+    Ok(())
+}
+
+/// Whether an earlier release has published partitions under the names of their tables, and so without their truncations.
+pub async fn hides_partitions(source: &mut Connection, publication: &str) -> Result<bool> {
+    let condition = format!(
+        "EXISTS (SELECT FROM pg_publication p JOIN pg_publication_rel ON prpubid = p.oid
+                   JOIN pg_partitioned_table ON partrelid = prrelid WHERE pubname = {} AND pubviaroot)",
+        literal(publication)
+    );
+    sql::is_true(source, &condition).await
 }
 
 /// Removes the import's snapshot, slot and publication, whichever of them exist.

@@ -14,7 +14,7 @@ use crate::schema::{self, Stage, Statement};
 use crate::source::{self, Table};
 use crate::sql::{self, IS_USERS, literal, qualified};
 use crate::state::{self, Carried, Phase, Request, State, Step};
-use crate::{Arguments, CONNECT_LIMIT, compare, copy, files, is_passing, passing, target};
+use crate::{Arguments, CONNECT_LIMIT, compare, copy, fence, files, is_passing, passing, target};
 
 const POLL: Duration = Duration::from_millis(100);
 /// The sessions of an importer that was killed take a moment to end.
@@ -169,6 +169,8 @@ impl<'a> Import<'a> {
             *state = State::reload(&mut self.target).await?;
             let reason = if start > state.position {
                 "the source's slot is ahead of the target, as after a restore".into()
+            } else if source::hides_partitions(&mut self.source, &state.name).await? {
+                "an earlier release has left the truncations of partitions out of the stream".into()
             } else {
                 match self.follow_and_cut_over(state).await {
                     Err(error) if error.is::<TooLarge>() => format!("{error:#}"),
@@ -286,6 +288,11 @@ impl<'a> Import<'a> {
         let holder = self.arguments.connect_to_source().await?;
         if state.follows {
             source::publish(&mut self.source, name, &tables).await?;
+            let all = source::tables(&mut self.source).await?;
+            let partitioned = state.carried(&all).into_iter().filter(|table| table.is_partitioned);
+            let parts = files::in_source(&mut self.source, partitioned.map(|table| table.oid)).await?;
+            let partitions = parts.iter().filter(|(_, file)| file.holds_rows());
+            source::keep_logged(&mut self.source, name, partitions.map(|(oid, _)| *oid)).await?;
         }
         let before = source::tables(&mut self.source).await?;
         let files =
@@ -360,9 +367,13 @@ impl<'a> Import<'a> {
     /// What can be done while the target is in use.
     async fn finish(&mut self, state: &State) -> Result<()> {
         assert_eq!(state.phase, Phase::Live, "the slot is needed until the target is open");
+        let stopped = fence::sequences::stop(&mut self.source, &state.name).await;
         source::clean_up(&mut self.source, &state.name).await?;
         let statements = state::statements(&mut self.target, false).await?;
         run_all(&mut self.target, &statements).await?;
+        stopped.context(
+            "stopping the source's sequences. The target takes writes, and the same command tries again",
+        )?;
         State::remove(&mut self.target).await?;
         println!("The import is finished.");
         Ok(())

@@ -11,7 +11,7 @@ use client::Connection;
 use client::replication::{Field, Relation};
 
 use super::{Unapplied, size_bytes};
-use crate::sql::{self, identifier, literal, qualified};
+use crate::sql::{self, identifier, literal};
 use crate::state;
 
 /// Keeps each statement's text short enough to be parsed at once.
@@ -36,7 +36,6 @@ pub struct Shape {
 impl Shape {
     /// `primary_key` is empty if none is known.
     pub fn new(table: &str, primary_key: &[String], relation: &Relation) -> Shape {
-        let new_name = Some(qualified(&relation.schema, &relation.name)).filter(|name| name != table);
         let columns: Vec<_> = relation.columns.iter().map(|(name, _)| identifier(name)).collect();
         let is_key = |&place: &usize| match relation.has_full_identity {
             true => primary_key.contains(&columns[place]),
@@ -47,7 +46,12 @@ impl Shape {
         if relation.has_full_identity && key.len() < primary_key.len() {
             key.clear();
         }
-        Shape { table: table.into(), new_name, key, columns }
+        Shape { table: table.into(), new_name: None, key, columns }
+    }
+
+    /// `name` is what the source calls the table.
+    pub fn named(self, name: &str) -> Shape {
+        Shape { new_name: (name != self.table).then(|| name.into()), ..self }
     }
 
     /// With the name that the table has in the target, where the operator may have renamed it too.
@@ -84,7 +88,7 @@ struct Changes {
 pub struct Batch {
     /// By table. There are several only if its columns change meanwhile.
     tables: BTreeMap<String, Vec<Changes>>,
-    /// The tables that have a new partition, or another name.
+    /// The tables that have another name.
     pub altered: BTreeSet<String>,
     pub bytes: usize,
 }
@@ -92,6 +96,18 @@ pub struct Batch {
 impl Batch {
     pub fn is_empty(&self) -> bool {
         self.tables.is_empty()
+    }
+
+    pub fn has(&self, table: &str) -> bool {
+        self.tables.contains_key(table)
+    }
+
+    /// The source now calls `table` by `name`, which may be the same.
+    pub fn rename(&mut self, table: &str, name: &str) {
+        for changes in self.tables.get_mut(table).into_iter().flatten().filter(|_| name != table) {
+            changes.shape = Rc::new(Shape::clone(&changes.shape).named(name));
+            self.altered.insert(table.into());
+        }
     }
 
     fn changes_of(&mut self, shape: &Rc<Shape>) -> &mut Changes {

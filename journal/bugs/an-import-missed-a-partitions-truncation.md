@@ -1,0 +1,39 @@
+# An import missed a partition's truncation
+
+## How it showed
+
+One transaction of the source made a partition, filled it and truncated it. Until the cut-over, the target showed the rows that were gone.
+And after `VACUUM FULL` of a partitioned table, or a `TRUNCATE` of all of it, the target could not read that table.
+
+The target also lacked the rows of a partition that came from another carried table, that had been a carried table itself, or that was attached as part of a branch.
+
+## Cause
+
+Partitions were published under their table's name, and PostgreSQL then leaves out their truncations. The importer guessed at those from the partitions' files.
+But a truncation may keep the file, and `VACUUM FULL` changes it.
+
+## Fix
+
+Partitions are published under their own names, and the importer finds each one's table in the source's catalog.
+
+- A truncation of all partitions is applied. One of only some sets the table aside, since the target has no partitions.
+- A partition's rows are put in one order of columns, and found by the table's key. If it does not log that key, or alone generates a column, the table is set aside.
+- A partition that is gone before the importer has seen it sets aside each partitioned table that it may have belonged to, going by their columns.
+- A new file no longer counts by itself. A partition that was unlogged for a while also has only a new file, so each is listed in the publication, and PostgreSQL then refuses that.
+  One that is not listed yet is still trusted in no other file.
+- A partition that has changed tables counts for both, and a new branch must be empty in all its leaves.
+
+## Tests
+
+In tests/bugs/import: `a_partition_that_its_maker_truncates_shows_no_old_rows`, `a_partitioned_table_is_followed_through_upkeep`,
+`partitions_of_any_layout_are_followed_as_one_table` and `partitions_that_change_at_random_show_only_whole_transactions`.
+
+## Attempts to break it
+
+None yet.
+
+## Cost
+
+One more query to the source for each commit that changes a partitioned table, and one whenever the stream describes a partition.
+During an import, a partition cannot be made unlogged, and one that is detached stays published. An unfinished import of an earlier release copies again if it has a partitioned table.
+A table is still set aside if it is truncated and then gains a partition, or gains one and is then vacuumed in full, before the importer has caught up with the first of the two.
