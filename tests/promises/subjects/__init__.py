@@ -7,10 +7,11 @@
     judge    its rules
     PLANTS   (promise, what, a change of the record)
 """
-from . import backups, cancels, databases, definitions, feed, imports, keys, loads, locks, migrations, pipelines, purses, queues, roles, sequences, temporaries
+from . import (backups, cancels, databases, definitions, feed, imports, keys, listeners, loads, locks, migrations, pipelines, purses, queues, roles,
+               sequences, temporaries, waiters)
 
 SUBJECTS = {module.__name__.split(".")[-1]: module
             for module in (pipelines, cancels, sequences, locks, migrations, roles, temporaries, keys, purses, queues, databases, definitions,
-                           feed, backups, imports, loads)}
+                           waiters, listeners, feed, backups, imports, loads)}
 HEAVY = ["backups", "imports", "loads"]  # only in the scenario `copies`
 APART = ["feed", *HEAVY]  # each in a process of its own, since it would keep other clients waiting
