@@ -15,7 +15,20 @@ This is how each stood on 18dfe327. Runs are those of [the promise check](../tes
 | 6 | 4% of the regression statements neither agree nor are refused | **Read, and five bugs fixed:** [the rest of the regression scripts](the-rest-of-the-regression-scripts.md) gives the cause of each. What is open has marked tests. Those where both sides fail with different codes were not sorted |
 | 7 | The lists of what differs, and what the journal calls unmended | **In part.** [Seven admitted differences](bugs/small-differences-were-admitted.md) are fixed, and others are among the known issues. Many entries under "What differs" and "What is left" are limits of the design or of speed, and have no test. Nobody has gone through them one by one |
 | 8 | Two reads of 3.05 and 3.69 s, in a flurry of faults around a `scale` | **Likely fixed, and not proved.** [Each lookup had two seconds](bugs/each-lookup-had-two-seconds.md), which gives just such times. No recorded run from 18 to 55 broke that limit. The record was not kept, and its seed now deals other faults |
-| 9 | With one subscriber frozen, a sale once fell to 0.71 of its rate | **Open.** Three further runs gave 1.03 to 1.07, and three with nothing frozen 0.90 to 1.14. No cause is known, and it has not been measured since |
+| 9 | With one subscriber frozen, a sale once fell to 0.71 of its rate | **Not seen again, and not explained.** Three further runs had given 1.03 to 1.07, and three with nothing frozen 0.90 to 1.14. [On 782cca0b](#lead-9-measured-again) five gave 1.02 to 1.13 |
+
+### Lead 9, measured again
+
+One cluster of 782cca0b had two gateways, three journals and twelve subscribers, on eight cores of its own and with its data in memory.
+It ran `bench cold --connections=64 --seconds=16` again and again, at about 2,600 commits a second. In every other sale a subscriber, chosen at random, was frozen for the second half.
+Each figure is the rate of the last eight seconds over that of the six before.
+
+| | each sale |
+|---|---|
+| one subscriber frozen | 1.13, 1.13, 1.02, 1.09, 1.10 |
+| nothing frozen | 0.93, 1.04, 0.95, 0.95 |
+
+No request failed in those nine. A tenth sale, with nothing frozen, ran out of seats and does not count. The first run's settings were not kept, so these may differ from them.
 
 ## Caveats
 
