@@ -55,7 +55,7 @@ believes an entry only after it has looked at the row. A unique one adopts the s
 - A new overload that would fit a stored call as well as the function that it means is refused, because a dump could not tell them apart.
   Printing casts on the arguments would lift that.
 - One literal that a row's `BETWEEN` reads as two types is refused, unless both are dates or times, or it means the same in every session.
-- `REINDEX`, and the refill after a function is replaced, read the table in their own transaction, and fail with 40001 if it is written meanwhile.
-  They could build a second index beside the writers, and swap it in.
+- `REINDEX` within a transaction, and the refill after a function is replaced, read the table in their own transaction, and fail with 40001 if it is written meanwhile.
+  They could build a second index beside the writers, and swap it in, as [a lone `REINDEX` does](bugs/reindex-lost-to-writers.md).
 
 `scripts/fuzz-stored-sql` compares random schemas and changes with PostgreSQL, and restores their dumps on both.

@@ -24,7 +24,7 @@ A field of a whole row, as in `(t).name`, is stored as the column, and a `*` in 
 
 A second reader made 34 views, defaults and indexes with fields, rows and arrays of a row type, then swapped, added and dropped columns, and restored their dumps.
 [A field of an aliased row](a-field-of-a-row-was-not-its-column.md) meant the wrong column. Fields that are written `name(row)`, or are within a `ROW(…)`, could not be renamed, and now can.
-[A call in `FROM`](a-view-hid-its-use-of-a-calls-column.md) was mended later. One change that PostgreSQL allows is still refused: tests/bugs/stored/a_table_can_change_under_any_use_of_its_row_type.py.
+[A call in `FROM`](a-view-hid-its-use-of-a-calls-column.md) was mended later. So was [a cast of a subquery's row](a-subquerys-row-did-not-follow-its-type.md).
 
 ## Cost
 

@@ -50,8 +50,7 @@ A second reader tried that with 19 changes by a role that had lost `USAGE`, besi
 A second reader tried that with 40 changes of schema on up to five kinds of table each, with and without `USAGE`, beside PostgreSQL 15. None computed an expression through a closed schema, and a role with `USAGE` saw no change.
 The routes by a default and by `USING` are closed (`new_arguments_for_an_index_need_usage_that_was_revoked.py`).
 
-- **Open, and new with that fix:** a rewrite asks for the table's checks, generated columns and domains even when it concerns other columns, and dropping a primary key counts as a rewrite.
-  PostgreSQL allows those changes (`a_rewrite_needs_no_usage_for_what_it_leaves_alone.py`).
+- **Fixed since:** with that fix, [a rewrite asked for too much, and a lone validation for nothing](usage-was-not-asked-for-what-was-computed.md).
 
 ## Cost
 

@@ -26,4 +26,4 @@ A second engineer, who did not write the fix, wrote and read such indexes from o
 
 ## Cost
 
-Such a replacement or `REINDEX` reads the table, and fails with 40001 if the table is written meanwhile. A function in an index cannot ask about the session, as `current_setting` does.
+Such a replacement, or a `REINDEX` within a transaction, reads the table, and fails with 40001 if the table is written meanwhile. A function in an index cannot ask about the session, as `current_setting` does.

@@ -18,8 +18,7 @@ It also asks if the change takes a name (`takes_a_name` in `ddl/access.rs`). Ren
 
 ## Attempts to break it
 
-A second reader compared 24 more changes with PostgreSQL, and found that [a view could be replaced](two-rights-were-not-asked-for.md). An index can still be replaced by one of the same name within one `ALTER TABLE`, which takes no name.
-`tests/bugs/access/replacing_an_index_needs_create_on_the_schema.py` is open.
+A second reader compared 24 more changes with PostgreSQL, and found that [a view could be replaced](two-rights-were-not-asked-for.md). So could [an index](an-index-was-replaced-without-the-right.md).
 
 ## Cost
 

@@ -20,7 +20,7 @@ Rights on objects that were temporary, already dropped or in another database at
 ## Attempts to break it
 
 A second reader revoked rights on a temporary sequence, function and view, discarded them, and changed default privileges and a password. None failed another role's migration.
-A temporary table whose default names the migration's table still does: `a_strangers_temporary_table_fails_no_migration.py` in the same folder is open.
+A temporary table whose default names the migration's table [still did](a-temporary-default-failed-a-migration.md).
 
 ## Cost
 

@@ -2,7 +2,6 @@
 
 Seen on f0291262, and not before. `require_homes_for` asks for all of a rewritten table's expressions.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 from _roles import *
 

@@ -2,7 +2,6 @@
 
 Seen on 255b9289. `require_select_if` in crates/sql/planner/src/bind/write.rs goes by the clauses, and not by the columns that they name.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 from _roles import *
 

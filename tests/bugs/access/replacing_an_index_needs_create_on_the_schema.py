@@ -2,7 +2,6 @@
 
 Seen on 255b9289. `takes_a_name` in crates/sql/executor/src/ddl/access.rs finds no new name.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 from _roles import *
 

@@ -4,7 +4,6 @@ Seen on 18dfe327. Of a change and a mention of one name, the later commit fails 
 mention a name. Revoking TEMPORARY on the database closes the way.
 Fix: let the change commit, and have a temporary object fail when it is next used if what it names has changed since it was bound.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 from _roles import *
 

@@ -3,7 +3,6 @@
 Seen on 18dfe327. It breaks D36. PostgreSQL makes the writers wait. At 95cb781 REINDEX did nothing.
 Fix: rebuild in batches, as CREATE INDEX does.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long, depends on a race.
 from rig import *
 

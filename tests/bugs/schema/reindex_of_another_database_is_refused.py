@@ -2,7 +2,6 @@
 
 Seen on 3d2ff08b.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 with server() as s:

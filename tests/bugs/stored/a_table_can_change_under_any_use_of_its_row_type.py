@@ -4,7 +4,6 @@ This describes commit 00fd20b8. crates/sql/planner/src/bind/row_type.rs notes no
 
 A fix: note it as it does the others. The view must then be printed with a `ROW(…)` that names the subquery's columns, or its dump would not restore.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 CASES = [("SELECT (s::t)::text FROM (SELECT 1, 2) s", "ADD c int")]

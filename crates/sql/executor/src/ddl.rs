@@ -17,6 +17,7 @@ mod extension;
 mod like;
 mod object;
 mod publication;
+mod reindex;
 mod rename;
 mod rewrite;
 mod routine;
@@ -81,9 +82,11 @@ struct Editor<'a> {
     continued_sequences: HashSet<u64>,
     /// What must be done once the catalog is published.
     tasks: Vec<Task>,
-    /// The statement may leave one task until after its commit.
+    /// The statement may leave its tasks until after its commit.
     online: bool,
     rewriting: Rewriting,
+    /// The indexes that it has added only to rebuild others.
+    stand_ins: Vec<Oid>,
     /// The tables whose new storage is meant to stay empty.
     truncated: Vec<Oid>,
     /// The routine that the statement has defined, until its body has been checked.
@@ -106,17 +109,17 @@ pub struct Unfinished {
 pub enum Occasion {
     AmongOthers,
     Alone,
-    /// Also, it is a rewrite that has lost to a writer of its table.
+    /// Also, it is a rewrite or a REINDEX that has lost to a writer of its table.
     AloneAgain,
 }
 
-/// Returns the command's tag, and a task to finish after committing if the statement is alone.
+/// Returns the command's tag, and the tasks to finish after committing if the statement is alone.
 pub async fn run(
     context: &Context,
     transaction: &Transaction,
     statement: &Syntax,
     occasion: Occasion,
-) -> Outcome<(&'static str, Option<Unfinished>)> {
+) -> Outcome<(&'static str, Vec<Unfinished>)> {
     let (mut editor, is_alone) = (Editor::new(context, transaction), occasion != Occasion::AmongOthers);
     if occasion == Occasion::AloneAgain {
         editor.rewriting = Rewriting::Beginning;
@@ -124,21 +127,23 @@ pub async fn run(
     let tag = match statement {
         Syntax::VacuumStmt(vacuum) => {
             require_alone(is_alone || !vacuum.is_vacuumcmd, "VACUUM")?;
-            return Ok((editor.vacuum(vacuum)?, None));
+            return Ok((editor.vacuum(vacuum)?, Vec::new()));
         }
         Syntax::ReindexStmt(reindex) => {
             require_alone(is_alone || !reindex_must_be_alone(reindex), "this form of REINDEX")?;
+            editor.online = occasion == Occasion::AloneAgain;
             editor.reindex(reindex)?;
             if editor.tasks.is_empty() {
-                return Ok(("REINDEX", None));
+                return Ok(("REINDEX", Vec::new()));
             }
+            context.could_rewrite_online.set(occasion == Occasion::Alone);
             "REINDEX"
         }
         // Every commit is durable already.
         Syntax::CheckPointStmt(_) => {
-            return Ok((editor.require_superuser("do CHECKPOINT").map(|()| "CHECKPOINT")?, None));
+            return Ok((editor.require_superuser("do CHECKPOINT").map(|()| "CHECKPOINT")?, Vec::new()));
         }
-        Syntax::LockStmt(lock) => return Ok((editor.lock(lock).await?, None)),
+        Syntax::LockStmt(lock) => return Ok((editor.lock(lock).await?, Vec::new())),
         Syntax::CreateStmt(create) => editor.create_table(create)?,
         Syntax::IndexStmt(index) => {
             require_alone(is_alone || !index.concurrent, "CREATE INDEX CONCURRENTLY")?;
@@ -187,17 +192,25 @@ pub async fn run(
         other => return Err(unsupported(other).into()),
     };
     context.check_writable(tag)?;
-    let unfinished = if editor.online { editor.tasks.pop() } else { None };
+    let later = match statement {
+        _ if !editor.online => Vec::new(),
+        Syntax::ReindexStmt(_) => std::mem::take(&mut editor.tasks),
+        _ => Vec::from_iter(editor.tasks.pop()),
+    };
     let before = context.catalog();
     editor.publish().await?;
     context.state.borrow_mut().staged.new_labels.extend(editor.new_label);
     editor.check_new_body()?;
-    let Some(task) = unfinished else { return Ok((tag, None)) };
-    let lease = match task.lease_purpose(&before, &editor.catalog) {
-        Some(purpose) => Some(context.services.lease_part(transaction, purpose).await?),
-        None => None,
-    };
-    Ok((tag, Some(Unfinished { task, _lease: lease })))
+    later.iter().try_for_each(|task| editor.require_homes_for(task, &before))?;
+    let mut unfinished = Vec::new();
+    for task in later {
+        let lease = match task.lease_purpose(&before, &editor.catalog) {
+            Some(purpose) => Some(context.services.lease_part(transaction, purpose).await?),
+            None => None,
+        };
+        unfinished.push(Unfinished { task, _lease: lease });
+    }
+    Ok((tag, unfinished))
 }
 
 /// Publishes a `catalog` in which a table has the storage that a statement has just filled. That takes no privilege
@@ -285,6 +298,7 @@ impl<'a> Editor<'a> {
             online: false,
             truncated: Vec::new(),
             rewriting: Rewriting::Offline,
+            stand_ins: Vec::new(),
             unchecked_routine: None,
             on_commit: None,
             new_label: None,
@@ -493,44 +507,6 @@ impl<'a> Editor<'a> {
         }
         self.context.services.samples.forget();
         Ok(if vacuum.is_vacuumcmd { "VACUUM" } else { "ANALYZE" })
-    }
-
-    /// An index here does not bloat, so only one whose entries are computed can be the better for being rebuilt.
-    fn reindex(&mut self, reindex: &ast::ReindexStmt) -> Result<()> {
-        use ast::ReindexObjectType::*;
-        let name = reindex.relation.as_ref().map(Name::of);
-        let only = name.filter(|_| reindex.kind() == ReindexObjectIndex).map(|name| name.name);
-        let kind = if only.is_some() { ast::ObjectType::ObjectIndex } else { ast::ObjectType::ObjectTable };
-        if matches!(reindex.kind(), ReindexObjectDatabase | ReindexObjectSystem) {
-            self.require_own(self.catalog.database)?;
-        }
-        let mut tables: Vec<_> = self.catalog.tables().cloned().collect();
-        match (name, reindex.kind()) {
-            (Some(name), _) => {
-                let Some(Object::Table(table)) = self.object(kind, name)? else {
-                    return Err(undefined_relation(name));
-                };
-                let is_building = table.indexes.iter().any(|index| !index.ready);
-                refuse([(is_building, "REINDEX of an index that is being built")])?;
-                tables = vec![table];
-            }
-            (None, ReindexObjectSchema) => {
-                let schema = self.catalog.schema_oid(&reindex.name)?;
-                self.require_own(schema)?;
-                tables.retain(|table| table.schema == schema);
-            }
-            (None, ReindexObjectDatabase) => tables.retain(|table| !self.catalog.is_temporary(table.schema)),
-            (None, _) => tables.clear(),
-        }
-        tables.retain(|table| self.require_own(table.oid).is_ok());
-        for table in tables {
-            let computed = table.indexes.iter().filter(|index| index.ready && index.sql().next().is_some());
-            let wanted = computed.filter(|index| only.is_none_or(|name| name == index.name));
-            let wanted: Vec<_> = wanted.map(|index| index.oid).collect();
-            self.make_steady(&table, &wanted)?;
-            self.refill(table.oid, &wanted)?;
-        }
-        Ok(())
     }
 
     async fn lock(&self, lock: &ast::LockStmt) -> Outcome<&'static str> {

@@ -60,7 +60,7 @@ pub use candidates::{Candidate, Candidates, LockingQuery};
 pub use foreign::{Validation, check_deferred, verify};
 pub(crate) use lock::lock_rows_to_write;
 pub use memory::Reservation;
-pub(crate) use mirror::{carried_values, copy_old_rows, successor_values};
+pub(crate) use mirror::{carried_values, checks_of_copies, copy_old_rows, is_carried, successor_values};
 pub use reader::{Batches, TableReader};
 pub use routine::check_body;
 pub(crate) use sequence::last_values;

@@ -158,6 +158,8 @@ pub struct Binder<'a> {
     homes: Rc<RefCell<Vec<Oid>>>,
     /// Within stored SQL, where each `ROW(…)` is. It is known by the address of the names of its fields.
     rows: Vec<(Rc<[Text]>, i32)>,
+    /// Likewise in a draft, the edits that would make a row list its values, should it be given a row type.
+    unlisted_rows: Vec<(Rc<[Text]>, i32, String)>,
     /// A value has been cast to a domain.
     casts_to_domain: bool,
     is_in_default_argument: bool,
@@ -296,6 +298,7 @@ impl<'a> Binder<'a> {
             named_objects: Rc::default(),
             homes: Rc::default(),
             rows: Vec::new(),
+            unlisted_rows: Vec::new(),
             casts_to_domain: false,
             is_in_default_argument: false,
             stored_depth: 0,

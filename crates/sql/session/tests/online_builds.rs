@@ -177,3 +177,22 @@ fn a_slow_writer_leaves_no_stale_entry_in_a_unique_index() {
         assert_eq!(Vec::from_iter(found), ["0"], "when it commits after {milliseconds} ms");
     }
 }
+
+const ADD_COMPUTED_INDEXES: &str = "UPDATE seats SET code = id;
+    CREATE UNIQUE INDEX doubled ON seats ((code * 2)); CREATE INDEX negated ON seats ((-code))";
+
+#[test]
+fn a_lone_reindex_misses_no_row_and_admits_no_duplicate_beside_a_writer() {
+    let write = async |[rival, _]: &mut [Connection; 2]| {
+        for _ in 0..20 {
+            rival.run("UPDATE seats SET id = 41 - id, code = 41 - code").await.unwrap();
+            assert_eq!(rival.ask("INSERT INTO seats VALUES (1, 1, 7)").await, "ERROR 23505");
+        }
+    };
+    let audit = "WITH wanted (n) AS (SELECT generate_series(1, 40)) SELECT
+        (SELECT count(*) FROM seats WHERE code * 2 = ANY (ARRAY(SELECT n * 2 FROM wanted))),
+        (SELECT count(*) FROM seats WHERE -code = ANY (ARRAY(SELECT -n FROM wanted))),
+        (SELECT count(*) FROM pg_indexes WHERE tablename = 'seats')";
+    let found = race(ADD_COMPUTED_INDEXES, "REINDEX TABLE seats", write, write, audit);
+    assert_eq!(Vec::from_iter(found), ["40 | 40 | 3"]);
+}

@@ -68,7 +68,9 @@ impl Editor<'_> {
         {
             let ((oid, schema, _), old) = (new.identity(), before.get(new.oid()));
             match new {
-                _ if old.is_some_and(|old| old.identity().1 == schema && !takes_a_name(old, new)) => {}
+                _ if old.is_some_and(|old| {
+                    old.identity().1 == schema && !takes_a_name(old, new, &self.stand_ins)
+                }) => {}
                 Object::Schema(_) if self.catalog.is_temporary(oid) => {
                     // It is the founder's, so that nobody else can drop it or open it to others.
                     before.require(actor, Privileges::TEMPORARY, before.database)?;
@@ -437,11 +439,11 @@ fn is_emptied(old: &Table, new: &Table) -> bool {
 }
 
 /// Whether a change counts as creating something where the object is. In PostgreSQL, renaming a type does not.
-fn takes_a_name(old: &Object, new: &Object) -> bool {
+fn takes_a_name(old: &Object, new: &Object, stand_ins: &[Oid]) -> bool {
     match (old, new) {
         (Object::Table(old), Object::Table(new)) => {
             let is_known =
-                |it: &Index| old.indexes.iter().any(|own| own.oid == it.oid || own.name == it.name);
+                |it: &Index| stand_ins.contains(&it.oid) || old.indexes.iter().any(|own| own.oid == it.oid);
             old.name != new.name
                 || governor::paced(&new.indexes).any(|it| it.kind != IndexKind::RowId && !is_known(it))
         }

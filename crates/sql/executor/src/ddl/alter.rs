@@ -194,6 +194,9 @@ impl Editor<'_> {
                 {
                     return Err(super::task::unfinished(&command.name));
                 }
+                if table.checks.iter().any(|check| check.oid == constraint && check.validated) {
+                    return Ok(());
+                }
                 if !self.online {
                     super::task::mark_done(table, constraint);
                 }

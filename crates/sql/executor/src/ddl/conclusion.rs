@@ -56,6 +56,10 @@ impl Task {
         let Some(Object::Table(table)) = catalog.get(self.table()) else { return false };
         match *self {
             Task::Mirror { rows, .. } => table.indexes[0].storage == rows,
+            Task::Fill { replaces: Some(replaced), .. } => table
+                .indexes
+                .iter()
+                .any(|index| (index.oid, index.storage) == (replaced.index, replaced.storage)),
             Task::NotNull { column, .. } => table.columns[column].not_null && !self.is_upheld(catalog),
             _ => {
                 table.indexes.iter().any(|index| index.oid == part && index.ready)
@@ -91,6 +95,8 @@ impl Task {
         if let Task::NotNull { column, .. } = *self {
             table.columns[column].not_null = true;
             remove_part(&mut table, part);
+        } else if let Task::Fill { replaces: Some(replaced), .. } = *self {
+            replaced.take_over(&mut table, part);
         } else {
             mark_done(&mut table, part);
         }

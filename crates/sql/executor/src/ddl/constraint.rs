@@ -129,7 +129,7 @@ impl Editor<'_> {
             self.context.notice(message);
             return table.indexes.push(index);
         }
-        self.tasks.push(Task::Fill { table: table.oid, index: index.oid });
+        self.tasks.push(Task::Fill { table: table.oid, index: index.oid, replaces: None });
         table.indexes.push(Index { ready: !self.online, ..index });
     }
 

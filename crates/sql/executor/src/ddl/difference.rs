@@ -12,12 +12,15 @@
 //! Invariant: of two changes that overlap, where one alters a name that the other alters or relies on, at
 //! most one commits. Those that only rely on a name pass each other. The locks merely turn that failure
 //! into a wait. All of this is derived from the catalogs before and after, so no statement can forget it.
+//!
+//! The exception is what the SQL of a temporary object mentions, outside of its indexes. A change of that name may commit
+//! after it, since any role could otherwise fail every migration.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use bytes::Bytes;
-use catalog::{Catalog, Column, NAMES, Object, Oid, Rights, Sql, Table};
+use catalog::{Catalog, Column, Holder, NAMES, Object, Oid, Rights, Sql, Table};
 use parser::Name;
 use protocol::row::Columns;
 use protocol::{HashSet, Key, KeyRange, TableId};
@@ -42,6 +45,8 @@ pub struct Difference {
     relied_on: BTreeSet<Key>,
     /// Relied on by stored SQL and default privileges. These are not locked, since anybody may mention a name.
     mentioned: BTreeSet<Key>,
+    /// Mentioned by the SQL of a temporary object. These are required but not touched, so no other change fails for them.
+    glanced_at: BTreeSet<Key>,
     /// The tables, enums, sequences and routines whose users must notice.
     pub redefined: BTreeSet<Oid>,
     retired: Vec<Oid>,
@@ -175,27 +180,42 @@ impl Difference {
 
     /// Notes what the object's SQL names.
     pub fn note_mentions(&mut self, object: &Object, catalog: &Catalog) {
-        for (_, sql) in object.sql() {
+        let is_temporary = catalog.is_temporary(object.identity().1);
+        for (holder, sql) in object.sql() {
+            let mut names = BTreeSet::new();
             for oid in sql.foundations() {
                 let has_index = |table: &&Rc<Table>| table.indexes.iter().any(|index| index.oid == oid);
                 let table = || key_of_name(catalog, catalog.tables().find(has_index)?.oid);
-                self.mentioned.extend(key_of_name(catalog, oid).or_else(table));
+                names.extend(key_of_name(catalog, oid).or_else(table));
             }
-            self.mentioned.extend(sql.extensions().map(|name| extension_key(catalog, name)));
+            names.extend(sql.extensions().map(|name| extension_key(catalog, name)));
             let path = sql.conditions().iter().flat_map(|it| &it.search_path).copied().collect::<Vec<_>>();
             let is_bound_with_bodies = matches!(object, Object::Table(_) | Object::Type(_));
-            self.note_calls(sql.routines().collect(), is_bound_with_bodies.then_some(&path), catalog);
+            Self::note_calls(
+                &mut names,
+                sql.routines().collect(),
+                is_bound_with_bodies.then_some(&path),
+                catalog,
+            );
+            // Other SQL is bound anew when it is next used, and fails then. An index would keep its old entries.
+            let may_break = is_temporary && !matches!(holder, Holder::Index(_));
+            if may_break { &mut self.glanced_at } else { &mut self.mentioned }.extend(names);
         }
     }
 
     /// Notes these routines, and any that could come to rival them. Given the `path` along which their bodies are
     /// bound, it also notes every place where a name in those is looked for, whether or not it is found there.
-    fn note_calls(&mut self, mut routines: Vec<Oid>, path: Option<&Vec<Oid>>, catalog: &Catalog) {
+    fn note_calls(
+        names: &mut BTreeSet<Key>,
+        mut routines: Vec<Oid>,
+        path: Option<&Vec<Oid>>,
+        catalog: &Catalog,
+    ) {
         let mut seen = BTreeSet::new();
         while let Some(oid) = routines.pop() {
             let Some(routine) = catalog.routine(oid).filter(|_| seen.insert(oid)) else { continue };
-            self.mentioned.insert(name_key(routine.schema, &routine.name));
-            self.mentioned.extend(routine.foundations().filter_map(|oid| key_of_name(catalog, oid)));
+            names.insert(name_key(routine.schema, &routine.name));
+            names.extend(routine.foundations().filter_map(|oid| key_of_name(catalog, oid)));
             routines.extend(routine.parameters.iter().flat_map(|it| &it.default).flat_map(Sql::routines));
             let Some(path) = path.filter(|_| routine.volatility == Volatility::Immutable) else { continue };
             let path = catalog
@@ -205,11 +225,10 @@ impl Difference {
                     continue;
                 };
                 for schema in name.schema.map_or_else(|| path.to_vec(), |schema| vec![schema.to_owned()]) {
-                    self.mentioned.insert(name_key(catalog.database, &schema));
-                    self.mentioned.extend(catalog.schema_oid(&schema).map(|oid| name_key(oid, name.name)));
+                    names.insert(name_key(catalog.database, &schema));
+                    names.extend(catalog.schema_oid(&schema).map(|oid| name_key(oid, name.name)));
                 }
-                self.mentioned
-                    .extend(Extension::providing(name.name).map(|it| extension_key(catalog, it.name)));
+                names.extend(Extension::providing(name.name).map(|it| extension_key(catalog, it.name)));
                 routines.extend(catalog.overloads(name, &path).iter().map(|routine| routine.oid));
             }
         }
@@ -287,7 +306,10 @@ impl Difference {
             own_key.extend(&own_suffix);
             transaction.touch(&own_key);
         }
-        self.required_rows.into_iter().for_each(|key| transaction.require(key, Columns::ALL));
+        self.required_rows
+            .into_iter()
+            .chain(self.glanced_at)
+            .for_each(|key| transaction.require(key, Columns::ALL));
         self.redefined.iter().for_each(|&oid| transaction.change_schema(TableId(oid)));
         if self.redefined.is_empty() {
             transaction.announce_schema();

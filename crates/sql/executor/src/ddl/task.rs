@@ -21,10 +21,11 @@ use protocol::{HashSet, KeyRange, TableId};
 use transaction::{Reading, Transaction};
 use types::{Error, Value, code};
 
+use super::reindex::Replaced;
 use crate::context::{Context, ShownProgress, Side};
 use crate::execute::{
-    Batches, Execution, TableReader, Validation, complete_copy, complete_row, copy_old_rows,
-    duplicate_in_new_index, pace, unique_violation, verify,
+    Batches, Execution, TableReader, Validation, checks_of_copies, complete_copy, complete_row,
+    copy_old_rows, duplicate_in_new_index, pace, unique_violation, verify,
 };
 use crate::failure::Outcome;
 use crate::services::leases::{Part, Purpose};
@@ -40,7 +41,12 @@ const LOSSES_BEFORE_SMALL_BATCH: u32 = 2;
 
 pub enum Task {
     /// Give every row its entry in a new index.
-    Fill { table: Oid, index: Oid },
+    Fill {
+        table: Oid,
+        index: Oid,
+        /// Present if the index only stands in for another, which gets its entries in the end.
+        replaces: Option<Replaced>,
+    },
     /// See that every row satisfies a CHECK or a foreign key.
     Validate {
         table: Oid,
@@ -188,7 +194,7 @@ impl Task {
 
     /// Lists the task in `pg_stat_progress_create_index`, if it belongs there.
     fn show<'a>(&self, context: &'a Context, is_online: bool) -> Option<ShownProgress<'a>> {
-        let Task::Fill { table, index } = *self else { return None };
+        let Task::Fill { table, index, .. } = *self else { return None };
         Some(context.show_progress(table, Work::CreateIndex { index, is_online }))
     }
 
@@ -343,6 +349,9 @@ impl Task {
         let oid = self.part().expect("only indexes and constraints are built online");
         let Some(Object::Table(table)) = catalog.get(self.table()) else { return None };
         let validity = table.foreign_keys.iter().find(|key| key.oid == oid).map(|key| key.validity);
+        if let Task::Fill { replaces: Some(replaced), .. } = self {
+            table.indexes.iter().find(|index| index.oid == replaced.index)?;
+        }
         let is_upheld = table.indexes.iter().any(|index| index.oid == oid)
             || table.checks.iter().any(|check| check.oid == oid)
             || table.successor.as_ref().is_some_and(|successor| successor.oid == oid)
@@ -452,13 +461,15 @@ async fn rewrite(
 ) -> Outcome<()> {
     transaction.require_table(old.indexes[0].storage);
     let (layout, calls_routines) = (layout_of(context, old.table.oid)?, values.iter().any(Expr::waits));
+    let checks = checks_of_copies(&old.table, &layout, &values);
+    let source = Some((&*old, &checks[..]));
     let mut program = Program::internal(Plan::scan(old.clone(), 0), values, old.width());
     optimize::program(&mut program);
     if let Node::Scan(scan) = &mut program.plan.node {
         scan.reading = Reading::Untracked;
     }
     if !calls_routines {
-        return copy_rows(context, transaction, &program, &[], layout, Some(&old)).await.map(drop);
+        return copy_rows(context, transaction, &program, &[], layout, source).await.map(drop);
     }
     // A routine that reads the table must find its rows, which are still in the old storage.
     let mut interim = Catalog::clone(&context.catalog());
@@ -466,7 +477,7 @@ async fn rewrite(
     let interim = Rc::new(interim);
     let edited = std::mem::replace(&mut context.state.borrow_mut().catalog, interim.clone());
     let savepoint = transaction.savepoint();
-    let copied = copy_rows(context, transaction, &program, &[], layout, Some(&old)).await;
+    let copied = copy_rows(context, transaction, &program, &[], layout, source).await;
     let left = std::mem::replace(&mut context.state.borrow_mut().catalog, edited);
     copied?;
     Ok(parser::refuse([
@@ -479,25 +490,26 @@ async fn rewrite(
 }
 
 /// Writes a query's rows into the empty storage of `layout`. If they are a column short, that is the row id. They may
-/// be copies of the rows of a `source`, which the commit requires to stay unchanged.
+/// be copies of the rows of a `source`, which the commit requires to stay unchanged. It comes with the checks that
+/// a copy must pass.
 pub(super) async fn copy_rows(
     context: &Context,
     transaction: &Transaction,
     query: &Program,
     parameters: &[Value],
     layout: Rc<Layout>,
-    source: Option<&Layout>,
+    source: Option<(&Layout, &[Oid])>,
 ) -> Outcome<u64> {
     let execution = Execution::new(context, transaction, query, parameters);
     let (mut cursor, mut count, mut row) = (execution.start(), 0, Vec::new());
     let mut stage = Stage::new(context, transaction, layout.clone(), 0..layout.indexes.len());
-    source.inspect(|source| stage.watch(source.indexes[0].storage));
+    source.inspect(|(source, _)| stage.watch(source.indexes[0].storage));
     transaction.expect_writes();
     while stage.alongside(cursor.next()).await? {
         stage.alongside(execution.output(&mut row)).await?;
         row.resize_with(layout.width(), || context.services.row_id());
         match source {
-            Some(source) => complete_copy(&layout, &mut row, context, &source.table)?,
+            Some((source, checks)) => complete_copy(&layout, &mut row, context, &source.table, checks)?,
             None => complete_row(&layout, &mut row, context)?,
         }
         stage.push(&row).await?;

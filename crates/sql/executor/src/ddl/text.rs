@@ -16,8 +16,10 @@ use planner::expression::{Expr, Op};
 use planner::plan::IndexLayout;
 use types::{Environment, Error, Result, Volatility};
 
+use super::task::given_up;
 use super::{Editor, Task};
 use crate::context::Context;
+use crate::execute::{checks_of_copies, is_carried, successor_values};
 use crate::system::Sight;
 
 pub(super) fn draft(expression: &ast::Node) -> Result<Sql> {
@@ -94,27 +96,63 @@ impl Editor<'_> {
                 self.refill_changed_indexes(before, old, new)?;
             }
         }
-        self.tasks.iter().try_for_each(|task| self.require_homes_for(task))
+        self.tasks.iter().try_for_each(|task| self.require_homes_for(task, before))
     }
 
     /// Whoever has an expression computed over a table's rows needs USAGE on the schemas that it reaches, as a writer does.
-    fn require_homes_for(&self, task: &Task) -> Result<()> {
-        let (table, computed) = match *task {
-            Task::Fill { table, index } => (table, Some(Holder::Index(index))),
-            Task::Validate { table, constraint, .. } => (table, Some(Holder::Check(constraint))),
-            Task::Rewrite { ref old, .. } => (old.table.oid, None),
-            Task::Mirror { table, .. } => (table, None),
+    pub(super) fn require_homes_for(&self, task: &Task, before: &Catalog) -> Result<()> {
+        let Some(Object::Table(table)) = self.catalog.get(task.table()) else { return Ok(()) };
+        let (table, computed) = match task {
+            Task::Fill { index, .. } => (table, vec![Holder::Index(*index)]),
+            Task::Validate { constraint, .. } => (table, vec![Holder::Check(*constraint)]),
+            Task::Rewrite { old, values } => {
+                (table, self.computed_by_rewrite(before, &old.table, table, values)?)
+            }
+            Task::Mirror { .. } => {
+                let successor = table.successor.as_ref().ok_or_else(given_up)?;
+                let values = successor_values(&self.binder(), table, successor)?;
+                (&successor.table, self.computed_by_rewrite(before, table, &successor.table, &values)?)
+            }
             Task::NotNull { .. } => return Ok(()),
         };
-        let Some(object) = self.catalog.get(table) else { return Ok(()) };
-        for (holder, sql) in object.sql() {
-            if computed.is_none_or(|it| it == holder) && sql.routines().next().is_some() {
-                for home in self.binder().homes_bound_with(object, holder) {
+        let object = Object::Table(table.clone());
+        for (holder, sql) in governor::paced(table.sql()) {
+            if sql.routines().next().is_some() && computed.contains(&holder) {
+                for home in self.binder().homes_bound_with(&object, holder) {
                     self.require(catalog::Privileges::USAGE, home)?;
                 }
             }
         }
         Ok(())
+    }
+
+    /// The expressions that a rewrite computes. A change of the primary key alone only gives an index the keys that it
+    /// had, which tells nobody anything. So that index does not count, and PostgreSQL would leave it alone.
+    fn computed_by_rewrite(
+        &self,
+        before: &Catalog,
+        old: &Rc<Table>,
+        new: &Rc<Table>,
+        values: &[Expr],
+    ) -> Result<Vec<Holder>> {
+        let (was, is) = (Binder::new(self.context, before).layout(old)?, self.binder().layout(new)?);
+        let keeps_rows = new.visible().all(|(place, _)| is_carried(old, new, values, place));
+        let keeps_keys = |(index, layout): &(&Index, &IndexLayout)| {
+            let mut known = old
+                .indexes
+                .iter()
+                .zip(&was.indexes)
+                .filter(|(known, _)| known.oid == index.oid && known.ready);
+            keeps_rows && !layout.is_unsteady && known.any(|(_, known)| are_alike(known, layout, &|_| false))
+        };
+        let indexes = new
+            .indexes
+            .iter()
+            .zip(&is.indexes)
+            .filter(|it| !keeps_keys(it))
+            .map(|it| Holder::Index(it.0.oid));
+        let checks = checks_of_copies(old, &is, values).into_iter().map(Holder::Check);
+        Ok(indexes.chain(checks).chain((old.columns.len()..new.columns.len()).map(Holder::Default)).collect())
     }
 
     fn check_sound(&self, before: &Catalog, object: &Object) -> Result<()> {
@@ -203,7 +241,7 @@ impl Editor<'_> {
         for index in table.indexes.iter_mut().filter(is_wanted) {
             refuse([(!index.ready, "changing the meaning of an index that is being built")])?;
             index.storage = self.catalog.allocate_oid();
-            self.tasks.push(Task::Fill { table: table.oid, index: index.oid });
+            self.tasks.push(Task::Fill { table: table.oid, index: index.oid, replaces: None });
         }
         if self.tasks.len() > tasks_before {
             self.catalog.put(table);

@@ -59,10 +59,16 @@ pub fn complete_update(
 }
 
 /// The same for the copy that a rewrite makes of a row of the table `old`. Only the generated columns that are added
-/// are computed, and a check that is not validated goes on excusing the row.
-pub fn complete_copy(layout: &Layout, row: &mut [Value], context: &Context, old: &Table) -> Result<()> {
+/// are computed, and only the [checks that are due](super::checks_of_copies) are tested.
+pub fn complete_copy(
+    layout: &Layout,
+    row: &mut [Value],
+    context: &Context,
+    old: &Table,
+    checks: &[catalog::Oid],
+) -> Result<()> {
     generate(layout, row, context, |place, _| place >= old.columns.len())?;
-    test_row(layout, row, context, |check| check.validated)
+    test_row(layout, row, context, |check| checks.contains(&check.oid))
 }
 
 #[inline]
@@ -78,7 +84,12 @@ fn generate(
     Ok(())
 }
 
-fn test_row(layout: &Layout, row: &[Value], context: &Context, applies: fn(&Check) -> bool) -> Result<()> {
+fn test_row(
+    layout: &Layout,
+    row: &[Value],
+    context: &Context,
+    applies: impl Fn(&Check) -> bool,
+) -> Result<()> {
     let table = &layout.table;
     let failing = |code, message: String| {
         let values: Vec<_> =

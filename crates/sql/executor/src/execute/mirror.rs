@@ -8,7 +8,7 @@
 
 use std::rc::Rc;
 
-use catalog::{Column, ColumnState, Successor, Table, corrupt};
+use catalog::{Column, ColumnState, Oid, Successor, Table, corrupt};
 use planner::bind::Binder;
 use planner::expression::Expr;
 use planner::plan::Layout;
@@ -27,6 +27,8 @@ struct Mirror {
     layout: Rc<Layout>,
     /// Each column of a copy, from the row.
     values: Vec<Expr>,
+    /// Those that a copy must pass.
+    checks: Vec<Oid>,
 }
 
 /// Each column's value in a rewritten row, unless the command says otherwise.
@@ -39,6 +41,22 @@ pub fn carried_values(binder: &Binder, old: &Table, new: &Table) -> Result<Vec<E
         _ => binder.default_value(new, column),
     };
     new.columns.iter().enumerate().map(value).collect()
+}
+
+/// Whether a rewrite that computes these `values` leaves a column as it was, in its value and in what that means.
+pub fn is_carried(old: &Table, new: &Table, values: &[Expr], place: usize) -> bool {
+    let meaning = |it: &Column| (it.ty, it.modifier, it.domain, it.collation);
+    values[place].as_slot() == Some(place)
+        && old.columns.get(place).map(meaning) == Some(meaning(&new.columns[place]))
+}
+
+/// The checks whose verdict a rewrite may change. One that is not validated goes on excusing the rows.
+pub fn checks_of_copies(old: &Table, new: &Layout, values: &[Expr]) -> Vec<Oid> {
+    let due = governor::paced(new.table.checks.iter().zip(&new.checks)).filter(|(check, test)| {
+        let is_known = governor::paced(&old.checks).any(|known| known == *check);
+        check.validated && (!is_known || test.reads(|place| !is_carried(old, &new.table, values, place)))
+    });
+    due.map(|(check, _)| check.oid).collect()
 }
 
 /// Each column's value in the copy of a row of `table`.
@@ -62,7 +80,7 @@ fn bind(context: &Context, table: &Table, successor: &Successor) -> Result<Rc<Mi
     }
     let binder = Binder::new(context, &catalog).unrestricted();
     let (layout, values) = (binder.layout(&successor.table)?, successor_values(&binder, table, successor)?);
-    let mirror = Rc::new(Mirror { layout, values });
+    let mirror = Rc::new(Mirror { checks: checks_of_copies(table, &layout, &values), layout, values });
     catalog.keep_derived(successor.oid, mirror.clone());
     Ok(mirror)
 }
@@ -129,7 +147,7 @@ async fn add_copies(
     for row in rows {
         pace(1);
         let mut copy = mirror.values.iter().map(|it| it.compute(row, context)).collect::<Result<Vec<_>>>()?;
-        complete_copy(&mirror.layout, &mut copy, context, &layout.table)?;
+        complete_copy(&mirror.layout, &mut copy, context, &layout.table, &mirror.checks)?;
         let entry = Layout::encode_entry(&mirror.layout.row_key(&copy, &mut scratch));
         transaction.put(entry_key(layout, successor, row, &mut scratch), entry)?;
         changes.push(Change::Row { old: None, new: Some(copy) });

@@ -35,7 +35,7 @@ impl Binder<'_> {
             Syntax::AArrayExpr(array) => self.array(array, None)?,
             Syntax::RowExpr(row) => {
                 let value = record(self.row(&row.args)?);
-                self.note_row(&value, row.location);
+                self.note_row(&value, row);
                 value
             }
             Syntax::AIndirection(indirection) => self.indirection(indirection)?,
@@ -126,7 +126,10 @@ impl Binder<'_> {
             Some(None) => Err(syntax_error("* is not allowed here")),
             None => self.column_or_variable(&strings(&reference.fields)?),
         };
-        value.inspect(|value| self.note_column(reference, value))
+        let value = value?;
+        self.note_column(reference, &value);
+        self.note_whole_row(&value, reference);
+        Ok(value)
     }
 
     fn parameter(&mut self, number: i32) -> Result<Expr> {

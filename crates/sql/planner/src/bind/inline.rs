@@ -47,6 +47,7 @@ impl Binder<'_> {
             None => self.body_under(self.context, self.search_path.clone(), routine, collation).or(Ok(None)),
         };
         let body = match body {
+            Err(error) if error.code == code::INSUFFICIENT_PRIVILEGE => return Err(error),
             Err(error) if !MISSING.iter().any(|&code| error.code == code) => None,
             // As in PostgreSQL, that is no reason to refuse a change of schema. Writes fail until the name is back.
             Err(error) if self.is_checking => Some(Expr::new(Op::Broken(error), Vec::new(), routine.result)),

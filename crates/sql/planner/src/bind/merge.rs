@@ -17,8 +17,9 @@ impl Binder<'_> {
             (merge.with_clause.as_ref().is_some_and(|with| with.recursive), "MERGE with a recursive query"),
         ])?;
         self.within_level(|binder| {
-            let (layout, first) = binder.target(Privileges::SELECT, &merge.relation)?;
+            let (layout, first) = binder.target(Privileges::NONE, &merge.relation)?;
             refuse([(binder.level().written_view.is_some(), "MERGE into a view")])?;
+            binder.require_up_to_date(&layout.table)?;
             let source = binder.merge_source(required(&merge.source_relation)?)?;
             let condition = binder.condition("JOIN/ON", &merge.join_condition)?;
             let mut clauses = Vec::<MergeClause>::new();
@@ -33,6 +34,7 @@ impl Binder<'_> {
                 }
                 clauses.push(clause);
             }
+            binder.require_select_if_read(&layout)?;
             let kind =
                 if clauses.iter().all(|it| it.is_for_matches) { JoinKind::Inner } else { JoinKind::Left };
             let rows = source.join(kind, Plan::scan(layout.clone(), first), condition);
@@ -78,7 +80,7 @@ impl Binder<'_> {
                     (Privileges::UPDATE, Some(Action::Update(Update { assignments, ..Update::default() })))
                 }
                 ast::CmdType::CmdDelete => (Privileges::DELETE, Some(Action::Delete)),
-                _ => (Privileges::NONE, None),
+                _ => (Privileges::SELECT, None),
             };
             binder.require(privilege, table.oid)?;
             let write = action.map(|action| Write { layout: layout.clone(), first, action });

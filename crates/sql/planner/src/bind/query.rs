@@ -117,7 +117,10 @@ impl Binder<'_> {
                 Some(None) if self.level().relations.is_empty() => {
                     return Err(syntax_error("SELECT * with no tables specified is not valid"));
                 }
-                Some(None) => Some(unqualified(&self.level().relations).cloned().collect()),
+                Some(None) => {
+                    self.level().relations.iter().for_each(super::scope::Relation::note_read);
+                    Some(unqualified(&self.level().relations).cloned().collect())
+                }
                 None => None,
             },
             Syntax::AIndirection(path)
@@ -148,8 +151,10 @@ impl Binder<'_> {
                 continue;
             }
             let name = if target.name.is_empty() { column_name(node).0 } else { &target.name };
-            let names_before = self.names_noted();
+            let (names_before, rows_before) = (self.names_noted(), self.unlisted_rows.len());
             let value = self.expression(node)?;
+            // Whatever is made of an output later must leave its name and those of its fields alone.
+            self.unlisted_rows.truncate(rows_before);
             // What a subquery's `*` stands for is known only now.
             let is_subquery =
                 unpack!(node, SubLink).is_ok_and(|it| it.sub_link_type() == ast::SubLinkType::ExprSublink);

@@ -7,6 +7,7 @@ use catalog::{Catalog, Column, Meaning, Object, Reference, Results};
 use parser::{Name, Syntax, ast, unpack};
 use types::{Error, Field, Function, Result, Type, Value, code, quote_identifier};
 
+use super::expression::star_qualifier;
 use super::from::aliased;
 use super::resolve::Edit;
 use super::scope::{Relation, only_match};
@@ -101,18 +102,68 @@ impl Binder<'_> {
     }
 
     /// Remembers where a `ROW(…)` of stored SQL is, since it may be given a row type later.
-    pub(super) fn note_row(&mut self, row: &Expr, location: i32) {
-        if let (Op::Record(names), Some(_)) = (&row.op, &self.within) {
-            self.rows.push((names.clone(), location));
+    pub(super) fn note_row(&mut self, row: &Expr, written: &ast::RowExpr) {
+        let (Op::Record(names), Some(_)) = (&row.op, &self.within) else { return };
+        self.rows.push((names.clone(), written.location));
+        for star in written.args.iter().filter_map(|it| unpack!(it, ColumnRef).ok()) {
+            if let Ok(Some(Some(name))) = star_qualifier(star)
+                && let Some(list) = self.listed_columns(name).filter(|list| !list.is_empty())
+            {
+                self.unlisted_rows.push((names.clone(), star.location, list));
+            }
         }
+    }
+
+    /// Likewise for the whole row of a relation that has no row type of its own, such as a subquery.
+    pub(super) fn note_whole_row(&mut self, row: &Expr, written: &ast::ColumnRef) {
+        let present = if row.op == Op::Case { &row.arguments[row.arguments.len() - 1] } else { row };
+        if let (Op::Record(names), Type::RECORD) = (&present.op, row.ty)
+            && let Some(name) = star_qualifier(written)
+                .ok()
+                .flatten()
+                .flatten()
+                .or_else(|| Name::from_nodes(&written.fields).ok())
+            && self.is_noting()
+            && self.relation(name).is_ok_and(|relation| relation.as_record() == *row)
+            && let Some(list) = self.listed_columns(name)
+        {
+            self.unlisted_rows.push((names.clone(), written.location, format!("ROW({list})")));
+        }
+    }
+
+    /// How a view's draft can name each column of a relation. One that shares its name goes by its position.
+    fn listed_columns(&self, name: Name) -> Option<String> {
+        let name = Some(name).filter(|_| self.is_noting() && self.row_width.is_none())?;
+        let (columns, name) = (&self.relation(name).ok()?.columns, quote_identifier(name.name));
+        let spell = |(column, position): (&Output, usize)| match only_match(columns.iter(), &column.name) {
+            Ok(_) => format!("{name}.{}", quote_identifier(&column.name)),
+            Err(_) => format!("(ROW({name}.*)).f{position}"),
+        };
+        Some(columns.iter().zip(1..).map(spell).collect::<Vec<_>>().join(", "))
+    }
+
+    /// As in PostgreSQL, a whole row that is given a composite type is a `ROW(…)` of its columns. So those can be grouped
+    /// one by one, and where an outer join has no row it is a row of NULLs. Any other `record` stays as it is.
+    pub(super) fn as_row_of_columns(&mut self, mut record: Expr) -> Expr {
+        let is_it = |relation: &Relation| relation.as_record() == record;
+        for level in &mut self.levels {
+            level.whole_rows.pop_if(|row| is_it(row));
+        }
+        let mut relations = governor::paced(self.levels.iter().flat_map(|level| &level.relations));
+        if record.op == Op::Case && relations.any(|it| it.presence.is_some() && is_it(it)) {
+            return record.arguments.pop().expect("its last branch has the columns");
+        }
+        record
     }
 
     /// The values of a record that is given the type `ty`. If it is a `ROW(…)` of stored SQL, they are for the fields
     /// that the type has by now, and NULL for those that came later.
     pub(super) fn values_for(&self, record: Expr, ty: Type) -> Vec<Expr> {
-        let is_it =
-            |(own, _): &&(Rc<_>, i32)| matches!(&record.op, Op::Record(names) if Rc::ptr_eq(own, names));
-        let location = governor::paced(&self.rows).find(is_it).map(|row| row.1);
+        let is_it = |own: &Rc<_>| matches!(&record.op, Op::Record(names) if Rc::ptr_eq(own, names));
+        for (_, location, text) in governor::paced(&self.unlisted_rows).filter(|row| is_it(&row.0)) {
+            self.relation_of(ty).inspect(|_| self.note_edit(*location, || Edit::Replace(text.clone())));
+        }
+        let location = governor::paced(&self.rows).find(|row| is_it(&row.0)).map(|row| row.1);
         let values = record.arguments;
         let (Some(location), Some(relation)) = (location, self.relation_of(ty)) else { return values };
         self.note_shape(ty);

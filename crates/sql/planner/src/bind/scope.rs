@@ -1,5 +1,6 @@
 //! Which names an expression can see.
 
+use std::cell::Cell;
 use std::rc::Rc;
 
 use parser::{Name, ast, refuse};
@@ -78,6 +79,8 @@ pub struct Relation {
     pub presence: Option<Expr>,
     /// It is a function, VALUES or a CTE, which FOR UPDATE passes over.
     pub is_constant: bool,
+    /// If it is the target of a write: whether any name has stood for its row or for one of its columns.
+    pub is_read: Option<Rc<Cell<bool>>>,
 }
 
 /// The schema of a table, a view or a sequence.
@@ -102,6 +105,10 @@ impl Relation {
     fn clashes_with(&self, other: &Relation) -> bool {
         let homes = self.home.as_ref().zip(other.home.as_ref());
         self.name == other.name && homes.is_none_or(|(own, other)| own.schema == other.schema)
+    }
+
+    pub fn note_read(&self) {
+        self.is_read.iter().for_each(|is_read| is_read.set(true));
     }
 
     fn nameable(&self) -> impl Iterator<Item = &Output> {
@@ -241,7 +248,7 @@ impl Binder<'_> {
             found =
                 innermost(&|it| it.home.as_ref().map_or(self.levels.len() == 1, |home| !home.is_written))?;
         }
-        found.ok_or_else(|| {
+        found.inspect(|(_, relation)| relation.note_read()).ok_or_else(|| {
             let message = format!("missing FROM-clause entry for table \"{}\"", name.name);
             Error::new(code::UNDEFINED_TABLE, message)
         })
@@ -286,6 +293,10 @@ impl Binder<'_> {
                 for level in self.levels.iter().rev() {
                     let hidden = level.relations.iter().flat_map(|relation| &relation.hidden_column);
                     if let Some(column) = only_match(unqualified(&level.relations).chain(hidden), name)? {
+                        let has_it = |it: &&Relation| {
+                            it.is_read.is_some() && it.nameable().any(|own| own.name == name)
+                        };
+                        level.relations.iter().filter(has_it).for_each(Relation::note_read);
                         return Ok(column.value.clone());
                     }
                 }

@@ -87,6 +87,9 @@ impl Binder<'_> {
         }
         // A literal would be read afresh as each type that it is used as.
         self.needs_literals |= matches!(expr.op, Op::Parameter(place) if self.parameters[place] != to && self.inferred.contains(&place));
+        if expr.ty == Type::RECORD && to.composite_id().is_some() {
+            expr = self.as_row_of_columns(expr);
+        }
         if let (Op::Record(_), Type::RECORD, Some(oid)) = (&expr.op, expr.ty, to.composite_id()) {
             let values = self.values_for(expr, to);
             return self.coerce_fields(values, oid, how).map(Some);

@@ -54,7 +54,10 @@ impl Binder<'_> {
                 }
             };
         let home = self.home_of(written, &relation);
-        self.add_relation(aliased(Relation { home, ..relation }, &written.alias)?)?;
+        self.add_relation(aliased(
+            Relation { home, is_read: Some(Rc::default()), ..relation },
+            &written.alias,
+        )?)?;
         self.writes = true;
         self.changes_rows = true;
         self.row_uses.push((layout.table.oid, RowUse::Write));
@@ -64,10 +67,11 @@ impl Binder<'_> {
         Ok((layout, first))
     }
 
-    /// A write that can tell its rows apart, or shows them, also reads them.
-    fn require_select_if(&mut self, looks: bool, layout: &Layout) -> Result<()> {
+    /// A write that names a column or the row of its target also reads it. This comes after all of its clauses.
+    pub(super) fn require_select_if_read(&mut self, layout: &Layout) -> Result<()> {
         let named = self.level().written_view.as_ref().map_or(layout.table.oid, |view| view.oid);
-        if looks { self.require(Privileges::SELECT, named) } else { Ok(()) }
+        let is_read = self.level().relations[0].is_read.as_ref().expect("the target comes first").get();
+        if is_read { self.require(Privileges::SELECT, named) } else { Ok(()) }
     }
 
     /// `conjuncts`, after those of the view that is written through.
@@ -94,8 +98,10 @@ impl Binder<'_> {
                 .map_or(Expr::constant(0, Type::XID), |it| Expr::slot(it.xmax, Type::XID));
             binder.level().relations[0].hidden_column = Some(Output { name: "xmax".into(), value: xmax });
             let outputs = binder.returning(&insert.returning_clause)?;
-            let names_key = insert.on_conflict_clause.as_ref().is_some_and(|clause| clause.infer.is_some());
-            binder.require_select_if(!outputs.is_empty() || names_key, &layout)?;
+            if insert.on_conflict_clause.as_ref().is_some_and(|clause| clause.infer.is_some()) {
+                binder.level().relations[0].note_read();
+            }
+            binder.require_select_if_read(&layout)?;
             if let Some(OnConflict { update: Some(update), .. }) = &mut on_conflict {
                 binder.try_deltas(update, &mut Vec::new(), &layout, first, &outputs);
             }
@@ -410,13 +416,7 @@ impl Binder<'_> {
             let filter = binder.condition("WHERE", &statement.where_clause)?;
             let outputs = binder.returning(&statement.returning_clause)?;
             let assignments = binder.assignments(&statement.target_list, &layout.table, first)?;
-            let reads_row = assignments
-                .iter()
-                .any(|(_, value)| value.waits() || value.reads(|slot| layout.slots(first).contains(&slot)));
-            binder.require_select_if(
-                reads_row || !filter.is_empty() || !outputs.is_empty() || !statement.from_clause.is_empty(),
-                &layout,
-            )?;
+            binder.require_select_if_read(&layout)?;
             let mut update = Update { assignments, ..Update::default() };
             let (mut rows, mut filter) = (rows, binder.within_view(filter));
             if rows.read().range(layout.slots(first)).next().is_none() {
@@ -448,10 +448,7 @@ impl Binder<'_> {
             let filter = binder.condition("WHERE", &delete.where_clause)?;
             let rows = rows.filter(binder.within_view(filter));
             let outputs = binder.returning(&delete.returning_clause)?;
-            binder.require_select_if(
-                delete.where_clause.is_some() || !outputs.is_empty() || !delete.using_clause.is_empty(),
-                &layout,
-            )?;
+            binder.require_select_if_read(&layout)?;
             let write = Write { layout, first, action: Action::Delete };
             binder.note_triggers(&write)?;
             Ok(Query { plan: rows.then(Node::Write(Box::new(write))), outputs })

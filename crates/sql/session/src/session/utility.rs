@@ -163,7 +163,7 @@ impl Session {
         Ok(locked.await?.0)
     }
 
-    /// A lone rewrite that loses to a writer of its table is made again, beside the writers.
+    /// A lone rewrite or REINDEX that loses to a writer of its table is made again, beside the writers.
     async fn change_schema(&mut self, statement: &Syntax, is_alone: bool) -> Outcome<&'static str> {
         self.run_portals_ahead().await?;
         if let Syntax::IndexStmt(create) = statement
@@ -203,12 +203,19 @@ impl Session {
         } else {
             self.edit_catalog(change).await?
         };
-        if let Some(ddl::Unfinished { task, .. }) = &unfinished {
+        if !unfinished.is_empty() {
             // What the first commit leaves half built must be finished or removed.
             let _building = self.context.defer_termination();
             self.commit().await?;
-            let done = self.interruptible(task.run_online(&self.context)).await;
-            task.conclude(&self.context, done).await?;
+            let mut outcome = Ok(());
+            for ddl::Unfinished { task, .. } in &unfinished {
+                let done = match outcome {
+                    Ok(()) => self.interruptible(task.run_online(&self.context)).await,
+                    Err(failure) => Err(failure),
+                };
+                outcome = task.conclude(&self.context, done).await;
+            }
+            outcome?;
         }
         Ok(tag)
     }

@@ -1,0 +1,26 @@
+# A write that read no column needed SELECT
+
+## How it showed
+
+`UPDATE … FROM`, `DELETE … USING`, `MERGE` and `RETURNING` failed with 42501 for a role without `SELECT`, even if they named no column of their table.
+
+## Cause
+
+The right was asked for by the clauses that a statement had.
+
+## Fix
+
+The lookup of a name notes when it finds the target's row or one of its columns (`Relation::note_read`), and the write asks for `SELECT` if any did. That holds for a view's computed columns too.
+`ON CONFLICT` with a key, and `DO NOTHING` in a `MERGE`, still need it, as in PostgreSQL.
+
+## Tests
+
+In `tests/bugs/access`: `a_write_that_reads_no_column_needs_no_select.py` and `a_write_that_names_its_target_needs_select.py`. `scripts/compare-rights`.
+
+## Attempts to break it
+
+None yet.
+
+## Cost
+
+None.

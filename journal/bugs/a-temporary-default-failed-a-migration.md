@@ -1,0 +1,27 @@
+# A stranger's temporary default failed a migration
+
+## How it showed
+
+A role with no grant made a temporary table whose default named a table that was being changed. The change then failed its commit with 40001.
+
+## Cause
+
+Of a change and a mention of one name, the later commit fails, and anybody may mention a name.
+
+## Fix
+
+The SQL of a temporary object still requires its names to be unchanged, but leaves no mark for a change to meet. If what it names has gone, it fails when it is used.
+
+**Open:** an index on a temporary table still leaves its mark, since a change that had not seen it would leave it with wrong entries (`a_strangers_temporary_index_fails_no_migration.py`).
+
+## Tests
+
+In `tests/bugs/limits`: `a_strangers_temporary_table_fails_no_migration.py` and `a_temporary_object_fails_alone_if_what_it_names_has_gone.py`.
+
+## Attempts to break it
+
+None yet.
+
+## Cost
+
+A temporary object can outlive a function, type or sequence that was dropped at the same time.

@@ -1,0 +1,25 @@
+# REINDEX DATABASE ignored its name
+
+## How it showed
+
+Given another database's name, it rebuilt the indexes of the session's own.
+
+## Cause
+
+The name was never read.
+
+## Fix
+
+Any other name is refused with 0A000, as in PostgreSQL. So it is for `REINDEX SYSTEM`.
+
+## Tests
+
+`tests/bugs/schema/reindex_of_another_database_is_refused.py`.
+
+## Attempts to break it
+
+None yet.
+
+## Cost
+
+None.
