@@ -24,7 +24,7 @@ A second reader only read the fix, and found nothing. A late transfer matches no
 A third tried it by reading too, and ran only the existing stories. A hand-over that comes early, late or twice is adopted only if its sender and generation are still awaited, so none gives a lock a second holder.
 The fix acts only where the checker already dropped all of its locks, so it adds no occasion for a loss.
 
-One older case was seen by reading, and has not been reproduced. Nothing spaces out planned changes of seats. If keys move on again before their locks have arrived, the checker in the middle passes on none of those, and their transactions fail with 40001.
+They also saw [an older bug](locks-were-lost-between-two-quick-generations.md), in which keys moved on before their locks had arrived.
 
 ## Cost
 

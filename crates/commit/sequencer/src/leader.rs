@@ -13,8 +13,8 @@ use protocol::message::cut::{Cut, FromSequencer, Holdings};
 use protocol::message::stream::Progress;
 use protocol::message::tail::Trim;
 use protocol::{
-    CheckerSeat, Context, Difference, Epoch, Era, Fatal, JournalId, NodeId, Position, Role, Time, Topology,
-    codec, timing,
+    CheckerSeat, Context, Difference, Epoch, Era, Fatal, JournalId, NodeId, Position, RangeMap, Role, Time,
+    Topology, codec, timing,
 };
 use std::sync::Arc;
 use std::time::Duration;
@@ -139,6 +139,16 @@ impl Leader {
             return;
         }
         match proposal::check(&topology, current, oldest, newest) {
+            // Its proposer will repeat it.
+            Ok(())
+                if proposal::begins_generation(&topology, current)
+                    && self.is_too_soon(&topology.checkers) =>
+            {
+                tracing::debug!(
+                    version = topology.version,
+                    "refused a topology: locks may still be on their way"
+                )
+            }
             Ok(()) => {
                 self.next_topology = Some(match self.next_topology.take() {
                     Some(first) => proposal::combine(first, topology, current),
@@ -149,6 +159,16 @@ impl Leader {
             }
             Err(reason) => tracing::debug!(version = topology.version, "refused a topology: {reason}"),
         }
+    }
+
+    /// Whether a new generation with these `seats` has to wait.
+    fn is_too_soon(&self, seats: &RangeMap<Option<CheckerSeat>>) -> bool {
+        let current = &self.proposed.topology;
+        self.seating.is_too_soon(current, *seats != current.checkers, self.next_epoch(), self.clock.now)
+    }
+
+    fn next_epoch(&self) -> Epoch {
+        self.first_epoch.after(self.clock.now - Time::ZERO).max(Epoch(self.proposed.cut.epoch.0 + 1))
     }
 
     pub fn note_commit(&mut self, cut: &Cut) {
@@ -204,7 +224,13 @@ impl Leader {
             self.seating.excuse_the_healthy(&self.config, now);
         }
         self.seating.review_paths(topology, &self.config, now, context);
-        if let Some(seats) = self.seating.review(self.next_topology.as_ref().unwrap_or(topology), now) {
+        let next = self.next_topology.as_ref().unwrap_or(topology);
+        // Seats that an accepted proposal has redrawn, or whose checkers it has removed, must be filled in any case.
+        let may_stay = next.checkers == topology.checkers
+            && next.checkers.values().flatten().all(|seat| next.nodes.contains_key(&seat.node));
+        if let Some(seats) = self.seating.review(next, now)
+            && !(may_stay && self.is_too_soon(&seats))
+        {
             self.next_topology.get_or_insert_with(|| Topology::clone(topology)).checkers = seats;
         }
     }
@@ -263,7 +289,7 @@ impl Leader {
 
     fn cut(&mut self, mut positions: Vec<(JournalId, Position)>, group: &mut Group) {
         let State { cut: last, topology: current } = &self.proposed;
-        let epoch = self.first_epoch.after(self.clock.now - Time::ZERO).max(Epoch(last.epoch.0 + 1));
+        let epoch = self.next_epoch();
         for &(journal, new) in &positions {
             let old = last.position(journal);
             assert!(

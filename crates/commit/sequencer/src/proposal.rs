@@ -90,6 +90,11 @@ pub fn check(
     }
 }
 
+pub fn begins_generation(next: &Topology, current: &Topology) -> bool {
+    let has_new_audience = next.audiences().any(|new| current.audiences().all(|old| old != new));
+    next.checkers != current.checkers || has_new_audience
+}
+
 /// Makes `next` the version that follows `current` from `epoch` on.
 pub fn stamp(next: &mut Topology, current: &Topology, era: Era, epoch: Epoch) {
     assert!(current.since < epoch, "a topology of {epoch} would follow one of {}", current.since);
@@ -97,9 +102,7 @@ pub fn stamp(next: &mut Topology, current: &Topology, era: Era, epoch: Epoch) {
     next.past_eras.extend(&current.past_eras);
     next.since = epoch;
     next.spent = current.highest_ids();
-    let has_new_audience = next.audiences().any(|new| current.audiences().all(|old| old != new));
-    let voids_attempts = next.checkers != current.checkers || has_new_audience;
-    next.generation = if voids_attempts { Generation(epoch.0) } else { current.generation };
+    next.generation = if begins_generation(next, current) { Generation(epoch.0) } else { current.generation };
     for (name, slot) in &mut next.slots {
         if current.slots.get(name).is_none_or(|old| old.id != slot.id) {
             slot.after = epoch;

@@ -4,6 +4,9 @@
 //! so a wrong suspicion costs only time. Still, a seat is left alone unless there is a reason.
 //!
 //! Placement may name a seat's next checker. It gets the seat if it is fit, like any that has one.
+//!
+//! A checker drops its locks if it misses a generation, and cannot pass on those that have yet to reach it. So only
+//! a fault begins a generation right after the last.
 
 use crate::Config;
 use crate::paths::Paths;
@@ -11,6 +14,10 @@ use protocol::message::cut::Cut;
 use protocol::{CheckerSeat, Context, Epoch, NodeId, RangeMap, Role, Succession, Time, Topology, timing};
 use std::collections::BTreeMap;
 use std::time::Duration;
+
+/// For this long a checker waits for the locks of keys that it has gained, unless grace was asked for.
+const HAND_OVER_TIME: Duration =
+    timing::STALL.saturating_add(timing::FAILURE_TIMEOUT).saturating_add(timing::HEARTBEAT);
 
 struct Checker {
     incarnation: u64,
@@ -178,16 +185,27 @@ impl Seating {
         if next.generation == current.generation {
             return current.succession.clone();
         }
-        let is_alive = |seat: &CheckerSeat| {
-            let checker = self.checkers.get(&seat.node).filter(|it| it.incarnation == seat.incarnation);
-            checker.is_some_and(|checker| now <= checker.healthy_until + checker.grace)
-        };
+        let is_alive = |seat: &CheckerSeat| self.is_alive(*seat, now);
         let mut well: Vec<_> = current.checkers.values().flatten().copied().filter(is_alive).collect();
         well.sort_by_key(|seat| seat.node);
         well.dedup();
         let hard_to_reach = well.extract_if(.., |seat| self.paths.is_blamed(seat.node, now)).collect();
         let grace = well.iter().map(|seat| self.checkers[&seat.node].grace).max().unwrap_or_default();
         Succession { from: current.generation, well, hard_to_reach, grace }
+    }
+
+    /// Whether no fault calls for a new generation at `epoch`, and one could still cost locks.
+    pub fn is_too_soon(&self, current: &Topology, moves_seats: bool, epoch: Epoch, now: Time) -> bool {
+        let pause = if moves_seats { HAND_OVER_TIME + current.succession.grace } else { timing::STALL };
+        let is_well = |seat: CheckerSeat| self.is_alive(seat, now) && !self.paths.is_blamed(seat.node, now);
+        epoch.since(current.generation.first_epoch()) < pause
+            && !current.succession.well.is_empty()
+            && current.checkers.values().all(|seat| seat.is_some_and(is_well))
+    }
+
+    fn is_alive(&self, seat: CheckerSeat, now: Time) -> bool {
+        let checker = self.checkers.get(&seat.node).filter(|it| it.incarnation == seat.incarnation);
+        checker.is_some_and(|checker| now <= checker.healthy_until + checker.grace)
     }
 
     fn imbalance(

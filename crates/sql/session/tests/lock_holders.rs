@@ -3,7 +3,7 @@
 mod support;
 
 use futures_util::future::{Either, join_all, select, select_all};
-use protocol::{CheckerSeat, RangeMap, Role};
+use protocol::{Audience, CheckerSeat, RangeMap, Role, Slot, Topology};
 use simulator::{Disturbance, Effect};
 use std::time::Duration;
 use support::story::{tell, tell_at};
@@ -125,6 +125,49 @@ fn locks_outlast_a_redrawing_of_the_seats_that_leaves_a_checker_without_any() {
     world.cluster.rearrange(|topology| topology.checkers = RangeMap::<Option<CheckerSeat>>::even(vec![None]));
     assert_eq!(world.ask(&mut rival, &format!("SELECT count(*) FROM ({FREE}) free")), "0");
     assert_eq!(world.ask(&mut holder, "COMMIT"), "COMMIT");
+}
+
+/// Has all locks held through `changes`, each proposed as soon as the last is made. One role hears another 60 ms
+/// late meanwhile, which is no fault. Returns how many rows a rival then finds free, and the answer to the holder's commit.
+fn hold_through(late_link: [Role; 2], changes: [&dyn Fn(&mut Topology); 2]) -> [String; 2] {
+    let mut world = World::new();
+    world.set_up(&format!("{SETUP}; INSERT INTO jobs SELECT generate_series(3, 50), 0, ''"));
+    let (mut holder, mut rival) = (world.connect(), world.connect());
+    world.cluster.block_on(rival.wait(1000));
+    world.ask(&mut holder, "BEGIN; SELECT FROM jobs FOR UPDATE; INSERT INTO done VALUES (1)");
+    let [from, to] = late_link.map(|role| world.cluster.topology().nodes_in(role).collect());
+    let until = world.cluster.clock().now() + Duration::from_millis(60);
+    world.cluster.world.network.disturb(Disturbance { from, to, effect: Effect::Hold, until });
+    changes.into_iter().for_each(|change| world.cluster.rearrange(change));
+    let free = world.ask(&mut rival, &format!("SELECT count(*) FROM ({FREE}) free"));
+    [free, world.ask(&mut holder, "COMMIT")]
+}
+
+fn give_all_keys_to_checker(number: usize) -> impl Fn(&mut Topology) {
+    move |topology| {
+        let node = topology.nodes_in(Role::Checker).nth(number).unwrap();
+        topology.checkers = RangeMap::even(vec![Some(CheckerSeat { node, incarnation: 0 })]);
+    }
+}
+
+#[test]
+fn locks_outlast_two_moves_of_their_keys_in_quick_succession() {
+    for late_link in [[Role::Sequencer, Role::Router], [Role::Checker, Role::Checker]] {
+        let outcome = hold_through(late_link, [&give_all_keys_to_checker(1), &give_all_keys_to_checker(2)]);
+        assert_eq!(outcome, ["0", "COMMIT"], "{late_link:?}");
+    }
+}
+
+#[test]
+fn locks_outlast_the_first_slots_of_two_databases_in_quick_succession() {
+    let add_slot = |database: u32| {
+        move |topology: &mut Topology| {
+            let (audience, (id, after, state)) =
+                (Some(Audience { database, wants_all_tables: false }), Default::default());
+            topology.slots.insert(database.to_string(), Slot { id, after, audience, state });
+        }
+    };
+    assert_eq!(hold_through([Role::Sequencer, Role::Router], [&add_slot(1), &add_slot(2)]), ["0", "COMMIT"]);
 }
 
 /// Nothing here confirms a holder in the background, just as if its gateway were late.

@@ -11,7 +11,7 @@ use crate::trace::Trace;
 use crate::world::{Device, World};
 use futures_util::future::LocalBoxFuture;
 use protocol::message::stream::ToRouter;
-use protocol::{Fatal, Node, NodeId, NodeSpec, Report, Role, Time, Topology};
+use protocol::{Fatal, Node, NodeId, NodeSpec, Report, Role, Time, Topology, timing};
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::pin::pin;
@@ -136,8 +136,12 @@ impl Cluster {
         next.version += 1;
         let (version, router) =
             (next.version, next.nodes_in(Role::Router).next().expect("there is a router"));
-        self.world.inject(NodeId::visitor(1), router, &ToRouter::Propose(Arc::new(next)).into());
+        let (proposal, mut repeat_at) = (ToRouter::Propose(Arc::new(next)).into(), self.world.now());
         while self.topology().version < version {
+            if self.world.now() >= repeat_at {
+                self.world.inject(NodeId::visitor(1), router, &proposal);
+                repeat_at = self.world.now() + timing::STALL;
+            }
             self.block_on(self.clock().sleep(Duration::from_millis(1)));
         }
     }

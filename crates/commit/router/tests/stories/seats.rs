@@ -19,6 +19,26 @@ fn a_checker_that_restarts_keeps_its_seats_in_a_new_generation() {
 }
 
 #[test]
+fn a_planned_change_of_seats_waits_for_the_last_hand_over_and_a_fault_does_not() {
+    let mut cluster = Cluster::start();
+    let mut time_until_next_generation = |cause: &dyn Fn(&mut Cluster)| {
+        let before = cluster.topology().generation;
+        cause(&mut cluster);
+        cluster.run_until(|cluster| cluster.topology().generation != before)
+    };
+    assert!(time_until_next_generation(&|cluster| cluster.boot(CHECKERS[0])) < 50);
+    assert!(time_until_next_generation(&|cluster| cluster.boot(CHECKERS[1])) < 50);
+    let drain = |cluster: &mut Cluster| {
+        let mut next = protocol::Topology::clone(&cluster.topology());
+        next.version += 1;
+        next.nodes.get_mut(&CHECKERS[0]).unwrap().draining = true;
+        cluster.propose(next);
+    };
+    assert!((390..450).contains(&time_until_next_generation(&drain)));
+    assert_eq!(seats(&cluster), [0, 4]);
+}
+
+#[test]
 fn short_pauses_start_no_generation() {
     let mut cluster = Cluster::start();
     let before = cluster.topology().generation;
