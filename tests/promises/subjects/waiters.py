@@ -32,7 +32,7 @@ async def wait_for_a_parcel(c):
                 await holder.simple(f"BEGIN; SELECT 1 FROM parcels WHERE {SECOND} FOR UPDATE".format(van=van))
             finally:
                 is_held.set()
-            while not (await holder.run("SELECT cardinality(pg_blocking_pids($1))", waiter.connection.get_server_pid()))[0][0]:
+            while not (await holder.run("SELECT cardinality(pg_blocking_pids($1))", pid))[0][0]:
                 if now() > op["t0"] + 3:
                     raise Rollback
                 await asyncio.sleep(0.03)
@@ -52,6 +52,7 @@ async def wait_for_a_parcel(c):
         await holder.simple(LOAD.format(van=van), commits=True)
     if load["outcome"] == "ok":
         await waiter.connect()
+        pid = waiter.connection.get_server_pid()
         await asyncio.gather(hold(), wait())
     await c.rest(0.15)
 
