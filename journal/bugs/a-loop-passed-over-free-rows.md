@@ -10,11 +10,11 @@ A `FOR` loop over `SKIP LOCKED` left out a row that nobody held, because somebod
 
 ## Fix
 
-A loop with `SKIP LOCKED` that cannot end early takes its rows at once again. One that can end early still has the bug, which it had before.
+A loop with `SKIP LOCKED` that cannot end early takes its rows at once again. Under PostgreSQL's READ COMMITTED, a loop now [tests a changed row again](a-loop-did-not-test-a-changed-row-again.md) instead.
 
 ## Tests
 
-`a_loop_with_skip_locked_misses_no_free_row.py` in `tests/bugs/locks`. `a_loop_with_skip_locked_takes_each_row_in_its_turn.py` shows what is left.
+`a_loop_with_skip_locked_misses_no_free_row.py` in `tests/bugs/locks`.
 
 ## Attempts to break it
 

@@ -20,13 +20,13 @@ The first three started afresh, in a new transaction or with all of the client's
 ## Tests
 
 `the_last_shapes_of_waiting_statement_keep_to_their_rows.py` in `tests/bugs/locks`. In `crates/sql/session/tests/lock_holders.rs`: `a_rivals_change_neither_makes_a_row_match_nor_moves_it_in_the_order` and the four that follow it.
-`a_waiting_anti_join_or_volatile_loop_keeps_to_its_rows.py` shows what is left.
+[Anti-joins](a-waiting-statement-saw-its-rivals-other-rows.md) and [loops with a volatile condition](a-loop-did-not-test-a-changed-row-again.md) were mended later.
 
 ## Attempts to break it
 
 A second reader compared about 45 waiting statements of routines with PostgreSQL, whose triggers or conditions wrote, drew numbers, made settings, raised notices or took advisory locks. Nothing was lost or done twice.
 Of 55 job queues and other locks under `LIMIT`, 53 locked as many rows as PostgreSQL's. The other two sort by the key outside the subquery, and lock fewer (`a_sort_outside_a_locking_subquery_locks_all_its_rows.py`).
-A subquery in `SET`, and a lone counter whose row was deleted and inserted again, differ as they did before (`a_waiting_update_computes_and_finds_as_postgresql_does.py`).
+A subquery in `SET`, and a lone counter whose row was deleted and inserted again, differed [until later](a-waiting-statement-saw-its-rivals-other-rows.md).
 Of PostgreSQL's isolation specs 27 gave the same output. The 28th, `nowait-3`, now and then shows a `NOWAIT` as waiting before its error on a busy machine, as it does on 18dfe327.
 
 ## Cost

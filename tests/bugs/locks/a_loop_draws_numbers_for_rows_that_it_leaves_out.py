@@ -2,7 +2,6 @@
 
 Seen on 255b9289. PostgreSQL computes a row before it locks it. No number is given twice.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 from _scenes import read_committed, until
 

@@ -4,7 +4,6 @@ Seen on 18dfe327 too. The row is left for the next such loop.
 Cause: SKIP LOCKED passes over a row that has changed since its statement's snapshot (`look_again_if_stale`, in crates/commit/transaction/src/locks).
 Fix: have a loop's query look again at such a row, as it does after a wait.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 from _scenes import read_committed
 from _sweeps import *

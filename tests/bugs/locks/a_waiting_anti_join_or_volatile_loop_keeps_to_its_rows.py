@@ -5,7 +5,6 @@ Cause: an anti-join is not asked whether a changed row had a partner at first, a
 Such a loop's query cannot be read twice, nor can one that locks in a subquery, so the client's statement starts afresh (`lock_for_loop`, crates/sql/executor/src/execute/lock.rs).
 Fix: keep the join's whole condition in the plan, and test the one row again where it is locked.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 from _scenes import read_committed, until
 

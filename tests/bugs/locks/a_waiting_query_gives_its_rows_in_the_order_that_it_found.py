@@ -5,7 +5,6 @@ The rows and their values are right.
 Cause: `lock_all` (crates/sql/executor/src/execute/lock.rs) gives the rows in the order of its second look.
 Fix: keep the places of the first look, as a cursor does.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 from _scenes import read_committed, until
 

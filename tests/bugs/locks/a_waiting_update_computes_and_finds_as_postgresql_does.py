@@ -4,7 +4,6 @@ Seen on 18dfe327 and 255b9289. The result is that of the rival going first, but 
 Cause: a second look ends before the new values are computed (`find`, crates/sql/executor/src/execute/found_rows.rs). A delta asks only that its row be there at the commit.
 Fix: compute the values within the second look, and refuse a delta at this level if its row has been deleted since the snapshot.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 from _scenes import read_committed, until
 

@@ -109,6 +109,7 @@ impl Transaction {
         let mut machine = Machine::new(self.state().validation(), knows_all_reads, config);
         let (lane, mut give_up) = (self.lane(), None);
         loop {
+            self.check_rows_of_deltas().await?;
             let fate = self.attempt_in_lane(lane.as_ref(), &machine).await?;
             let step = machine.step(fate, &self.state().writes);
             let has_left_turn = turn.take_if(|_| matches!(step, Step::Rebase(_) | Step::Queue(_))).is_some();

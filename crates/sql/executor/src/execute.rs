@@ -29,6 +29,7 @@ mod pushdown;
 mod reader;
 mod rescan;
 mod routine;
+mod row_in_turn;
 mod scan;
 mod sequence;
 mod size;
@@ -107,12 +108,17 @@ pub struct Execution<'a> {
     lock_steps: RefCell<HashMap<*const Plan, usize>>,
     /// Present if it is a loop's query that looks again by itself after a wait.
     loop_may_end_early: Option<bool>,
+    /// Present if it is one that tests a changed row again instead: how many rows are made before the first round.
+    loop_first_batch: Option<usize>,
+    retested: RefCell<Vec<row_in_turn::Retested>>,
     /// The WITH queries that are locked as far as their readers have got.
     partly_locked: RefCell<HashMap<usize, candidates::Progress>>,
     /// It has begun to read some table.
     has_read: Cell<bool>,
-    /// While a write finds its rows again: the first slot of its own table, and the snapshot for all others.
+    /// Once a write has had to find its rows again: the first slot of its own table, and the snapshot for all others.
     second_look: Cell<Option<(Slot, protocol::Epoch)>>,
+    /// Keeps that snapshot readable until the statement ends.
+    first_look: Cell<Option<transaction::FirstRun>>,
     runs: first_run::Runs,
     /// The rows that it reads now may never be locked, so they are not to be claimed ahead.
     makes_candidates: Cell<bool>,
@@ -195,9 +201,12 @@ impl<'a> Execution<'a> {
             changed: RefCell::default(),
             lock_steps: RefCell::default(),
             loop_may_end_early: None,
+            loop_first_batch: None,
+            retested: RefCell::default(),
             partly_locked: RefCell::default(),
             has_read: Cell::new(false),
             second_look: Cell::new(None),
+            first_look: Cell::new(None),
             runs: Default::default(),
             makes_candidates: Cell::new(false),
             lookout: None,

@@ -326,6 +326,14 @@ pub struct Join {
     pub kind: JoinKind,
     pub condition: Vec<Expr>,
     pub method: JoinMethod,
+    /// It is an anti-join, or an outer join of which a condition above keeps only the rows that have no partner.
+    pub seeks_lone_rows: bool,
+}
+
+impl Join {
+    pub(crate) fn new(kind: JoinKind, condition: Vec<Expr>, method: JoinMethod) -> Join {
+        Join { kind, condition, method, seeks_lone_rows: kind == JoinKind::Anti }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -439,6 +447,10 @@ pub struct Lock {
     pub wait: LockWait,
     /// To make its rows a second time, or more of them than are locked, has no effect.
     pub has_calm_input: bool,
+    /// Its input can be run for one of the locked rows alone, with no effect but those of that row's conditions.
+    pub may_test_again: bool,
+    /// Some output of its own query [draws numbers](Expr::only_draws_numbers).
+    pub draws_numbers: bool,
     /// The client has asked for its rows in some order.
     pub is_ordered: bool,
     pub limit: Option<Limit>,
@@ -624,7 +636,7 @@ impl Plan {
     }
 
     pub fn join(self, kind: JoinKind, right: Plan, condition: Vec<Expr>) -> Plan {
-        Plan::new(Node::Join(Join { kind, condition, method: JoinMethod::Loop }), vec![self, right])
+        Plan::new(Node::Join(Join::new(kind, condition, JoinMethod::Loop)), vec![self, right])
     }
 
     /// Visits every operator, inputs first, but not those of subqueries.

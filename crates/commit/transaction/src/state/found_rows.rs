@@ -45,6 +45,11 @@ impl FoundRows {
     pub fn first_snapshot(&self) -> Epoch {
         self.first_snapshot
     }
+
+    /// Whether any look has taken rows that the first did not find.
+    pub fn has_grown(&self) -> bool {
+        self.growths > 0
+    }
 }
 
 impl Transaction {
@@ -116,6 +121,28 @@ impl Transaction {
     pub fn first_run_at(&self, snapshot: Epoch) -> FirstRun {
         assert_eq!(self.isolation(), Isolation::ReadCommitted, "only this level has several snapshots");
         FirstRun { snapshot, _in_use: Rc::new(self.database.use_snapshot(snapshot)) }
+    }
+
+    /// Leaves READ COMMITTED, for a lone statement that makes deltas. If it has to find its rows, as its `first_run`
+    /// does, the commit fails once one of them has been deleted, even to be inserted again.
+    pub fn pass_others_with_deltas(&self, first_run: Option<&FirstRun>) {
+        self.set_isolation(Isolation::Snapshot);
+        self.state().statements.deltas_found_at = first_run.map(|it| it.snapshot);
+    }
+
+    /// Must come before each attempt. Checkers refuse a delta whose row has been replaced since the snapshot, but the
+    /// snapshot may then move past that.
+    pub(crate) async fn check_rows_of_deltas(&self) -> Result<()> {
+        let (found_at, snapshot) = {
+            let state = self.state();
+            (state.statements.deltas_found_at, state.snapshot)
+        };
+        let Some(found_at) = found_at.filter(|&it| Some(it) < snapshot) else { return Ok(()) };
+        let is_delta = |(key, write): (&Key, &Write)| matches!(write, Write::Add { .. }).then(|| key.clone());
+        let rows = BTreeSet::from_iter(self.state().writes.iter().filter_map(is_delta));
+        let mut lasting = rows.clone();
+        Box::pin(self.leave_out_deleted(&mut lasting, found_at)).await?;
+        rows.difference(&lasting).next().map_or(Ok(()), |key| Err(Error::Conflict(key.clone())))
     }
 
     /// Keeps it for the later runs of the client's statement.

@@ -28,12 +28,17 @@ impl State {
 impl Transaction {
     /// Takes a fresh snapshot. Unless the statement is to be run again, [`Self::return_to`] must follow.
     pub async fn begin_inner_statement(&self) -> Result<Outer> {
+        let outer = self.keep_snapshot().await?;
+        self.take_snapshot_for_statement().await?;
+        Ok(outer)
+    }
+
+    /// The present snapshot, to [return to](Self::return_to) should it move.
+    pub async fn keep_snapshot(&self) -> Result<Outer> {
         assert_eq!(self.isolation(), Isolation::ReadCommitted, "only this level has several snapshots");
         let snapshot = self.snapshot().await?;
         let locks_before_snapshot = self.state().statements.locks_before_snapshot;
-        let outer = Outer { snapshot, locks_before_snapshot, _in_use: self.database.use_snapshot(snapshot) };
-        self.take_snapshot_for_statement().await?;
-        Ok(outer)
+        Ok(Outer { snapshot, locks_before_snapshot, _in_use: self.database.use_snapshot(snapshot) })
     }
 
     pub fn return_to(&self, outer: Outer) {
@@ -41,6 +46,8 @@ impl Transaction {
         state.go_on_to_newest_snapshot();
         let newest = state.snapshot.expect("the inner statement had one");
         if newest > outer.snapshot {
+            // A turn that came at the newer snapshot would not tell that its row has changed since the older.
+            self.leave_unwanted_places(state);
             state.leave_snapshot_for(newest);
             state.move_snapshot(outer.snapshot);
             state.statements.newest = Some(newest);

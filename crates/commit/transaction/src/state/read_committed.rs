@@ -44,6 +44,8 @@ pub(crate) struct Statements {
     last_confirmed: Option<Epoch>,
     pub(super) found: Option<FoundRows>,
     pub(super) first_run: Option<FirstRun>,
+    /// See [`Transaction::pass_others_with_deltas`].
+    pub(super) deltas_found_at: Option<Epoch>,
     /// How often the running statement has been started again by [`Transaction::catch_up_with_sharers_of_rows`].
     catch_ups: u32,
     /// See [`Transaction::reruns`].
@@ -228,7 +230,8 @@ impl Transaction {
         Ok(())
     }
 
-    pub(super) async fn take_snapshot_for_statement(&self) -> Result<()> {
+    /// A fresh one, under the same catalog.
+    pub async fn take_snapshot_for_statement(&self) -> Result<()> {
         self.take_fresh_snapshot().await?;
         self.state().go_on_to_newest_snapshot();
         let snapshot = self.working_snapshot().await?;

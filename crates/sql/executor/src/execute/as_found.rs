@@ -10,6 +10,7 @@ use planner::plan::{Join, JoinKind, JoinMethod, KeyValues, Node, Plan, Scan};
 use types::Value;
 
 use super::Execution;
+use super::reader::Reader;
 use crate::failure::Outcome;
 
 /// What has made the row in the frame, short of any lock or write.
@@ -49,6 +50,10 @@ impl Execution<'_> {
 
     /// The same for a row of `inputs`, and other conditions.
     pub(super) async fn failed_at_first(&self, inputs: &[Plan], conjuncts: &[Expr]) -> Outcome<bool> {
+        // A loop's row has passed them as it was, with all their effects.
+        if self.is_testing_again() && conjuncts.iter().any(Expr::is_volatile) {
+            return Ok(false);
+        }
         Ok(self.as_found(Origin::of(inputs), self.passes(conjuncts)).await? == Some(false))
     }
 
@@ -77,7 +82,33 @@ impl Execution<'_> {
         }
     }
 
-    async fn has_changed_any(&self, inputs: &[Plan], values: impl Iterator<Item = &Expr>) -> Outcome<bool> {
+    /// Keeps `reader` to the keys that the row of `left` would have looked up at first.
+    pub(super) async fn look_up_as_at_first(
+        &self,
+        left: &[Plan],
+        scan: &Scan,
+        reader: &mut Reader,
+    ) -> Outcome<()> {
+        if let Some(bounds) = self.as_found(Origin::of(left), self.keys_of(scan)).await? {
+            reader.narrow_to(&bounds);
+        }
+        Ok(())
+    }
+
+    /// For a join that [seeks lone rows](Join::seeks_lone_rows): whether the left row has changed, and as it was found `has_partner`.
+    pub(super) async fn had_partner_at_first(
+        &self,
+        inputs: &[Plan],
+        has_partner: impl Future<Output = Outcome<bool>>,
+    ) -> Outcome<bool> {
+        Ok(self.as_found(Origin::of(&inputs[..1]), has_partner).await? == Some(true))
+    }
+
+    pub(super) async fn has_changed_any(
+        &self,
+        inputs: &[Plan],
+        values: impl Iterator<Item = &Expr>,
+    ) -> Outcome<bool> {
         for value in values {
             let at_first = self.as_found(Origin::of(inputs), async { self.evaluate(value).await }).await?;
             let Some(at_first) = at_first else { break };

@@ -95,7 +95,7 @@ impl Execution<'_> {
     }
 
     /// Whether each table that it may read was there at `first`, as it is now. Any other would seem to lack rows.
-    async fn had_same_tables_at(&self, first: Epoch) -> Outcome<bool> {
+    pub(super) async fn had_same_tables_at(&self, first: Epoch) -> Outcome<bool> {
         // It still has the catalog of that run, and to use a table that has changed since will fail the transaction.
         if self.transaction.schema_version().await? <= first {
             return Ok(true);
@@ -148,9 +148,7 @@ impl Execution<'_> {
                 Renewal { found_at, reading: scan.reading, changed }
             });
             if is_target && reader.indirect {
-                let points = reader.points.iter().cloned().map(KeyRange::only);
-                reader.bounds = points.chain(reader.ranges.iter().cloned()).collect();
-                reader.bounds.sort_unstable();
+                reader.bounds = reader.keys_to_read();
             }
         }
         Ok(())
@@ -178,6 +176,11 @@ impl Execution<'_> {
         let row = &self.frame.borrow()[scan.first..];
         let is_present = !changed.is_empty() && !row[scan.layout.key[0]].is_null();
         changed.get(&is_present.then(|| scan.layout.row_key(row, &mut Vec::new()))?).cloned()
+    }
+
+    /// Has [`Self::row_as_found`] know these rows, and returns those that it knew.
+    pub(super) fn swap_rows_as_found(&self, rows: HashMap<Key, Bytes>) -> HashMap<Key, Bytes> {
+        self.runs.changed.get_or_init(Changed::default).replace(rows)
     }
 
     fn is_target(&self, scan: &Scan) -> bool {

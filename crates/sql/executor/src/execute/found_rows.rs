@@ -3,9 +3,11 @@
 //! Under READ COMMITTED, one that has waited for a row looks again by itself, while the rest of its statement or routine
 //! stands. As in PostgreSQL, it then keeps to the rows that it had found, and sees all other rows as it did at first.
 
+use std::collections::VecDeque;
+
 use planner::expression::{Expr, Slot};
 use planner::plan::{Action, KeyValues, Layout, Lock, LockScope, LockWait, Node, Plan, Scan, Write};
-use protocol::Key;
+use protocol::{Epoch, HashMap, Key};
 use transaction::{FoundRows, Isolation, LockMode, Reading};
 
 use super::Execution;
@@ -28,6 +30,23 @@ impl<'a> Finder<'a> {
             Finder::Lock(lock) => (&lock.tables[0].0, lock.tables[0].1),
         }
     }
+}
+
+/// The places of `keys`, in the order that they had among the `earlier`. `None` if some were not among those.
+fn places_in_order_of(earlier: &[Key], keys: &[Key]) -> Option<Vec<usize>> {
+    if earlier.is_empty() {
+        return None;
+    }
+    let mut ranks = HashMap::<&Key, VecDeque<usize>>::default();
+    governor::paced(earlier)
+        .enumerate()
+        .for_each(|(rank, key)| ranks.entry(key).or_default().push_back(rank));
+    // A join may give a row several times, and more often than before.
+    let next = |own: &mut VecDeque<usize>| if own.len() > 1 { own.pop_front() } else { own.front().copied() };
+    let ranked = governor::paced(keys).map(|key| next(ranks.get_mut(key)?)).collect::<Option<Vec<_>>>()?;
+    let mut places = Vec::from_iter(0..keys.len());
+    places.sort_by_key(|&place| ranked[place]);
+    Some(places)
 }
 
 impl Execution<'_> {
@@ -56,21 +75,35 @@ impl Execution<'_> {
     ) -> Outcome<Vec<Key>> {
         let (transaction, looks_again) = (self.transaction, self.may_look_again(finder));
         let outlasts_run = matches!(finder, Finder::Write(_)) && self.is_all_about_its_rows(input);
+        let is_read_committed = transaction.isolation() == Isolation::ReadCommitted;
         let mut found = if outlasts_run { transaction.swap_found_rows(None) } else { None };
+        let mut earlier = Vec::new();
         loop {
-            let keys = self.find(finder, input, rows, found.as_mut()).await?;
+            let mut keys = self.find(finder, input, rows, found.as_mut()).await?;
+            if matches!(finder, Finder::Lock(lock) if lock.is_ordered)
+                && let Some(places) = places_in_order_of(&earlier, &keys)
+            {
+                rows.retain(&places)?;
+                keys = places.iter().map(|&place| keys[place].clone()).collect();
+            }
             let snapshot = transaction.working_snapshot().await?;
             let locked = match looks_again {
                 true => Box::pin(transaction.lock_apart(self.lock_found(finder, &keys))).await,
-                false if outlasts_run => self.lock_found(finder, &keys).await,
+                false if outlasts_run && !is_read_committed => self.lock_found(finder, &keys).await,
                 false => Box::pin(self.keeping_to_its_rows(self.lock_found(finder, &keys))).await,
             };
             let is_rerun = locked.as_ref().is_err_and(Failure::is_rerun);
-            let may_keep_to_them = keys.len() > 1 || transaction.isolation() == Isolation::ReadCommitted;
+            let may_keep_to_them = keys.len() > 1 || is_read_committed;
             if is_rerun && (looks_again || outlasts_run) && may_keep_to_them {
                 found = Some(governor::uncharged(|| transaction.found_rows(keys.clone(), snapshot, found)));
             }
             if !(is_rerun && looks_again) {
+                // A row that was not there at first might lack all that goes with it.
+                if let Some(found) =
+                    found.as_ref().filter(|it| looks_again && locked.is_ok() && !it.has_grown())
+                {
+                    Box::pin(self.keep_to_first_look(finder, found.first_snapshot())).await?;
+                }
                 if outlasts_run {
                     transaction.swap_found_rows(found);
                 }
@@ -79,7 +112,18 @@ impl Execution<'_> {
             keys.iter().for_each(|key| _ = self.changed.borrow_mut().remove(key));
             self.rescans.take();
             rows.clear();
+            earlier = keys;
         }
+    }
+
+    /// Has the rest of the statement, such as a subquery in `SET`, see the other rows as they were at first.
+    async fn keep_to_first_look(&self, finder: Finder<'_>, snapshot: Epoch) -> Outcome<()> {
+        // Rows that another of its parts is to lock must be read at the snapshot on which those locks rest.
+        if self.program.nesting.targets.len() == 1 && self.had_same_tables_at(snapshot).await? {
+            self.first_look.set(Some(self.transaction.first_run_at(snapshot)));
+            self.second_look.set(Some((finder.table().1, snapshot)));
+        }
+        Ok(())
     }
 
     async fn find(
@@ -144,7 +188,7 @@ impl Execution<'_> {
         Ok(lock_rows_to_write(self.transaction, keys, mode, self.context.lock_wait(), MOST_LOCKS).await?)
     }
 
-    /// During a second look, only the table whose rows are wanted is read at the newer snapshot.
+    /// From a second look on, only the table whose rows are wanted is read at the newer snapshot.
     pub(super) fn reading_of(&self, scan: &Scan) -> Reading {
         match self.second_look.get() {
             Some((wanted, _)) if wanted == scan.first => scan.reading,
@@ -152,7 +196,7 @@ impl Execution<'_> {
         }
     }
 
-    fn snapshot_of_first_look(&self) -> Option<protocol::Epoch> {
+    fn snapshot_of_first_look(&self) -> Option<Epoch> {
         let of_caller = || self.caller.filter(|it| !it.is_volatile)?.execution.snapshot_of_first_look();
         self.second_look.get().map(|(_, snapshot)| snapshot).or_else(of_caller)
     }

@@ -26,6 +26,12 @@ impl Execution<'_> {
         }
     }
 
+    /// Whether only a rival's change has left the row in the frame without a partner, in a join that seeks such rows.
+    async fn has_lost_partner(&self, join: &Join, inputs: &[Plan]) -> Outcome<bool> {
+        let has_partner = async { self.open(&inputs[1]).next().await };
+        Ok(join.seeks_lone_rows && self.had_partner_at_first(inputs, has_partner).await?)
+    }
+
     /// The optimizer has pushed the whole condition into the right input.
     pub(super) async fn loop_join(&self, join: &Join, inputs: &[Plan]) -> Outcome<()> {
         let mut left = self.open(&inputs[0]);
@@ -37,7 +43,7 @@ impl Execution<'_> {
                 }
                 (any, more) = (true, self.matched(join.kind).await);
             }
-            if !any {
+            if !(any || self.has_renewed_rows() && Box::pin(self.has_lost_partner(join, inputs)).await?) {
                 self.unmatched(join.kind, &inputs[1]).await;
             }
         }
@@ -52,7 +58,10 @@ impl Execution<'_> {
             let mut ranges = 0;
             while ranges < batch && left.next().await? {
                 rows.push()?;
-                let reader = self.reader(scan, batch).await?;
+                let mut reader = self.reader(scan, batch).await?;
+                if self.has_renewed_rows() && join.kind != JoinKind::Anti {
+                    Box::pin(self.look_up_as_at_first(&inputs[..1], scan, &mut reader)).await?;
+                }
                 ranges += reader.lookups().max(1);
                 readers.push(reader);
             }
@@ -70,7 +79,7 @@ impl Execution<'_> {
                     }
                     (any, more) = (true, self.matched(join.kind).await);
                 }
-                if !any {
+                if !(any || self.has_renewed_rows() && Box::pin(self.has_lost_partner(join, inputs)).await?) {
                     self.unmatched(join.kind, &inputs[1]).await;
                 }
             }

@@ -24,7 +24,7 @@ const FEWEST_UNCHARGED: usize = 1024;
 
 /// Each wait for a changed row has a loop's query read again, or all of the client's statement run again. After so many,
 /// a loop that is sure to want all of its rows takes them at once. On a busy table it might otherwise never end.
-const MOST_WAITS_OF_A_LOOP: u32 = 8;
+pub(super) const MOST_WAITS_OF_A_LOOP: u32 = 8;
 
 /// The keys of the rows that a loop has had or passed over, and how often. A join may give the same again.
 type Behind = HashMap<Vec<Key>, usize>;
@@ -37,11 +37,11 @@ fn own_lock(mut plan: &Plan) -> Option<&Lock> {
     if let Node::Lock(lock) = &plan.node { Some(lock) } else { None }
 }
 
-/// Whether any part of `plan` has `SKIP LOCKED`.
-fn skips_locked(plan: &Plan) -> bool {
+/// Whether any part of `plan` has `SKIP LOCKED`, other than where a changed row [`is_tested_again`](super::row_in_turn).
+fn skips_changed_rows(plan: &Plan, is_tested_again: bool) -> bool {
     governor::work(1);
-    matches!(&plan.node, Node::Lock(lock) if lock.wait == LockWait::Skip)
-        || plan.inputs.iter().any(skips_locked)
+    matches!(&plan.node, Node::Lock(lock) if lock.wait == LockWait::Skip && !(is_tested_again && lock.may_test_again))
+        || plan.inputs.iter().any(|input| skips_changed_rows(input, is_tested_again))
 }
 
 /// As [`Transaction::lock`], for any number of rows.
@@ -102,21 +102,29 @@ impl Execution<'_> {
 
     /// For the query of a routine's loop: has it lock its rows one by one, or two such loops could each hold a row of
     /// the other's batch.
-    pub(super) fn lock_for_loop(&mut self, may_end_early: bool) {
+    pub(super) fn lock_for_loop(&mut self, may_end_early: bool, first_batch: usize) {
         let Program { plan, ctes, nesting, row_uses, .. } = self.program;
+        let is_read_committed = self.transaction.isolation() == Isolation::ReadCommitted;
         // `SKIP LOCKED` waits for nobody, and would pass over each free row that has changed during the earlier rounds.
-        if !may_end_early && (skips_locked(plan) || ctes.iter().any(|cte| skips_locked(&cte.plan))) {
+        let misses_in = |cte: usize| {
+            skips_changed_rows(&ctes[cte].plan, is_read_committed && self.leads_to(plan, cte, true))
+        };
+        let misses_rows = skips_changed_rows(plan, is_read_committed) || (0..ctes.len()).any(misses_in);
+        if misses_rows && !may_end_early {
             return;
         }
         let is_repeatable = |lock: &Lock| {
             let has_effects = nesting.calls_volatile || nesting.has_effects;
-            lock.tables.len() == row_uses.len() && (lock.has_calm_input || !has_effects)
+            let is_better_tested = lock.wait == LockWait::Skip || lock.draws_numbers;
+            lock.tables.len() == row_uses.len()
+                && (lock.has_calm_input || !has_effects)
+                && !(is_better_tested && lock.may_test_again)
         };
-        let is_read_committed = self.transaction.isolation() == Isolation::ReadCommitted;
         if is_read_committed && own_lock(plan).is_some_and(is_repeatable) {
             self.runs.may_repeat_alone = true;
             self.loop_may_end_early = Some(may_end_early);
         } else if may_end_early || self.transaction.reruns() < MOST_WAITS_OF_A_LOOP {
+            self.loop_first_batch = (is_read_committed && !nesting.targets.is_empty()).then_some(first_batch);
             self.expect_at_most(plan, 1);
         }
     }
@@ -127,6 +135,14 @@ impl Execution<'_> {
         let step = self.lock_steps.borrow().get(&std::ptr::from_ref(plan)).copied().unwrap_or(usize::MAX);
         if let Some(may_end_early) = self.loop_may_end_early {
             return Box::pin(self.lock_between_rounds(lock, input, wanted, step, may_end_early)).await;
+        }
+        if let Some(first_batch) = self.loop_first_batch.filter(|_| step == 1 && lock.may_test_again) {
+            let is_own = own_lock(&self.program.plan).is_some_and(|own| std::ptr::eq(own, lock));
+            // Nothing has had time to change if all its rows are made before the first round.
+            return match is_own && lock.wait == LockWait::Skip && wanted <= first_batch {
+                true => self.lock_in_steps(lock, input, &mut wanted, usize::MAX, None).await,
+                false => Box::pin(self.lock_each_in_turn(lock, input, wanted)).await,
+            };
         }
         if wanted.min(step) == usize::MAX && self.may_look_again(Finder::Lock(lock)) {
             return Box::pin(self.lock_all(lock, input)).await;

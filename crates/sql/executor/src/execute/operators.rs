@@ -119,12 +119,12 @@ impl Execution<'_> {
         Ok(rows)
     }
 
-    /// Whether a WITH query has one reader, which is opened once and has a LIMIT above it.
+    /// Whether a WITH query has one reader, which is opened once and has a LIMIT or a loop that locks above it.
     pub(super) fn is_read_in_part(&self, cte: usize) -> bool {
-        self.leads_to(&self.program.plan, cte, false)
+        self.leads_to(&self.program.plan, cte, self.loop_first_batch.is_some())
     }
 
-    fn leads_to(&self, plan: &Plan, wanted: usize, is_limited: bool) -> bool {
+    pub(super) fn leads_to(&self, plan: &Plan, wanted: usize, is_limited: bool) -> bool {
         governor::work(1);
         let inputs = match plan.node {
             Node::CteScan { cte, .. } => {

@@ -111,6 +111,29 @@ impl Reader {
         self.points.len() + self.ranges.len()
     }
 
+    /// Its points and ranges, in order.
+    pub fn keys_to_read(&self) -> Vec<KeyRange> {
+        let points = self.points.iter().cloned().map(KeyRange::only);
+        let mut keys = Vec::from_iter(points.chain(self.ranges.iter().cloned()));
+        keys.sort_unstable();
+        keys
+    }
+
+    /// Leaves out all but the keys in `bounds`, which are in order.
+    pub fn narrow_to(&mut self, bounds: &[KeyRange]) {
+        let from = |key: &Key| &bounds[bounds.partition_point(|range| range.end <= *key)..];
+        self.points.retain(|key| from(key).first().is_some_and(|range| range.contains(key)));
+        for KeyRange { start, end } in std::mem::take(&mut self.ranges) {
+            self.ranges.extend(from(&start).iter().take_while(|range| range.start < end).map(|range| {
+                KeyRange { start: (&range.start).max(&start).clone(), end: (&range.end).min(&end).clone() }
+            }));
+        }
+    }
+
+    pub fn make_ready(&mut self, key: Key, row: Bytes) {
+        self.ready.push_back((key, row));
+    }
+
     /// Sizes the first wave, for one of `sharing` readers of which at most `wanted` rows are needed.
     pub fn expect(&mut self, wanted: usize, sharing: usize, transaction: &Transaction) {
         let share = FIRST_WAVE_ROWS / sharing / self.ranges.len().max(1);

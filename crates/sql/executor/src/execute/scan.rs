@@ -133,6 +133,11 @@ impl Execution<'_> {
         if reader.lookups() > 1 {
             remove_overlaps(&mut reader);
         }
+        if self.is_testing_again()
+            && let Some(only) = Box::pin(self.reader_of_retested(scan, &reader)).await?
+        {
+            return Ok(only);
+        }
         if let Some(statement) = self.repeated_statement() {
             Box::pin(self.read_as_at_first(statement, scan, &mut reader)).await?;
         }
@@ -175,6 +180,16 @@ impl Execution<'_> {
         let candidates = || self.context.services.queues.candidates_for(scan.layout.table.oid, wanted);
         reader.expect(if is_candidates { candidates() } else { wanted }, sharing, self.transaction);
         Ok(reader)
+    }
+
+    /// The keys that a reader would have for the outer values that are now in the frame, in order.
+    pub(super) async fn keys_of(&self, scan: &Scan) -> Outcome<Vec<KeyRange>> {
+        let mut reader = Reader::new(scan.reading);
+        for bounds in &scan.access.ranges {
+            self.add_bounds(scan, bounds, &mut reader).await?;
+        }
+        remove_overlaps(&mut reader);
+        Ok(reader.keys_to_read())
     }
 
     /// Whether the index's entries say all that the scan needs. A change to any of that moves the entry, so it is

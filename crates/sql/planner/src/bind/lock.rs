@@ -88,12 +88,24 @@ fn may_lack_a_row(plan: &mut Plan, mut tested: Slots, locked: &Slots) -> bool {
     plan.inputs.iter_mut().any(|input| may_lack_a_row(input, tested.clone(), locked))
 }
 
+/// See [`Lock::may_test_again`]. The locked tables begin at the `locked` slots.
+fn may_test_again(plan: &mut Plan, locked: &Slots) -> bool {
+    if plan.written().is_disjoint(locked) {
+        return !plan.is_volatile();
+    }
+    matches!(
+        plan.node,
+        Node::Scan(_) | Node::Filter(_) | Node::Project(_) | Node::Join(_) | Node::Sort { .. }
+    ) && plan.inputs.iter_mut().all(|input| may_test_again(input, locked))
+}
+
 impl Binder<'_> {
     pub(super) fn lock(
         &mut self,
         mut plan: Plan,
         clause: &ast::LockingClause,
         limit: Option<Limit>,
+        draws_numbers: bool,
     ) -> Result<Plan> {
         let mut named = Vec::new();
         for relation in &clause.locked_rels {
@@ -132,7 +144,8 @@ impl Binder<'_> {
         if tables.is_empty() {
             return Ok(plan);
         }
-        if may_lack_a_row(&mut plan, Slots::new(), &tables.iter().map(|table| table.1).collect()) {
+        let locked = tables.iter().map(|table| table.1).collect();
+        if may_lack_a_row(&mut plan, Slots::new(), &locked) {
             let message = "a locking clause cannot be applied to the nullable side of an outer join";
             return Err(Error::new(types::code::FEATURE_NOT_SUPPORTED, message));
         }
@@ -149,6 +162,18 @@ impl Binder<'_> {
         };
         let (has_calm_input, mut is_ordered) = (!plan.is_volatile(), false);
         plan.walk(&mut |plan| is_ordered |= matches!(plan.node, Node::Sort { .. }));
-        Ok(plan.then(Node::Lock(Lock { tables, mode, scope, wait, has_calm_input, is_ordered, limit })))
+        let may_test_again = may_test_again(&mut plan, &locked);
+        let lock = Lock {
+            tables,
+            mode,
+            scope,
+            wait,
+            has_calm_input,
+            may_test_again,
+            draws_numbers,
+            is_ordered,
+            limit,
+        };
+        Ok(plan.then(Node::Lock(lock)))
     }
 }

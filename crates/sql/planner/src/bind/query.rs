@@ -400,7 +400,8 @@ impl Binder<'_> {
         let limit = self.limit(select)?;
         refuse([(select.locking_clause.len() > 1, "more than one locking clause")])?;
         if let Some(clause) = select.locking_clause.first() {
-            plan = self.lock(plan, unpack!(clause, LockingClause)?, limit.clone())?;
+            let draws_numbers = outputs.iter().any(|output| output.value.only_draws_numbers());
+            plan = self.lock(plan, unpack!(clause, LockingClause)?, limit.clone(), draws_numbers)?;
         }
         Ok(Query { plan: limit.into_iter().fold(plan, |plan, limit| plan.then(Node::Limit(limit))), outputs })
     }

@@ -23,15 +23,33 @@ pub(super) fn optimize_join(mut plan: Plan, mut conjuncts: Vec<Expr>, wish: &Wis
         flatten(plan, &mut inputs, &mut conjuncts);
         return order_inputs(inputs, conjuncts, wish).filter(volatile);
     }
-    let (right, left) = (plan.inputs.remove(1), plan.inputs.remove(0));
+    let (mut right, left) = (plan.inputs.remove(1), plan.inputs.remove(0));
     if kind == JoinKind::Full {
         let [left, right] = [left, right].map(|input| optimize(input, Vec::new(), &Wish::default()));
         return Optimized { ordered: false, ..hash(kind, left, right, condition) }
             .filter(conjuncts)
             .filter(volatile);
     }
-    let (above, below) = conjuncts.into_iter().partition(|conjunct| reads(conjunct, &right_slots));
-    attach(kind, optimize(left, below, wish), right, condition).filter(above).filter(volatile)
+    let (above, below): (Vec<_>, _) =
+        conjuncts.into_iter().partition(|conjunct| reads(conjunct, &right_slots));
+    let seeks_lone_rows =
+        above.iter().any(|conjunct| rejects_partners(conjunct, &right, &right_slots, &condition))
+            && !right.is_volatile();
+    let mut joined = attach(kind, optimize(left, below, wish), right, condition);
+    if let Node::Join(join) = &mut joined.plan.node {
+        join.seeks_lone_rows |= seeks_lone_rows;
+    }
+    joined.filter(above).filter(volatile)
+}
+
+/// Whether `conjunct` asks for NULL in one of the `slots` of `right`, where no row that meets `condition` has one.
+fn rejects_partners(conjunct: &Expr, right: &Plan, slots: &Slots, condition: &[Expr]) -> bool {
+    let tested = conjunct.arguments.first().and_then(Expr::as_slot);
+    let Some(slot) = tested.filter(|slot| conjunct.op == Op::IsNull && slots.contains(slot)) else {
+        return false;
+    };
+    matches!(&right.node, Node::Scan(scan) if scan.layout.key_slots(scan.first).any(|key| key == slot))
+        || condition.iter().any(|conjunct| rejects_nulls(conjunct, &Slots::from([slot])))
 }
 
 pub(super) fn reads(expr: &Expr, slots: &Slots) -> bool {
@@ -185,7 +203,7 @@ pub(super) fn attach(
     else {
         return hash(kind, left, optimize(right, local, &anything), correlated);
     };
-    combine(Join { kind, condition: Vec::new(), method }, left, optimize(right, condition, &anything))
+    combine(Join::new(kind, Vec::new(), method), left, optimize(right, condition, &anything))
 }
 
 /// The best access to a table, if its keys come from the left row.
@@ -248,11 +266,11 @@ pub(super) fn hash(
         right.rows = right.rows.min(2.0);
     }
     combine(
-        Join {
+        Join::new(
             kind,
             condition,
-            method: JoinMethod::Hash { left: left_keys, right: right_keys, keeps_order: left.ordered },
-        },
+            JoinMethod::Hash { left: left_keys, right: right_keys, keeps_order: left.ordered },
+        ),
         left,
         right,
     )

@@ -401,6 +401,13 @@ impl Expr {
         self.any(&mut |expr| matches!(expr.op, Op::Subquery(_) | Op::Effect(_) | Op::Routine(_)))
     }
 
+    /// Whether it calls `nextval`, and waits for nothing else.
+    pub fn only_draws_numbers(&self) -> bool {
+        let draws = |expr: &Expr| matches!(expr.op, Op::Effect(Effect::NextValue));
+        let waits = |expr: &Expr| matches!(expr.op, Op::Subquery(_) | Op::Effect(_) | Op::Routine(_));
+        self.any(&mut |expr| draws(expr)) && !self.any(&mut |expr| waits(expr) && !draws(expr))
+    }
+
     pub fn has_subquery(&self) -> bool {
         self.any(&mut |expr| matches!(expr.op, Op::Subquery(_)))
     }

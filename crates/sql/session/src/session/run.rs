@@ -204,7 +204,7 @@ impl Session {
             if !program.nesting.targets.is_empty() {
                 self.run_with_deltas = Some(transaction.first_run_at(transaction.snapshot().await?));
             }
-            transaction.set_isolation(Isolation::Snapshot);
+            transaction.pass_others_with_deltas(self.run_with_deltas.as_ref());
         }
         if is_alone && !program.writes {
             // One snapshot is a point in the serial order, and all that it can write is its own id.

@@ -79,7 +79,7 @@ impl<'a> Activation<'a> {
         let [first, later] = if self.is_outside_block() { [1; 2] } else { BATCHES };
         let mut execution = self.begin(program, parameters, true).await?;
         let _looping = Looping::over(program, execution.context);
-        execution.lock_for_loop(may_leave(each.body));
+        execution.lock_for_loop(may_leave(each.body), first);
         let (mut cursor, mut has_run) = (execution.start(), false);
         loop {
             let (mut rows, mut memory) = (Vec::new(), execution.reservation());
