@@ -30,7 +30,11 @@ In tests/bugs/import: `a_partition_that_its_maker_truncates_shows_no_old_rows`, 
 
 ## Attempts to break it
 
-None yet.
+A second reader ran some twenty stories, each with the importer running and with it down: mixed and changing replica identities, tables without keys, moving rows, cascading foreign keys,
+added and generated columns, swapped tables and partitions, `DETACH CONCURRENTLY`, exchanged partitions, and one table attached to another. Each ended equal or was refused.
+
+One older fault showed. A partition that was made, filled, detached, emptied and attached again while the importer was down kept its rows in the target. An empty partition is now distrusted
+if the stream has sent rows of it, or later sends some from before it was attached. The test is `a_new_partition_that_is_emptied_apart_shows_no_old_rows`.
 
 ## Cost
 

@@ -100,7 +100,12 @@ pub async fn await_alterations(source: &mut Connection, ids: &[u32]) -> Result<(
 }
 
 /// The tables whose rows may have changed unseen between the two looks. One that is gone is not among them.
-pub async fn stale_tables(source: &mut Connection, [old, new]: [&Files; 2]) -> Result<BTreeSet<u32>> {
+/// The stream has sent rows of the new partitions in `written`, so those did not come empty even if they are so now.
+pub async fn stale_tables(
+    source: &mut Connection,
+    [old, new]: [&Files; 2],
+    written: &Files,
+) -> Result<BTreeSet<u32>> {
     let has_changed = |(oid, was): &(&u32, &File)| match new.get(oid) {
         Some(is) if (is.table, is.attacher()) != (was.table, was.attacher()) => true,
         // `TRUNCATE` is in the stream, and `VACUUM FULL` changes no value. Neither touches a column.
@@ -113,11 +118,12 @@ pub async fn stale_tables(source: &mut Connection, [old, new]: [&Files; 2]) -> R
             stale.extend((was.table != file.table).then_some(file.table));
             continue;
         }
+        let is_written = written.contains_key(oid);
         // Attaching a table updates its columns, so they are then younger than its row type.
         let came_empty = format!(
             "(EXISTS (SELECT FROM pg_attribute a JOIN pg_type t ON typrelid = attrelid
                        WHERE attrelid = {oid} AND attnum > 0 AND a.xmin = t.xmin AND a.cmin = t.cmin)
-              OR NOT EXISTS (SELECT FROM pg_partition_tree({oid}::oid) WHERE pg_relation_size(relid) > 0))
+              OR NOT {is_written} AND NOT EXISTS (SELECT FROM pg_partition_tree({oid}::oid) WHERE pg_relation_size(relid) > 0))
              AND (SELECT relpersistence = 'p' FROM pg_class WHERE oid = {oid})"
         );
         // A table's first file is named after it. With any other, it may have been rewritten, or have come with rows.

@@ -273,7 +273,7 @@ impl Follower<'_> {
     /// Fails if a followed table has changed in a way that the stream does not carry.
     async fn require_same_rows(&mut self, source: &mut Connection, target: &mut Connection) -> Result<()> {
         let now = files::in_source(source, self.followed().map(|(oid, _)| oid)).await?;
-        let mut stale = files::stale_tables(source, [&self.files, &now]).await?;
+        let mut stale = files::stale_tables(source, [&self.files, &now], &self.new_partitions).await?;
         for (oid, was) in &self.new_partitions {
             let has_left = now.get(oid).is_none_or(|is| is.table != was.table);
             stale.extend((has_left && now.contains_key(&was.table)).then_some(was.table));
@@ -366,6 +366,12 @@ impl Follower<'_> {
         }
         if partitions::generates_alone(source, relation.id, table).await? {
             return Err(self.unfollowed(table, "only a partition generates one of its columns"));
+        }
+        // An importer that is behind may have found it empty before the stream came to these rows.
+        if let Some(&writer) = self.transaction_ids.last()
+            && partitions::was_emptied_since(source, relation.id, writer).await?
+        {
+            return Err(self.unfollowed(table, "a partition may have lost rows while it was detached"));
         }
         let key = now.map_or(&[][..], |it| &it.key);
         let layout = Some(Layout::new(&mut relation, key));

@@ -353,11 +353,12 @@ impl<'a> Import<'a> {
     async fn copy_sequences(&mut self) -> Result<()> {
         let sequences =
             sql::rows(&mut self.target, "SELECT schemaname, sequencename FROM pg_sequences").await?;
-        let mut calls = Vec::new();
+        let (mut calls, unused) = (Vec::new(), fence::sequences::first_unused(&mut self.source).await?);
         for name in sequences.iter().map(|[schema, name]| qualified(schema, name)) {
             let [last, is_called] =
                 sql::row(&mut self.source, &format!("SELECT last_value, is_called FROM {name}")).await?;
-            calls.push(format!("SELECT setval({}, {last}, '{is_called}')", literal(&name)));
+            let is_called = is_called == "t" && unused.get(&name) != Some(&last);
+            calls.push(format!("SELECT setval({}, {last}, {is_called})", literal(&name)));
         }
         let (arguments, share) = (self.arguments, calls.len().div_ceil(self.arguments.jobs.into()).max(1));
         let set = async |(turn, calls)| run_all(&mut arguments.connect_to_target(turn).await?, calls).await;
