@@ -1,10 +1,7 @@
-"""S5: Beside a slot of `test_decoding`, a load or a transaction of over 255 MiB fails with 54000 in any table.
+"""S5: Beside a slot of `test_decoding`, a load of over 255 MiB fails with 54000 in any table.
 
 Seen on 18dfe327. It breaks D35. At 95cb781 only published tables had that limit, but such a slot was sent a truncation that nobody had asked for.
-Fix: keep a trail of the changes that are committed in pieces. That needs a new form of the row log, and has not been tried. Without it, new rows lie in one
-storage with copies of the old, and a consumer would be sent both. The write is refused whole, so no consumer lacks anything.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long, takes gigabytes.
 from rig import *
 

@@ -219,9 +219,10 @@ pub(crate) fn adopt_new_storage(
     context: &Context,
     transaction: &Transaction,
     catalog: Catalog,
+    are_new_rows_known: bool,
 ) -> Outcome<()> {
     write_difference(context, transaction, &catalog)?;
-    trail::note_new_storage(context, transaction, &catalog);
+    trail::note_new_storage(context, transaction, &catalog, are_new_rows_known);
     make_current(context, catalog);
     Ok(())
 }

@@ -170,7 +170,7 @@ impl<'a> Load<'a> {
         }
         // The foreign keys are checked for all rows of the new storage, which old rows need not pass.
         let may_copy = table.foreign_keys.iter().all(|key| key.validity == Validity::Valid)
-            && !trail::is_watched(self.context, self.transaction, table)
+            && !trail::is_published(&self.context.catalog(), table.oid)
             && rewrite::is_worth_copying(self.transaction, storage).await?;
         Ok(if may_copy { OldRows::ToBeCopied } else { OldRows::NotToBeCopied })
     }
@@ -241,7 +241,12 @@ impl<'a> Load<'a> {
         let Load { context, transaction, layout, .. } = self;
         let (Replacement { mut stage, mut catalog, old_rows, .. }, old_storage) =
             (replacement, layout.indexes[0].storage);
+        let mut copied_after = None;
         if old_rows == Some(OldRows::ToBeCopied) {
+            // A consumer is sent only the new rows, and tells them from the copies by when they were staged.
+            if trail::is_watched(context, transaction, &layout.table) {
+                copied_after = Some(stage.settle().await?);
+            }
             transaction.require_table(old_storage);
             transaction.note_copy(TableId(catalog.table(layout.table.oid).indexes[0].storage), old_storage);
             copy_into(&mut stage, transaction, layout, Reading::Untracked).await?;
@@ -249,8 +254,9 @@ impl<'a> Load<'a> {
             replace_empty(context, &mut catalog, layout);
         }
         stage.finish().await?;
-        ddl::adopt_new_storage(context, transaction, catalog)?;
-        trail::note_load(context, transaction, layout.table.oid, self.count);
+        let are_new_rows_known = copied_after.is_some() || old_rows == Some(OldRows::None);
+        ddl::adopt_new_storage(context, transaction, catalog, are_new_rows_known)?;
+        trail::note_load(context, transaction, layout.table.oid, self.count, copied_after);
         ddl::check_loaded_rows(context, transaction, layout.table.oid).await
     }
 }

@@ -19,7 +19,7 @@ use std::task::Poll;
 
 use catalog::IndexKind;
 use planner::plan::Layout;
-use protocol::{Key, TableId, limits};
+use protocol::{Epoch, Key, TableId, limits};
 use transaction::{Reading, Transaction};
 use types::Value;
 
@@ -119,6 +119,13 @@ impl<'a> Stage<'a> {
             _ => work.as_mut().poll(task),
         })
         .await
+    }
+
+    /// Stages the rows so far. Returns an epoch that has them all, and none that is pushed afterwards.
+    pub async fn settle(&mut self) -> Outcome<Epoch> {
+        self.send_all_but(0).await?;
+        let settled = self.pipeline.as_mut().expect("something has been staged").settle().await;
+        settled.map_err(|fault| self.explain(fault))
     }
 
     /// Afterwards the transaction sees every row, and its commit makes them visible.

@@ -78,10 +78,11 @@ impl Commit {
 pub enum Event {
     /// A table may be there several times, under different publications.
     Truncate(Vec<Rc<Table>>),
-    /// Up to so many rows were loaded in bulk. The log has them after the epoch `began`.
+    /// Up to so many rows were loaded in bulk. The log has them after the epoch `began`, and any copies of old rows after `copied_after`.
     Load {
         table: Rc<Table>,
         began: Epoch,
+        copied_after: Option<Epoch>,
         rows: u64,
     },
     Row(Change),
@@ -209,7 +210,7 @@ impl<'a> Decoder<'a> {
                 && !deeds.is_told_by_trail(table)
             {
                 let rows = epoch.0.saturating_sub(began.0) * MOST_ROWS_PER_EPOCH;
-                let load = Event::Load { table: table.clone(), began, rows };
+                let load = Event::Load { table: table.clone(), began, copied_after: None, rows };
                 events.add_whole(deeds.rank, (Phase::Loaded, table.oid.into()), load);
             }
         }

@@ -185,8 +185,10 @@ impl<'a> Sender<'a> {
             }
             match event {
                 Event::Truncate(_) => self.output.truncate(&truncated, Lsn(lsns.start), &mut self.link)?,
-                Event::Load { table, began, .. } => {
-                    self.send_load(table, *began, lsns, commit, events.overflow()).await?
+                Event::Load { table, began, copied_after, .. } => {
+                    let through = copied_after.unwrap_or(Epoch(commit.epoch.0 - 1));
+                    assert!(through < commit.epoch, "a load's rows are staged before its commit");
+                    self.send_load(table, [*began, through], lsns, events.overflow()).await?
                 }
                 Event::Row(change) => self.send_row(change, Lsn(lsns.start), events.overflow())?,
             }
@@ -204,9 +206,8 @@ impl<'a> Sender<'a> {
     async fn send_load(
         &mut self,
         table: &Rc<Table>,
-        began: Epoch,
+        [began, through]: [Epoch; 2],
         mut lsns: Range<u64>,
-        commit: &Commit,
         overflow: &Overflow<'_>,
     ) -> Result<(), Stop> {
         // The slot may have passed `began` before the load's lease was committed, and so before any of its rows were.
@@ -216,7 +217,6 @@ impl<'a> Sender<'a> {
         let tables = Tables::Only(vec![TableId(table.indexes[0].storage)]);
         let query = LogQuery { keys: KeyRange::all(), tables };
         let mut reader = self.database().read_log(query, began.max(kept_after));
-        let through = Epoch(commit.epoch.0 - 1);
         while reader.position() < through {
             let batch = self.persist(async || Ok(reader.next(through).await?)).await?;
             let changes = batch.epochs.into_iter().flat_map(|(_, changes)| changes);

@@ -323,6 +323,46 @@ fn a_large_change_comes_row_by_row_whether_or_not_its_table_is_in_a_publication(
     assert_eq!(kinds(&mut world, &["INSERT INTO t SELECT generate_series(601, 900)"]), [0, 300, 0]);
 }
 
+/// What `script` sends to `test_decoding`, with each run of inserts in order, and whether `t` has got other storage.
+fn sent_after_a_load(mut world: World, mut writer: Connection, script: &str) -> (Vec<String>, bool) {
+    const STORAGE: &str = "SELECT relfilenode FROM pg_class WHERE relname = 't'";
+    run_all(&mut world, &mut writer, &[LOAD, CREATE_SLOT]);
+    let storage = world.ask(&mut writer, STORAGE);
+    let mut sent = Vec::from_iter(script.split("; ").map(|statement| world.ask(&mut writer, statement)));
+    sent.extend(consume(&mut world).unwrap());
+    let is_insert = |line: &String| line.contains(": INSERT:");
+    sent.chunk_by_mut(|one, next| is_insert(one) && is_insert(next)).for_each(<[_]>::sort);
+    (sent, world.ask(&mut writer, STORAGE) != storage)
+}
+
+#[test]
+fn a_load_that_copies_old_rows_is_sent_to_test_decoding_as_an_ordinary_one_is() {
+    let scripts = [
+        "MORE",
+        "BEGIN; UPDATE t SET n = n + 1 WHERE id = 1; DELETE FROM t WHERE id = 2; INSERT INTO t VALUES (0); MORE; COMMIT",
+        "BEGIN; MORE; UPDATE t SET n = n + 1 WHERE id = 1; UPDATE t SET id = 0 WHERE id = 400; DELETE FROM t WHERE id = 2; COMMIT",
+        "BEGIN; MORE; DELETE FROM t WHERE id = 400; INSERT INTO t SELECT id + 1000, id FROM t; COMMIT",
+        "BEGIN; SAVEPOINT s; MORE; ROLLBACK TO s; UPDATE t SET n = 1 WHERE id = 1; MORE; COMMIT",
+        "BEGIN; MORE; SAVEPOINT s; INSERT INTO t SELECT generate_series(300, 900); ROLLBACK TO s; COMMIT",
+        "INSERT INTO t SELECT generate_series(300, 900); BEGIN; MORE; ROLLBACK; MORE",
+        "BEGIN; TRUNCATE t; INSERT INTO t VALUES (1); MORE; COMMIT",
+        "BEGIN; DELETE FROM t; INSERT INTO t SELECT generate_series(1, 300); MORE; COMMIT",
+        "BEGIN; MORE; TRUNCATE t; INSERT INTO t VALUES (1); COMMIT",
+        "BEGIN; MORE; DROP TABLE t; COMMIT",
+        "BEGIN; ALTER TABLE t ADD m int DEFAULT 5; MORE; ALTER TABLE t ALTER n TYPE text; ALTER TABLE t RENAME TO u; COMMIT",
+        "ALTER TABLE t DROP CONSTRAINT t_pkey; INSERT INTO t TABLE t",
+        "BEGIN; MORE; CREATE PUBLICATION p FOR TABLE t; UPDATE t SET n = 1 WHERE id = 1; COMMIT",
+    ];
+    for script in scripts.map(|it| it.replace("MORE", "INSERT INTO t SELECT generate_series(301, 600)")) {
+        let (mut ordinary, (world, loader, _)) =
+            (World::on(Cluster::start_adjusted(|_| {})), loading_world());
+        let writer = ordinary.set_up(TABLE);
+        let (sent, is_replaced) = sent_after_a_load(world, loader, &script);
+        assert_eq!(sent, sent_after_a_load(ordinary, writer, &script).0, "{script}");
+        assert!(is_replaced && sent.len() > 300, "{script}");
+    }
+}
+
 #[test]
 fn a_large_write_fails_if_its_table_is_watched_by_the_time_of_its_commit() {
     let watchers = [

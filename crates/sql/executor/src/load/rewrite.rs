@@ -103,5 +103,5 @@ pub async fn rewrite_table(
     stage.finish().await?;
     execution.finish().await?;
     transaction.note_copy(layout.indexes[0].storage, old_storage);
-    ddl::adopt_new_storage(context, transaction, catalog).map(|()| count)
+    ddl::adopt_new_storage(context, transaction, catalog, false).map(|()| count)
 }

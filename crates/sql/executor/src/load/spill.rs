@@ -167,7 +167,7 @@ impl Copied {
         if self.is_empty {
             replace_empty(context, &mut catalog, &old);
         }
-        ddl::adopt_new_storage(context, transaction, catalog)
+        ddl::adopt_new_storage(context, transaction, catalog, self.is_empty)
     }
 }
 

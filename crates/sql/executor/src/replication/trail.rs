@@ -35,6 +35,12 @@ pub enum Remark {
         storage: Oid,
         rows: u64,
     },
+    /// As `Loaded`, but after the epoch `copied_after` the table's old rows were copied there too.
+    Appended {
+        storage: Oid,
+        rows: u64,
+        copied_after: Epoch,
+    },
 }
 
 /// All that a consumer's view of a table depends on.
@@ -93,7 +99,7 @@ fn published(catalog: &Catalog) -> Rc<Published> {
     })
 }
 
-fn is_published(catalog: &Catalog, table: Oid) -> bool {
+pub(crate) fn is_published(catalog: &Catalog, table: Oid) -> bool {
     published(catalog).0.contains(&table)
 }
 
@@ -112,7 +118,7 @@ fn decide(context: &Context, table: &Table) -> Following {
     }
 }
 
-/// Whether a consumer is owed each change of `table`. Its rows must then not be copied to new storage by a write.
+/// Whether a consumer is owed each change of `table`. A write must then not mix its own rows with copies in new storage.
 pub(crate) fn is_watched(context: &Context, transaction: &Transaction, table: &Table) -> bool {
     match transaction.following(TableId(table.oid)) {
         Some(Following::Always) => true,
@@ -266,11 +272,17 @@ fn note_redefinition(transaction: &Transaction, [before, after]: [&Catalog; 2], 
     }
 }
 
-/// For a huge write whose new storage has just been written. If old rows were copied there, nothing tells them from the new.
-pub(crate) fn note_new_storage(context: &Context, transaction: &Transaction, after: &Catalog) {
-    for (old, new) in replaced(&context.catalog(), after) {
+/// For a huge write whose new storage has just been written. Its table is given up if nothing tells the new rows there from
+/// copies of the old.
+pub(crate) fn note_new_storage(
+    context: &Context,
+    transaction: &Transaction,
+    after: &Catalog,
+    are_new_rows_known: bool,
+) {
+    for (old, _) in replaced(&context.catalog(), after) {
         let is_followed = follows(context, transaction, old);
-        if new.loaded_over != Some(old.indexes[0].storage) {
+        if !are_new_rows_known {
             transaction.stop_following(TableId(old.oid));
         } else if is_followed {
             note_redefinition(transaction, [&context.catalog(), after], old.oid);
@@ -279,10 +291,21 @@ pub(crate) fn note_new_storage(context: &Context, transaction: &Transaction, aft
 }
 
 /// For a statement that has given a table empty storage, and has now filled that with new rows.
-pub(crate) fn note_load(context: &Context, transaction: &Transaction, table: Oid, rows: u64) {
+pub(crate) fn note_load(
+    context: &Context,
+    transaction: &Transaction,
+    table: Oid,
+    rows: u64,
+    copied_after: Option<Epoch>,
+) {
     let table = context.catalog().table(table).clone();
     if follows(context, transaction, &table) {
-        remark(transaction, table.oid, &Remark::Loaded { storage: table.indexes[0].storage, rows });
+        let storage = table.indexes[0].storage;
+        let load = match copied_after {
+            Some(copied_after) => Remark::Appended { storage, rows, copied_after },
+            None => Remark::Loaded { storage, rows },
+        };
+        remark(transaction, table.oid, &load);
     }
 }
 

@@ -14,7 +14,7 @@ use std::task::Poll;
 use futures_util::StreamExt;
 use futures_util::future::LocalBoxFuture;
 use futures_util::stream::FuturesUnordered;
-use protocol::{Key, TableId};
+use protocol::{Epoch, Key, TableId};
 use transaction::{Reading, Transaction};
 
 use super::buffer::Batch;
@@ -71,15 +71,20 @@ impl<'a> Pipeline<'a> {
         .await
     }
 
-    /// Waits for every batch, and has `transaction` read the leased storage as they have left it.
-    pub async fn finish(mut self, transaction: &Transaction) -> Result<Rc<Lease>, Fault> {
+    /// Waits for every batch. Returns an epoch that has them all, and none that is sent afterwards.
+    pub async fn settle(&mut self) -> Result<Epoch, Fault> {
         self.drain_to(0).await?;
         // While the lease stands, no row has been reclaimed.
         let whole_at = async |latest: &Transaction| {
             self.lease.require(latest).await?;
             Ok(latest.snapshot().await?)
         };
-        let epoch = self.services.patiently(whole_at).await.map_err(Fault::Other)?;
+        self.services.patiently(whole_at).await.map_err(Fault::Other)
+    }
+
+    /// Waits for every batch, and has `transaction` read the leased storage as they have left it.
+    pub async fn finish(mut self, transaction: &Transaction) -> Result<Rc<Lease>, Fault> {
+        let epoch = self.settle().await?;
         self.lease.storages.iter().for_each(|&storage| transaction.adopt(TableId(storage), epoch));
         Ok(self.lease)
     }

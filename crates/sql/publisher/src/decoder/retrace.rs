@@ -137,10 +137,15 @@ impl Retracing {
     pub fn add_remarks(&self, deeds: &Deeds, events: &mut Arranging) -> Result<()> {
         for (position, table, remark) in &self.remarks {
             let Some(history) = self.followed.get(table) else { continue };
-            let event = if let &Remark::Loaded { storage, rows } = remark {
+            let load = match *remark {
+                Remark::Loaded { storage, rows } => Some((storage, rows, None)),
+                Remark::Appended { storage, rows, copied_after } => Some((storage, rows, Some(copied_after))),
+                Remark::Truncated | Remark::Redefined(_) => None,
+            };
+            let event = if let Some((storage, rows, copied_after)) = load {
                 let Some(&(_, began)) = deeds.staged.iter().find(|it| it.0 == storage) else { continue };
                 let history = self.storages.get(&TableId(storage)).ok_or_else(|| unreadable(()))?;
-                Event::Load { table: history.at(*position).clone(), began, rows }
+                Event::Load { table: history.at(*position).clone(), began, copied_after, rows }
             } else {
                 Event::Truncate(vec![history.at(*position).clone()])
             };
