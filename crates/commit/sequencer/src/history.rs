@@ -99,14 +99,14 @@ impl History {
         Ok(cuts)
     }
 
-    /// The epoch of the last cut that is synced here, or known to be committed.
-    pub fn synced(&self, group: &Group) -> Result<Epoch, Fatal> {
+    /// The last cut that is synced here, or known to be committed.
+    pub fn synced(&self, group: &Group) -> Result<Arc<Cut>, Fatal> {
         for index in (group.applied().index + 1..=group.synced()).rev() {
             if let Some((_, data)) = group.read(index, 0)?.first().filter(|(_, data)| !data.is_empty()) {
-                return Ok(decode::<Cut>(data)?.epoch);
+                return decode(data);
             }
         }
-        Ok(self.newest.cut.epoch)
+        Ok(self.newest.cut.clone())
     }
 
     /// Drops the cuts that are no longer wanted, from here and from the log.

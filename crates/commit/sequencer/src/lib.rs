@@ -137,7 +137,7 @@ impl Sequencer {
             tenures: self.group.latest_voters().iter().map(|voter| self.group.tenure_of(*voter)).collect(),
             pulses: self.group.latest_voters().iter().map(|voter| self.group.pulse_of(*voter)).collect(),
             committed: history.newest.cut.snapshot(),
-            synced: history.synced(&self.group)?,
+            synced: history.synced(&self.group)?.epoch,
         };
         assert!(
             reply.committed.epoch <= reply.synced,
@@ -265,7 +265,11 @@ impl Node for Sequencer {
             wake = leader.tick(&mut self.group, history, context)?;
         }
         if let Some((router, request, after)) = self.questions.pop_front() {
-            let cuts = history.since(after, self.config.cuts_bytes, &self.group)?;
+            let cuts = match after {
+                // Only `force-rejoin` asks this. A replica that has restarted cannot tell whether its last cuts count.
+                Epoch(u64::MAX) => vec![history.synced(&self.group)?],
+                _ => history.since(after, self.config.cuts_bytes, &self.group)?,
+            };
             context.send(router, FromSequencer::Cuts { request, cuts });
             wake = context.now;
         }
@@ -289,7 +293,7 @@ impl Node for Sequencer {
         let newest = self.history.as_ref().map(|history| &history.newest.cut);
         let synced = self.history.as_ref().and_then(|history| history.synced(&self.group).ok());
         let metrics = [
-            ("sequencer_synced_epoch", synced.unwrap_or_default().0),
+            ("sequencer_synced_epoch", synced.map_or(0, |cut| cut.epoch.0)),
             ("sequencer_cuts_total", self.cuts),
             ("sequencer_generations_total", self.generations),
             ("sequencer_kept_cuts", self.history.as_ref().map_or(0, History::len) as u64),

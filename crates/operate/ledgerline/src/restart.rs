@@ -111,7 +111,7 @@ pub fn force_rejoin(ForceRejoin { directory, nodes }: ForceRejoin) -> Result<()>
     })
 }
 
-/// The newest that any replica of the sequencer knows to be committed.
+/// The newest in the log of any replica of the sequencer. Committed or not, it covers only entries that are.
 async fn newest_cut(topology: &Topology, access: &Access) -> Option<Arc<Cut>> {
     let ask = async |node: &NodeId| {
         let question = ToSequencer::GetCuts { request: 0, after: Epoch(u64::MAX) };

@@ -1,0 +1,27 @@
+# `force-rejoin` overlooked the last cuts
+
+## How it showed
+
+In [following the runbook](../following-the-runbook.md), with machines put back to images of slightly different moments. `force-rejoin` took a journal that lacked
+an entry which the sequencer's log had ordered. Storage then waited for that entry, and nothing was committed for 30 s. Once it had not ended after two minutes.
+
+## Cause
+
+The command compared each journal with the newest cut that the sequencer knew to be committed. A replica that has restarted does not know that of its last cut or two,
+and commits them as soon as there is a leader.
+
+## Fix
+
+The sequencer answers the command with the last cut in its log. Even a cut that was never committed covers only entries that were, so no sound journal is refused.
+
+## Tests
+
+`tests/bugs/cluster/force_rejoin_refuses_a_journal_that_lacks_the_last_cuts_entries.py`.
+
+## Attempts to break it
+
+None yet.
+
+## Cost
+
+None.
