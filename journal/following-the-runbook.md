@@ -2,7 +2,7 @@
 
 **The problem.** Many of the bugs since 0.3 were in the operator's commands, and showed when [the runbook](../docs/runbook.md) was followed.
 **The decision.** `tests/runbook/follow` does what that page says, so that it can be done again after any change.
-**The number.** On 18dfe327 all 15 of its procedures ended well, at every try.
+**The number.** On 18dfe327 its first 15 procedures ended well, at every try. Ten more came later, and found one bug.
 
 Each has a new cluster of five machines on the loopback, made as [deploy.md](../docs/deploy.md) says, with TLS. Every machine has its own copies of the file and of its credentials.
 Four buyers place about 80 orders a second among 100,000 wallets. Afterwards the cluster must be healthy, every acknowledged order must be there and no refused one,
@@ -30,13 +30,40 @@ The machine was busy, at a load of about 100 on 20 cores, so the times say only 
 
 All but two ran twice, and the longer gap is given. `scripts/upgrade-drill` passed too, with the same binary as the old one and the new.
 
+## Ten more
+
+These ran on 782cca0b or on the fixes just after it, at a load of about 110 on 24 cores. The one that needs an object store wants `moto_server` on the path.
+
+| procedure | seconds | longest without an order | errors |
+|---|--:|--:|---|
+| A switch is silent, and then killed | 4 | 0.4 s | |
+| `--max-connections` with its three reserved sessions, and a database's limit | 8 | 0.3 s | 5 of 57P01 |
+| Starve the machine of the sequencer's leader, and then a checker's. Both roles leave | 13 | 0.1 s | |
+| Behind HAProxy: starve one gateway, kill another, and restart all | 40 | 0.3 s | 16 of 57P01, 7 lost connections |
+| Interrupt a `scale` that waits for an open snapshot, and run it again | 120 | 0.6 s | |
+| A snapshot shows in `status` after five minutes, and outlives a lifetime of six | 378 | 0.3 s | 5 of 57P01 |
+| `force-rejoin` refuses to lose commits that others have seen, and the missing machine is brought back | 15 | 12 s | 20 of 40001 |
+| `force-rejoin` loses commits. The machine that has them comes back, stops, and is emptied | 19 | 15 s | 7 lost connections |
+| A table's size shows, and its disk is freed after `DROP` | 316 | 0.7 s | |
+| Two disks of the sequencer are lost. The continuous backup is restored from an object store into a new cluster | 47 | 21 s | 17 of 40001, 1 of 40003, 4 lost connections |
+
+The `force-rejoin` that loses commits at first stalled the sale in about half of its runs. That was [a bug](bugs/force-rejoin-overlooked-the-last-cuts.md), and is fixed.
+`scripts/upgrade-drill` passed between 782cca0b and a later build.
+
+**Why `scale` can take two minutes.** A storage process that is being removed stays while a reader holds a snapshot there, and a hold lapses a minute after it was last renewed.
+The promise check's readers keep a snapshot for up to a minute, so its `scale` takes 120 s with or without faults. The runbook and [placement.md](../docs/placement.md#what-a-move-costs) say so.
+
 ## Not followed
 
-- **A starved machine,** since all of them were. Nor was a load balancer put in front.
-- **Two lost disks of one group.** Its remedy, a restore into a new cluster, was followed while the old cluster still ran.
-- **An upgrade to another version,** of which there is none, or from 0.3 by a backup under load.
-- **systemd, Kubernetes and S3.**
-- **A replaced machine that wakes under its successor's name, and a `force-rejoin` that loses commits.** Those have reproductions in `tests/bugs/cluster`.
-- **`--max-connections`, a database's limit, and the end of a snapshot's lifetime or of the change log's six hours.**
+| what | why |
+|---|---|
+| systemd and Kubernetes | Neither runs on the machine that was used |
+| Amazon's own S3 | The runs kept to the loopback, so a program that speaks its protocol stood in |
+| A host that starves a machine, or resumes one with its memory | There was no hypervisor. Signals did the starving |
+| A replaced machine that wakes under its successor's name | Two cannot share an address on the loopback. Reproductions in `tests/bugs/cluster` do it in network namespaces, with only a few writes |
+| An absence that outlasts the change log's six hours | No flag shortens those. Storage's stories do it in simulated time |
+| An upgrade to another version | There is none |
+| An upgrade from 0.3 by a backup, beside a sale | No binary of 0.3 was built for it. Its backups in `tests/backups` are restored |
+| A snapshot that is ended because its disk is down to the reserve | Left out. Only storage's stories do it |
 
 On one machine, no fault loses what was written and not synced. And with so little data, a move takes seconds.

@@ -21,6 +21,11 @@ Two machines that both answer for one address on one network are still not told 
 The other hears nothing from it, just like a sound machine that is cut off, which must not stop.
 This is a known issue: `tests/bugs/cluster/one_of_two_machines_without_a_log_at_one_address_stops.py`.
 
+In that test the old machine received no IP packet in 80 s, so no message of ours can reach it. With the neighbours' tables of addresses left free, the address changed
+sides about every 30 s. In three minutes of that, three gateways always showed all of 25,957 commits, none took over 0.13 s, and `verify` passed.
+A neighbour could notice that a life comes back after another, and have that machine stop. We did not build it: the stopped machine's kernel would still take the address
+half of the time, and then refuse what is now answered. Only switching it off mends that.
+
 ## Tests
 
 In `tests/bugs/cluster`: `a_name_that_strays_to_a_neighbour_stops_no_machine.py` and `a_replaced_machine_that_still_holds_its_address_stops.py`.

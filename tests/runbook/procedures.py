@@ -60,6 +60,85 @@ def sessions(site, sale):
     expect("too many connections" in str(meanwhile(log_in, 1).exception()), True, what="a second login is refused")
 
 
+def silence_a_switch(site, sale):
+    machine = site.having("sequencer")[0]
+    is_well = lambda: subprocess.run(["curl", "-sf", "-m2", f"{machine.host}:{FIRST_NODE - 1}/health"], capture_output=True).returncode == 0
+    switch = int(subprocess.check_output(["pgrep", "-g", str(machine.run.pid), "-f", " switch "]))
+    send(signal.SIGSTOP, switch)
+    expect(is_well(), False, what="a silent switch is well")
+    sale.await_orders()
+    send(signal.SIGKILL, switch)
+    wait_until(is_well, "the switch is back")
+
+
+def limit_connections(site, sale):
+    site.start_anew("--max-connections=20")
+    operator = site.session()
+    operator.must("CREATE ROLE shop LOGIN PASSWORD 'secret'", "CREATE DATABASE tickets", "ALTER DATABASE tickets CONNECTION LIMIT 2")
+    sale.await_orders()
+
+    def log_in_until_refused(urls, **options):
+        sessions = []
+        while not (login := meanwhile(lambda: Session(urls[len(sessions) % len(urls)], **options))).exception():
+            sessions.append(login.result())
+            expect(len(sessions) <= 20, True, what="a limit holds")
+        expect("too many" in str(login.exception()) or "reserved" in str(login.exception()), True, what=str(login.exception()))
+        return sessions
+
+    shop = dict(user="shop", password="secret")
+    of_tickets = log_in_until_refused(site.urls(), dbname="tickets", **shop)
+    expect((len(of_tickets), Session(site.urls()[1], dbname="tickets")("SELECT 1")), (2, 1), what="a database's sessions, and a superuser's answer")
+    of_shop, of_superusers = log_in_until_refused(site.urls()[:1], **shop), log_in_until_refused(site.urls()[:1])
+    expect(len(of_superusers), 3, what="the reserved sessions")
+    expect("refused a login" in site.having("gateway")[0].log.read_text(), True, what="a warning in the log")
+    sale.await_orders()
+    for session in of_shop + of_superusers:
+        session.connection.close()
+
+
+def starve_a_machine(site, sale):
+    """The one with the sequencer's leader, and then one with a seated checker."""
+    operator = site.any()
+    at_work = {"sequencer": lambda it: it["leader"], "checker": lambda it: it["epoch"] is not None}
+    for role, is_at_work in at_work.items():
+        hosts = lambda: {it["machine"] for it in operator.status()["processes"] if it["role"] == role and is_at_work(it)}
+        machine = next(it for it in site.machines if it.host in hosts())
+        with machine.starved():
+            wait_until(lambda: f"{machine.host} (" in str(operator.status()["starved"]), "`status` tells of the starved machine")
+            wait_until(lambda: hosts() and machine.host not in hosts(), f"the {role}'s work leaves it")
+            operator.await_health()
+            sale.await_orders()
+        wait_until(lambda: f"{machine.host} (" not in str(operator.status()["starved"]), "it is calm again")
+
+
+def balance_the_load(site, _sale):
+    """A second sale goes through HAProxy, while one gateway's machine is starved, then dead, and while all restart."""
+    gateways, balancer, file = site.having("gateway"), f"{site.network}.200", site.folder / "haproxy.cfg"
+    shipped = (Path(__file__).parents[2] / "deploy/haproxy.cfg").read_text()
+    servers = "".join(f"    server {it.host} {it.host}:{CLIENTS}\n" for it in gateways)
+    file.write_text(re.sub(r"(?m)^ +server .*\n", "", shipped).replace("bind :5432", f"bind {balancer}:{CLIENTS}")
+                    .replace("port 8433", f"port {BALANCER}").replace("maxconn 8000", "maxconn 200") + servers)
+    site.session().must("CREATE DATABASE balanced")
+    url = gateways[0].url().replace("/ledgerline?", f"/balanced?hostaddr={balancer}&").replace("verify-full", "verify-ca")
+    weight = lambda: subprocess.run(["curl", "-s", "-m5", f"{gateways[0].host}:{BALANCER}/ready"], capture_output=True, text=True).stdout.strip()
+    with running(shutil.which("haproxy") or "/usr/sbin/haproxy", "-f", file):
+        wait_until(lambda: not meanwhile(Session, url).exception(), "the balancer serves")
+        sale = Sale(lambda: [url])
+        with gateways[0].starved():
+            wait_until(lambda: weight() == "0", "the starved gateway loses its weight")
+            sale.await_orders()
+        wait_until(lambda: weight() == "100", "it regains its weight")
+        gateways[1].kill()
+        sale.await_orders()
+        gateways[1].start()
+        site.any().await_health()
+        site.any().do("restart")
+        sale.await_orders()
+        sale.close()
+        sale.audit_books(Session(url))
+    print(f"  through the balancer: {sale}")
+
+
 def bring_in_line(site, new, removed):
     """Steps 2 to 5 of "Grow and shrink"."""
     site.make_credentials()
@@ -83,6 +162,25 @@ def grow_and_shrink(site, sale):
     for machine in new:
         site.edit(site.line(machine), "")
     bring_in_line(site, [], new)
+
+
+def interrupt_scale(site, sale):
+    """It removes a storage process that an open snapshot needs. So it waits for that, and for a minute more."""
+    operator, new = site.machines[0], site.new_machine()
+    line = f'  {{ host = "{new.host}", run = {{ storage = 1 }} }},\n'
+    site.edit(site.line(operator), site.line(operator) + line)
+    bring_in_line(site, [new], [])
+    reader = site.session()
+    reader.must("BEGIN ISOLATION LEVEL REPEATABLE READ")
+    takings = reader("SELECT sum(price) FROM orders")
+    site.edit(line, "")
+    with running(BINARY, "scale", "--dir", operator.data, "--file", site.file, stderr=subprocess.PIPE, text=True) as first:
+        expect("after" in first.stderr.readline(), True, what="`scale` says what it waits for")
+    second = meanwhile(bring_in_line, site, [], [new])
+    time.sleep(50)
+    expect((second.done(), reader("SELECT sum(spent) FROM wallets")), (False, takings), what="whether `scale` is done, and the snapshot")
+    reader.must("COMMIT")
+    second.result(90)
 
 
 def scale_on_one_machine(_site, _sale):
@@ -123,13 +221,9 @@ def replace_under_another_name(site, sale):
 
 def boot_from_an_old_image(site, sale):
     machine = site.having("sequencer")[0]
-    machine.signal(signal.SIGSTOP)
-    subprocess.run(["cp", "-a", machine.data, machine.home / "image"], check=True)
-    machine.signal(signal.SIGCONT)
+    machine.save_image()
     sale.await_orders()
-    machine.destroy()
-    (machine.home / "image").rename(machine.data)
-    machine.start()
+    machine.boot_from_image()
 
 
 def fill_a_disk(site, sale):
@@ -194,6 +288,21 @@ def restart(site, sale):
     expect(pids() & before, set(), what="the processes that were not restarted")
 
 
+def outlive_a_snapshot(site, sale):
+    site.start_anew("--snapshot-lifetime=6")
+    reader, began = site.session(), time.monotonic()
+    reader.must("BEGIN ISOLATION LEVEL REPEATABLE READ")
+    takings, owner = reader.rows("SELECT sum(price), pg_backend_pid() FROM orders")[0]
+    is_mentioned = lambda: "snapshot" in str(site.any().status()["warnings"])
+    time.sleep(290)
+    wait_until(is_mentioned, "`status` mentions the snapshot", 40)
+    expect(site.session(1)("SELECT pid FROM pg_stat_activity WHERE now() - xact_start > '4 min'"), owner, what="whose it is")
+    expect(reader("SELECT sum(spent) FROM wallets"), takings, what="the snapshot within its lifetime")
+    time.sleep(began + 375 - time.monotonic())
+    expect((reader("SELECT sum(spent) FROM wallets"), "snapshot too old" in reader.complaint), ("40001", True), what="the snapshot after it")
+    wait_until(lambda: not is_mentioned(), "the snapshot is let go")
+
+
 def lose_the_quorum(site):
     survivor, *lost = site.having("sequencer")
     for machine in lost:
@@ -218,6 +327,101 @@ def force_rejoin(site, sale):
     sale.await_orders()
     gone.start()
     survivor.do("scale", "--file", site.file)
+
+
+def listed(machine, heading):
+    """The replicas that `status` lists under it."""
+    lines = ledgerline("status", "--dir", machine.data).stdout.splitlines()
+    return [node for line in lines if line.startswith(heading) for node in re.findall(r"\bn\d+", line)]
+
+
+def force_rejoin_in_vain(site, sale):
+    """The only disk with the newest commits is away, and the command refuses to lose them. That machine is then brought back."""
+    behind, imaged, away = site.having("sequencer")
+    behind.kill()
+    imaged.save_image()
+    sale.await_orders()
+    away.kill()
+    imaged.boot_from_image()
+    behind.start()
+    time.sleep(10)
+    waiting = listed(behind, "rejoining")
+    forced = ledgerline("force-rejoin", "--dir", behind.data, *waiting)
+    expect((forced.returncode, "Nothing was changed" in forced.stderr), (1, True), what=f"`force-rejoin`, which said {forced.stderr!r}")
+    away.start()
+
+
+def force_rejoin_at_a_loss(site, sale):
+    """All that had seen the newest commits are put back to images, but for one machine. That comes back later, and must be emptied."""
+    behind, imaged, away = site.having("sequencer")
+    put_back = [it for it in site.members() if it not in site.having("sequencer")] + [imaged]
+    behind.kill()
+    moment, refused = time.time(), set(sale.refused)
+    # No cut is made without it, so the images are as of one moment.
+    imaged.signal(signal.SIGSTOP)
+    for machine in put_back:
+        machine.save_image()
+    sale.await_orders()
+    for machine in site.members():
+        machine.kill()
+    sale.acknowledged = {order: at for order, at in list(sale.acknowledged.items()) if at < moment}
+    sale.refused = refused
+    for machine in put_back:
+        machine.boot_from_image()
+    behind.start()
+    time.sleep(10)
+    behind.do("force-rejoin", *listed(behind, "rejoining"))
+    sale.await_orders()
+    for what in ("that comes back", "that is started again"):
+        away.start()
+        expect(away.run.wait(60), 1, what=f"the exit status of the machine {what}")
+    away.destroy()
+    away.start()
+    behind.do("scale", "--file", site.file)
+
+
+def free_a_disk(site, sale):
+    session = site.session()
+    stored = lambda: sum(it["metrics"].get("storage_disk_bytes", 0) for it in site.any().status()["processes"])
+    before = stored()
+    session.must("CREATE TABLE posters (id int PRIMARY KEY, picture text)",
+                 "INSERT INTO posters SELECT n, (SELECT string_agg(md5(n || '.' || part), '') FROM generate_series(1, 30) part) FROM generate_series(1, 60000) n")
+    wait_until(lambda: session("SELECT pg_table_size('posters')") > 20e6 and stored() > before + 60e6, "the table's size shows")
+    session.must("DROP TABLE posters")
+    wait_until(lambda: stored() < before + 50e6, "its disk is freed", 600)
+
+
+def lose_two_disks(site, sale):
+    """The continuous backup is in an object store, for which `moto_server` stands. It is restored into a new cluster."""
+    store = f"http://{site.network}.200:{CLIENTS}"
+    os.environ.update(AWS_ENDPOINT=store, AWS_ALLOW_HTTP="true", AWS_ACCESS_KEY_ID="a", AWS_SECRET_ACCESS_KEY="b", AWS_REGION="us-east-1")
+    survivor, *lost = site.having("sequencer")
+    with running("moto_server", "-H", f"{site.network}.200", "-p", CLIENTS, stderr=subprocess.DEVNULL):
+        wait_until(lambda: subprocess.run(["curl", "-sf", "-XPUT", f"{store}/backups"], capture_output=True).returncode == 0, "a bucket")
+        with running(BINARY, "backup", "--dir", survivor.data, "--to", "s3://backups/monday", "--follow"):
+            wait_until(lambda: ledgerline("restore", "--check", "--from", "s3://backups/monday").returncode == 0, "the full copy is whole")
+            time.sleep(10)
+            disaster = time.time()
+            for machine in lost:
+                machine.destroy()
+            for machine in lost:
+                machine.start()
+            time.sleep(10)
+        empty = listed(survivor, "rebuilding")
+        expect((bool(empty), ledgerline("force-rejoin", "--dir", survivor.data, *empty).returncode), (True, 1), what="empty replicas, and forcing them")
+        for machine in site.machines:
+            machine.destroy()
+        for machine in site.machines:
+            must("init", *machine.words())
+        sale.present_urls = list
+        for machine in site.machines:
+            machine.start()
+        survivor.await_health()
+        survivor.do("restore", "--from", "s3://backups/monday")
+    # A disaster loses about one interval of the backup, which is a second.
+    kept = {order for order, in site.session().rows("SELECT id FROM orders")}
+    sale.acknowledged = {order: at for order, at in sale.acknowledged.items() if order in kept or at < disaster - 2}
+    sale.present_urls = site.urls
 
 
 def back_up_and_restore(site, sale):
@@ -296,7 +500,8 @@ def replace_the_authority(site, sale):
 
 PROCEDURES = [look, sessions, grow_and_shrink, scale_on_one_machine, replace_under_the_same_name, replace_under_another_name,
               boot_from_an_old_image, fill_a_disk, maintenance, restart, bring_a_quorum_back, force_rejoin, back_up_and_restore,
-              renew_and_revoke_keys, replace_the_authority]
+              renew_and_revoke_keys, replace_the_authority, silence_a_switch, limit_connections, starve_a_machine, balance_the_load,
+              interrupt_scale, outlive_a_snapshot, force_rejoin_in_vain, force_rejoin_at_a_loss, free_a_disk, lose_two_disks]
 by_name = {it.__name__: it for it in PROCEDURES}
 for name in sys.argv[1:] or by_name:
     with deployed() as site:

@@ -24,6 +24,16 @@ def wait_until(is_done, what, seconds=120):
         time.sleep(0.5)
 
 
+@contextlib.contextmanager
+def running(*words, **options):
+    process = subprocess.Popen(list(map(str, words)), stdout=subprocess.DEVNULL, **options)
+    try:
+        yield process
+    finally:
+        process.kill()
+        process.wait()
+
+
 class Machine:
     """It has its own copies of the cluster file and of its credentials."""
 
@@ -42,8 +52,8 @@ class Machine:
     def words(self):
         return ["--file", self.home / "cluster.toml", "--credentials", self.credentials, "--dir", self.data, "--host", self.host]
 
-    def start(self):
-        self.run = subprocess.Popen([BINARY, "run", *self.words(), "--storage-memory=128", "--gateway-memory=1024"],
+    def start(self, *flags):
+        self.run = subprocess.Popen([BINARY, "run", *self.words(), "--storage-memory=128", "--gateway-memory=1024", *flags],
                                     stdout=subprocess.DEVNULL, stderr=open(self.log, "a"), start_new_session=True)
 
     def signal(self, sign):
@@ -65,6 +75,33 @@ class Machine:
     def destroy(self):
         self.kill()
         shutil.rmtree(self.data)
+
+    def save_image(self):
+        self.signal(signal.SIGSTOP)
+        subprocess.run(["cp", "-a", self.data, self.home / "image"], check=True)
+        self.signal(signal.SIGCONT)
+
+    def boot_from_image(self):
+        self.destroy()
+        (self.home / "image").rename(self.data)
+        self.start()
+
+    @contextlib.contextmanager
+    def starved(self):
+        """It runs for only half of the time, in short turns."""
+        def starve():
+            while not is_over.is_set():
+                for sign in (signal.SIGSTOP, signal.SIGCONT):
+                    self.signal(sign)
+                    time.sleep(0.008)
+
+        is_over = threading.Event()
+        host = meanwhile(starve)
+        try:
+            yield
+        finally:
+            is_over.set()
+            host.result()
 
     def do(self, verb, *flags):
         return must(verb, "--dir", self.data, *flags)
@@ -124,6 +161,13 @@ class Site:
 
     def urls(self):
         return [it.url() for it in self.having("gateway")]
+
+    def start_anew(self, *flags):
+        """One machine at a time."""
+        for machine in self.members():
+            machine.stop()
+            machine.start(*flags)
+            machine.await_health()
 
     def session(self, number=0):
         return Session(self.urls()[number])

@@ -2,6 +2,9 @@
 
 This describes commit 52085ce. Each finds itself under its name. A neighbour talks with one at a time, so it answers only the one that it would find
 (`life_for_neighbours` in crates/operate/ledgerline/src/name.rs). Here the neighbours' tables of addresses keep to the new machine.
+
+No fix is known. Counted at its interface, the old machine received no IP packet in 80 s. So it cannot be told from a sound machine that is
+cut off, which must run on. To stop the new one instead would stop the only one that can be reached. journal/bugs/a-name-was-judged-from-one-side.md has more.
 """
 # Expected to fail until its bug is fixed.
 # Slow set: takes long.
