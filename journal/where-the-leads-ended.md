@@ -10,7 +10,7 @@ This is how each stood on 18dfe327. Runs are those of [the promise check](../tes
 | 1 | Gaps of 1.67, 2.68 and 3.68 s on a shared disk, the last with no fault | **Not seen again, and not proved.** A stall of that disk is the likely cause. Runs 26, 38 and 54 had their data in memory, and no gap of a second after a kill or a freeze |
 | 2 | With 300 subscribers, commits stop every ten seconds beside an old snapshot | **Fixed:** [all storage saved it at once](bugs/all-storage-saved-a-snapshot-at-once.md). Run 43, which still had such gaps, was before the fix. After it, `wide` was reported to pass on 4ffff453, but that log is lost |
 | 3 | A gap of 4.4 s when the leader's machine lost power | **Not seen again, and not proved.** In that run the recorder itself stood still three times, for 2.7 to 5.9 s. It now [notes such stalls, and fails on a gap without one](bugs/the-fault-test-passed-with-gaps.md). The gaps of 4 s at the leader's switch were [a bug, and are fixed](bugs/a-switch-stopped-all-commits.md) |
-| 4 | "Snapshot too old" in 12 of 20 large transactions, and 23 of 64 rewrites acknowledged | **Fixed** where there is no rival: [a checker's short past](bugs/long-work-failed-without-a-rival.md), and [its lost locks](bugs/a-backfill-failed-with-its-checker.md). A reproduction takes ten transactions of 290 MB through kills and `scale`. **Open:** [a load at PostgreSQL's READ COMMITTED](../tests/bugs/schema/a_load_at_read_committed_outlasts_its_checkers.py). The share of rewrites has not been measured again |
+| 4 | "Snapshot too old" in 12 of 20 large transactions, and 23 of 64 rewrites acknowledged | **Fixed** where there is no rival: [a checker's short past](bugs/long-work-failed-without-a-rival.md), and [its lost locks](bugs/a-backfill-failed-with-its-checker.md). A reproduction takes ten transactions of 290 MB through kills and `scale`. So is [a load at PostgreSQL's READ COMMITTED](bugs/a-load-lost-its-tables-lock.md). The share of rewrites has not been measured again |
 | 5 | Three hours of `scripts/hostile-statements` failed on time | **Fixed.** [Two loops had no checkpoint](bugs/two-loops-had-no-checkpoint.md). The script also [counted its own waits](bugs/hostile-statements-timed-its-own-threads.md). [An hour has passed since](../docs/limits.md#how-it-is-tested) |
 | 6 | 4% of the regression statements neither agree nor are refused | **Read, and five bugs fixed:** [the rest of the regression scripts](the-rest-of-the-regression-scripts.md) gives the cause of each. What is open has marked tests. Those where both sides fail with different codes were not sorted |
 | 7 | The lists of what differs, and what the journal calls unmended | **In part.** [Seven admitted differences](bugs/small-differences-were-admitted.md) are fixed, and others are among the known issues. Many entries under "What differs" and "What is left" are limits of the design or of speed, and have no test. Nobody has gone through them one by one |

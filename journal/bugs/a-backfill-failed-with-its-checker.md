@@ -15,7 +15,7 @@ The gateways know what the checker has forgotten. Each thread counts its open tr
 The transaction claims its rows again, and then asks every thread. It commits only if all answer, and none has had another locker in those tables since its first snapshot.
 
 A thread that has just started, or has seen a gateway leave, vouches for nothing earlier. A gateway that has left the topology is not asked, so five seconds later it commits no holder of a row's lock.
-A lock that the client has asked for is never regained, and nor is any under PostgreSQL's READ COMMITTED.
+A lock that the client has asked for is never regained. Those of PostgreSQL's READ COMMITTED [came later](a-load-lost-its-tables-lock.md).
 
 ## Tests
 

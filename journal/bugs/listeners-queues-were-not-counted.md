@@ -22,7 +22,7 @@ That left 540 MB, until short texts were counted by the blocks that they take.
 
 A second reader left 12,300 notifications of two channels unread, across the queues' pieces, with an `UNLISTEN` that committed and one that was rolled back. All came in order.
 
-**The bound did not hold against one large commit,** since it is applied only after a whole batch. With 150,000 notifications for 600 listeners, a gateway that was limited to 512 MB took 1,084 MB. That is open: `tests/bugs/limits/one_commit_for_many_listeners_stays_within_the_gateways_memory.py`.
+**The bound did not hold against one large commit,** since it was applied only after a whole batch. With 150,000 notifications for 600 listeners, a gateway that was limited to 512 MB took 1,084 MB. That has been [fixed](one-commit-filled-the-listeners-queues.md).
 
 ## Cost
 

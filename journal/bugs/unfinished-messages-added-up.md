@@ -22,7 +22,7 @@ What small sessions keep adds up in the same way. Once seven eighths of the limi
 ## Attempts to break it
 
 A second reader found that both new rules [refused small statements of other roles](a-crowd-failed-other-roles-statements.md), which the documents promise never happens. They now fall on the role that crowds the gateway.
-Sessions of under 256 KB still add up without a bound: `a_crowd_of_tiny_sessions_stays_within_the_gateways_memory.py` is expected to fail.
+Sessions of under 256 KB [still added up](tiny-sessions-added-up.md).
 
 ## Cost
 

@@ -22,5 +22,4 @@ A second reader got past the bound with [many listeners of one channel](listener
 
 ## Cost
 
-While memory is scarce, a listener can lose its connection with less than 64 MB unread. It still never misses a notification and carries on.
-That is a weaker promise, which `a_listener_may_leave_64_mb_unread_in_a_full_gateway.py` in the same folder shows.
+While memory was scarce, a listener could lose its connection with less than 64 MB unread. [Files](a-full-gateway-dropped-its-listeners.md) have mended that.

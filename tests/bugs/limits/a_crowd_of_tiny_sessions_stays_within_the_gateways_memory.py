@@ -2,7 +2,6 @@
 
 No statement of such a session is ever refused, and the limit on connections does not depend on the memory.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes gigabytes.
 import resource
 

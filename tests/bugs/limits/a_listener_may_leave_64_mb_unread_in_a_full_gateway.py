@@ -2,7 +2,6 @@
 
 Seen on 255b9289. That keeps the gateway within its limit. PostgreSQL keeps its queue on disk, and fails the sender when that is full.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 from rig import *
 

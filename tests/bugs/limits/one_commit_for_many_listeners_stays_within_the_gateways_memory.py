@@ -3,7 +3,6 @@
 Seen on 3d2ff08b. `Listeners::deliver` (crates/commit/transaction/src/stream/notifications.rs) fills the queues with a whole batch
 before it holds them to their bound. A fix: do that between notifications.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes gigabytes.
 from rig import *
 from _roles import *

@@ -3,7 +3,6 @@
 Seen on 18dfe327. It breaks D41, and the documents of 95cb781 made no exception for such a database.
 The load's lock on its table is lost, and only locks on rows are regained. Fix: regain that one by the same proof.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 from rig import *
 

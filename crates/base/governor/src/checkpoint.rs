@@ -182,7 +182,7 @@ impl Running<'_> {
             return Err(Stop::TimedOut);
         }
         self.check_stack()?;
-        self.governor.account.usage().check(more_bytes, limits.memory_bytes)
+        self.governor.account.check(more_bytes, limits.memory_bytes)
     }
 }
 

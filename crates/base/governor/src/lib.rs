@@ -139,6 +139,11 @@ impl Governor {
         self.account.crowd.join(role);
     }
 
+    /// Whether there is memory for this session, which has just [logged in](Self::log_in).
+    pub fn has_room_for_login(&self) -> bool {
+        self.account.may_log_in()
+    }
+
     /// Sets the limits of the session's next statement, whose memory is counted from here.
     #[inline]
     pub fn begin_statement(&self, limits: Limits) {

@@ -9,6 +9,7 @@
 
 mod crowd;
 mod recycling;
+mod resident;
 
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::cell::Cell;
@@ -31,6 +32,8 @@ const LARGE_SESSION_BYTES: usize = 4 << 20;
 const MIDDLING_SESSION_BYTES: usize = 256 << 10;
 /// …if its [`Crowd`] holds more than one part in this many of the limit.
 const LARGE_CROWD_SHARE: usize = 16;
+/// A crowd is let in no further once [`Account::allowance`] is less than this, so that those who are in can go on.
+const LEAST_ALLOWANCE_TO_LOG_IN: usize = MIDDLING_SESSION_BYTES / 2;
 
 /// A block this large is mapped and unmapped by the system. It then grows without being copied, and leaves the
 /// process as soon as it is freed.
@@ -151,10 +154,10 @@ fn on_huge_pages(block: *mut u8, size: usize) -> *mut u8 {
     block
 }
 
-/// Call this now and then on each thread that runs sessions, with the size of the process as the system
-/// counts it. The allocator would otherwise keep what a large statement has freed, on every thread that ran one.
-pub fn release_free_memory(resident_bytes: usize) {
-    let is_bloated = resident_bytes > PROCESS_LIMIT.load(Ordering::Relaxed) / 4 * 3;
+/// Call this now and then on each thread that runs sessions. The allocator would otherwise keep what a large
+/// statement has freed, on every thread that ran one.
+pub fn release_free_memory() {
+    let is_bloated = resident::measure() > PROCESS_LIMIT.load(Ordering::Relaxed) / 4 * 3;
     IS_BLOATED.store(is_bloated, Ordering::Relaxed);
     let (now, highest) = (process_bytes(), HIGHEST_SEEN.get());
     if is_bloated || highest > now + RELEASE_BYTES {
@@ -229,18 +232,29 @@ pub fn process_bytes() -> usize {
     PROCESS_BYTES.load(Ordering::Relaxed).max(0) as usize
 }
 
-/// Sets the most memory that the process should ever hold.
-pub fn set_process_limit(bytes: usize) {
+/// Sets the most memory that the process should ever hold. `resident_bytes` says how much the system counts.
+pub fn set_process_limit(bytes: usize, resident_bytes: fn() -> usize) {
+    resident::measure_with(resident_bytes);
     PROCESS_LIMIT.store(bytes, Ordering::Relaxed);
 }
 
 /// Whether the process can spare `bytes` without making memory scarce for small sessions.
 #[inline]
 pub fn process_has_room(bytes: usize) -> bool {
-    process_bytes().saturating_add(bytes) <= PROCESS_LIMIT.load(Ordering::Relaxed) / 4 * 3
+    let limit = PROCESS_LIMIT.load(Ordering::Relaxed);
+    process_bytes().saturating_add(bytes) <= limit / 4 * 3
+        && filled_bytes().saturating_add(bytes) <= limit / 16 * 13
+}
+
+/// As [`process_bytes`], and once that is half of the limit, as the system counts. Below that the difference may be
+/// large and harmless, since what has been freed will be used again.
+#[inline]
+fn filled_bytes() -> usize {
+    if process_is_half_full() { resident::estimate() } else { process_bytes() }
 }
 
 /// Until then nothing is refused for the process's sake.
+#[inline]
 pub fn process_is_half_full() -> bool {
     process_bytes() > PROCESS_LIMIT.load(Ordering::Relaxed) / 2
 }
@@ -280,7 +294,7 @@ impl Usage {
         let is_large_statement = wanted > LARGE_STATEMENT_BYTES;
         let process_limit = PROCESS_LIMIT.load(Ordering::Relaxed);
         let is_crowding =
-            process_bytes() > process_limit / 8 * 7 && self.crowd_bytes > process_limit / LARGE_CROWD_SHARE;
+            filled_bytes() > process_limit / 8 * 7 && self.crowd_bytes > process_limit / LARGE_CROWD_SHARE;
         let most_session_bytes = if is_crowding { MIDDLING_SESSION_BYTES } else { LARGE_SESSION_BYTES };
         let is_large_session = self.session_bytes.saturating_add(more) > most_session_bytes;
         let is_half_full = process_bytes().saturating_add(more) > process_limit / 2;
@@ -321,6 +335,30 @@ impl Account {
     pub fn usage(&self) -> Usage {
         let usage = self.update();
         Usage { session_bytes: self.held_bytes(), crowd_bytes: self.crowd.bytes(), ..usage }
+    }
+
+    /// Whether the session may go on, and take `more` bytes.
+    pub fn check(&self, more: usize, limit_bytes: usize) -> Result<(), Stop> {
+        self.usage().check(more, limit_bytes)?;
+        let taken = self.usage.get().session_bytes.saturating_add(more);
+        if self.allowance().is_some_and(|bytes| taken >= bytes) { Err(Stop::ProcessMemory) } else { Ok(()) }
+    }
+
+    pub fn may_log_in(&self) -> bool {
+        self.allowance().is_none_or(|bytes| bytes >= LEAST_ALLOWANCE_TO_LOG_IN)
+    }
+
+    /// How much a transaction may allocate, if the process is nearly full and the session is one of a large crowd.
+    /// Sessions of any size add up, so this falls to nothing as the process fills. The largest crowd gets there
+    /// first, which leaves the others room.
+    fn allowance(&self) -> Option<usize> {
+        let (limit, filled) = (PROCESS_LIMIT.load(Ordering::Relaxed), filled_bytes());
+        if filled <= limit / 8 * 7 || self.crowd.bytes() <= limit / LARGE_CROWD_SHARE {
+            return None;
+        }
+        let ceiling = limit / 32 * if self.crowd.is_largest() { 30 } else { 31 };
+        let fraction = ceiling.saturating_sub(filled) as f64 / (limit / 16) as f64;
+        Some((MIDDLING_SESSION_BYTES as f64 * fraction) as usize)
     }
 
     #[inline]

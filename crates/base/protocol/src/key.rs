@@ -40,6 +40,8 @@ impl TableId {
     pub const RESTORE_CURSORS: TableId = TableId(15);
     /// SQL may use the ids from here up to, but not including, `u32::MAX`.
     pub const FIRST_FOR_SQL: TableId = TableId(16);
+    /// Keys that stand for locks on whole tables. Each begins with its table's id. Nothing is stored.
+    pub const TABLE_LOCKS: TableId = TableId(Self::FIRST_FOR_SQL.0 + 7);
     /// Users' tables and indexes begin here. Below are SQL's own: the catalog, sequences and locks.
     pub const FIRST_FOR_USERS: TableId = TableId(16_384);
 }

@@ -16,6 +16,7 @@ mod slots;
 mod state;
 mod stopwatch;
 mod stream;
+mod temporary;
 mod trace;
 
 pub use commit::Stop;
@@ -39,7 +40,8 @@ pub use state::staged::KnownChanges;
 pub use state::trail::{Following, Found, Step, Trail, TrailReader};
 pub use state::versions::RowVersion;
 pub use state::{Isolation, Savepoint, Transaction, existence_key};
-pub use stream::notifications::{Listener, Notification};
+pub use stream::notifications::{Listener, Notification, Room};
+pub use temporary::TemporaryFile;
 pub use trace::{Trace, TraceEvent};
 
 use protocol::Key;

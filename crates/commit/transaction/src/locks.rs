@@ -219,7 +219,7 @@ impl Transaction {
 
     fn note_locked(&self, key: &Key, mode: LockMode, standing: Standing) {
         if standing == Standing::Lock {
-            self.count_as_locker(key);
+            self.count_as_locker(key, mode.claim_mode());
         }
         self.state().places.raise(key, standing, mode.claim_mode());
         self.rely_on_table_over(key, standing);

@@ -42,7 +42,7 @@ pub const NAMES: TableId = TableId(CATALOG.0 + 5);
 /// The hidden storage that loads are filling.
 pub const LEASES: TableId = TableId(CATALOG.0 + 6);
 /// Keys that stand for locks on whole tables. Nothing is stored under them.
-pub const TABLE_LOCKS: TableId = TableId(CATALOG.0 + 7);
+pub const TABLE_LOCKS: TableId = TableId::TABLE_LOCKS;
 
 /// Stands in for the schema of databases' names.
 pub(crate) const DATABASES: Oid = 2;

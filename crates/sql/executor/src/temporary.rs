@@ -3,16 +3,10 @@
 use std::io;
 use std::sync::{Mutex, PoisonError};
 
+pub use transaction::TemporaryFile;
+
 /// The most that an in-memory file holds, so that a simulated disk fills up before the real memory does.
 const IN_MEMORY_BYTES: usize = 64 << 20;
-
-/// A file that has no name, and so is gone when it is dropped or its process dies. Its calls may block.
-pub trait TemporaryFile: Send + Sync {
-    fn append(&self, bytes: &[u8]) -> io::Result<()>;
-
-    /// Fills `buffer` with what was appended from `offset` on.
-    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
-}
 
 /// The file of a host that has no disk.
 #[derive(Default)]

@@ -15,6 +15,8 @@ use types::{Error, Result, code};
 pub const MOST_SESSIONS: u16 = 60_000;
 /// The last so many sessions are for superusers.
 const RESERVED_SESSIONS: usize = 3;
+/// About what an idle session takes, as the system counts it.
+const SESSION_BYTES: usize = 23 << 10;
 /// How many sockets may be open beyond the limit on sessions: as many again, within these bounds.
 const LEAST_EXTRA_SOCKETS: usize = 64;
 const MOST_EXTRA_SOCKETS: usize = limits::BACKLOG;
@@ -38,6 +40,8 @@ pub fn belongs_to(process_id: i32, gateway: NodeId) -> bool {
 pub struct Connections {
     gateway: NodeId,
     max_sessions: usize,
+    /// So many take half of the memory. Once that is scarce a role gets no more, since they grow as they are used.
+    crowd_sessions: usize,
     state: Mutex<State>,
 }
 
@@ -46,6 +50,7 @@ struct State {
     numbers: BTreeSet<u16>,
     last_number: u16,
     sessions: usize,
+    sessions_by_role: BTreeMap<u32, usize>,
     /// The sockets that have not logged in, oldest first. Dropping the sender closes one.
     anonymous: BTreeMap<(Instant, u16), oneshot::Sender<()>>,
 }
@@ -55,7 +60,8 @@ pub struct Slot {
     connections: Arc<Connections>,
     opened: Instant,
     number: u16,
-    is_session: bool,
+    /// Set once it is a session.
+    role: Option<u32>,
 }
 
 /// Ready when a socket that has not logged in is to make room.
@@ -71,9 +77,15 @@ impl Eviction {
 }
 
 impl Connections {
-    pub fn new(gateway: NodeId, max_sessions: u16) -> Arc<Connections> {
+    pub fn new(gateway: NodeId, max_sessions: u16, memory_bytes: usize) -> Arc<Connections> {
         assert!(max_sessions <= MOST_SESSIONS, "{max_sessions} sessions are more than there are process ids");
-        Arc::new(Connections { gateway, max_sessions: max_sessions.into(), state: Mutex::default() })
+        let crowd_sessions = memory_bytes / 2 / SESSION_BYTES;
+        Arc::new(Connections {
+            gateway,
+            max_sessions: max_sessions.into(),
+            crowd_sessions,
+            state: Mutex::default(),
+        })
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
@@ -104,7 +116,7 @@ impl Connections {
         state.numbers.insert(number);
         let (sender, eviction) = oneshot::channel();
         state.anonymous.insert((now, number), sender);
-        Some((Slot { connections: self.clone(), opened: now, number, is_session: false }, Eviction(eviction)))
+        Some((Slot { connections: self.clone(), opened: now, number, role: None }, Eviction(eviction)))
     }
 }
 
@@ -113,8 +125,13 @@ impl Slot {
         first_process_id(self.connections.gateway) | i32::from(self.number)
     }
 
+    /// Whether the role's sessions would take half of the memory even if they were idle.
+    pub fn would_join_a_crowd(&self, role: u32) -> bool {
+        self.connections.state().sessions_by_role.get(&role) >= Some(&self.connections.crowd_sessions)
+    }
+
     /// The socket has logged in, and counts as a session from now on, if there is room for one.
-    pub fn log_in(&mut self, is_superuser: bool) -> Result<()> {
+    pub fn log_in(&mut self, role: u32, is_superuser: bool) -> Result<()> {
         let mut state = self.connections.state();
         let free = self.connections.max_sessions - state.sessions;
         let refuse = |message| Error::new(code::TOO_MANY_CONNECTIONS, message);
@@ -125,7 +142,8 @@ impl Slot {
         let waiting = if free > 0 { state.anonymous.remove(&place) } else { None };
         let _ = waiting.ok_or_else(|| refuse("sorry, too many clients already"))?.send(());
         state.sessions += 1;
-        self.is_session = true;
+        *state.sessions_by_role.entry(role).or_default() += 1;
+        self.role = Some(role);
         Ok(())
     }
 }
@@ -135,6 +153,9 @@ impl Drop for Slot {
         let mut state = self.connections.state();
         state.numbers.remove(&self.number);
         state.anonymous.remove(&(self.opened, self.number));
-        state.sessions -= usize::from(self.is_session);
+        let Some(role) = self.role else { return };
+        state.sessions -= 1;
+        let others = state.sessions_by_role.remove(&role).expect("the session has been counted") - 1;
+        state.sessions_by_role.extend((others > 0).then_some((role, others)));
     }
 }

@@ -82,7 +82,7 @@ impl Guard {
 
 /// Serves clients until something fails for good.
 pub fn run(mut config: Config) -> Fatal {
-    governor::set_process_limit(config.memory_bytes);
+    governor::set_process_limit(config.memory_bytes, runtime::resident_bytes);
     governor::allow_helper_threads(HELPER_THREADS);
     let cache_report = caching::Published::default();
     let cache_failure = match caching::start(&mut config, cache_report.clone()) {

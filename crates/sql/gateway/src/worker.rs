@@ -114,7 +114,7 @@ impl Crew {
             snapshot_requests: RequestCount::default(),
             guard: config.guard.clone(),
             gateway: config.endpoint.id(),
-            connections: Connections::new(config.endpoint.id(), config.max_sessions),
+            connections: Connections::new(config.endpoint.id(), config.max_sessions, config.memory_bytes),
             surveys,
         });
         let (failed, failures) = mpsc::channel(1);
@@ -333,7 +333,7 @@ impl Worker {
             topology: self.database.topology(),
         };
         self.rank();
-        governor::release_free_memory(runtime::resident_bytes());
+        governor::release_free_memory();
     }
 
     fn rank(&self) {

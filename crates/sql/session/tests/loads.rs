@@ -178,7 +178,7 @@ fn a_load_outlives_the_checkers_and_unrelated_changes_of_schema() {
 }
 
 #[test]
-fn one_at_read_committed_outlives_them_only_if_they_keep_the_lock_on_its_table() {
+fn one_at_read_committed_outlives_their_failure_unless_it_is_small_or_has_asked_for_a_lock() {
     let few = "INSERT INTO t SELECT n, -n FROM generate_series(1, 10) n";
     let (after_truncate, under_lock) = (format!("TRUNCATE t; {LOAD}"), format!("LOCK t; {LOAD}"));
     let loads = [few, LOAD, &after_truncate, &under_lock];
@@ -197,7 +197,8 @@ fn one_at_read_committed_outlives_them_only_if_they_keep_the_lock_on_its_table()
             });
         }
         world.tidy(&[&loader, &other], 3);
-        let outcome = if has_failed { "ERROR 40001" } else { "COMMIT" };
+        let is_regained = load == LOAD || load == after_truncate;
+        let outcome = if has_failed && !is_regained { "ERROR 40001" } else { "COMMIT" };
         assert_eq!(world.ask(&mut loader, "COMMIT"), outcome, "{load}");
     }
 }

@@ -452,6 +452,70 @@ fn a_backfill_regains_its_locks_unless_another_has_had_one_in_its_table() {
     }
 }
 
+/// Ends with the answer to `after`, if `deed` has been done between two losses of the checkers.
+fn load_without_its_locks(sizes: BulkSizes, before: &str, deed: &str, after: &str) -> String {
+    let mut world = World::new();
+    let stride = session::Stride { batch_bytes: 16 << 10, batches_in_flight: 4 };
+    world.bulk_sizes = BulkSizes { stride, buffer_bytes: 64 << 10, ..sizes };
+    world.set_up("CREATE TABLE notes (id int PRIMARY KEY, note text); INSERT INTO notes VALUES (0, '')");
+    world.set_up(&format!("{SHOP}; ALTER DATABASE ledgerline SET ledgerline.read_committed = 'postgresql'"));
+    let (mut loader, mut other) = (world.connect(), world.connect());
+    world.cluster.block_on(other.wait(500));
+    assert!(!world.ask(&mut loader, &format!("BEGIN; {before}")).contains("ERROR"));
+    lose_checkers(&mut world);
+    assert!(!world.ask(&mut other, deed).contains("ERROR"), "{deed}");
+    lose_checkers(&mut world);
+    world.ask(&mut loader, after)
+}
+
+#[test]
+fn a_load_at_read_committed_regains_its_table_unless_another_has_locked_that() {
+    let load = |from| {
+        format!("INSERT INTO notes SELECT {from} + n, repeat('x', 1000) FROM generate_series(1, 300) n")
+    };
+    let updated = format!("{}; SELECT pg_sleep(0.1); UPDATE notes SET note = 'y' WHERE id = 0", load(0));
+    let (ordinary, loaded_again) = (BulkSizes::default(), format!("{}; COMMIT", load(1000)));
+    let staged = BulkSizes { shared_table_bytes: 32 << 10, ..ordinary };
+    let spilled = BulkSizes { shared_table_bytes: 500 << 10, changed_bytes: 500 << 10, ..ordinary };
+    for (sizes, before, after) in [
+        (ordinary, &load(0), "COMMIT"),
+        (ordinary, &updated, "SELECT 1; COMMIT"),
+        (staged, &load(0), "SELECT 1; COMMIT"),
+        (staged, &updated, "COMMIT"),
+        (spilled, &updated, &loaded_again),
+    ] {
+        let answer = load_without_its_locks(sizes, before, "BEGIN; LOCK fans; COMMIT", after);
+        assert!(answer.ends_with("COMMIT"), "{before}; {after}: {answer}");
+        for deed in [
+            "BEGIN; LOCK notes IN SHARE MODE; COMMIT",
+            "BEGIN; LOCK notes; ROLLBACK",
+            "INSERT INTO notes VALUES (1, '')",
+        ] {
+            let answer = load_without_its_locks(sizes, before, deed, after);
+            assert!(answer.ends_with("ERROR 40001"), "{before}; {after} beside {deed}: {answer}");
+        }
+    }
+    // This leaves no trace in storage, so it matters only to a load that has locked rows. A staged one has not.
+    let in_vain = "BEGIN; INSERT INTO notes VALUES (1, ''); DELETE FROM notes WHERE id = 1; COMMIT";
+    for (sizes, before, outcome) in [
+        (ordinary, &load(0), "ERROR 40001"),
+        (ordinary, &updated, "ERROR 40001"),
+        (staged, &load(0), "COMMIT"),
+    ] {
+        assert_eq!(load_without_its_locks(sizes, before, in_vain, "COMMIT"), outcome, "{before}");
+    }
+}
+
+#[test]
+fn a_change_of_a_table_at_read_committed_does_not_regain_it_past_a_writer() {
+    let change = "ALTER TABLE notes ADD n int";
+    for (deed, outcome) in
+        [("SELECT 1", "COMMIT"), ("BEGIN; INSERT INTO notes VALUES (1, '')", "ERROR 40001")]
+    {
+        assert_eq!(load_without_its_locks(BulkSizes::default(), change, deed, "COMMIT"), outcome);
+    }
+}
+
 #[test]
 fn a_backfill_does_not_regain_its_locks_without_the_word_of_every_gateway() {
     let mut world = World::new();

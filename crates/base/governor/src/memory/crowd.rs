@@ -5,6 +5,9 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, Weak};
 
+/// About what a session takes that holds nothing. This always counts.
+const IDLE_SESSION_BYTES: usize = 12 << 10;
+
 static TOTALS: Mutex<BTreeMap<u32, Weak<AtomicUsize>>> = Mutex::new(BTreeMap::new());
 
 /// A crowd as one of its sessions sees it.
@@ -30,7 +33,19 @@ impl Crowd {
 
     #[inline]
     pub fn bytes(&self) -> usize {
-        self.total.get().map_or(0, |total| total.load(Ordering::Relaxed))
+        self.total.get().map_or(0, bytes_of)
+    }
+
+    /// Whether no other role's sessions hold more.
+    #[cold]
+    pub fn is_largest(&self) -> bool {
+        let totals = TOTALS.lock().expect("nothing panics while it holds the totals");
+        let is_other = |total: &Arc<_>| self.total.get().is_none_or(|own| !Arc::ptr_eq(own, total));
+        totals
+            .values()
+            .filter_map(Weak::upgrade)
+            .filter(is_other)
+            .all(|other| bytes_of(&other) <= self.bytes())
     }
 
     #[inline]
@@ -46,6 +61,11 @@ impl Crowd {
             total.fetch_add(bytes.wrapping_sub(self.part.replace(bytes)), Ordering::Relaxed);
         }
     }
+}
+
+#[inline]
+fn bytes_of(total: &Arc<AtomicUsize>) -> usize {
+    total.load(Ordering::Relaxed) + Arc::strong_count(total) * IDLE_SESSION_BYTES
 }
 
 impl Drop for Crowd {
@@ -67,8 +87,12 @@ mod tests {
             crowd
         });
         first.set_part(3);
-        assert_eq!([second.bytes(), stranger.bytes()], [13, 10]);
+        assert_eq!(
+            [second.bytes(), stranger.bytes()],
+            [13 + 2 * IDLE_SESSION_BYTES, 10 + IDLE_SESSION_BYTES]
+        );
+        assert_eq!([second.is_largest(), stranger.is_largest()], [true, false]);
         drop(second);
-        assert_eq!(first.bytes(), 3);
+        assert_eq!(first.bytes(), 3 + IDLE_SESSION_BYTES);
     }
 }

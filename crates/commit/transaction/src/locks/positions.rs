@@ -49,6 +49,8 @@ pub struct Places {
     pub tables: BTreeMap<Key, Epoch>,
     /// The users' tables in which it has ever had a lock.
     pub locked_tables: SmallVec<[TableId; 4]>,
+    /// Whoever has had a lock that conflicts with one of its own has one of these among those.
+    pub tables_of_rivals: SmallVec<[TableId; 4]>,
     /// The epoch of its commit, once that is known.
     pub committed: Option<Epoch>,
     has_lease: bool,

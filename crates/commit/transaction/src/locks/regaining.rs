@@ -1,10 +1,11 @@
 //! Taking back the locks that a fault took from a migration or a large write, which nobody can simply repeat.
 //!
-//! The rows are claimed again, so from then on nobody else has them. Then every thread of every gateway
+//! The rows and tables are claimed again, so from then on nobody else has them. Then every thread of every gateway
 //! [says](super::lockers) whether another transaction has had a lock in the same tables since this one began.
 //!
 //! Invariant: a loss is forgiven only if, from the transaction's first snapshot until it held all of its rows again, no
 //! other was told of a lock in any of their tables. One that is told later has lost it, and cannot be forgiven in turn.
+//! Only those who share the lock on a table itself, as its writers do, do not count against each other.
 
 use crate::locks::lockers::Lockers;
 use crate::locks::positions::MOST_KEYS_AT_ONCE;
@@ -48,11 +49,26 @@ impl Database {
 
 impl Transaction {
     /// Must come before the client hears of a lock on `key`.
-    pub(super) fn count_as_locker(&self, key: &Key) {
-        let tables = &mut self.state().places.locked_tables;
-        if let Some(table) = table_of_user(key).filter(|table| !tables.contains(table)) {
-            tables.push(table);
-            self.database.lockers(|lockers| lockers.enter(table));
+    pub(super) fn count_as_locker(&self, key: &Key, mode: ClaimMode) {
+        let Some(table) = table_of_user(key) else { return };
+        // A table's writers share its lock, and are no rivals. Those who keep them out count under a second id too.
+        let keeping_out = TableId(!table.0);
+        let (own, rivals): (&[TableId], &[TableId]) = match (key.table(), mode) {
+            (Some(TableId::TABLE_LOCKS), ClaimMode::Share) => (&[table], &[keeping_out]),
+            (Some(TableId::TABLE_LOCKS), _) => (&[table, keeping_out], &[table]),
+            _ => (&[table], &[table]),
+        };
+        let places = &mut self.state().places;
+        for &table in own {
+            if !places.locked_tables.contains(&table) {
+                places.locked_tables.push(table);
+                self.database.lockers(|lockers| lockers.enter(table));
+            }
+        }
+        for &table in rivals {
+            if !places.tables_of_rivals.contains(&table) {
+                places.tables_of_rivals.push(table);
+            }
         }
     }
 
@@ -65,7 +81,7 @@ impl Transaction {
     }
 
     /// Claims all of its rows again, without waiting for any, after a commit has failed for the `lost` one. A lock
-    /// that the client has asked for is never regained, and nor is one on anything but a row.
+    /// that the client has asked for is never regained, and nor is one on anything but a row or a table.
     pub async fn regain_locks(&self, lost: &Key) -> Result<Regained> {
         if self.has_asked_for_locks() || table_of_user(lost).is_none() {
             return Err(Error::LockLost(lost.clone()));
@@ -75,7 +91,7 @@ impl Transaction {
             let tenure = self.pick_again(&batch).await?;
             batches.push((batch, tenure));
         }
-        let (since, tables) = (self.id().began, self.state().places.locked_tables.to_vec());
+        let (since, tables) = (self.id().began, self.state().places.tables_of_rivals.to_vec());
         Ok(Regained {
             tables,
             since,
@@ -90,7 +106,8 @@ impl Transaction {
         // A gateway that was not asked because it had just left must show here.
         self.database.fresh_topology_version().await?;
         let Regained { tables, since, batches, .. } = regained;
-        let is_alone = [open, self.database.lockers_since(&tables, since)] == [Some(tables.len()); 2];
+        let own = tables.iter().filter(|table| self.state().places.locked_tables.contains(table)).count();
+        let is_alone = [open, self.database.lockers_since(&tables, since)] == [Some(own); 2];
         if is_alone {
             let places = &mut self.state().places;
             for (Batch { keys, .. }, tenure) in batches {
@@ -133,6 +150,11 @@ impl Transaction {
     }
 }
 
+/// The table that `key` is a row of, or a lock on.
 fn table_of_user(key: &Key) -> Option<TableId> {
-    key.table().filter(|table| *table >= TableId::FIRST_FOR_USERS)
+    let table = match key.table()? {
+        TableId::TABLE_LOCKS => TableId(u32::from_be_bytes(*key.columns().first_chunk()?)),
+        table => table,
+    };
+    Some(table).filter(|table| *table >= TableId::FIRST_FOR_USERS)
 }

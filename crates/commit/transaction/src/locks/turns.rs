@@ -34,7 +34,7 @@ impl Transaction {
                 self.state().hold(key, ClaimMode::Share, tenure);
             }
         }
-        self.count_as_locker(key);
+        self.count_as_locker(key, ClaimMode::Share);
         self.state().places.raise(key, Standing::Lock, ClaimMode::Share);
         Ok(())
     }

@@ -40,7 +40,7 @@ pub(crate) struct Statements {
     /// The snapshot from which the transaction has [gone back](super::nesting) to its present one.
     pub(super) newest: Option<Epoch>,
     has_moved_on: bool,
-    /// The snapshot up to which all was last confirmed.
+    /// The snapshot up to which checkers were last asked to confirm all. It only says when to ask again.
     last_confirmed: Option<Epoch>,
     pub(super) found: Option<FoundRows>,
     pub(super) first_run: Option<FirstRun>,
@@ -236,7 +236,14 @@ impl Transaction {
         self.state().go_on_to_newest_snapshot();
         let snapshot = self.working_snapshot().await?;
         if self.state().has_old_base(snapshot, self.database.config().confirm_statements_after) {
-            self.confirm_earlier_statements().await?;
+            let is_large = self.written_bytes() > self.database.config().large_commit_bytes;
+            match self.confirm_earlier_statements().await {
+                // The bases stay. The commit of such work may [do without](super::vouching) the checkers' past.
+                Err(Error::SnapshotTooOld) if is_large || self.has_changed_schema() => {
+                    self.state().statements.last_confirmed = Some(snapshot);
+                }
+                confirmed => confirmed?,
+            }
         }
         Ok(())
     }

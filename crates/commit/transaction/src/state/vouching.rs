@@ -16,6 +16,15 @@ use protocol::row::{self, Cell, Columns};
 use protocol::{Epoch, HashSet, Key, NodeId, TableId};
 
 impl Transaction {
+    /// As [`Self::confirm_earlier_statements`], where the checkers have forgotten.
+    pub async fn vouch_for_earlier_statements(&self) -> Result<()> {
+        let (topology, to) = (self.database.seated_topology().await?, self.working_snapshot().await?);
+        let footprints = self.state().earlier_footprints(&topology);
+        self.compare_footprints(&footprints, to).await?;
+        self.state().statements.forget_bases();
+        Ok(())
+    }
+
     /// Fails unless each footprint covers the same rows at `to` as at its own snapshot.
     pub(super) async fn compare_footprints(
         &self,

@@ -6,22 +6,31 @@
 //! Invariant: a listener gets each notification on its channels that commits after it began to listen, exactly once and
 //! in the order of the stream, or else an error. It never goes on past a gap.
 
-use crate::{Database, Error, Result, Transaction};
+mod overflow;
+mod queue;
+#[cfg(test)]
+mod tests;
+
+use self::overflow::{Overflow, Place};
+use self::queue::Queue;
+use crate::{Database, Error, Result, TemporaryFile, Transaction};
 use futures_util::future::select;
 use protocol::{Changes, Epoch, HashMap, Key, KeyRange, TableId, limits, timing};
-use std::cell::{Cell, RefCell};
-use std::collections::{BTreeMap, VecDeque};
+use std::cell::{Cell, LazyCell, RefCell};
+use std::collections::BTreeMap;
 use std::future::poll_fn;
+use std::io;
 use std::pin::pin;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 use subscriber::{Subscriber, SubscriptionId};
 
 /// A listener whose unread notifications come to more than this fails.
 const MOST_UNREAD_BYTES: usize = limits::UNREAD_BYTES;
-/// A thread's listeners are held to their common bound whenever this much more has come for them.
-const BYTES_BETWEEN_REVIEWS: usize = 256 << 10;
+/// A thread's listeners are held to their [`Room`] whenever one part in this many of it has come for them.
+const REVIEWS_PER_ROOM: usize = 16;
 /// The allocator hands out no less than this.
 const SMALLEST_BLOCK_BYTES: usize = 16;
 /// How long [`Listener::catch_up`] waits. It only makes notifications prompt, and none is lost if it gives up.
@@ -102,47 +111,13 @@ impl Transaction {
     }
 }
 
-/// Is kept in pieces, none of them empty. The queues of a channel's listeners all grow at the same moment, and would
-/// leave much waste behind if each had to move.
-#[derive(Default)]
-struct Queue(VecDeque<VecDeque<Rc<Notification>>>);
-
-impl Queue {
-    const PIECE_LENGTH: usize = 1024;
-
-    fn push_back(&mut self, notification: Rc<Notification>) {
-        match self.0.back_mut().filter(|last| last.len() < Self::PIECE_LENGTH) {
-            Some(last) => last.push_back(notification),
-            None => self.0.push_back([notification].into()),
-        }
-    }
-
-    fn pop_front(&mut self) -> Option<Rc<Notification>> {
-        let first = self.0.front_mut()?;
-        let oldest = first.pop_front().expect("no piece is empty");
-        if first.is_empty() {
-            self.0.pop_front();
-        }
-        Some(oldest)
-    }
-
-    fn retain(&mut self, is_kept: impl Fn(&Rc<Notification>) -> bool) {
-        self.0.iter_mut().for_each(|piece| piece.retain(&is_kept));
-        self.0.retain(|piece| !piece.is_empty());
-    }
-
-    fn is_empty(&self) -> bool {
-        self.0.is_empty()
-    }
-
-    fn iter(&self) -> impl Iterator<Item = &Rc<Notification>> {
-        self.0.iter().flatten()
-    }
-
-    /// Without the notifications. Where many listeners share short ones, this is the larger part.
-    fn size_bytes(&self) -> usize {
-        self.0.iter().map(VecDeque::capacity).sum::<usize>() * size_of::<Rc<Notification>>()
-    }
+/// Where a thread's listeners may keep what they have not read.
+pub struct Room {
+    /// Once they have half of this in memory, further notifications go to files. Should those be of no help, the
+    /// listeners that have the most fail beyond this, but only while memory [is scarce](Self::is_scarce).
+    pub memory_bytes: usize,
+    pub is_scarce: fn() -> bool,
+    pub new_file: Box<dyn Fn() -> io::Result<Arc<dyn TemporaryFile>>>,
 }
 
 /// The notifications that one listener has yet to take.
@@ -156,27 +131,43 @@ struct Inbox {
 }
 
 impl Inbox {
-    fn push(&self, notification: &Rc<Notification>) {
+    /// Returns how much more memory its queue now takes. `file` is asked for a place only if others are unread.
+    fn push(&self, notification: &Rc<Notification>, file: impl FnOnce() -> Option<Place>) -> usize {
         let bytes = self.unread_bytes.get() + notification.size_bytes();
         if bytes > MOST_UNREAD_BYTES {
             self.fail(Error::NotificationsMissed("too many were left unread"));
-        } else if self.failure.borrow().is_none() {
-            self.unread_bytes.set(bytes);
-            self.unread.borrow_mut().push_back(notification.clone());
-            self.waker.take().into_iter().for_each(Waker::wake);
         }
+        if self.failure.borrow().is_some() {
+            return 0;
+        }
+        self.unread_bytes.set(bytes);
+        self.waker.take().into_iter().for_each(Waker::wake);
+        let unread = &mut *self.unread.borrow_mut();
+        unread.push_back(notification, if unread.is_empty() { None } else { file() })
     }
 
-    /// Its part of what it has unread. The listeners of a channel share each notification.
+    fn take(&self) -> Result<Option<Rc<Notification>>> {
+        let popped = self.unread.borrow_mut().pop_front();
+        let Ok(Some(next)) = popped.inspect_err(|_| self.give_up("their file could not be read")) else {
+            return self.failure.borrow().clone().map_or(Ok(None), Err);
+        };
+        self.unread_bytes.update(|bytes| bytes - next.size_bytes());
+        Ok(Some(next))
+    }
+
+    fn forget(&self, channel: &str) {
+        self.unread_bytes.update(|bytes| bytes - self.unread.borrow_mut().forget(channel));
+    }
+
+    /// Its part of the memory. The listeners of a channel share each notification.
     fn own_bytes(&self) -> usize {
-        let parts: usize = self.unread.borrow().iter().map(|it| it.size_bytes() / Rc::strong_count(it)).sum();
-        parts + self.unread.borrow().size_bytes()
+        self.unread.borrow().size_bytes(|it| it.size_bytes() / Rc::strong_count(it))
     }
 
-    fn give_up(&self) {
+    fn give_up(&self, reason: &'static str) {
         self.unread.take();
         self.unread_bytes.set(0);
-        self.fail(Error::NotificationsMissed("too many were left unread while memory was scarce"));
+        self.fail(Error::NotificationsMissed(reason));
     }
 
     fn fail(&self, error: Error) {
@@ -200,9 +191,9 @@ struct Feed {
 #[derive(Default)]
 pub(crate) struct Listeners {
     feeds: BTreeMap<Scope, Feed>,
-    /// How much they may now have unread together.
-    bound: Option<Box<dyn Fn() -> usize>>,
-    /// What has come since they were last held to that.
+    room: Option<Room>,
+    overflow: Overflow,
+    /// What has come since they were last held to their room.
     unreviewed_bytes: usize,
 }
 
@@ -243,49 +234,54 @@ impl Listeners {
     }
 
     pub fn deliver(&mut self, subscription: SubscriptionId, epochs: &[(Epoch, Changes)], through: Epoch) {
-        let Some(feed) = self.feeds.values_mut().find(|feed| feed.subscription == subscription) else {
+        let Some((&scope, feed)) = self.feeds.iter_mut().find(|(_, feed)| feed.subscription == subscription)
+        else {
             return;
         };
+        feed.position = through;
+        feed.waiters.drain(..).for_each(Waker::wake);
         for (epoch, changes) in epochs {
             // A mark repeats the key that it is filed under.
             let touches = changes.iter().filter(|change| change.operation == protocol::Operation::Touch);
-            for notification in touches.filter_map(|change| Notification::from_key(change.key)).map(Rc::new) {
-                self.unreviewed_bytes += notification.size_bytes();
-                let listeners = feed.channels.get(&notification.channel).into_iter().flatten();
-                listeners.filter(|(_, after)| epoch > after).for_each(|(inbox, _)| inbox.push(&notification));
-            }
-        }
-        feed.position = through;
-        feed.waiters.drain(..).for_each(Waker::wake);
-        if self.unreviewed_bytes >= BYTES_BETWEEN_REVIEWS {
-            self.unreviewed_bytes = 0;
-            self.keep_within(self.bound.as_ref().map_or(usize::MAX, |bound| bound()));
+            touches.for_each(|change| self.deliver_one(scope, *epoch, change.key));
         }
     }
 
-    /// Fails the listeners that have the most unread, until the others have no more than this together.
-    fn keep_within(&self, most_bytes: usize) {
-        if most_bytes == usize::MAX {
-            return;
+    fn deliver_one(&mut self, scope: Scope, epoch: Epoch, key: &[u8]) {
+        let Some(notification) = Notification::from_key(key).map(Rc::new) else { return };
+        let Some(listeners) = self.feeds[&scope].channels.get(&notification.channel) else { return };
+        let place = LazyCell::new(|| self.overflow.add(scope, key, self.room.as_ref()?));
+        let wanting = listeners.iter().filter(|(_, after)| epoch > *after);
+        let queued_bytes: usize = wanting.map(|(inbox, _)| inbox.push(&notification, || place.clone())).sum();
+        self.unreviewed_bytes =
+            self.unreviewed_bytes.saturating_add(queued_bytes + notification.size_bytes());
+        // One commit may bring more than there is room for, so this cannot wait for the end of a batch.
+        if let Some(Room { memory_bytes, is_scarce, .. }) = self.room
+            && self.unreviewed_bytes > memory_bytes / REVIEWS_PER_ROOM
+        {
+            self.unreviewed_bytes = 0;
+            let kept_bytes = self.keep_within(if is_scarce() { memory_bytes } else { usize::MAX });
+            self.overflow.is_open = kept_bytes > memory_bytes / 2;
         }
+    }
+
+    /// Fails the listeners that take the most memory, until the others take no more than this. Returns what they take.
+    fn keep_within(&self, most_bytes: usize) -> usize {
         let listening = self.feeds.values().flat_map(|feed| feed.channels.values().flatten());
-        let distinct: BTreeMap<_, _> = listening.map(|(inbox, _)| (Rc::as_ptr(inbox), inbox)).collect();
-        let mut inboxes = Vec::from_iter(distinct.into_values().filter(|inbox| inbox.unread_bytes.get() > 0));
-        if inboxes.iter().map(|inbox| inbox.unread_bytes.get()).sum::<usize>() <= most_bytes {
-            return;
-        }
-        let mut total: usize = inboxes.iter().map(|inbox| inbox.own_bytes()).sum();
-        inboxes.sort_by_key(|inbox| inbox.unread_bytes.get());
+        let behind = listening.filter(|(inbox, _)| inbox.unread_bytes.get() > 0);
+        let distinct: BTreeMap<_, _> = behind.map(|(inbox, _)| (Rc::as_ptr(inbox), inbox)).collect();
+        let mut inboxes = Vec::from_iter(distinct.into_values().map(|inbox| (inbox.own_bytes(), inbox)));
+        let mut total: usize = inboxes.iter().map(|(bytes, _)| bytes).sum();
+        inboxes.sort_by_key(|(bytes, _)| *bytes);
         while total > most_bytes
-            && let Some(fullest) = inboxes.pop()
+            && let Some((_, fullest)) = inboxes.pop()
         {
             let unshared =
                 |it: &Rc<Notification>| if Rc::strong_count(it) == 1 { it.size_bytes() } else { 0 };
-            let freed = fullest.unread.borrow().iter().map(unshared).sum::<usize>()
-                + fullest.unread.borrow().size_bytes();
-            total = total.saturating_sub(freed);
-            fullest.give_up();
+            total = total.saturating_sub(fullest.unread.borrow().size_bytes(unshared));
+            fullest.give_up("too many were left unread, and there was no room on the gateway's disk");
         }
+        total
     }
 
     /// Fails the listeners of a subscription whose history is gone.
@@ -308,9 +304,9 @@ impl Listeners {
 }
 
 impl Database {
-    /// From now on, `bound` says how many bytes all of this thread's listeners may have unread.
-    pub fn bound_unread_notifications(&self, bound: impl Fn() -> usize + 'static) {
-        self.listeners(|listeners, _| listeners.bound = Some(Box::new(bound)));
+    /// Without this, only each listener's own bound holds.
+    pub fn keep_unread_notifications_in(&self, room: Room) {
+        self.listeners(|listeners, _| listeners.room = Some(room));
     }
 }
 
@@ -355,9 +351,7 @@ impl Listener {
             self.database.listeners(|listeners, subscriber| {
                 listeners.remove(self.scope, &channel, &self.inbox, subscriber);
             });
-            let mut unread = self.inbox.unread.borrow_mut();
-            unread.retain(|notification| notification.channel != channel);
-            self.inbox.unread_bytes.set(unread.iter().map(|notification| notification.size_bytes()).sum());
+            self.inbox.forget(&channel);
         }
     }
 
@@ -379,44 +373,12 @@ impl Listener {
 
     /// The oldest unread notification. It fails, for good, at the first that has been missed.
     pub fn take(&self) -> Result<Option<Rc<Notification>>> {
-        let Some(next) = self.inbox.unread.borrow_mut().pop_front() else {
-            return self.inbox.failure.borrow().clone().map_or(Ok(None), Err);
-        };
-        self.inbox.unread_bytes.update(|bytes| bytes - next.size_bytes());
-        Ok(Some(next))
+        self.inbox.take()
     }
 }
 
 impl Drop for Listener {
     fn drop(&mut self) {
         self.keep_only(&[]);
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_queue_keeps_its_order_from_piece_to_piece() {
-        let mut queue = Queue::default();
-        for sender in 0..4000 {
-            queue.push_back(Rc::new(Notification { channel: "c".into(), payload: String::new(), sender }));
-        }
-        queue.retain(|it| !(1000..3000).contains(&it.sender));
-        let senders = Vec::from_iter(std::iter::from_fn(|| queue.pop_front()).map(|it| it.sender));
-        assert_eq!(senders, Vec::from_iter((0..1000).chain(3000..4000)));
-        assert!(queue.is_empty());
-    }
-
-    #[test]
-    fn an_inbox_that_overflows_keeps_what_came_before_and_takes_no_more() {
-        let large = Rc::new(Notification { channel: "c".into(), payload: "x".repeat(1 << 20), sender: 1 });
-        let inbox = Inbox::default();
-        (0..100).for_each(|_| inbox.push(&large));
-        assert_eq!(inbox.unread.borrow().iter().count(), 63);
-        inbox.push(&Rc::new(Notification { channel: "c".into(), payload: String::new(), sender: 1 }));
-        assert_eq!(inbox.unread.borrow().iter().count(), 63, "a notification got past a gap");
-        assert!(inbox.failure.borrow().is_some());
     }
 }

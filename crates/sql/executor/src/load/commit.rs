@@ -126,7 +126,7 @@ async fn try_commit(context: &Context, transaction: &Transaction, before: &Catal
     {
         // A checker has taken over since the transaction caught up, which it can do again.
         Err(Error::SnapshotTooOld) => Err(Error::Unavailable("a checker").into()),
-        Err(Error::LockLost(key)) if !context.locks_keys() => {
+        Err(Error::LockLost(key)) => {
             regain_locks(context, transaction, key).await?;
             Err(Error::Unavailable("a checker").into())
         }

@@ -83,7 +83,8 @@ impl Spill {
             }
             match transaction.confirm_earlier_statements().await {
                 // The commit of a load may do without the checkers' past.
-                Err(Error::SnapshotTooOld) if self == Spill::Staged => return Ok(()),
+                Err(Error::SnapshotTooOld) if self != Spill::Overflow => return Ok(()),
+                Err(Error::SnapshotTooOld) => Box::pin(transaction.vouch_for_earlier_statements()).await?,
                 confirmed => confirmed?,
             }
             begin();

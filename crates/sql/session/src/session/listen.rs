@@ -3,19 +3,19 @@
 //! Invariant: a session listens on a channel from before its LISTEN commits, so it also hears that very transaction.
 //! It passes notifications on only between transactions.
 
+use std::io;
 use std::rc::Rc;
 use std::task::Poll;
 
 use executor::failure::{Failure, Outcome};
 use protocol::Epoch;
-use transaction::{Listener, Notification};
+use transaction::{Listener, Notification, Room};
 use types::Result;
 
 use super::Session;
 
-/// Once half of the memory is in use, unread notifications may take one part in this many of it. Three quarters would be
-/// too late, since the allocator keeps much of what short ones leave behind.
-const SCARCE_MEMORY_SHARE: usize = 4;
+/// Unread notifications may take one part in this many of the memory. See [`Room`].
+const MEMORY_SHARE: usize = 4;
 
 impl Session {
     /// Whether it listens on any channel.
@@ -44,9 +44,14 @@ impl Session {
     pub(super) async fn begin_listening(&mut self) -> Outcome<()> {
         let channels = self.context.state.borrow().channels.clone().unwrap_or_default();
         let (database, scope) = (&self.context.services.database, self.context.database);
-        let share = self.context.services.host.thread_bytes() / SCARCE_MEMORY_SHARE;
-        database.bound_unread_notifications(move || {
-            if governor::process_is_half_full() { share } else { usize::MAX }
+        let services = Rc::downgrade(&self.context.services);
+        database.keep_unread_notifications_in(Room {
+            memory_bytes: self.context.services.host.thread_bytes() / MEMORY_SHARE,
+            // Three quarters would be too late, since the allocator keeps much of what short ones leave behind.
+            is_scarce: governor::process_is_half_full,
+            new_file: Box::new(move || {
+                services.upgrade().ok_or(io::ErrorKind::NotFound)?.host.temporary_file()
+            }),
         });
         let listener = self.listener.get_or_insert_with(|| Box::new(Listener::new(database.clone(), scope)));
         Ok(listener.listen(&channels).await?)
