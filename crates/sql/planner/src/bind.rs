@@ -14,6 +14,7 @@ mod from;
 mod grouping;
 mod implication;
 mod inline;
+mod key;
 mod lock;
 mod merge;
 mod object_name;

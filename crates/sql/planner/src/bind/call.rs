@@ -8,7 +8,7 @@ use types::{Coercion, Error, Extension, Function, Kind, NO_MODIFIER, Result, Typ
 use super::Binder;
 use super::operator::types_of;
 use super::query::sort_key;
-use super::scope::Allows;
+use super::scope::{AGGREGATES_ARGUMENTS, Allows};
 use super::typing::check_comparable;
 use crate::plan::expression::{AdvisoryRequest as Request, Effect, Expr, Op, SizeOf};
 use crate::plan::{AggregateCall, SetCall};
@@ -286,8 +286,7 @@ impl Binder<'_> {
     }
 
     pub(super) fn apply(&mut self, mut function: Function, arguments: Vec<Expr>) -> Result<Expr> {
-        let coerce =
-            |(argument, &ty)| self.coerce_for(function.name, argument, ty).map(Expr::without_noop_casts);
+        let coerce = |(argument, &ty)| self.coerce_for(&function, argument, ty).map(Expr::without_noop_casts);
         let arguments: Vec<_> =
             arguments.into_iter().zip(&function.arguments).map(coerce).collect::<Result<_>>()?;
         if function.collation.is_some() {
@@ -301,7 +300,7 @@ impl Binder<'_> {
     }
 
     fn aggregate(&mut self, name: &str, call: &ast::FuncCall) -> Result<Expr> {
-        let mut aggregate = self.within_clause("an aggregate's arguments", Allows::Scalars, |binder| {
+        let mut aggregate = self.within_clause(AGGREGATES_ARGUMENTS, Allows::Scalars, |binder| {
             binder.aggregate_call(name, call)
         })?;
         let first_slot = self.level().first_slot;

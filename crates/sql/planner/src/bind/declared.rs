@@ -44,7 +44,7 @@ impl Binder<'_> {
         domain.filter(|&oid| self.catalog.user_type(oid).is_some_and(|domain| domain.ty() == expr.ty))
     }
 
-    fn common_domain<'e>(&self, values: impl IntoIterator<Item = &'e Expr>) -> Option<Oid> {
+    pub(super) fn common_domain<'e>(&self, values: impl IntoIterator<Item = &'e Expr>) -> Option<Oid> {
         common(values.into_iter().map(|value| self.domain_of(value))).flatten()
     }
 

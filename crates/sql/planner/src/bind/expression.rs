@@ -399,6 +399,7 @@ impl Binder<'_> {
         let select = unpack!(required(&link.subselect)?, SelectStmt)?;
         let mut query = self.without_recursion(Some("a subquery"), |binder| binder.select(select))?;
         self.settle_outputs(&mut query)?;
+        self.note_subquerys_text(link);
         self.subquerys_name = query.outputs.first().map(|output| output.name.clone());
         Ok(query)
     }

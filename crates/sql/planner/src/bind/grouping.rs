@@ -8,7 +8,8 @@ use std::collections::BTreeSet;
 use parser::{Syntax, ast, refuse};
 use types::{Error, Result, Type, code};
 
-use super::query::{Selection, items_of_list, replace_computed, ungrouped};
+use super::key::replace_keys;
+use super::query::{Selection, items_of_list, ungrouped};
 use super::scope::Allows;
 use super::{Binder, Output};
 use crate::plan::expression::{Expr, Op, Slot};
@@ -72,6 +73,7 @@ impl Binder<'_> {
             sets = BTreeSet::from_iter(sets).into_iter().collect();
         }
         let mut keys = keys.found;
+        self.refuse_respelt_subqueries(&keys, &selection.outputs)?;
         let (is_present, mut projected) = (self.new_slot("present"), Vec::new());
         let slots =
             keys.iter_mut().map(|key| self.key_slot(key, &mut projected)).collect::<Result<Vec<_>>>()?;
@@ -103,14 +105,15 @@ impl Binder<'_> {
             masked.push((shown, Expr::new(Op::Case, branches, key.ty)));
             replacements.push((shown, key));
         }
+        let is_strict = !self.was_accepted_before();
         let level = self.levels.last_mut().expect("a SELECT has a level");
         let mut read = Slots::new();
         for expr in selection.late_expressions(level).chain(&mut having) {
+            replace_keys(expr, &replacements, inputs, is_strict);
             let is_correlated = &mut |part: &Expr| {
                 matches!(part.op, Op::Subquery(_)) && part.reads(|slot| inputs.contains(&slot))
             };
             refuse([(expr.any(is_correlated), "a subquery that uses a key of grouping sets")])?;
-            replace_computed(expr, &replacements);
             expr.add_slots_to(&mut read);
         }
         if let Some(&slot) = read.intersection(inputs).next() {
@@ -166,7 +169,7 @@ impl Binder<'_> {
                 continue;
             }
             let key = self.group_key(part, keys.inputs, keys.selection)?;
-            let place = governor::paced(&keys.found).position(|known| known.is_same(&key));
+            let place = governor::paced(&keys.found).position(|known| *known == key);
             let outputs = &keys.selection.outputs;
             let output = self.output_named("GROUP BY", part, outputs)?;
             let output = output.or_else(|| outputs.iter().position(|output| output.value.is_same(&key)));
@@ -187,7 +190,10 @@ impl Binder<'_> {
         let has_keys: Vec<_> = keys.iter().map(|_| self.new_slot("has key")).collect();
         let (mut identity, mut groupings) = (vec![number], Vec::new());
         for (slot, arguments) in std::mem::take(&mut self.level().groupings) {
-            let places = arguments.iter().map(|argument| keys.iter().position(|key| key.is_same(argument)));
+            let places = arguments.iter().map(|argument| {
+                let written_alike = keys.iter().position(|key| self.is_written_alike(key, argument));
+                written_alike.or_else(|| keys.iter().position(|key| key.is_same(argument)))
+            });
             let not_a_key =
                 || Error::new(code::GROUPING_ERROR, "arguments to GROUPING must be grouping expressions");
             groupings.push(places.collect::<Option<Vec<_>>>().ok_or_else(not_a_key)?);

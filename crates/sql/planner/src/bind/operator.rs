@@ -277,7 +277,7 @@ impl Binder<'_> {
         if function.arguments[1].element().is_some() {
             return Err(Error::unsupported("ANY or ALL with an operator on arrays"));
         }
-        let value = self.coerce_for(name, value, function.arguments[0])?;
+        let value = self.coerce_for(&function, value, function.arguments[0])?;
         self.settle_first_subscript(&array);
         let mut array = self.coerce(array, array_of(function.arguments[1])?)?;
         super::vector::renumber(&mut array);
@@ -312,7 +312,7 @@ impl Binder<'_> {
         let (test, value, output) = match (&left[..], &query.values()[..]) {
             ([value], [output]) => {
                 let function = predicate(name, value.ty, output.ty)?;
-                let value = self.coerce_for(name, value.clone(), function.arguments[0])?;
+                let value = self.coerce_for(&function, value.clone(), function.arguments[0])?;
                 let output = self.coerce(output.clone(), function.arguments[1])?;
                 let (test, [value, output]) = self.collated_test(function, [value, output])?;
                 (test, value, output)

@@ -7,7 +7,8 @@ use parser::{Name, Syntax, ast, refuse, required, syntax_error, unpack};
 use types::{Error, Result, Text, Type, code};
 
 use super::expression::star_qualifier;
-use super::scope::{Allows, Level, only_match, unqualified};
+use super::key::narrower_column;
+use super::scope::{Allows, Grouping, Level, only_match, unqualified};
 use super::typing::check_comparable;
 use super::{Binder, Output, Query};
 use crate::plan::expression::{Expr, Op, Slot};
@@ -64,7 +65,11 @@ impl Binder<'_> {
         let mut from = self.from(&select.from_clause)?;
         let inputs = from.written();
         let has_sets = select.group_clause.iter().any(|item| unpack!(item, GroupingSet).is_ok());
-        self.level().has_grouping_sets = has_sets;
+        self.level().grouping = match &select.group_clause[..] {
+            [] => Grouping::None,
+            _ if has_sets => Grouping::Sets,
+            _ => Grouping::Keys,
+        };
         for definition in &select.window_clause {
             self.define_window(unpack!(definition, WindowDef)?)?;
         }
@@ -212,6 +217,7 @@ impl Binder<'_> {
             let known = (self.level().aggregates.len(), self.level().windows.len());
             let key = self.expression(node)?;
             let key = self.share_with_output(key, known, outputs);
+            let key = self.share_subqueries(key, outputs);
             // An output that is written the same way shares the key's value.
             self.needs_literals |= key.is_volatile();
             return Ok(key);
@@ -297,11 +303,11 @@ impl Binder<'_> {
         selection: &mut Selection,
         mut having: Option<Expr>,
     ) -> Result<Plan> {
-        let (mut keys, mut key_types, mut projected) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut keys, mut key_columns, mut projected) = (Vec::new(), Vec::new(), Vec::new());
         for item in select.group_clause.iter().flat_map(items_of_list) {
             let mut key = self.group_key(item, inputs, selection)?;
             keys.push(self.key_slot(&mut key, &mut projected)?);
-            key_types.push(key.ty);
+            key_columns.extend(key.as_slot().map(|slot| (slot, key.ty)));
         }
         let is_strict = !self.was_accepted_before();
         let level = self.levels.last_mut().expect("a SELECT has a level");
@@ -320,15 +326,7 @@ impl Binder<'_> {
         for expr in selection.late_expressions(level).chain(&mut having) {
             replace_computed(expr, &projected);
             expr.add_slots_to(&mut read);
-            // A cast to a wider integer leaves the slot as it is. To group by that is not to group by the column.
-            let mut narrower = None;
-            expr.any(&mut |part| {
-                narrower = part.as_slot().filter(|slot| inputs.contains(slot)).filter(|slot| {
-                    let mut types = keys.iter().zip(&key_types).filter(|key| key.0 == slot).peekable();
-                    types.peek().is_some() && types.all(|key| is_widening(part.ty, *key.1))
-                });
-                narrower.is_some()
-            });
+            let narrower = narrower_column(expr, inputs, &key_columns);
             if let Some(slot) = narrower.filter(|slot| is_strict && !determined.contains(slot)) {
                 return Err(ungrouped(&self.slots[slot].name));
             }
@@ -526,8 +524,11 @@ pub(super) fn ungrouped(column: &str) -> Error {
 
 /// Replaces each largest part of `expr` that has been computed with the slot that holds it.
 pub(super) fn replace_computed(expr: &mut Expr, computed: &[(Slot, Expr)]) {
-    match computed.iter().find(|(_, value)| value.is_same(expr) && !matches!(value.op, Op::Constant(_))) {
+    let same = computed.iter().filter(|(_, value)| value.is_same(expr) && value.as_constant().is_none());
+    match same.min_by_key(|(_, value)| value.ty != expr.ty) {
         Some((slot, _)) => *expr = Expr::slot(*slot, expr.ty),
+        // Its arguments only list what its plan reads.
+        None if matches!(expr.op, Op::Subquery(_)) => {}
         None => expr.arguments.iter_mut().for_each(|argument| replace_computed(argument, computed)),
     }
 }

@@ -1,6 +1,7 @@
 //! Which names an expression can see.
 
 use std::cell::Cell;
+use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use parser::{Name, ast, refuse};
@@ -38,8 +39,24 @@ pub struct Level {
     pub run: Option<Slot>,
     /// Its select list has been bound, so a call that is written again means the one there.
     pub has_outputs: bool,
-    /// Its GROUP BY has GROUPING SETS, ROLLUP or CUBE.
-    pub has_grouping_sets: bool,
+    pub grouping: Grouping,
+    /// If it has a GROUP BY: the text of each of its subqueries, by id.
+    pub subquery_texts: BTreeMap<usize, String>,
+    /// Likewise the keys so far that have a subquery, and are no output.
+    pub keys_with_subqueries: Vec<Expr>,
+}
+
+/// A [clause](Level::clause).
+pub const AGGREGATES_ARGUMENTS: &str = "an aggregate's arguments";
+
+/// What a query's GROUP BY has.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub enum Grouping {
+    #[default]
+    None,
+    Keys,
+    /// GROUPING SETS, ROLLUP or CUBE.
+    Sets,
 }
 
 /// Which special calls a clause may have. Each allows those before it.

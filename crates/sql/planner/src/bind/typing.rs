@@ -6,11 +6,14 @@ use catalog::system;
 use catalog::{Column, Meaning, Object};
 use parser::{Name, ast, literal_text, refuse, syntax_error};
 use types::{
-    Cast, Category, Coercion, Error, NO_MODIFIER, Result, Type, Value, Volatility, code, common_type,
+    Cast, Category, Coercion, Error, Function, NO_MODIFIER, Result, Type, Value, Volatility, code,
+    common_type,
 };
 
 use super::Binder;
+use super::key::marked;
 use super::query::is_widening;
+use super::scope::Grouping;
 use crate::plan::TimeLiterals;
 use crate::plan::expression::{Comparison, Expr, Op};
 
@@ -111,34 +114,36 @@ impl Binder<'_> {
         }
         let loses_declaration = how == Coercion::Explicit
             && (self.modifier(&expr) != NO_MODIFIER || self.domain_of(&expr).is_some());
-        let must_show = self.must_show_widening(&expr, to);
-        let value = match cast.is_noop() && !loses_declaration {
+        let is_relabelled = cast.is_noop() && (expr.ty != to || loses_declaration);
+        if is_relabelled && self.must_mark(&expr) {
+            expr = marked(expr, to);
+        }
+        Ok(Some(match cast.is_noop() && !loses_declaration {
             true => Expr { ty: to, ..expr },
             false => Expr::new(Op::Cast(Rc::new(cast)), vec![expr], to),
-        };
-        // Unlike a cast that changes no value, a COALESCE of one value is never taken off.
-        Ok(Some(if must_show { Expr::new(Op::Coalesce, vec![value], to) } else { value }))
+        }))
     }
 
-    /// A cast to a wider integer usually leaves no trace. But grouping sets make a key NULL wherever it is written, and
-    /// an outer query's value may stand there without being a key. So it must differ from its widened self.
-    fn must_show_widening(&self, expr: &Expr, to: Type) -> bool {
-        self.levels.last().is_some_and(|level| {
-            level.has_grouping_sets
-                && is_widening(expr.ty, to)
-                && expr.reads(|_| true)
-                && !expr.reads(|slot| slot >= level.first_slot)
-        })
-    }
-
-    /// Coerces an argument of `function`. In PostgreSQL, comparisons and arithmetic take integers of two widths with no cast.
-    pub(super) fn coerce_for(&mut self, function: &str, expr: Expr, to: Type) -> Result<Expr> {
-        let mixes_widths =
-            || Comparison::from_symbol(function).is_some() || matches!(function, "+" | "-" | "*" | "/");
-        if self.must_show_widening(&expr, to) && mixes_widths() {
-            return Ok(Expr { ty: to, ..expr });
+    /// Coerces an argument of `function`, with a cast only where PostgreSQL has one if that matters to GROUP BY.
+    pub(super) fn coerce_for(&mut self, function: &Function, mut expr: Expr, to: Type) -> Result<Expr> {
+        if self.grouping_here() == Grouping::None || !expr.reads(|_| true) {
+            return self.coerce(expr, to);
         }
-        self.coerce(expr, to)
+        let is_arithmetic = matches!(function.name, "+" | "-" | "*" | "/");
+        let takes_only = |kind: fn(Type) -> bool| function.arguments.iter().all(|&ty| kind(ty));
+        let mixes_widths = (is_arithmetic || Comparison::from_symbol(function.name).is_some())
+            && (is_widening(expr.ty, to) && takes_only(Type::is_integer)
+                || expr.ty == Type::FLOAT4 && takes_only(Type::is_float));
+        if (mixes_widths || expr.ty == to) && !function.is_polymorphic {
+            self.mark_if_domain(&mut expr);
+        }
+        if mixes_widths && is_arithmetic {
+            Ok(expr)
+        } else if mixes_widths || (expr.ty, to, function.result) == (Type::NAME, Type::TEXT, Type::BOOL) {
+            Ok(Expr { ty: to, ..expr })
+        } else {
+            self.coerce(expr, to)
+        }
     }
 
     /// `ROW(…)` as a value of a composite type, whose fields give the literals in it their types.
@@ -242,6 +247,14 @@ impl Binder<'_> {
     /// Coerces the branches of a `construct` to their common type, which it returns.
     pub(super) fn unify(&mut self, construct: &str, mut branches: Vec<&mut Expr>) -> Result<Type> {
         let ty = common_type(construct, &branches.iter().map(|branch| branch.ty).collect::<Vec<_>>())?;
+        if self.grouping_here() == Grouping::Sets
+            && self.common_domain(branches.iter().map(|it| &**it)).is_none()
+        {
+            branches
+                .iter_mut()
+                .filter(|branch| branch.ty == ty)
+                .for_each(|branch| self.mark_if_domain(branch));
+        }
         for branch in branches.iter_mut().filter(|branch| branch.ty != ty) {
             **branch = self.coerce(std::mem::replace(*branch, Expr::null(ty)), ty)?;
         }

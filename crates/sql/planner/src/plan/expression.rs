@@ -316,7 +316,7 @@ impl Expr {
         self
     }
 
-    fn is_noop_cast(&self) -> bool {
+    pub(crate) fn is_noop_cast(&self) -> bool {
         matches!(&self.op, Op::Cast(cast) if cast.is_noop())
     }
 

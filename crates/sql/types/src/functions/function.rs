@@ -34,6 +34,8 @@ pub struct Function {
     pub columns: &'static [(&'static str, Type)],
     /// Present if the result depends on one. It is C until the binder has put the arguments' in its place.
     pub collation: Option<Collation>,
+    /// Its parameters take any type, and so take a domain as it is.
+    pub is_polymorphic: bool,
     body: Body,
 }
 
@@ -472,6 +474,7 @@ impl Overload {
             kind: self.kind(),
             columns: &self.columns,
             collation: self.is_collated.then_some(Collation::C),
+            is_polymorphic: self.parameters.iter().all(|&ty| is_polymorphic(ty)),
             body: self.body,
         })
     }
