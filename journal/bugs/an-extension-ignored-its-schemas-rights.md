@@ -11,7 +11,7 @@ They are built in. The schema was asked for only when an object of the catalog w
 ## Fix
 
 Naming one takes `USAGE`. Without it a qualified name fails with 42501, and a bare name is not found. Views, defaults, checks and indexes go on working for whoever may use those.
-A bare name is still found if its schema is not in the search path.
+A bare name was still found if its schema was not in the search path.
 
 The body of a function in a check, generated column, index or domain is bound once for all roles, and at first nobody was asked there.
 It still means the same to all, but binding now lists the schemas of the functions that it names, an extension's or a user's. `USAGE` on them is asked of whoever makes the expression,
@@ -30,7 +30,7 @@ With pgcrypto and uuid-ossp in `public`, none lacked a right. With them in a clo
 - **Fixed since:** a function in a generated column or a check could still call them. A second reader found that the first form of that fix
   refused an update which left a domain's column as it was. Such an update now asks nothing for that domain's checks, not `EXECUTE` either.
   On the final form, 76 statements agreed with PostgreSQL: nested and generated domains, `MERGE`, `ON CONFLICT`, a trigger that sets the column, and changes of schema by an owner without `USAGE`.
-- **Open:** the bare name above (`an_extensions_functions_are_found_by_the_search_path.py`).
+- **[Fixed since](an-extension-ignored-the-search-path.md):** the bare name above.
 
 **Fixed since:** a replaced body could likewise reach a user's function in a closed schema (`a_replaced_function_needs_usage_on_the_schema_of_what_it_calls.py`).
 

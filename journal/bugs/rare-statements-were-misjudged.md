@@ -20,12 +20,12 @@ Each now has PostgreSQL's rule. The domains of `information_schema` are refused.
 ## Tests
 
 `rare_statements_get_an_answer_or_a_refusal.py`, `more_statements_that_postgresql_rejects_are_rejected.py` and `ambiguous_queries_and_changes_beside_deferred_checks_are_rejected.py` in
-`tests/bugs/queries`, and `crates/sql/session/tests/scripts/rare_forms.sql`. Two cases of the second are still open, and have moved unchanged to `later_syntax_and_unlike_records_are_rejected.py`.
+`tests/bugs/queries`, and `crates/sql/session/tests/scripts/rare_forms.sql`. Two cases of the second were [fixed later](later-syntax-was-accepted.md), and have moved unchanged to `later_syntax_and_unlike_records_are_rejected.py`.
 
 ## Attempts to break it
 
 A second reader compared with PostgreSQL 134 recursions, 25 groupings, 216 conditions of `ON CONFLICT`, 48 frames, 24 comparisons of dates, aliased joins and new labels.
-One query had worked and now failed: [a subquery that groups by an outer column](an-outer-column-had-to-be-grouped.md). Five that PostgreSQL rejects still run. See `doubtful_names_and_locks_are_judged_as_in_postgresql.py`.
+One query had worked and now failed: [a subquery that groups by an outer column](an-outer-column-had-to-be-grouped.md). Five that PostgreSQL rejects still ran: see [the next fix](doubtful-names-and-locks-were-misjudged.md).
 Views that the new rules reject were restored from a backup of 18dfe327. They answered, also after their table and its columns had been renamed.
 They found the cases that moved to other files as strict as before.
 

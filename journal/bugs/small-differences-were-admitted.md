@@ -21,8 +21,8 @@ The causes are separate. Each was a shortcut, and the documents listed most of t
 - `session/literals.rs` keeps what a statement's literals were read under, until one of its tables or the search path changes.
 - The catalogs ask the binder whether a write can go through a view. The rest is rejected with PostgreSQL's errors.
 
-Records of unlike shapes that only a function's result reveals are still sorted and grouped, where PostgreSQL may fail.
-`later_syntax_and_unlike_records_are_rejected.py` shows that. An aggregate with `DISTINCT` [does fail](rare-statements-were-misjudged.md).
+Records of unlike shapes that only a function's result reveals are still grouped, where PostgreSQL may fail.
+A sort [now fails](later-syntax-was-accepted.md) if their first fields differ. An aggregate with `DISTINCT` [does fail](rare-statements-were-misjudged.md).
 
 ## Tests
 

@@ -18,9 +18,9 @@ It is refused with 0A000, unless some condition above the join may rule out the 
 
 ## Attempts to break it
 
-A second reader compared 28 queries with PostgreSQL. Four that it refuses are run, with the right rows, since a condition such as `coalesce(n, 0) = 0` counts as ruling out the missing ones.
-One that it runs is refused: a locking subquery whose outer join is made an inner one by the query around it.
-`tests/bugs/queries/doubtful_names_and_locks_are_judged_as_in_postgresql.py` is open.
+A second reader compared 28 queries with PostgreSQL. Four that it refuses were run, with the right rows, since a condition such as `coalesce(n, 0) = 0` counted as ruling out the missing ones.
+One that it runs was refused: a locking subquery whose outer join is made an inner one by the query around it.
+[Fixed since](doubtful-names-and-locks-were-misjudged.md).
 
 ## Cost
 

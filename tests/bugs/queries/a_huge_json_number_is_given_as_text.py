@@ -2,7 +2,6 @@
 
 Seen on 3d2ff08b. The parser that decodes an array's strings also converts its numbers.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 with server() as s:

@@ -2,7 +2,6 @@
 
 Seen on 8081cd36 and before.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 with server() as s:

@@ -2,7 +2,6 @@
 
 Seen on d7c49732. Such functions are built in, and the search asks only whether their extension is there.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 with server() as s:

@@ -2,7 +2,6 @@
 
 Seen on 255b9289. A row with a star is bound as one expression, in which `DEFAULT` means nothing.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 with server() as s:

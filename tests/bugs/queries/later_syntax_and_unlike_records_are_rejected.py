@@ -2,7 +2,6 @@
 
 Observed at 18dfe327. The parser is a later version's, and the answers are that version's. Only a function's result reveals the shapes of such records.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 with server() as s:

@@ -1,6 +1,6 @@
-"""S5: an INSERT that fails on a constant in RETURNING uses up a number. `pg_sequences` lists other sessions' temporary sequences, and does not wait for an open ALTER SEQUENCE.
+"""S5: `pg_sequences` does not wait for an open ALTER SEQUENCE. It shows the sequence as it was before.
 
-Seen on 255b9289. PostgreSQL computes that constant as it plans, and locks each sequence that the view reads.
+Seen on 255b9289. PostgreSQL locks each sequence that a query selects from the view. We compute all of the view before any condition, so a wait would also hold up queries about other sequences.
 """
 # Expected to fail until its bug is fixed.
 from rig import *
@@ -8,10 +8,6 @@ from rig import *
 with server() as s:
     a, b = Session(s.url), Session(s.url)
     a.must("CREATE TABLE seats (id serial, n int)", "CREATE SEQUENCE tickets", "SELECT nextval('tickets')")
-    b.must("CREATE TEMP SEQUENCE own")
-    assert a("INSERT INTO seats (n) VALUES (1) RETURNING 1 / 0") == "22012"
-    cases = [("whether the failed insert has drawn a number", a("SELECT is_called FROM seats_id_seq"), False),
-             ("another's temporary sequences", a("SELECT count(*) FROM pg_sequences WHERE sequencename = 'own'"), 0)]
     b.must("BEGIN", "ALTER SEQUENCE tickets RESTART 50")
     a.must("SET lock_timeout = 300")
-    expect_all(*cases, ("beside an open change", a("SELECT last_value FROM pg_sequences WHERE sequencename = 'tickets'"), "55P03"))
+    expect_all(("beside an open change", a("SELECT last_value FROM pg_sequences WHERE sequencename = 'tickets'"), "55P03"))

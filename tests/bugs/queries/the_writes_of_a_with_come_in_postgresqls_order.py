@@ -1,6 +1,6 @@
 """S5: the writes of a WITH come in another order than PostgreSQL's, so they draw other numbers, and one statement may delete a key and insert it again where PostgreSQL fails with 23505.
 
-Seen on 255b9289. PostgreSQL promises no order. It runs such a write as its rows are asked for, and unread ones at the end, last first.
+Seen on 255b9289. PostgreSQL promises no order. It runs such a write as its rows are asked for. We run it whole, and judge uniqueness at the end of the statement, on which `SET id = id + 1` relies too.
 """
 # Expected to fail until its bug is fixed.
 from rig import *
@@ -15,6 +15,5 @@ with server() as s:
         a.must("DELETE FROM log", statement)
         return a("SELECT string_agg(part, '' ORDER BY n) FROM log")
 
-    expect_all(("unread writes", order(f"WITH x AS ({DRAW('x', 'seats')}), y AS ({DRAW('y', 'seats')}) SELECT 1"), "yx"),
-               ("a write that is read", order(f"WITH x AS ({DRAW('x', 'generate_series(1, 2)')} RETURNING n) {DRAW('y', 'x')}"), "xyxy"),
+    expect_all(("a write that is read", order(f"WITH x AS ({DRAW('x', 'generate_series(1, 2)')} RETURNING n) {DRAW('y', 'x')}"), "xyxy"),
                ("a key that is deleted and inserted", a("WITH x AS (DELETE FROM seats) INSERT INTO seats VALUES (1)"), "23505"))

@@ -56,6 +56,9 @@ pub fn relation_oid(catalog: &Catalog, path: &[String], text: &str) -> Result<Oi
     if let Ok(oid) = text.parse() {
         return Ok(oid);
     }
+    if parser::runs_on_after_quotes(text) {
+        return Err(types::Error::new(types::code::INVALID_NAME, "invalid name syntax"));
+    }
     let parts = split_identifiers(text, '.');
     let name = Name::from_parts(&parts.iter().map(String::as_str).collect::<Vec<_>>())?;
     let system = find(name, path).map(|table| table.oid);

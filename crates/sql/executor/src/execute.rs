@@ -236,7 +236,8 @@ impl<'a> Execution<'a> {
 
     /// Makes the statement's writes, once all its rows have been taken.
     pub async fn finish(&self) -> Outcome<()> {
-        for cte in (0..self.program.ctes.len()).filter(|&cte| self.program.ctes[cte].writes) {
+        // As in PostgreSQL, the writes that nobody has read come last first.
+        for cte in (0..self.program.ctes.len()).rev().filter(|&cte| self.program.ctes[cte].writes) {
             Box::pin(self.cte_rows(cte)).await?;
         }
         if !self.agenda.is_empty() {

@@ -55,6 +55,33 @@ pub fn parse(text: &str) -> Result<Vec<Syntax>> {
     governor::offload(3 * text.len() + BYTES_TO_PARSE_A_TOKEN * tokens, move || parse_here(&text))
 }
 
+/// Rejects the numbers that only later versions than PostgreSQL 15 can read, such as `1_000` and `0x1F`.
+pub fn check_numbers(text: &str) -> Result<()> {
+    let bytes = text.as_bytes();
+    let may_be_one = |place: usize| {
+        let is_in_word = |before: &u8| before.is_ascii_alphabetic() || *before == b'_';
+        matches!(
+            bytes[place - 1..],
+            [b'0'..=b'9', b'_', ..] | [b'0', b'x' | b'X' | b'o' | b'O' | b'b' | b'B', ..]
+        ) && !bytes[..place].iter().rfind(|it| !it.is_ascii_digit()).is_some_and(is_in_word)
+    };
+    let has_candidate = (1..bytes.len()).step_by(OFFLOADED_BYTES).any(|start| {
+        governor::work(OFFLOADED_BYTES.min(bytes.len() - start) / 8);
+        (start..bytes.len().min(start + OFFLOADED_BYTES)).any(may_be_one)
+    });
+    for token in governor::paced(if has_candidate { scan(text)? } else { Vec::new() }) {
+        let written = text.get(token.start as usize..token.end as usize).unwrap_or_default();
+        if matches!(token.token(), Token::Iconst | Token::Fconst)
+            && written.contains(['_', 'x', 'X', 'o', 'O', 'b', 'B'])
+        {
+            return Err(syntax_error(format!(
+                "trailing junk after numeric literal at or near \"{written:.40}\""
+            )));
+        }
+    }
+    Ok(())
+}
+
 /// The tokens of a text, with its comments.
 fn scan(text: &str) -> Result<Vec<ast::ScanToken>> {
     governor::work(text.len());
@@ -321,6 +348,21 @@ pub fn split_identifiers(text: &str, separator: char) -> Vec<String> {
     // As the lexer does with a name that is written out.
     parts.iter_mut().for_each(|part| part.truncate(part.floor_char_boundary(63)));
     parts
+}
+
+/// Whether some part of a qualified name in a string goes on after its closing quote, as `"a"b` does.
+pub fn runs_on_after_quotes(mut text: &str) -> bool {
+    loop {
+        let part = text.trim_ascii_start();
+        let after = leading_quoted_name(part).1;
+        let (bare, rest) = after.split_once('.').unwrap_or((after, ""));
+        if after.len() < part.len() && !bare.trim_ascii().is_empty() {
+            return true;
+        } else if rest.is_empty() {
+            return false;
+        }
+        text = rest;
+    }
 }
 
 /// The name in quotes that `text` begins with, if any, and what follows. A quote within a bare name is just a letter.

@@ -443,6 +443,11 @@ impl<'a> Binder<'a> {
         self.is_in_stored_text() && !self.is_noting() || self.is_lenient()
     }
 
+    /// Whether it may be restoring a dump, which has what an earlier release took, and names no schema in its path.
+    fn may_be_restoring(&self) -> bool {
+        self.is_noting() && self.search_path.iter().all(|schema| matches!(schema.as_str(), "" | "pg_catalog"))
+    }
+
     /// Only for a query that is going to be run, by whatever role.
     fn require_up_to_date(&self, table: &catalog::Table) -> Result<()> {
         let will_read = self.role.is_some() && !self.is_describing && !self.is_noting();

@@ -207,13 +207,13 @@ impl FromStr for Json {
     type Err = Error;
 
     fn from_str(input: &str) -> Result<Json> {
-        Parser { rest: input, only_checks: false }.document()
+        Parser { rest: input, reads: Reads::Everything }.document()
     }
 }
 
 /// Whether this is a value of the type `json`, which is kept as written. So only its syntax counts.
 pub(crate) fn check_written(input: &str) -> Result<()> {
-    Parser { rest: input, only_checks: true }.document().map(drop)
+    Parser { rest: input, reads: Reads::Syntax }.document().map(drop)
 }
 
 /// A member or element of a `json` value, exactly as written.
@@ -224,12 +224,12 @@ pub(crate) struct Raw<'a> {
 
 /// The members or elements of a valid document; none if it is a scalar.
 pub(crate) fn raw_children(document: &str) -> Result<Vec<Raw<'_>>> {
-    split(Parser { rest: document.trim_ascii(), only_checks: false })
+    split(Parser { rest: document.trim_ascii(), reads: Reads::Strings })
 }
 
 /// The elements of a valid array, whatever their strings and numbers are.
 pub(crate) fn unread_elements(array: &str) -> Result<Vec<Raw<'_>>> {
-    split(Parser { rest: array.trim_ascii(), only_checks: true })
+    split(Parser { rest: array.trim_ascii(), reads: Reads::Syntax })
 }
 
 fn split(mut parser: Parser<'_>) -> Result<Vec<Raw<'_>>> {
@@ -246,8 +246,16 @@ fn split(mut parser: Parser<'_>) -> Result<Vec<Raw<'_>>> {
 /// Our own, because the libraries' parsers keep neither a number's scale nor a member's spelling.
 struct Parser<'a> {
     rest: &'a str,
-    /// No value will be used. So a string may have `\u0000` or half of a surrogate pair, and a number be of any size.
-    only_checks: bool,
+    reads: Reads,
+}
+
+#[derive(PartialEq)]
+enum Reads {
+    /// A string may have `\u0000` or half of a surrogate pair, and a number be of any size.
+    Syntax,
+    /// A number may still be of any size.
+    Strings,
+    Everything,
 }
 
 impl Parser<'_> {
@@ -322,7 +330,7 @@ impl Parser<'_> {
     }
 
     fn string(&mut self) -> Result<Text> {
-        if self.only_checks && self.rest.starts_with('"') {
+        if self.reads == Reads::Syntax && self.rest.starts_with('"') {
             let mut strings =
                 serde_json::Deserializer::from_str(self.rest).into_iter::<serde::de::IgnoredAny>();
             strings.next().and_then(Result::ok).ok_or_else(|| self.unexpected())?;
@@ -344,6 +352,6 @@ impl Parser<'_> {
         let token = &self.rest[..length];
         serde_json::from_str::<serde::de::IgnoredAny>(token).map_err(|_| self.unexpected())?;
         self.advance(length);
-        if self.only_checks { "0" } else { token }.parse()
+        if self.reads == Reads::Everything { token } else { "0" }.parse()
     }
 }

@@ -4,7 +4,7 @@ use std::cmp::Ordering;
 
 use planner::expression::Slot;
 use planner::plan::{Limit, Plan, SortKey};
-use types::Value;
+use types::{Error, Result, Type, Value, code};
 
 use super::sorter::Sorter;
 
@@ -20,10 +20,26 @@ impl Execution<'_> {
             return Box::pin(self.sort_as_at_first(keys, keep, cursor, input)).await;
         }
         let mut rows = self.sorter(among(keys, &input.live), input.live.len()).keeping(keep);
+        let mut leading_type = None;
         while cursor.next().await? {
+            self.require_like_records(keys, &mut leading_type)?;
             rows.push([], &input.live)?;
         }
         self.emit_sorted(rows, &input.live).await
+    }
+
+    /// Records in the first key cannot be ordered if their first fields differ in type. `known` is that of earlier rows.
+    fn require_like_records(&self, keys: &[SortKey], known: &mut Option<Type>) -> Result<()> {
+        let frame = self.frame.borrow();
+        let Some(Value::Record(fields)) = keys.first().map(|key| &frame[key.slot]) else { return Ok(()) };
+        let ty = fields.first().map(|field| field.ty).filter(|&ty| ty != Type::UNKNOWN);
+        if ty.is_some_and(|ty| *known.get_or_insert(ty) != ty) {
+            return Err(Error::new(
+                code::DATATYPE_MISMATCH,
+                "cannot compare records with dissimilar columns",
+            ));
+        }
+        Ok(())
     }
 
     /// A row that a rival has changed keeps the place that it had [when it was found](super::as_found).

@@ -94,7 +94,9 @@ impl Execution<'_> {
             _ => return Ok(()),
         };
         let in_order = rows.iter().take(1).flatten().chain(values).chain(rows.iter().skip(1).flatten());
-        for value in in_order.skip_while(|value| !value.is_volatile()) {
+        let is_at_top = self.program.plan.inputs.first().is_some_and(|top| std::ptr::eq(top, input));
+        let returned = self.program.outputs.iter().filter(|_| is_at_top);
+        for value in in_order.chain(returned).skip_while(|value| !value.is_volatile()) {
             if !value.arguments.is_empty() && is_constant(value) {
                 self.evaluate(value).await?;
             }

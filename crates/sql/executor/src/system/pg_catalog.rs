@@ -387,7 +387,7 @@ impl Sight<'_> {
         let readable: Vec<&Sequence> =
             self.catalog.sequences().map(|it| &**it).filter(|it| may_read(it)).collect();
         let last_values = crate::execute::last_values(self.context, &readable).await?;
-        for it in self.catalog.sequences() {
+        for it in self.catalog.sequences().filter(|it| !self.is_hidden(it.schema)) {
             row!(rows; schemaname: self.schema_name(it.schema), sequencename: it.name.as_str(),
                 sequenceowner: self.role_name(self.owner(it.oid)), data_type: it.ty.oid(), start_value: it.start,
                 min_value: it.minimum, max_value: it.maximum, increment_by: it.increment, cycle: it.cycle,

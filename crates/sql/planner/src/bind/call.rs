@@ -472,12 +472,18 @@ impl Binder<'_> {
         }
     }
 
-    /// An extension's functions are there once it has been created, and are in its schema.
+    /// An extension's functions are there once it has been created, and are in its schema, which a bare name must find.
     pub(super) fn may_be_built_in(&self, name: Name) -> bool {
+        // Stored SQL keeps its meaning, and so does the body of a function within a table's expression.
+        let is_settled = || match self.scope {
+            Some(_) => self.conditions.is_some() || self.is_resolved(),
+            None => self.is_resolved() || self.was_accepted_before() || self.may_be_restoring(),
+        };
         let is_in = |extension: &str| {
             let home = self.catalog.extension(extension);
-            home.is_some_and(|(home, _)| {
-                name.schema.is_none_or(|schema| schema == home.name || schema == "pg_catalog")
+            home.is_some_and(|(home, _)| match name.schema {
+                Some(schema) => schema == home.name || schema == "pg_catalog",
+                None => home.name == "pg_catalog" || self.search_path.contains(&home.name) || is_settled(),
             })
         };
         match Extension::providing(name.name) {

@@ -3,9 +3,10 @@
 use parser::{Name, Syntax, ast, refuse, required, unpack};
 use types::{Error, NO_MODIFIER, Result, Text, code};
 
+use super::expression::count_of_one_field;
 use super::from::rename_columns;
 use super::{Binder, Output, Query};
-use crate::plan::expression::{Expr, Slot};
+use crate::plan::expression::{Expr, Op, Slot};
 use crate::plan::{Cte, Node, Plan};
 
 pub struct CteName {
@@ -144,7 +145,20 @@ impl Binder<'_> {
         let loses_modifier = |(first, all): (&Output, &Output)| {
             ![NO_MODIFIER, self.modifier(&all.value)].contains(&self.modifier(&first.value))
         };
-        if !self.was_accepted_before() && anchor.outputs.iter().zip(&outputs).any(loses_modifier) {
+        // That of `INTERVAL '1' DAY` is its field, which we do not keep. No function's result has one.
+        let written = &required(&select.larg)?.target_list;
+        let loses_field = |(first, next): (&ast::Node, &Output)| {
+            let value = unpack!(first, ResTarget).ok().and_then(|target| target.val.as_ref());
+            let cast = value.and_then(|value| unpack!(value, TypeCast).ok());
+            cast.is_some_and(|cast| count_of_one_field(cast).is_some())
+                && matches!(next.value.op, Op::Call(_))
+                && written.len() == outputs.len()
+                && !self.may_be_restoring()
+        };
+        if !self.was_accepted_before()
+            && (anchor.outputs.iter().zip(&outputs).any(loses_modifier)
+                || written.iter().zip(&step.outputs).any(loses_field))
+        {
             let message = format!(
                 "recursive query \"{}\" has a length or a precision in its non-recursive term that it lacks overall",
                 definition.ctename

@@ -437,7 +437,7 @@ impl Binder<'_> {
 }
 
 /// `INTERVAL '3' DAY`, as `3 day`. No other interval that is limited to some fields is accepted.
-fn count_of_one_field(cast: &ast::TypeCast) -> Option<String> {
+pub(super) fn count_of_one_field(cast: &ast::TypeCast) -> Option<String> {
     const FIELDS: [(i32, &str); 6] =
         [(2, "month"), (4, "year"), (8, "day"), (1024, "hour"), (2048, "minute"), (4096, "second")];
     let ty = cast.type_name.as_ref().filter(|ty| ty.array_bounds.is_empty())?;

@@ -45,6 +45,11 @@ impl<'a> Binder<'a> {
             Syntax::RangeFunction(function) => (self.function_source(function)?, &None),
             Syntax::RangeSubselect(subselect) => {
                 let select = unpack!(required(&subselect.subquery)?, SelectStmt)?;
+                if subselect.alias.is_none()
+                    && !(self.was_accepted_before() || self.may_be_restoring() || self.scope.is_some())
+                {
+                    return Err(syntax_error("subquery in FROM must have an alias"));
+                }
                 let hidden = if subselect.lateral { 0 } else { self.level().relations.len() };
                 let query = self.hiding(hidden, |binder| binder.select(select))?;
                 let Query { plan, outputs: columns } = self.materialize_outputs(query)?;

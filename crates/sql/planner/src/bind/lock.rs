@@ -56,21 +56,22 @@ impl Lockable {
 
 /// Whether an outer join may give a row without one of the tables that begin at the `locked` slots. A condition above
 /// it may rule that out, so a side counts only if none of its slots is `tested` for more than being NULL.
-fn may_lack_a_row(plan: &mut Plan, mut tested: Slots, locked: &Slots) -> bool {
+fn may_lack_a_row(plan: &mut Plan, mut tested: Slots, mut locked: Slots, is_strict: bool) -> bool {
     governor::work(1);
     let test = |conjuncts: &[Expr], tested: &mut Slots| {
         let tests = conjuncts.iter().filter(|conjunct| !matches!(conjunct.op, Op::IsNull));
-        tests.for_each(|conjunct| conjunct.add_slots_to(tested));
+        tests.for_each(|conjunct| add_tested(conjunct, tested, is_strict));
     };
     match &plan.node {
         Node::Filter(conjuncts) => test(conjuncts, &mut tested),
         Node::Project(values) => {
             for (slot, value) in values.iter().rev() {
                 if tested.contains(slot) {
-                    value.add_slots_to(&mut tested);
+                    add_tested(value, &mut tested, is_strict);
                 }
             }
         }
+        Node::Lock(lock) => locked.extend(lock.tables.iter().map(|table| table.1)),
         Node::Join(join) => {
             let first_nullable = match join.kind {
                 JoinKind::Full => 0,
@@ -78,14 +79,23 @@ fn may_lack_a_row(plan: &mut Plan, mut tested: Slots, locked: &Slots) -> bool {
                 _ => 2,
             };
             let mut sides = plan.inputs[first_nullable..].iter_mut().map(Plan::written);
-            if sides.any(|side| !side.is_disjoint(locked) && side.is_disjoint(&tested)) {
+            if sides.any(|side| !side.is_disjoint(&locked) && side.is_disjoint(&tested)) {
                 return true;
             }
             test(&join.condition, &mut tested);
         }
         _ => {}
     }
-    plan.inputs.iter_mut().any(|input| may_lack_a_row(input, tested.clone(), locked))
+    plan.inputs.iter_mut().any(|input| may_lack_a_row(input, tested.clone(), locked.clone(), is_strict))
+}
+
+/// A COALESCE lets NULLs pass, which an earlier release overlooked.
+fn add_tested(expr: &Expr, tested: &mut Slots, is_strict: bool) {
+    governor::work(1);
+    if !(is_strict && expr.op == Op::Coalesce && expr.arguments.len() > 1) {
+        tested.extend(expr.as_slot());
+        expr.arguments.iter().for_each(|argument| add_tested(argument, tested, is_strict));
+    }
 }
 
 /// See [`Lock::may_test_again`]. The locked tables begin at the `locked` slots.
@@ -100,6 +110,29 @@ fn may_test_again(plan: &mut Plan, locked: &Slots) -> bool {
 }
 
 impl Binder<'_> {
+    /// For the tables that begin at the `locked` slots, and those that `plan` locks. A subquery in FROM leaves the
+    /// verdict to its query, whose conditions count too unless a limit is in between.
+    pub(super) fn require_rows_to_lock(
+        &mut self,
+        plan: &mut Plan,
+        locked: Slots,
+        has_limit: bool,
+    ) -> Result<()> {
+        if !may_lack_a_row(plan, Slots::new(), locked, !self.was_accepted_before()) {
+            return Ok(());
+        }
+        match self.levels.iter_mut().nth_back(1) {
+            Some(outer) if outer.is_in_from && outer.clause.is_empty() && !has_limit => {
+                outer.has_doubtful_lock = true;
+                Ok(())
+            }
+            _ => {
+                let message = "a locking clause cannot be applied to the nullable side of an outer join";
+                Err(Error::new(types::code::FEATURE_NOT_SUPPORTED, message))
+            }
+        }
+    }
+
     pub(super) fn lock(
         &mut self,
         mut plan: Plan,
@@ -144,11 +177,8 @@ impl Binder<'_> {
         if tables.is_empty() {
             return Ok(plan);
         }
-        let locked = tables.iter().map(|table| table.1).collect();
-        if may_lack_a_row(&mut plan, Slots::new(), &locked) {
-            let message = "a locking clause cannot be applied to the nullable side of an outer join";
-            return Err(Error::new(types::code::FEATURE_NOT_SUPPORTED, message));
-        }
+        let locked: Slots = tables.iter().map(|table| table.1).collect();
+        self.require_rows_to_lock(&mut plan, locked.clone(), limit.is_some())?;
         for Use { object, role } in uses {
             role.map_or(Ok(()), |role| self.context.require(self.catalog, role, Privileges::UPDATE, object))?;
         }

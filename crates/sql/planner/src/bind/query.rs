@@ -62,7 +62,9 @@ impl Binder<'_> {
 
     /// The clauses are bound in PostgreSQL's order, since a parameter takes its type from its first use.
     fn simple_select(&mut self, select: &ast::SelectStmt) -> Result<Query> {
+        self.level().is_in_from = true;
         let mut from = self.from(&select.from_clause)?;
+        self.level().is_in_from = false;
         let inputs = from.written();
         let has_sets = select.group_clause.iter().any(|item| unpack!(item, GroupingSet).is_ok());
         self.level().grouping = match &select.group_clause[..] {
@@ -80,6 +82,10 @@ impl Binder<'_> {
             super::volatile::tell_apart(&mut outputs);
         }
         let mut plan = from.filter(self.condition("WHERE", &select.where_clause)?);
+        if self.level().has_doubtful_lock {
+            let has_limit = select.limit_count.is_some() || select.limit_offset.is_some();
+            self.require_rows_to_lock(&mut plan, Slots::new(), has_limit)?;
+        }
         let having = select.having_clause.as_ref().map(|having| {
             let having =
                 self.within_clause("HAVING", Allows::Aggregates, |binder| binder.expression(having))?;

@@ -4,7 +4,7 @@
 use std::rc::Rc;
 
 use catalog::{Catalog, Column, Meaning, Object, Reference, Results};
-use parser::{Name, Syntax, ast, unpack};
+use parser::{Name, Syntax, ast, required, unpack};
 use types::{Error, Field, Function, Result, Type, Value, code, quote_identifier};
 
 use super::expression::star_qualifier;
@@ -25,7 +25,7 @@ impl Binder<'_> {
     ) -> Result<Expr> {
         let anchor = anchor_of(path, step);
         if step == 0
-            && let Some((row, column)) = self.column_of_row(path, record, name)
+            && let Some((row, column)) = self.column_of_row(path, record, name)?
         {
             self.forget_whole_row(Name::bare(row))?;
             let spelt = || format!("{}.{}", quote_identifier(row), quote_identifier(&column.name));
@@ -86,19 +86,26 @@ impl Binder<'_> {
         path: &'p ast::AIndirection,
         record: &Expr,
         column: &str,
-    ) -> Option<(&'p str, Output)> {
-        let name = match &unpack!(path.arg.as_ref()?, ColumnRef).ok()?.fields[..] {
-            [name] | [name, ast::Node { node: Some(Syntax::AStar(_)) }] => &unpack!(name, String).ok()?.sval,
-            _ => return None,
+    ) -> Result<Option<(&'p str, Output)>> {
+        let name = match &required(&path.arg)?.node {
+            Some(Syntax::ColumnRef(reference)) => match &reference.fields[..] {
+                [name] | [name, ast::Node { node: Some(Syntax::AStar(_)) }] => unpack!(name, String).ok(),
+                _ => None,
+            },
+            _ => None,
         };
-        let relation = self.relation(Name::bare(name)).ok()?;
-        let named = |name: &str| only_match(relation.columns.iter(), name).ok().flatten();
-        // The table's own name for it will do too, unless that has become the alias of another.
-        let aliased = || {
-            let place = self.fields(record).ok()?.iter().position(|field| field.name == column)?;
-            named(&relation.columns.get(place)?.name).filter(|_| !self.is_resolved())
-        };
-        (relation.as_record() == *record).then_some((name, named(column).or_else(aliased)?.clone()))
+        let Some(name) = name.map(|name| name.sval.as_str()) else { return Ok(None) };
+        let relation = self.relation(Name::bare(name)).ok().filter(|it| it.as_record() == *record);
+        let Some(relation) = relation else { return Ok(None) };
+        let named = |name: &str| only_match(relation.columns.iter(), name);
+        let hidden = || self.fields(record).ok()?.iter().position(|field| field.name == column);
+        let is_missing = !self.was_accepted_before() && named(column)?.is_none();
+        if is_missing && !self.is_in_stored_text() && hidden().is_some() {
+            return Err(Error::new(code::UNDEFINED_COLUMN, format!("column {name}.{column} does not exist")));
+        }
+        // Stored SQL may also use the table's own name for a column that has an alias.
+        let aliased = || named(&relation.columns.get(hidden()?)?.name).ok()?.filter(|_| !self.is_resolved());
+        Ok(named(column).ok().flatten().or_else(aliased).map(|column| (name, column.clone())))
     }
 
     /// Remembers where a `ROW(…)` of stored SQL is, since it may be given a row type later.

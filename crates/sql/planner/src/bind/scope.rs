@@ -39,6 +39,10 @@ pub struct Level {
     pub run: Option<Slot>,
     /// Its select list has been bound, so a call that is written again means the one there.
     pub has_outputs: bool,
+    /// The FROM of a SELECT is being bound.
+    pub is_in_from: bool,
+    /// A subquery there locks the nullable side of a join, so a condition of this query must rule out its NULLs.
+    pub has_doubtful_lock: bool,
     pub grouping: Grouping,
     /// If it has a GROUP BY: the text of each of its subqueries, by id.
     pub subquery_texts: BTreeMap<usize, String>,

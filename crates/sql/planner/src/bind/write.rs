@@ -351,8 +351,14 @@ impl Binder<'_> {
                             .get(field)
                             .filter(|_| source_row.len() == width)
                             .ok_or_else(mismatch)?;
-                        check_assignable(column, false)?;
-                        assignments.push((place, self.assign(value.clone(), column)?));
+                        let value = match value {
+                            Some(value) => {
+                                check_assignable(column, false)?;
+                                self.assign(value.clone(), column)?
+                            }
+                            None => self.default_value(table, column)?,
+                        };
+                        assignments.push((place, value));
                         continue;
                     }
                 }
@@ -377,18 +383,25 @@ impl Binder<'_> {
         Ok(assignments)
     }
 
-    /// The values for `SET (a, b) = source`, where the syntax does not show how many there are.
-    fn assigned_row(&mut self, source: &Syntax, table: &Table, first: Slot) -> Result<Vec<Expr>> {
+    /// The values for `SET (a, b) = source`, where the syntax does not show how many there are. `None` is DEFAULT.
+    fn assigned_row(&mut self, source: &Syntax, table: &Table, first: Slot) -> Result<Vec<Option<Expr>>> {
         match source {
-            Syntax::RowExpr(row) => {
-                self.within_clause("UPDATE", Allows::Scalars, |binder| binder.row(&row.args))
-            }
+            Syntax::RowExpr(row) => self.within_clause("UPDATE", Allows::Scalars, |binder| {
+                let mut values = Vec::new();
+                for item in &row.args {
+                    match item.node {
+                        Some(Syntax::SetToDefault(_)) => values.push(None),
+                        _ => values.extend(binder.row(std::slice::from_ref(item))?.into_iter().map(Some)),
+                    }
+                }
+                Ok(values)
+            }),
             Syntax::SubLink(link) => {
                 let mut values = self.row_subquery(link)?;
                 let key = table.indexes[0].columns().into_iter().flatten().map(|place| first + place);
                 let key: Vec<_> = key.collect();
                 values.iter_mut().for_each(|it| super::volatile::once_for_each(it, &key));
-                Ok(values)
+                Ok(values.into_iter().map(Some).collect())
             }
             _ => Err(Error::unsupported("this source for a multiple-column UPDATE")),
         }

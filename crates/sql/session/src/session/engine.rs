@@ -96,7 +96,8 @@ impl Engine {
         }
         let of_text = foldhash::fast::FixedState::default().hash_one(text);
         let parse_all = || -> Result<Script> {
-            let (parsed, bytes) = governor::measured(|| parse(text));
+            let (parsed, bytes) =
+                governor::measured(|| parse(text).and_then(|it| parser::check_numbers(text).map(|()| it)));
             let parsed = parsed?;
             let share = bytes / parsed.len().max(1);
             let numbered = |(syntax, place): (_, u64)| {

@@ -1,0 +1,25 @@
+# A huge JSON number was converted
+
+## How it showed
+
+`json_array_elements_text('[1e1000000]')` failed with 22003, and so did `->>` and its kin. PostgreSQL returns the number as written.
+
+## Cause
+
+The parser that splits a `json` value and decodes its strings also converted its numbers.
+
+## Fix
+
+It only checks their syntax.
+
+## Tests
+
+`tests/bugs/queries/a_huge_json_number_is_given_as_text.py`.
+
+## Attempts to break it
+
+None yet.
+
+## Cost
+
+None.

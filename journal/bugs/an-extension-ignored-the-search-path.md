@@ -1,0 +1,25 @@
+# An extension ignored the search path
+
+## How it showed
+
+The bare name of an extension's function was found although its schema was not in the search path. PostgreSQL fails with 42883.
+
+## Cause
+
+Such functions are built in, and the search asked only whether their extension is there.
+
+## Fix
+
+It also asks for the schema. Three things are spared: stored SQL, the body of a function within a table's expression, and definitions that are made with an empty search path, as those of an earlier release's dump are.
+
+## Tests
+
+`tests/bugs/queries/an_extensions_functions_are_found_by_the_search_path.py`.
+
+## Attempts to break it
+
+None yet.
+
+## Cost
+
+A statement or a routine that relied on it must name the schema, or have it in its path.

@@ -1,0 +1,25 @@
+# DEFAULT was rejected beside a star
+
+## How it showed
+
+`SET (a, b) = ROW(v.*, DEFAULT)` failed with 42601.
+
+## Cause
+
+A row with a star was bound as one expression, in which `DEFAULT` means nothing.
+
+## Fix
+
+Its items are bound one by one.
+
+## Tests
+
+`tests/bugs/queries/default_may_stand_beside_a_star_in_an_assigned_row.py`.
+
+## Attempts to break it
+
+None yet.
+
+## Cost
+
+None.

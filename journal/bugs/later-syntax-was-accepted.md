@@ -1,0 +1,26 @@
+# Later syntax was accepted
+
+## How it showed
+
+`SELECT 1_000` and a subquery in `FROM` without an alias were run, and so was an `ORDER BY` of unlike records from a function. PostgreSQL 15 rejects them.
+
+## Cause
+
+The parser is a later version's. Only a function's result reveals the shapes of such records.
+
+## Fix
+
+Both forms fail with 42601 in a client's statement. Routines and stored views may still have them, so that those of an earlier release go on working and their dumps restore.
+A sort fails with 42804 if its first key has records whose first fields differ in type, since it cannot avoid comparing those.
+
+## Tests
+
+`tests/bugs/queries/later_syntax_and_unlike_records_are_rejected.py`.
+
+## Attempts to break it
+
+None yet.
+
+## Cost
+
+Such statements now fail, as in PostgreSQL 15. A text that may have such a number is scanned once more when it is parsed.

@@ -1,0 +1,25 @@
+# RETURNING drew a number, and others' sequences were listed
+
+## How it showed
+
+`INSERT … RETURNING 1 / 0` used up a number of its sequence. `pg_sequences` listed other sessions' temporary sequences.
+
+## Cause
+
+An insert tried the constants among its values first, but not those of `RETURNING`. The view hid only the values of such sequences.
+
+## Fix
+
+It tries both, and the view hides their rows.
+
+## Tests
+
+`tests/bugs/queries/a_failing_constant_draws_no_number_and_temporary_sequences_are_private.py`. Its cases came unchanged from `sequences_are_drawn_and_listed_as_in_postgresql.py`, where one is still open.
+
+## Attempts to break it
+
+None yet.
+
+## Cost
+
+None.
