@@ -445,7 +445,8 @@ impl<'a> Binder<'a> {
 
     /// Whether it may be restoring a dump, which has what an earlier release took, and names no schema in its path.
     fn may_be_restoring(&self) -> bool {
-        self.is_noting() && self.search_path.iter().all(|schema| matches!(schema.as_str(), "" | "pg_catalog"))
+        (self.is_noting() || self.is_describing)
+            && self.search_path.iter().all(|schema| matches!(schema.as_str(), "" | "pg_catalog"))
     }
 
     /// Only for a query that is going to be run, by whatever role.

@@ -100,7 +100,7 @@ impl Binder<'_> {
         let named = |name: &str| only_match(relation.columns.iter(), name);
         let hidden = || self.fields(record).ok()?.iter().position(|field| field.name == column);
         let is_missing = !self.was_accepted_before() && named(column)?.is_none();
-        if is_missing && !self.is_in_stored_text() && hidden().is_some() {
+        if is_missing && !self.is_describing && !self.is_in_stored_text() && hidden().is_some() {
             return Err(Error::new(code::UNDEFINED_COLUMN, format!("column {name}.{column} does not exist")));
         }
         // Stored SQL may also use the table's own name for a column that has an alias.
