@@ -13,7 +13,7 @@ was compared only with the schema of the transaction that drew from it.
 ## Fix
 
 The position has a *turn*, which rises whenever it moves, and a rest is given back only at the block's own turn. `setval` recalls the
-blocks up to its turn from every thread of every gateway before it returns. If a gateway is silent, it waits until they have lapsed.
+blocks up to its turn from every thread of every gateway before it returns. If a gateway is silent, it waits until [that one can no longer overlook it](setval-waited-for-a-frozen-gateway.md).
 
 ## Tests
 
@@ -29,4 +29,4 @@ their gateways hear of that commit, and has not been reported done.
 ## Cost
 
 The stored position has three more cells, and there is a new question between gateways. `setval` of a sequence that has ever been busy
-asks all gateways. It takes 10 s if one is silent and the sequence was busy within the last minute.
+asks all gateways. It takes 0.7 s if one is silent and the sequence was busy within the last minute.

@@ -19,8 +19,8 @@ The note is in [the transaction's own list](a-second-run-keeps-its-locks.md) of 
 ## Attempts to break it
 
 A second reader tried seven orders of a session's lock, a transaction's lock, savepoints, caught exceptions and unlocks, beside PostgreSQL. No lock was freed early or kept too long.
-One thing differs: a shared lock that a transaction takes under its session's exclusive one keeps other sharers out until the transaction ends, even if the session unlocks.
-`tests/bugs/locks/a_borrowed_shared_advisory_lock_admits_other_sharers.py` is open.
+One thing differed: a shared lock that a transaction took under its session's exclusive one kept other sharers out until the transaction ended, even if the session unlocked.
+[That is fixed](a-borrowed-shared-lock-was-exclusive.md).
 
 ## Cost
 

@@ -12,7 +12,7 @@ A cursor makes its rows again when one has changed. After such a change it [cann
 ## Fix
 
 The rows that a cursor has found keep their places, however they are made again. One with a `LIMIT` reads on until it has met them all, since a changed row may now come far later.
-A row that was deleted and inserted again has no claim to its place. A row whose own primary key has changed can still be left out (`a_locking_cursor_follows_a_row_whose_key_has_changed.py`).
+A row that was deleted and inserted again has no claim to its place. A row whose own primary key has changed was [followed only later](a-locking-cursor-lost-a-moved-row.md).
 
 ## Tests
 

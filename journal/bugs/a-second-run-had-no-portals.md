@@ -10,8 +10,8 @@ A replay ran the statements again, and kept the old transaction's portals. So th
 
 ## Fix
 
-The portals end with their transaction. A replay repeats each Bind, Execute and Close, through the same code as the first run, and so makes them anew. `DECLARE`, `FETCH` and `CLOSE` are repeated like any statement,
-unless they use an earlier transaction's cursor. In a pipeline, `PREPARE` and `DEALLOCATE` count as a Parse and a Close do. A script undoes them, and runs them again.
+The portals end with their transaction. A replay repeats each Bind, Execute and Close, through the same code as the first run, and so makes them anew. `DECLARE`, `FETCH` and `CLOSE` are repeated like any statement.
+In a pipeline, `PREPARE` and `DEALLOCATE` count as a Parse and a Close do. A script undoes them, and runs them again.
 
 ## Tests
 
@@ -22,7 +22,7 @@ unless they use an earlier transaction's cursor. In a pipeline, `PREPARE` and `D
 
 A second reader sent some 560 random pipelines and scripts against a rival, with portals, partial fetches, savepoints, cursors, `PREPARE` and errors that only a second run met.
 Each got PostgreSQL's answers and left its rows, portals and statements as if the rival had gone first, but for two kinds. Some that had flushed their answers or found a held cursor got 40001.
-And `FETCH` from a write that has only been bound is refused. `a_pipeline_may_fetch_from_any_portal.py` shows both.
+And `FETCH` from a write that has only been bound was refused. The held cursor and the `FETCH` [are fixed](a-second-run-could-not-move-a-held-cursor.md).
 
 ## Cost
 

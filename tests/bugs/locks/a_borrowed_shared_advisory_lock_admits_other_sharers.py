@@ -2,7 +2,6 @@
 
 Seen on 255b9289. The transaction borrows the session's lock, which keeps its mode.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 with server() as s:

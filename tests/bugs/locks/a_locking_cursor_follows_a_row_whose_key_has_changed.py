@@ -4,7 +4,6 @@ Seen on 3d2ff08b. PostgreSQL gives the row in its place, with its new key.
 Cause: the cursor knows its rows by their keys (`among_those_found`, crates/sql/session/src/session/locking.rs).
 Fix: take new rows too once a key has changed, as other statements do.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 from _scenes import read_committed
 

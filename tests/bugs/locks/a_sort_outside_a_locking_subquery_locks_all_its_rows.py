@@ -4,7 +4,6 @@ Seen on 18dfe327 and 255b9289. With any other order than the primary key's, all 
 Cause: the wish for that order, and the limit with it, are passed below the lock (`wish_below`, crates/sql/planner/src/optimize.rs).
 Fix: pass no wish for an order below a lock.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 with server() as s:

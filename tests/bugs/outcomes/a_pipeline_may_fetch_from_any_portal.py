@@ -4,7 +4,6 @@ Seen on 255b9289. Nothing is committed, so a retry is safe. No rollback moves su
 (`has_fixed_answers`, crates/sql/session/src/session/replay.rs).
 Fix: have a replay move the cursor back, and have FETCH run a portal that has only been bound.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 from _pipelines import *
 

@@ -3,7 +3,6 @@
 Seen on 18dfe327. It breaks D6. The wait is what keeps the frozen gateway from repeating a number when it wakes, so it must not simply be dropped.
 Fix: lend blocks for under a second at a time, or have a gateway ask for the present before it draws from one after a silence.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long, judges a time.
 from rig import *
 

@@ -324,10 +324,9 @@ fn wish_below(node: &Node, wish: &Wish) -> (Wish, bool) {
         Node::Limit(limit) => {
             (Wish { order: Vec::new(), limit: limit.is_plain().then(|| limit.clone()) }, false)
         }
-        // A row that has been waited for keeps its place, though all but its key may have changed.
-        Node::Lock(lock) if !wish.order.iter().all(|key| lock.is_of_key(key.slot)) => {
-            (Wish::default(), false)
-        }
+        // A row that has been waited for keeps its place, though it may have changed. And as in PostgreSQL, a sort has
+        // all of its input locked, however few rows are then taken.
+        Node::Lock(_) if !wish.order.is_empty() => (Wish::default(), false),
         Node::With { .. } | Node::Lock(_) => (wish.clone(), true),
         Node::Project(values) => {
             let mut wish = wish.clone();

@@ -456,13 +456,6 @@ pub struct Lock {
     pub limit: Option<Limit>,
 }
 
-impl Lock {
-    /// Whether `slot` holds a part of the primary key of a row that it locks.
-    pub(crate) fn is_of_key(&self, slot: Slot) -> bool {
-        self.tables.iter().any(|(layout, first)| layout.key_slots(*first).any(|own| own == slot))
-    }
-}
-
 /// What of a row is locked, in a database that tells a row's key from the rest of it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum LockScope {

@@ -51,7 +51,7 @@ use self::control::Open;
 pub use self::engine::Engine;
 use self::literals::Literals;
 pub use self::login::Login;
-use self::portal::{Portal, Progress};
+use self::portal::{HeldCursors, Portal, Progress};
 use self::replay::History;
 use self::sink::Sink;
 use self::statement::{Script, Statement};
@@ -301,10 +301,10 @@ impl Session {
         }
         self.is_in_script = statements.len() > 1;
         // The statement that began the transaction, if it is in this script, where its output starts, and the session then.
-        let (mut restart, mut attempt, mut next) = (None::<(usize, u64, Mark)>, 0, 0);
+        let (mut restart, mut attempt, mut next) = (None::<(usize, u64, Mark, HeldCursors)>, 0, 0);
         // The statement that last met a conflict, and the time that it had left.
         let mut interrupted = None;
-        // Whether that transaction found any portals, and what the names that it has given to statements stood for.
+        // Whether that transaction began with a Bind, which cannot be repeated, and what the names that it has given to statements stood for.
         let (mut had_portals, mut renamed) = (false, Vec::new());
         while let Some(statement) = statements.get(next) {
             // In PostgreSQL, each of these statements runs in the unnamed portal.
@@ -312,8 +312,9 @@ impl Session {
             self.close_portal("");
             if self.is_between_transactions() && restart.as_ref().is_none_or(|(first, ..)| *first != next) {
                 self.context.forget_deeds();
-                restart = Some((next, client.position(), self.context.mark()));
-                (had_portals, renamed) = (!self.portals.is_empty(), Vec::new());
+                restart =
+                    Some((next, client.position(), self.context.mark(), HeldCursors::among(&self.portals)));
+                (had_portals, renamed) = (self.portals.iter().any(|portal| !portal.committed), Vec::new());
             } else if restart.is_none() {
                 self.context.forget_deeds();
             }
@@ -341,15 +342,18 @@ impl Session {
                 (Err(Failure::LiteralsOutdated), _) => {
                     (statements, prepared, parameters) = Box::pin(self.read_script(text)).await?;
                 }
-                (Err(failure), &Some((first, position, ref beginning)))
+                (Err(failure), &Some((first, position, ref beginning, ref held)))
                     if (failure.is_conflict()
                         || failure.is_timeout() && statement.can_wait() && attempt < TIMEOUTS)
-                        && statements[first..=next].iter().all(|it| run::can_repeat(it, |_| had_portals))
+                        && statements[first..=next]
+                            .iter()
+                            .all(|it| run::can_repeat(it) && !(had_portals && uses_portals(it)))
                         && self.make_way(&mut attempt).await
                         && client.rewind(position) =>
                 {
                     self.rollback();
                     self.context.go_back_between_transactions(beginning);
+                    held.restore(&mut self.portals);
                     renamed.drain(..).rev().for_each(|(name, before)| self.name_statement(&name, before));
                     if first < next {
                         interrupted = Some((next, self.micros_left()));
@@ -626,6 +630,10 @@ impl Session {
             error
         })
     }
+}
+
+fn uses_portals(statement: &Statement) -> bool {
+    matches!(statement.syntax, Syntax::FetchStmt(_) | Syntax::ClosePortalStmt(_))
 }
 
 fn check_room(count: usize, what: &str) -> Result<()> {

@@ -423,7 +423,7 @@ fn a_replay_leaves_each_portal_where_it_was() {
 }
 
 #[test]
-fn a_script_with_cursors_and_prepared_statements_is_run_again_unless_it_has_moved_an_older_cursor() {
+fn a_script_with_cursors_and_prepared_statements_is_run_again() {
     let script = |fetch| {
         format!(
             "BEGIN; DEALLOCATE ALL; PREPARE old AS SELECT 7; DECLARE own CURSOR FOR {READ}; FETCH own; {fetch}; {WRITE}; COMMIT"
@@ -435,7 +435,11 @@ fn a_script_with_cursors_and_prepared_statements_is_run_again_unless_it_has_move
             "CLOSE own",
             "BEGIN; DEALLOCATE ALL; PREPARE; DECLARE CURSOR; balance:int4; 150; CLOSE CURSOR; UPDATE 1; COMMIT",
         ),
-        ("DECLARE held CURSOR WITH HOLD FOR TABLE wallets", "FETCH held", "ERROR 40001"),
+        (
+            "DECLARE held CURSOR WITH HOLD FOR TABLE wallets",
+            "FETCH held",
+            "BEGIN; DEALLOCATE ALL; PREPARE; DECLARE CURSOR; balance:int4; 150; id:int4 | balance:int4; 1 | 100; UPDATE 1; COMMIT",
+        ),
     ] {
         let story = format!(
             "a BEGIN; UPDATE wallets SET balance = 150 WHERE id = 1

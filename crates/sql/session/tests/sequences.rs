@@ -49,7 +49,28 @@ fn setval_outwaits_the_blocks_of_a_silent_gateway() {
     world.silent_gateways.borrow_mut().push(protocol::NodeId(99));
     let began = clock.now();
     assert_eq!(world.ask(&mut connection, "SELECT setval('s', 5000)"), "5000");
-    assert!((clock.now() - began).as_secs() >= 10);
+    // A thread draws from its block for 400 ms without a look at the present.
+    assert!((401..1000).contains(&(clock.now() - began).as_millis()));
+}
+
+#[test]
+fn a_gateway_that_hears_of_no_recall_draws_no_more_from_its_block() {
+    for (change, next) in [
+        ("SELECT setval('s', 5000)", "5001"),
+        ("ALTER SEQUENCE s RESTART 5000", "5000"),
+        ("BEGIN; ALTER SEQUENCE s RESTART 5000", "ERROR 55P03"),
+    ] {
+        let mut world = World::new();
+        let (mut drawer, mut changer, clock) =
+            (world.set_up(NUMBERS), world.connect(), world.cluster.clock());
+        world.ask(&mut drawer, "SET lock_timeout = 100; BEGIN");
+        draw(&mut world, &mut drawer, 100);
+        world.are_surveys_lost.set(true);
+        let began = clock.now();
+        assert!(!world.ask(&mut changer, change).starts_with("ERROR"), "{change}");
+        assert!((clock.now() - began).as_millis() < 1000, "{change}");
+        assert_eq!(world.ask(&mut drawer, "SELECT nextval('s')"), next, "{change}");
+    }
 }
 
 #[test]

@@ -87,10 +87,19 @@ impl Execution<'_> {
         Ok(is_kept)
     }
 
+    /// Whether a row of a table that it locks or changes may have got another key after `snapshot`.
+    pub async fn may_have_moved_rows(&self, snapshot: Epoch) -> Outcome<bool> {
+        let now = self.transaction.snapshot().await?;
+        Ok(self.transaction.may_have_changed(&self.markers_of_moves(), snapshot, now).await?)
+    }
+
+    fn markers_of_moves(&self) -> Vec<Key> {
+        let markers = self.program.nesting.targets.iter().map(|it| marker_of_moves(it.0));
+        Vec::from_iter(BTreeSet::from_iter(markers))
+    }
+
     async fn may_keep_to(&self, first_run: &FirstRun) -> Outcome<bool> {
-        let markers =
-            BTreeSet::from_iter(self.program.nesting.targets.iter().map(|it| marker_of_moves(it.0)));
-        Ok(self.transaction.may_keep_to(first_run, &Vec::from_iter(markers)).await?
+        Ok(self.transaction.may_keep_to(first_run, &self.markers_of_moves()).await?
             && Box::pin(self.had_same_tables_at(first_run.snapshot)).await?)
     }
 

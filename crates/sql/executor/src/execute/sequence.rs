@@ -1,18 +1,18 @@
 //! Sequences, which are no hot spot: each thread takes a block of values in a transaction of its own.
 //!
 //! Invariant: a value is handed out only after a commit has moved the stored position past it. A block belongs to
-//! one incarnation and one turn of its position, and is recalled before `setval` or a change of the sequence returns.
+//! one incarnation and one turn of its position, and is [recalled](recall) before `setval` or a change of the sequence returns.
 //!
 //! A sequence that is used slowly takes one value at a time, and so counts exactly as in PostgreSQL.
 //! Blocks follow demand, so a busy thread comes back about once in five seconds, before it has run out.
 
 mod order;
 mod position;
+mod recall;
 mod succession;
 
 use std::future::poll_fn;
 use std::rc::Rc;
-use std::time::Duration;
 
 use catalog::{Object, Oid, Privileges, SEQUENCES, Sequence};
 use futures_util::future::{join_all, try_join_all};
@@ -30,14 +30,11 @@ pub use self::succession::{hand_over, overruled};
 use crate::context::{Context, SetToDo};
 use crate::failure::Outcome;
 use crate::services::Services;
-use crate::services::sequence_block::{Block, LIFE_MICROS, Stock};
+use crate::services::sequence_block::{Block, Stock};
 use crate::services::serials::Serial;
-use crate::survey::Question;
 
 /// Blocks shrink towards the end of a sequence, so that few values are left unused in them when it is reached.
 const LEAST_BLOCKS_LEFT: i128 = 256;
-/// A block that was lent this long ago has lapsed, even if the clocks of gateways are far apart.
-const SURELY_LAPSED_MICROS: i64 = 6 * LIFE_MICROS;
 const POSITIONS_READ_AT_ONCE: usize = 256;
 
 /// What came of a visit to the stored position.
@@ -83,6 +80,10 @@ pub(super) async fn call(
                     sequence.name
                 );
                 return Err(Error::new(code::SERIALIZATION_FAILURE, message).into());
+            }
+            recall::count_snapshot_as_look(context, transaction);
+            if earlier.is_none() && needs_look(context, &sequence) {
+                Box::pin(recall::look(&context.services)).await?;
             }
             let value = match earlier.or_else(|| draw_at_once(context, version, &sequence)) {
                 Some(value) => value,
@@ -228,7 +229,18 @@ async fn visit_present<T>(
 
 /// The newest schema version that the thread has heard of, which may be newer than a transaction's.
 fn newest(services: &Services, version: Epoch) -> Epoch {
+    let version = version.max(services.sequences.last_look.get().schema_version);
     services.database.newest_schema_version().map_or(version, |heard| heard.max(version))
+}
+
+/// Whether there are values to [draw at once](draw_at_once), but they may have been recalled unheard.
+fn needs_look(context: &Context, sequence: &Sequence) -> bool {
+    let services = &context.services;
+    let has_values = || {
+        services.sequences.stock(sequence.incarnation).block.get().has_values()
+            || context.serials.borrow().set_aside.iter().any(|aside| aside.0 == sequence.incarnation)
+    };
+    !sequence.is_ordered && !services.sequences.may_be_trusted(services.host.now_micros()) && has_values()
 }
 
 fn draw(
@@ -237,17 +249,18 @@ fn draw(
     sequence: &Sequence,
     stock: &Stock,
     block: &mut Block,
+    now: i64,
 ) -> Option<i64> {
     if stock.is_recalled(block) {
         return None;
     }
-    // This serves if whoever should have recalled the block has died first.
+    // This serves if the recall has not come, or whoever should have made it has died first.
     let version = newest(services, version);
     let has_changed = |id| services.database.may_have_changed(id, block.version, version);
     if version > block.version && !has_changed(TableId(sequence.oid)) && !has_changed(SEQUENCES) {
         block.version = version;
     }
-    block.draw(sequence.increment, version, services.host.now_micros())
+    block.draw(sequence.increment, version, now)
 }
 
 /// The next value of the thread's block, unless that would have to be waited for.
@@ -258,8 +271,9 @@ fn draw_from_stock(
     stock: &Rc<Stock>,
 ) -> Option<i64> {
     let mut block = Some(stock.block.get()).filter(|_| !sequence.is_ordered)?;
-    let value = draw(services, version, sequence, stock, &mut block)?;
-    if block.runs_low(services.host.now_micros()) {
+    let now = services.host.now_micros();
+    let value = draw(services, version, sequence, stock, &mut block, now)?;
+    if block.runs_low(now) {
         services.sequences.low.borrow_mut().push((sequence.clone(), stock.clone()));
         services.sequences.has_low.raise();
     }
@@ -272,8 +286,10 @@ fn draw_at_once(context: &Context, version: Epoch, sequence: &Sequence) -> Optio
     let (services, set_aside) = (&context.services, &mut context.serials.borrow_mut().set_aside);
     let stock = services.sequences.stock(sequence.incarnation);
     let mut own = set_aside.extract_if(.., |(incarnation, _)| *incarnation == sequence.incarnation);
-    own.find_map(|(_, mut block)| draw(services, version, sequence, &stock, &mut block))
-        .or_else(|| draw_from_stock(services, version, sequence, &stock))
+    own.find_map(|(_, mut block)| {
+        draw(services, version, sequence, &stock, &mut block, services.host.now_micros())
+    })
+    .or_else(|| draw_from_stock(services, version, sequence, &stock))
 }
 
 /// If `row` has a key that was just drawn from a sequence, returns the keys that the transaction's later inserts
@@ -323,16 +339,26 @@ async fn next(
 ) -> Outcome<Visit<i64>> {
     let (services, stock) = (&*context.services, &context.services.sequences.stock(sequence.incarnation));
     let request = sequence.is_ordered.then(|| Request::new(context, sequence, stock, is_in_routine));
-    let at_hand = || {
-        let Some(request) = &request else { return draw_from_stock(services, version, sequence, stock) };
-        let mut block = Some(stock.block.get()).filter(|block| request.may_draw_from(block))?;
-        draw(services, version, sequence, stock, &mut block).inspect(|_| stock.block.set(block))
+    let at_hand = async || -> Outcome<Option<i64>> {
+        let block = stock.block.get();
+        if block.has_values()
+            && request.as_ref().is_none_or(|request| request.is_of_load() && request.may_draw_from(&block))
+            && !services.sequences.may_be_trusted(services.host.now_micros())
+        {
+            recall::look(services).await?;
+        }
+        let Some(request) = &request else { return Ok(draw_from_stock(services, version, sequence, stock)) };
+        let Some(mut block) = Some(stock.block.get()).filter(|block| request.may_draw_from(block)) else {
+            return Ok(None);
+        };
+        Ok(draw(services, version, sequence, stock, &mut block, services.host.now_micros())
+            .inspect(|_| stock.block.set(block)))
     };
-    if let Some(value) = at_hand() {
+    if let Some(value) = at_hand().await? {
         return Ok(Visit::Done(value));
     }
     let _replacing = stock.replacing.lock().await;
-    if let Some(value) = at_hand() {
+    if let Some(value) = at_hand().await? {
         return Ok(Visit::Done(value));
     }
     stock.takings.update(|count| count + 1);
@@ -495,25 +521,15 @@ async fn set(
     Ok(match set.await? {
         Visit::Done(old) => {
             services.sequences.recall(sequence.incarnation, old.turn);
-            recall_everywhere(services, sequence, old).await;
+            if !recall::ask_everyone(services, sequence, old).await {
+                // This commit has announced the recall, or else an earlier one that was made since the last loan.
+                recall::outwait(services).await;
+            }
             Visit::Done(goes_back(old))
         }
         Visit::Closed(successor) => Visit::Closed(successor),
         Visit::Dropped => Visit::Dropped,
     })
-}
-
-/// Returns once no thread draws from a block that was taken up to `position`.
-async fn recall_everywhere(services: &Services, sequence: &Sequence, position: Position) {
-    if position.lent_at == 0 {
-        return;
-    }
-    let question = Question::RecallBlocks { incarnation: sequence.incarnation, turn: position.turn };
-    let (began, survey) = (services.host.now_micros(), services.host.survey(&question).await);
-    if !survey.silent.is_empty() && began - position.lent_at < SURELY_LAPSED_MICROS {
-        let left = LIFE_MICROS - (services.host.now_micros() - began).max(0);
-        services.database.sleep(Duration::from_micros(left.try_into().unwrap_or(0))).await;
-    }
 }
 
 /// Only the default of an identity column draws from its own sequence without a privilege.

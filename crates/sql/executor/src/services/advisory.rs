@@ -220,6 +220,13 @@ async fn acquire(
     transaction.note_lock_is_asked_for();
     if locks.has_already(services, key).await? {
         // To queue would be to wait behind those who wait for the session.
+        if kind == Kind::SharedTransaction && share_at_once(transaction, key).await? {
+            // Another session may have had the lock just before that, if this one had lost it.
+            if locks.has_already(services, key).await? {
+                return Ok(true);
+            }
+            return Err(transaction::Error::LockLost(key.clone()).into());
+        }
         if kind != Kind::Session {
             locks.edit(key, |entry| entry.is_borrowed = true);
             transaction.borrow_lock(key);
@@ -270,6 +277,19 @@ async fn acquire(
         }
     }
     Ok(true)
+}
+
+/// Gives the transaction a shared lock of its own, unless that means waiting. Unlike the session's lock, which it would
+/// otherwise borrow, that keeps out no other sharer once the session has unlocked.
+async fn share_at_once(transaction: &Transaction, key: &Key) -> Outcome<bool> {
+    let locked = transaction.lock(std::slice::from_ref(key), LockMode::SharedUpdate, Wait::No).await;
+    match locked.map_err(Failure::from) {
+        Err(failure) if failure.is_lock_not_available() => {
+            transaction.give_turn_back(key);
+            Ok(false)
+        }
+        locked => locked.map(|()| true),
+    }
 }
 
 /// Takes the turn at `key`, and waits until no other session has the lock. Returns an epoch at which that was so.

@@ -13,6 +13,8 @@ use crate::client::Signal;
 const BLOCK_MICROS: i64 = 5_000_000;
 /// …and is not used for longer than this.
 pub const LIFE_MICROS: i64 = 2 * BLOCK_MICROS;
+/// Blocks are drawn from only for this long after the thread has asked for the present schema, which shows any recall.
+pub const TRUST_MICROS: i64 = 400_000;
 const SMALLEST_BLOCK: i64 = 32;
 pub const LARGEST_BLOCK: i64 = 65_536;
 /// A block holds at most this many times what was used of the last.
@@ -32,6 +34,16 @@ pub struct SequenceBlocks {
     /// The blocks that are running low. Each is here at most once.
     pub low: RefCell<Vec<(Sequence, Rc<Stock>)>>,
     pub has_low: Signal,
+    pub last_look: Cell<Look>,
+    /// That look is half way to being too old.
+    pub is_look_due: Signal,
+}
+
+/// A look at the present, which has shown all that was committed before it was asked for.
+#[derive(Clone, Copy, Default)]
+pub struct Look {
+    pub asked_at: i64,
+    pub schema_version: Epoch,
 }
 
 #[derive(Default)]
@@ -80,6 +92,15 @@ impl SequenceBlocks {
         self.stocks.borrow_mut().entry(incarnation).or_default().clone()
     }
 
+    /// Whether blocks may be drawn from without another look. If so, it sees to it that the next comes in time.
+    pub fn may_be_trusted(&self, now: i64) -> bool {
+        let age = now - self.last_look.get().asked_at;
+        if (TRUST_MICROS / 2..TRUST_MICROS).contains(&age) {
+            self.is_look_due.raise();
+        }
+        (0..TRUST_MICROS).contains(&age)
+    }
+
     /// Voids the blocks that were taken up to `turn`.
     pub fn recall(&self, incarnation: u64, turn: u64) {
         if let Some(stock) = self.stocks.borrow().get(&incarnation) {
@@ -95,6 +116,10 @@ impl Stock {
 }
 
 impl Block {
+    pub fn has_values(&self) -> bool {
+        self.range.is_some_and(|(last, end)| last != end)
+    }
+
     pub fn draw(&mut self, increment: i64, version: Epoch, now: i64) -> Option<i64> {
         let is_usable = version <= self.version && now - self.taken_at < LIFE_MICROS;
         let (last, end) = self.range.filter(|(last, end)| is_usable && last != end)?;

@@ -82,7 +82,8 @@ impl Engine {
         let services = &self.services;
         let leases = join3(services.renew_leases(), services.reclaim_leases(), services.reap_slots());
         let locks = join(services.tend_locks(), self.sessions.confirm_long_holders(&services.database));
-        join4(services.empty_retired(), locks, leases, services.restock_sequences()).await;
+        let sequences = join(services.restock_sequences(), services.watch_for_recalls());
+        join4(services.empty_retired(), locks, leases, sequences).await;
     }
 
     pub(crate) fn parse(&self, text: &str) -> Result<Script> {

@@ -1,7 +1,8 @@
 //! A cursor or a portal with `FOR UPDATE` or its kin. Its rows are made when it is opened, and each is locked when it is fetched.
 //!
 //! If one has changed by then, the snapshot moves on and the rows are made again. Under READ COMMITTED the cursor then
-//! keeps to those that it had found, in their order. At the other levels it becomes the query at the new snapshot.
+//! keeps to those that it had found, in their order. But a row with a new key cannot be told from a new row, so it takes
+//! both kinds if it misses a row and a key has changed. At the other levels it becomes the query at the new snapshot.
 //!
 //! Invariant: at those levels, all that has been fetched is what that query gives, or else the fetch fails. Under READ
 //! COMMITTED it fails if a lock has been lost, since the newer rows could then show half of another's transaction.
@@ -22,6 +23,8 @@ use super::overtaken::Overtaken;
 
 /// When the rows of a query with a `LIMIT` are made again, so many more are made at least.
 const FEWEST_SPARE: usize = 64;
+/// A fetch that has found more rows than before so many times is up against a stream of them, and fails.
+const MOST_GROWTHS: u32 = 32;
 
 pub struct Locking {
     program: Rc<Program>,
@@ -39,6 +42,8 @@ pub struct Locking {
     /// How many of them are behind the cursor, and how many of those count for its `OFFSET` and `LIMIT`.
     passed: usize,
     counted: usize,
+    /// How often the present fetch has got more rows by following those that have moved.
+    growths: u32,
 }
 
 fn query_of(program: &Program) -> Option<LockingQuery<'_>> {
@@ -76,6 +81,7 @@ impl Locking {
             reads: transaction.reads_of_statement(),
             passed: 0,
             counted: 0,
+            growths: 0,
         })
     }
 
@@ -91,6 +97,7 @@ impl Locking {
         transaction: &Transaction,
     ) -> Outcome<VecDeque<Vec<Value>>> {
         let (mut is_outdated, mut may_be_in_own_way) = (false, true);
+        self.growths = 0;
         loop {
             if is_outdated {
                 self.make_again(context, transaction).await?;
@@ -163,7 +170,19 @@ impl Locking {
                 if !passed.is_empty() {
                     Box::pin(transaction.confirm_locks_so_far()).await?;
                 }
-                among_those_found(new.rows, passed, ahead, self.candidates.are_all, keeps_place)
+                let newcomers = if !self.candidates.are_all {
+                    Newcomers::ComeLast
+                } else if self.sorts_anew && execution.may_have_moved_rows(self.snapshot).await? {
+                    Newcomers::MayHaveMoved
+                } else {
+                    Newcomers::AreLeftOut
+                };
+                let rest = among_those_found(new.rows, passed, ahead, newcomers, keeps_place);
+                self.growths += u32::from(newcomers == Newcomers::MayHaveMoved && rest.len() > ahead.len());
+                match rest.last() {
+                    Some(row) if self.growths > MOST_GROWTHS => return Err(conflict_at(row)),
+                    _ => rest,
+                }
             }
             _ => after_the_same(new.rows, passed, query.lock.is_ordered)?,
         };
@@ -185,13 +204,27 @@ fn count_off(count: Option<&mut usize>) -> bool {
     count.filter(|count| **count > 0).map(|count| *count -= 1).is_some()
 }
 
-/// Those of the `new` rows that have not been `passed`. If the cursor `had_all`, it takes only those that were `ahead`.
-/// Any of those that `keeps_place` comes before the others, in the order that they had.
+fn conflict_at(row: &Candidate) -> Failure {
+    transaction::Error::Conflict(row.keys.first().cloned().unwrap_or_default()).into()
+}
+
+/// What becomes of the rows that a cursor meets for the first time when it makes its rows again.
+#[derive(Clone, Copy, PartialEq)]
+enum Newcomers {
+    AreLeftOut,
+    /// It had stopped short of its query's end.
+    ComeLast,
+    /// They may be rows that it misses, under other keys.
+    MayHaveMoved,
+}
+
+/// Those of the `new` rows that were `ahead`, and perhaps `newcomers`, but none that has been `passed`.
+/// Any that `keeps_place` is put where it was.
 fn among_those_found(
     new: Vec<Candidate>,
     passed: &[Candidate],
     ahead: &[Candidate],
-    had_all: bool,
+    newcomers: Newcomers,
     keeps_place: impl Fn(&Candidate) -> bool,
 ) -> Vec<Candidate> {
     let mut passed = count(passed.iter().map(|row| row.keys.clone()));
@@ -200,15 +233,35 @@ fn among_those_found(
     for (place, row) in ahead.iter().enumerate().rev() {
         places.entry(&row.keys).or_default().extend(keeps_place(row).then_some(place));
     }
-    let mut placed = Vec::new();
+    let (mut placed, mut vacant) = (Vec::new(), BTreeSet::from_iter(0..ahead.len()));
     for row in new.into_iter().filter(|row| !count_off(passed.get_mut(&row.keys[..]))) {
         let places = places.get_mut(&row.keys[..]);
-        if places.is_some() || !had_all {
-            placed.push((places.and_then(Vec::pop).unwrap_or(ahead.len()), row));
+        if places.is_some() || newcomers != Newcomers::AreLeftOut {
+            placed.push((places.and_then(Vec::pop).inspect(|place| _ = vacant.remove(place)), row));
         }
     }
-    placed.sort_by_key(|(place, _)| *place);
+    if newcomers == Newcomers::MayHaveMoved {
+        place_moved(&mut placed, vacant);
+    }
+    placed.sort_by_key(|(place, _)| place.unwrap_or(ahead.len()));
     placed.into_iter().map(|(_, row)| row).collect()
+}
+
+/// Finds places for the `rows` that have none, which come in the query's present order. If there is one for each
+/// `vacant` place they take those. Otherwise each stays before the row that now follows it.
+fn place_moved(rows: &mut Vec<(Option<usize>, Candidate)>, vacant: BTreeSet<usize>) {
+    if vacant.is_empty() {
+        rows.retain(|(place, _)| place.is_some());
+    } else if rows.iter().filter(|(place, _)| place.is_none()).count() == vacant.len() {
+        let unplaced = rows.iter_mut().filter(|(place, _)| place.is_none());
+        unplaced.zip(vacant).for_each(|((place, _), vacancy)| *place = Some(vacancy));
+    } else {
+        let mut following = None;
+        for (place, _) in rows.iter_mut().rev() {
+            following = place.or(following);
+            *place = following;
+        }
+    }
 }
 
 /// The other `new` rows. Fails unless all that were `passed` are among them, and come first if the query `is_ordered`.
@@ -221,7 +274,7 @@ fn after_the_same(new: Vec<Candidate>, passed: &[Candidate], is_ordered: bool) -
         }
     }
     match passed.iter().find(|row| missing[row] > 0) {
-        Some(row) => Err(transaction::Error::Conflict(row.keys.first().cloned().unwrap_or_default()).into()),
+        Some(row) => Err(conflict_at(row)),
         None => Ok(rest),
     }
 }

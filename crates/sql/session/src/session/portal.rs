@@ -6,13 +6,13 @@ use std::collections::VecDeque;
 use std::rc::Rc;
 
 use executor::failure::Outcome;
-use parser::{Syntax, ast, refuse};
+use parser::{Syntax, ast};
 use transaction::Past;
 use types::{Error, Result, Text, Value, code};
 
 use super::overtaken::Overtaken;
 use super::rest::Rest;
-use super::run::only_names_statements;
+use super::run::{is_planned_whole, only_names_statements};
 use super::sink::Sink;
 use super::{Call, Prepared, Session, check_room};
 use crate::{Client, Completion, Formats};
@@ -72,6 +72,32 @@ impl Portal {
 
     pub fn is_running(&self) -> bool {
         matches!(self.progress, Progress::Running)
+    }
+}
+
+/// The cursors of earlier transactions, as they were at some moment. No rollback moves or reopens those.
+pub struct HeldCursors(Vec<Portal>);
+
+impl HeldCursors {
+    pub fn among(portals: &[Portal]) -> HeldCursors {
+        let copy = |portal: &Portal| Portal {
+            name: portal.name.clone(),
+            prepared: portal.prepared.clone(),
+            formats: portal.formats.clone(),
+            progress: match &portal.progress {
+                Progress::Fetching(rest, completion) => Progress::Fetching(rest.copy_of_held(), *completion),
+                _ => Progress::Spent,
+            },
+            overtaken: None,
+            ..*portal
+        };
+        HeldCursors(portals.iter().filter(|portal| portal.committed).map(copy).collect())
+    }
+
+    /// For use between transactions, when there are no other `portals`.
+    pub fn restore(&self, portals: &mut Vec<Portal>) {
+        assert!(portals.iter().all(|portal| portal.committed), "a transaction's portals end with it");
+        *portals = HeldCursors::among(&self.0).0;
     }
 }
 
@@ -232,17 +258,19 @@ impl Session {
             let (mut rest, completion) = match progress {
                 Progress::Bound(parameters) => {
                     let past = self.past_of(place)?;
-                    let query =
-                        prepared.statement.as_deref().filter(|it| matches!(it.syntax, Syntax::SelectStmt(_)));
-                    let statement =
-                        query.ok_or_else(|| Error::unsupported("FETCH from a portal that is not a query"))?;
+                    let statement = prepared.statement.as_deref().filter(|_| prepared.columns.is_some());
+                    let statement = statement
+                        .ok_or_else(|| Error::unsupported("FETCH from a portal that returns no rows"))?;
                     let call = Call {
                         statement,
                         prepared: Some(&prepared),
                         parameters: &parameters,
                         is_last: false,
                     };
-                    self.open_cursor(call, false, past, sink.client).await?
+                    match statement.syntax {
+                        Syntax::SelectStmt(_) => self.open_cursor(call, past, sink.client).await?,
+                        _ => Box::pin(self.run_for_fetch(call, sink.client)).await?,
+                    }
                 }
                 Progress::Fetching(rest, completion) => (rest, completion),
                 Progress::Running | Progress::Spent => return Err(cannot_be_run(name).into()),
@@ -260,15 +288,10 @@ impl Session {
     pub(super) async fn open_cursor(
         &mut self,
         call: Call<'_>,
-        held: bool,
         past: Option<Past>,
         client: &mut dyn Client,
     ) -> Outcome<(Rest, Completion)> {
-        let (formats, program) = (Formats::default(), self.plan(call).await?.1);
-        refuse([
-            (program.ctes.iter().any(|cte| cte.writes), "a cursor that writes"),
-            (held && program.writes, "a cursor WITH HOLD that locks rows"),
-        ])?;
+        let formats = Formats::default();
         let mut rows = Sink::new(client, &formats, false);
         (rows.kept, rows.wanted, rows.past) = (Some(VecDeque::new()), Some(0), past);
         let reads = self.context.volatile_reads.get();
@@ -276,6 +299,26 @@ impl Session {
         let made =
             rows.kept.map(|kept| Rest::made(kept, rows.locked, self.context.volatile_reads.get() > reads));
         Ok((rows.rest.or(made).unwrap_or_default(), completion))
+    }
+
+    /// Runs a statement that cannot be paused, such as a write with `RETURNING`, and keeps all of its rows.
+    async fn run_for_fetch(
+        &mut self,
+        call: Call<'_>,
+        client: &mut dyn Client,
+    ) -> Outcome<(Rest, Completion)> {
+        let formats = Formats::default();
+        let mut rows = Sink::new(client, &formats, false);
+        rows.kept = Some(VecDeque::new());
+        let completion = match &call.statement.syntax {
+            // A chain of such portals would nest without a bound.
+            Syntax::FetchStmt(_) | Syntax::ExecuteStmt(_) => {
+                return Err(Error::unsupported("FETCH from a portal of FETCH or EXECUTE").into());
+            }
+            syntax if is_planned_whole(syntax) => self.query(call, false, &mut rows).await?,
+            _ => self.utility(call, false, &mut rows).await?,
+        };
+        Ok((Rest::made(rows.kept.unwrap_or_default(), rows.locked, false), completion))
     }
 
     /// Records how far a running portal got, unless its statement has closed it by ending the transaction.

@@ -5,6 +5,7 @@
 //! But if none of the answers has left the gateway, they are taken back, and the client is given the new ones.
 //!
 //! The transaction's portals end with it. The new one gets its own, from the same Bind, Execute and Close messages.
+//! The cursors of earlier transactions are put back where it had found them.
 
 use std::ops::Range;
 use std::rc::Rc;
@@ -15,7 +16,7 @@ use parser::{Syntax, ast};
 use protocol::HashMap;
 use types::{Text, Value, code};
 
-use super::portal::{Execute, Portal, Progress};
+use super::portal::{Execute, HeldCursors, Portal, Progress};
 use super::run::{can_repeat, only_names_statements};
 use super::sink::Sink;
 use super::statement::Statement;
@@ -30,11 +31,10 @@ const MOST_NAMINGS: usize = 4 * LONGEST_HISTORY;
 /// What a pipeline's transaction has run.
 pub struct History {
     beginning: Mark,
+    held: HeldCursors,
     steps: Vec<Step>,
     /// Where the answer starts of the first statement that took a lock for its own sake.
     first_lock: Option<u64>,
-    /// Some message has done what other answers, or an earlier error, would have to undo.
-    has_fixed_answers: bool,
     namings: Vec<Naming>,
     /// How many of those are in force. All are, but during a second run.
     namings_done: usize,
@@ -73,9 +73,9 @@ impl History {
         let (steps, namings, bindings) = Default::default();
         let mut history = History {
             beginning,
+            held: HeldCursors::among(portals),
             steps,
             first_lock: None,
-            has_fixed_answers: false,
             namings,
             namings_done: 0,
             bindings,
@@ -91,8 +91,7 @@ impl History {
 
     /// Whether the client may yet be given other answers.
     fn is_unseen(&self, client: &dyn Client) -> bool {
-        !self.has_fixed_answers
-            && self.steps.first().is_some_and(|it| client.sent_position() <= it.answer.start)
+        self.steps.first().is_some_and(|it| client.sent_position() <= it.answer.start)
     }
 
     /// Has the names of statements mean what they did when `step` ran.
@@ -107,7 +106,7 @@ impl History {
 
     /// Where the first step's answer starts, and all the output from there on.
     fn take_answers_back(&self, client: &mut dyn Client) -> Option<(u64, Vec<u8>)> {
-        let start = self.steps.first().filter(|_| !self.has_fixed_answers)?.answer.start;
+        let start = self.steps.first()?.answer.start;
         Some((start, client.take_back(start)?))
     }
 
@@ -118,15 +117,11 @@ impl History {
     }
 
     pub fn note_close(&mut self, portal: &Portal) {
-        if portal.committed {
-            self.has_fixed_answers = true;
-        } else {
-            self.bindings.push(Binding {
-                steps_before: self.steps.len(),
-                name: portal.name.clone(),
-                bound: None,
-            });
-        }
+        self.bindings.push(Binding {
+            steps_before: self.steps.len(),
+            name: portal.name.clone(),
+            bound: None,
+        });
     }
 }
 
@@ -178,16 +173,12 @@ impl Session {
         if is_first {
             self.history = Some(History::new(self.context.mark(), &self.portals));
         }
-        if is_committed || only_names_statements(&statement.syntax) {
+        if only_names_statements(&statement.syntax) {
             // No rollback undoes these, so they are no steps.
-            self.history.iter_mut().for_each(|history| history.has_fixed_answers |= is_committed);
             let mut sink = Sink::new(client, formats, false);
             return Box::pin(self.execute_portal(&name, execute, &mut sink)).await;
         }
-        let is_older = |name: Option<&str>| {
-            self.portals.iter().any(|portal| portal.committed && name.is_none_or(|name| portal.name == name))
-        };
-        let may_repeat = can_repeat(statement, is_older);
+        let may_repeat = can_repeat(statement);
         let mut history = self.history.take().filter(|it| may_repeat && it.steps.len() < LONGEST_HISTORY);
         let mut attempt = 0;
         let (digest, answer) = loop {
@@ -224,7 +215,7 @@ impl Session {
         for Binding { name, bound, .. } in
             history.bindings[first..].iter().take_while(|it| it.steps_before == step)
         {
-            self.portals.retain(|portal| portal.committed || portal.name != *name);
+            self.portals.retain(|portal| portal.name != *name);
             if let Some((prepared, formats, parameters)) = bound.clone() {
                 self.add_portal(name, prepared, formats, Progress::Bound(parameters), false);
             }
@@ -261,8 +252,9 @@ impl Session {
         let mut taken_back = None::<(u64, Vec<u8>)>;
         while self.make_way(attempt).await {
             self.rollback();
-            as_told.get_or_insert_with(|| self.context.mark());
+            as_told.get_or_insert_with(|| (self.context.mark(), HeldCursors::among(&self.portals)));
             self.context.go_back_between_transactions(&history.beginning);
+            history.held.restore(&mut self.portals);
             self.begin();
             self.context.transaction_time.set(time);
             let (micros_left, is_unseen, mut reached) = (self.micros_left(), history.is_unseen(client), 0);
@@ -303,10 +295,11 @@ impl Session {
         }
         history.name_as_at(usize::MAX, &mut self.prepared);
         taken_back.iter().for_each(|(_, output)| client.put_back(output));
-        if let Some(as_told) = as_told {
+        if let Some((as_told, held)) = as_told {
             // The client must not be able to roll back to a savepoint of the unfinished replay, and commit that.
             self.rollback();
             self.context.go_back_between_transactions(&as_told);
+            held.restore(&mut self.portals);
             self.status = status;
         }
         Err(conflict)

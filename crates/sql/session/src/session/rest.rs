@@ -51,7 +51,17 @@ enum Sequel {
         row: Rc<Cell<Option<Vec<Value>>>>,
     },
     Locking(Box<Locking>),
+    Held(Held),
     Failed(Failure),
+}
+
+/// The rows of a cursor that outlives its transaction. Its copies share them.
+#[derive(Clone)]
+struct Held {
+    rows: Rc<VecDeque<Vec<Value>>>,
+    bytes: usize,
+    /// How many have been fetched. Never all.
+    fetched: usize,
 }
 
 impl Rest {
@@ -97,6 +107,17 @@ impl Rest {
         Rest { sequel: Some(Box::new(Sequel::Running { query, row })), ..Rest::default() }
     }
 
+    /// For a cursor whose transaction has committed. Fetching from one of the two does not move the other.
+    pub fn copy_of_held(&self) -> Rest {
+        assert!(self.rows.is_empty() && !self.is_paused(), "its commit has stored its rows");
+        let Some(Sequel::Held(held)) = self.sequel.as_deref() else { return Rest::default() };
+        Rest::held(held.clone())
+    }
+
+    fn held(held: Held) -> Rest {
+        Rest { sequel: (!held.rows.is_empty()).then(|| Box::new(Sequel::Held(held))), ..Rest::default() }
+    }
+
     /// Whether there may be rows that have yet to be made or locked.
     pub fn is_paused(&self) -> bool {
         matches!(self.sequel.as_deref(), Some(Sequel::Running { .. } | Sequel::Locking(_)))
@@ -120,8 +141,10 @@ impl Rest {
 
     /// Fetched rows count until the last is gone.
     pub fn stored_bytes(&self) -> usize {
-        if let Some(Sequel::Locking(locking)) = self.sequel.as_deref() {
-            return locking.stored_bytes();
+        match self.sequel.as_deref() {
+            Some(Sequel::Locking(locking)) => return locking.stored_bytes(),
+            Some(Sequel::Held(held)) => return held.bytes,
+            _ => {}
         }
         let size = || self.rows.iter().flatten().map(Value::size_bytes).sum();
         if self.rows.is_empty() { 0 } else { *self.stored_bytes.get_or_init(size) }
@@ -135,6 +158,14 @@ impl Rest {
     async fn make_row(&mut self) -> Outcome<Option<Vec<Value>>> {
         let made = match self.sequel.as_deref_mut() {
             None | Some(Sequel::Locking(_)) => return Ok(None),
+            Some(Sequel::Held(Held { rows, fetched, .. })) => {
+                let row = rows[*fetched].clone();
+                *fetched += 1;
+                if *fetched == rows.len() {
+                    self.sequel = None;
+                }
+                return Ok(Some(row));
+            }
             Some(Sequel::Failed(failure)) => return Err(std::mem::replace(failure, broken())),
             Some(Sequel::Running { query, row }) => {
                 poll_fn(|task| match governor::stoppable(|| query.as_mut().poll(task)) {
@@ -354,8 +385,10 @@ impl Session {
     pub(super) async fn store_held_portals(&mut self) -> Outcome<()> {
         let store = async |rest: &mut Rest, context: &Context| {
             rest.check_settings(context)?;
-            rest.settings = None;
-            rest.store(context).await
+            rest.store(context).await?;
+            let bytes = rest.stored_bytes();
+            *rest = Rest::held(Held { rows: Rc::new(std::mem::take(&mut rest.rows)), bytes, fetched: 0 });
+            Ok(())
         };
         self.for_each_rest(|portal| portal.held && !portal.committed, store).await
     }

@@ -22,16 +22,27 @@ use super::{Call, Session, Status};
 use crate::{Client, Completion};
 
 /// Whether rolling back undoes all that the statement does, its [names of statements](only_names_statements) aside.
-/// `is_older` tells whether a portal, or with `None` any, is one that a second run would not make anew.
-pub fn can_repeat(statement: &Statement, is_older: impl Fn(Option<&str>) -> bool) -> bool {
+pub fn can_repeat(statement: &Statement) -> bool {
     match &statement.syntax {
         Syntax::CopyStmt(copy) => !copy.is_from,
         Syntax::TransactionStmt(control) => !control.chain,
         Syntax::DiscardStmt(_) => false,
-        Syntax::FetchStmt(fetch) => !is_older(Some(&fetch.portalname)),
-        Syntax::ClosePortalStmt(close) => !is_older(Some(&*close.portalname).filter(|it| !it.is_empty())),
         _ => true,
     }
+}
+
+/// Whether running its plan is all that there is to it.
+pub fn is_planned_whole(statement: &Syntax) -> bool {
+    matches!(
+        statement,
+        Syntax::SelectStmt(_)
+            | Syntax::InsertStmt(_)
+            | Syntax::UpdateStmt(_)
+            | Syntax::DeleteStmt(_)
+            | Syntax::MergeStmt(_)
+            | Syntax::CallStmt(_)
+            | Syntax::DoStmt(_)
+    )
 }
 
 /// Whether it does what a Parse or a Close message would.
@@ -65,13 +76,7 @@ impl Session {
                 Syntax::TransactionStmt(control) => {
                     Completion { tag: self.control(control).await?, rows: None }
                 }
-                Syntax::SelectStmt(_)
-                | Syntax::InsertStmt(_)
-                | Syntax::UpdateStmt(_)
-                | Syntax::DeleteStmt(_)
-                | Syntax::MergeStmt(_)
-                | Syntax::CallStmt(_)
-                | Syntax::DoStmt(_) => self.query(call, is_alone, sink).await?,
+                syntax if is_planned_whole(syntax) => self.query(call, is_alone, sink).await?,
                 _ => Box::pin(self.utility(call, is_alone, sink)).await?,
             };
             if call.is_last && self.status == Status::Idle {

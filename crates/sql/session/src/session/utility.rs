@@ -398,9 +398,14 @@ impl Session {
         if !held {
             self.require_block_or_script("DECLARE CURSOR")?;
         }
-        let columns = self.plan(call).await?.1.columns.clone();
+        let program = self.plan(call).await?.1;
+        let columns = program.columns.clone();
         self.make_room_for_portal(&declare.portalname)?;
-        let (rest, completion) = self.open_cursor(call, held, None, sink.client).await?;
+        refuse([
+            (program.ctes.iter().any(|cte| cte.writes), "a cursor that writes"),
+            (held && program.writes, "a cursor WITH HOLD that locks rows"),
+        ])?;
+        let (rest, completion) = self.open_cursor(call, None, sink.client).await?;
         let prepared = Rc::new(Prepared {
             is_deferred: false,
             literal_types: Vec::new(),

@@ -30,6 +30,7 @@ struct SimulatedHost {
     thread_bytes: usize,
     engines: Engines,
     silent: Rc<RefCell<Vec<NodeId>>>,
+    are_surveys_lost: Rc<Cell<bool>>,
 }
 
 impl Host for SimulatedHost {
@@ -51,6 +52,9 @@ impl Host for SimulatedHost {
     }
 
     fn survey(&self, question: &Question) -> LocalBoxFuture<'static, Survey> {
+        if self.are_surveys_lost.get() {
+            return Box::pin(std::future::pending());
+        }
         let answers =
             self.engines.borrow().iter().filter_map(Weak::upgrade).map(|it| it.answer(question)).collect();
         let silent = self.silent.borrow().clone();
@@ -207,6 +211,8 @@ pub struct World {
     pub thread_bytes: usize,
     /// Every survey says that these have not answered.
     pub silent_gateways: Rc<RefCell<Vec<NodeId>>>,
+    /// No survey reaches anybody, or ends.
+    pub are_surveys_lost: Rc<Cell<bool>>,
     engines: Engines,
 }
 
@@ -228,6 +234,7 @@ impl World {
             bulk_sizes: BulkSizes::default(),
             thread_bytes: usize::MAX,
             silent_gateways: Rc::default(),
+            are_surveys_lost: Rc::default(),
             engines: Engines::default(),
         }
     }
@@ -259,6 +266,7 @@ impl World {
             thread_bytes: self.thread_bytes,
             engines: self.engines.clone(),
             silent: self.silent_gateways.clone(),
+            are_surveys_lost: self.are_surveys_lost.clone(),
         };
         let gateway = self.cluster.add_gateway();
         let engine = Engine::new(gateway.clone(), Rc::new(host));

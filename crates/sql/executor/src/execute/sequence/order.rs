@@ -54,6 +54,11 @@ impl Request {
         Request { stock: stock.clone(), takings, wanted }
     }
 
+    /// If not, it draws only from a block that is younger than itself, and so need not heed a recall.
+    pub fn is_of_load(&self) -> bool {
+        self.wanted > 1
+    }
+
     pub fn may_draw_from(&self, block: &Block) -> bool {
         block.taking > self.takings
     }

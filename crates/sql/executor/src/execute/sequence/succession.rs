@@ -17,6 +17,7 @@ use transaction::{LockMode, Reading, Transaction};
 use types::{Error, code};
 
 use super::position::{Position, key_under};
+use super::recall;
 use crate::context::Context;
 use crate::failure::Outcome;
 
@@ -70,8 +71,9 @@ pub async fn hand_over(
     });
     let (position, is_shared) = close.await?;
     services.sequences.recall(old.incarnation, position.turn);
-    if is_shared {
-        super::recall_everywhere(services, old, position).await;
+    if is_shared && !recall::ask_everyone(services, old, position).await {
+        recall::announce(services).await?;
+        recall::outwait(services).await;
     }
     if goes_on {
         // What this thread has left of its block need not become a gap.

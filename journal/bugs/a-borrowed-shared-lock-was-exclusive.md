@@ -1,0 +1,26 @@
+# A borrowed shared lock was exclusive
+
+## How it showed
+
+A session held an advisory lock, and its transaction took the same in shared mode. After the session's unlock, other sharers were kept out until the transaction ended.
+
+## Cause
+
+The transaction borrowed the session's lock, which has only one mode.
+
+## Fix
+
+The transaction takes an ordinary shared lock of its own. It borrows only if it would have to queue, which is behind somebody who waits for the exclusive lock. Later sharers wait behind that one anyway.
+If that one gives up, they still wait for the transaction.
+
+## Tests
+
+`a_borrowed_shared_advisory_lock_admits_other_sharers.py` and `a_shared_advisory_lock_outlasts_its_sessions_exclusive_one.py` in `tests/bugs/locks`.
+
+## Attempts to break it
+
+None yet.
+
+## Cost
+
+In that case only: a round trip for the lock, and another look at the session's. The lock can be lost with its checker, like any transaction's.

@@ -1,0 +1,25 @@
+# A sort by the key locked too few rows
+
+## How it showed
+
+`SELECT … FROM (SELECT … FOR UPDATE) x ORDER BY key LIMIT n` locked only the rows that it returned. PostgreSQL locks all those of the subquery.
+
+## Cause
+
+The wish for the primary key's order was passed below the lock, so the sort was left out and the limit stopped the locking.
+
+## Fix
+
+No wish for an order is passed below a lock.
+
+## Tests
+
+`a_sort_outside_a_locking_subquery_locks_all_its_rows.py` in `tests/bugs/locks`.
+
+## Attempts to break it
+
+None yet.
+
+## Cost
+
+Such a query reads and locks all the rows of its subquery, as in PostgreSQL. To lock fewer, put the `ORDER BY` and the `LIMIT` inside.

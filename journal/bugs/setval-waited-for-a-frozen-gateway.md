@@ -1,0 +1,29 @@
+# setval waited ten seconds for a frozen gateway
+
+## How it showed
+
+`setval` and `ALTER SEQUENCE` of a busy sequence took ten seconds while another gateway was frozen. That should interrupt nobody for a second.
+
+## Cause
+
+A gateway that does not answer [the recall of its blocks](a-block-outlived-setval.md) could draw from them for as long as they lived, so that time had to be waited out.
+
+## Fix
+
+Blocks live as long as before, but a thread draws from one only within 400 ms of asking for a snapshot, whose schema shows any `setval` by then. A transaction's own snapshot counts, and a busy thread asks in the background if it has none from the last 200 ms.
+After a longer silence, the call asks for itself. So a recall gives the gateways 200 ms to answer, and otherwise waits 450 ms more. Before that wait, `ALTER SEQUENCE` commits the same change of schema that `setval` does.
+The rule is in `execute/sequence/recall.rs`. As before, it takes clocks that run at about the same rate, and need not agree.
+
+## Tests
+
+`setval_waits_for_no_frozen_gateway.py` in `tests/bugs/outcomes`, and `a_gateway_that_hears_of_no_recall_draws_no_more_from_its_block` in `crates/sql/session/tests/sequences.rs`.
+`setval_outwaits_the_blocks_of_a_silent_gateway` asked for the ten seconds, and now asks for more than those 400 ms and less than a second.
+
+## Attempts to break it
+
+None yet.
+
+## Cost
+
+A `nextval` that follows a silence of 400 ms on its thread, in an old transaction or at a tentative snapshot, waits for a snapshot, and so does every one while snapshots take longer than that.
+An `ALTER SEQUENCE` that a gateway does not answer in time voids the blocks of all sequences, which leaves gaps.
