@@ -22,7 +22,9 @@ In the session's `replication`: `a_load_that_copies_old_rows_is_sent_to_test_dec
 
 ## Attempts to break it
 
-None yet.
+A second reader compared random transactions with PostgreSQL: several loads among updates, deletes, truncations, savepoints and changes of schema, also while processes were killed,
+with a slot of `pgoutput` beside them, and with a publication that was made later. They also tried slots that were made before, during and after a load, a consumer that confirmed during it,
+a rival writer, a duplicate of an old row, moved ranges, a killed loader, and a restore. No row was missing or extra. As in any huge load, the rows of one statement come in no particular order.
 
 ## Cost
 

@@ -28,6 +28,8 @@ the import was resumed. A whole dump, restored and opened, had each sequence as 
 
 They found no way that leaves the definitions alone, and kept the fix. A moved limit fails with an error and can be lifted, whereas a number that both sides draw goes unnoticed.
 
+A third reader cut over twice, as a superuser and as an owner, and each time opened the source by the guide's command. Its dump was then as before, and it drew the same numbers as the target.
+
 ## Cost
 
 The closed source shows other limits, and an unused sequence shows its first number as drawn. So do its dumps. A whole one is opened by the same command as the source,

@@ -36,8 +36,12 @@ added and generated columns, swapped tables and partitions, `DETACH CONCURRENTLY
 One older fault showed. A partition that was made, filled, detached, emptied and attached again while the importer was down kept its rows in the target. An empty partition is now distrusted
 if the stream has sent rows of it, or later sends some from before it was attached. The test is `a_new_partition_that_is_emptied_apart_shows_no_old_rows`.
 
+A third reader found two ways round that: to detach the partition above it, and to attach it again under a savepoint of its maker. The rule now covers every level, and no longer
+asks for a trace of a vacuum. The test is `a_partition_that_is_emptied_in_other_ways_shows_no_old_rows`.
+
 ## Cost
 
 One more query to the source for each commit that changes a partitioned table, and one whenever the stream describes a partition.
 During an import, a partition cannot be made unlogged, and one that is detached stays published. An unfinished import of an earlier release copies again if it has a partitioned table.
 A table is still set aside if it is truncated and then gains a partition, or gains one and is then vacuumed in full, before the importer has caught up with the first of the two.
+So is one whose new partition is written by a transaction that had begun to write before `ATTACH PARTITION`, even if the partition came empty. `PARTITION OF` has no such cost.

@@ -113,17 +113,18 @@ pub async fn stale_tables(
         None => true,
     };
     let mut stale: BTreeSet<_> = old.iter().filter(has_changed).map(|(_, file)| file.table).collect();
+    let written = sql::list(written.keys().map(u32::to_string));
     for (oid, file) in new.iter().filter(|(oid, file)| **oid != file.table) {
         if let Some(was) = old.get(oid) {
             stale.extend((was.table != file.table).then_some(file.table));
             continue;
         }
-        let is_written = written.contains_key(oid);
         // Attaching a table updates its columns, so they are then younger than its row type.
         let came_empty = format!(
             "(EXISTS (SELECT FROM pg_attribute a JOIN pg_type t ON typrelid = attrelid
                        WHERE attrelid = {oid} AND attnum > 0 AND a.xmin = t.xmin AND a.cmin = t.cmin)
-              OR NOT {is_written} AND NOT EXISTS (SELECT FROM pg_partition_tree({oid}::oid) WHERE pg_relation_size(relid) > 0))
+              OR NOT EXISTS (SELECT FROM pg_partition_tree({oid}::oid)
+                              WHERE pg_relation_size(relid) > 0 OR relid::oid = ANY ('{{{written}}}')))
              AND (SELECT relpersistence = 'p' FROM pg_class WHERE oid = {oid})"
         );
         // A table's first file is named after it. With any other, it may have been rewritten, or have come with rows.

@@ -46,14 +46,14 @@ pub async fn generates_alone(source: &mut Connection, partition: u32, table: u32
 }
 
 /// Whether the transaction `writer` may have written the partition in an earlier life, whose rows it lost while detached.
-/// It was then attached anew, which updates its columns, either by the writer itself or later and after a vacuum.
+/// It or one above it was then attached anew, which updates its columns, by the writer itself or by a younger transaction.
 pub async fn was_emptied_since(source: &mut Connection, partition: u32, writer: u32) -> Result<bool> {
     let condition = format!(
-        "EXISTS (SELECT FROM pg_class c JOIN pg_type t ON typrelid = c.oid JOIN pg_inherits i ON inhrelid = c.oid
-                  WHERE c.oid = {partition} AND age(i.xmin) BETWEEN 0 AND age('{writer}'::xid)
-                    AND (i.xmin = '{writer}' OR age(relfrozenxid) < age(t.xmin))
+        "EXISTS (SELECT FROM pg_partition_ancestors({partition}::oid) JOIN pg_type t ON typrelid = relid
+                   JOIN pg_inherits i ON inhrelid = relid
+                  WHERE age(i.xmin) BETWEEN 0 AND age('{writer}'::xid)
                     AND NOT EXISTS (SELECT FROM pg_attribute a
-                                     WHERE attrelid = c.oid AND attnum > 0 AND a.xmin = t.xmin AND a.cmin = t.cmin))"
+                                     WHERE attrelid = relid AND attnum > 0 AND a.xmin = t.xmin AND a.cmin = t.cmin))"
     );
     sql::is_true(source, &condition).await
 }
