@@ -58,7 +58,7 @@ pub struct Events<'a> {
     tables: Vec<Rc<Table>>,
     wholes: Vec<Option<Event>>,
     /// One that has been taken to see whether a truncation goes on.
-    ahead: Option<Event>,
+    ahead: Option<(Place, Event)>,
 }
 
 impl<'a> Arranging<'a> {
@@ -111,27 +111,31 @@ impl<'a> Events<'a> {
     /// It passes over earlier transactions. One that has been begun must be taken to its end.
     pub fn next_of(&mut self, commit: &Commit) -> Result<Option<Event>> {
         while self.records.next_if(|key| key.0 < commit.rank)?.is_some() {}
-        let mut event = self.take(commit.rank)?;
-        // Tables that refer to each other can only be truncated together.
-        while let Some(Event::Truncate(tables)) = &mut event {
+        let Some(((phase, first), mut event)) = self.take(commit.rank)? else { return Ok(None) };
+        // Tables that refer to each other can only be truncated together. In a trail, the truncations of one statement
+        // are adjacent, and come after the definitions that it replaced. Without a trail, any may belong together.
+        while let Event::Truncate(tables) = &mut event {
+            let adjacent = (phase, first + tables.len() as u64);
             match self.take(commit.rank)? {
-                Some(Event::Truncate(more)) => tables.extend(more),
+                Some((place, Event::Truncate(more))) if phase != Phase::Trail || place == adjacent => {
+                    tables.extend(more)
+                }
                 other => {
                     self.ahead = other;
                     break;
                 }
             }
         }
-        Ok(event)
+        Ok(Some(event))
     }
 
-    fn take(&mut self, rank: usize) -> Result<Option<Event>> {
+    fn take(&mut self, rank: usize) -> Result<Option<(Place, Event)>> {
         if self.ahead.is_some() {
             return Ok(self.ahead.take());
         }
         let (key, table, mut before, mut after) = match self.records.next_if(|key| key.0 == rank)? {
             None => return Ok(None),
-            Some((_, Record::Whole(index))) => return Ok(self.wholes[index].take()),
+            Some((key, Record::Whole(index))) => return Ok(self.wholes[index].take().map(|it| (key.1, it))),
             Some((key, Record::Row { table, before, after })) => (key, table, before, after),
         };
         let half = self.records.next_if(|next| *next == key)?;
@@ -139,6 +143,6 @@ impl<'a> Events<'a> {
         if let Some((_, Record::Row { before: old, after: new, .. })) = half {
             (before, after) = (before.or(old), after.or(new));
         }
-        Ok(Some(Event::Row(Change { table: self.tables[table].clone(), before, after, is_moved })))
+        Ok(Some((key.1, Event::Row(Change { table: self.tables[table].clone(), before, after, is_moved }))))
     }
 }

@@ -1,0 +1,26 @@
+# Truncations in a row were sent as one
+
+## How it showed
+
+A transaction ran `TRUNCATE a` twice, or `TRUNCATE a` and then `TRUNCATE b`. A consumer got one change, where PostgreSQL sends two. The rows ended equal.
+
+## Cause
+
+Tables that refer to each other must be truncated together, so the publisher joined all truncations that no other change divided.
+
+## Fix
+
+It joins only those that are adjacent in the trail. A statement notes the definitions that it replaces before its truncations, so those of two statements never are.
+Truncations of tables that have no trail are joined as before.
+
+## Tests
+
+`each_truncate_is_sent_as_a_change_of_its_own`, in tests/bugs/feed.
+
+## Attempts to break it
+
+None yet.
+
+## Cost
+
+None. The log is as it was.
