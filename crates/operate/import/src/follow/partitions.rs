@@ -1,6 +1,6 @@
 //! The stream names partitions, since only then does it tell of their truncation. In the target, each is part of a table.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 
 use anyhow::Result;
 use client::Connection;
@@ -45,13 +45,46 @@ pub async fn generates_alone(source: &mut Connection, partition: u32, table: u32
     sql::is_true(source, &condition).await
 }
 
+/// Which of the source's transactions had ended at some moment.
+pub struct Moment {
+    /// None from this one on had.
+    bound: u32,
+    running: Vec<u32>,
+}
+
+impl Moment {
+    pub async fn now(source: &mut Connection) -> Result<Moment> {
+        let snapshot = sql::value(source, "SELECT txid_current_snapshot()").await?;
+        // It is written `oldest:bound:running,running`. The stream has only the lower half of each id.
+        let ids = snapshot.split([':', ',']).skip(1).filter(|id| !id.is_empty());
+        let mut running: Vec<_> = ids.map(|id| Ok(id.parse::<u64>()? as u32)).collect::<Result<_>>()?;
+        Ok(Moment { bound: running.remove(0), running })
+    }
+
+    fn is_after(&self, transaction: u32) -> bool {
+        (transaction.wrapping_sub(self.bound) as i32) < 0 && !self.running.contains(&transaction)
+    }
+}
+
 /// Whether the transaction `writer` may have written the partition in an earlier life, whose rows it lost while detached.
-/// It or one above it was then attached anew, which updates its columns, by the writer itself or by a younger transaction.
-pub async fn was_emptied_since(source: &mut Connection, partition: u32, writer: u32) -> Result<bool> {
+/// It or one above it was then attached anew, which updates its columns. `first_seen` says when that was at the latest.
+/// Without that, as after a restart, it counts if the writer itself or a younger transaction did it.
+pub async fn was_emptied_since(
+    source: &mut Connection,
+    partition: u32,
+    writer: u32,
+    first_seen: &HashMap<u32, Moment>,
+) -> Result<bool> {
+    // Attaching waits for a partition's writers, so one that outlasted it has written only since.
+    if first_seen.get(&partition).is_some_and(|moment| !moment.is_after(writer)) {
+        return Ok(false);
+    }
+    let seen_later = first_seen.iter().filter(|(_, moment)| moment.is_after(writer));
+    let seen_later = sql::list(seen_later.map(|(oid, _)| oid.to_string()));
     let condition = format!(
         "EXISTS (SELECT FROM pg_partition_ancestors({partition}::oid) JOIN pg_type t ON typrelid = relid
                    JOIN pg_inherits i ON inhrelid = relid
-                  WHERE age(i.xmin) BETWEEN 0 AND age('{writer}'::xid)
+                  WHERE (age(i.xmin) BETWEEN 0 AND age('{writer}'::xid) OR inhrelid = ANY ('{{{seen_later}}}'))
                     AND NOT EXISTS (SELECT FROM pg_attribute a
                                      WHERE attrelid = relid AND attnum > 0 AND a.xmin = t.xmin AND a.cmin = t.cmin))"
     );
