@@ -19,7 +19,9 @@ If that one gives up, they still wait for the transaction.
 
 ## Attempts to break it
 
-None yet.
+A second reader compared 150 random orders of locks, unlocks, savepoints, caught exceptions and waiting rivals with PostgreSQL, and a deadlock. All came out alike.
+When all checkers were killed and a rival took the lock, the sharer could not commit, whether it had written or not.
+PostgreSQL does admit sharers once the exclusive waiter has given up: `a_shared_advisory_lock_admits_sharers_once_an_exclusive_waiter_has_left.py` is open.
 
 ## Cost
 

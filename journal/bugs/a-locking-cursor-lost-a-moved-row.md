@@ -20,7 +20,9 @@ A cursor that its `LIMIT` has filled is as before: it gives the next rows that t
 
 ## Attempts to break it
 
-None yet.
+A second reader compared 40 cases with PostgreSQL: moves, swaps and chains of keys, a transfer, `LIMIT`, `OFFSET`, and the cursor's own transaction moving a row. No row came twice, and none showed half of a transfer.
+Rows that trade keys come in another order, and a cursor that its `LIMIT` has filled can give another row. Both need each moved row's former key, which no commit stores:
+`a_cursor_that_its_limit_has_filled_follows_a_moved_row.py` is open, and shows two commits that are stored alike and that PostgreSQL answers differently.
 
 ## Cost
 

@@ -21,9 +21,14 @@ The rule is in `execute/sequence/recall.rs`. As before, it takes clocks that run
 
 ## Attempts to break it
 
-None yet.
+A second reader made 78 changes (`setval`, `RESTART`, new steps, rollbacks) while up to three of four gateways were frozen, and woken at random moments. Nine clients drew 160,000 numbers meanwhile,
+in fresh, old and imported snapshots. None came twice, none came from a block that had been recalled, and no call failed. Six clients that drew without pause did not slow `setval`.
+But [a stall of two seconds now failed `nextval`](nextval-failed-in-a-stall.md). Cut links were not tried, only frozen processes and the lost recalls of the test above.
+
+That reader also checked the changed test. Its lower bound is still the time for which a silent gateway may draw, and the upper one is new. Its clock is simulated, so load cannot fail it.
 
 ## Cost
 
-A `nextval` that follows a silence of 400 ms on its thread, in an old transaction or at a tentative snapshot, waits for a snapshot, and so does every one while snapshots take longer than that.
+A `nextval` that follows a silence of 400 ms on its thread, in an old transaction or at a tentative snapshot, waits for a snapshot, and so does every one while snapshots take longer than that,
+which would make a load crawl. During a failover of the sequencer, `nextval` may wait for its end. Drawing three million numbers in one statement took about a tenth more processor time.
 An `ALTER SEQUENCE` that a gateway does not answer in time voids the blocks of all sequences, which leaves gaps.

@@ -83,7 +83,14 @@ pub(super) async fn call(
             }
             recall::count_snapshot_as_look(context, transaction);
             if earlier.is_none() && needs_look(context, &sequence) {
-                Box::pin(recall::look(&context.services)).await?;
+                let services = &context.services;
+                // A statement whose own snapshot has yet to come is owed an answer as soon as any other.
+                if transaction.is_tentative() {
+                    Box::pin(recall::look(services)).await?;
+                } else {
+                    let block = services.sequences.stock(sequence.incarnation).block.get();
+                    Box::pin(recall::look_patiently(services, block)).await?;
+                }
             }
             let value = match earlier.or_else(|| draw_at_once(context, version, &sequence)) {
                 Some(value) => value,
@@ -345,7 +352,7 @@ async fn next(
             && request.as_ref().is_none_or(|request| request.is_of_load() && request.may_draw_from(&block))
             && !services.sequences.may_be_trusted(services.host.now_micros())
         {
-            recall::look(services).await?;
+            recall::look_patiently(services, block).await?;
         }
         let Some(request) = &request else { return Ok(draw_from_stock(services, version, sequence, stock)) };
         let Some(mut block) = Some(stock.block.get()).filter(|block| request.may_draw_from(block)) else {

@@ -120,8 +120,12 @@ impl Block {
         self.range.is_some_and(|(last, end)| last != end)
     }
 
+    pub fn is_alive(&self, now: i64) -> bool {
+        now - self.taken_at < LIFE_MICROS
+    }
+
     pub fn draw(&mut self, increment: i64, version: Epoch, now: i64) -> Option<i64> {
-        let is_usable = version <= self.version && now - self.taken_at < LIFE_MICROS;
+        let is_usable = version <= self.version && self.is_alive(now);
         let (last, end) = self.range.filter(|(last, end)| is_usable && last != end)?;
         let value =
             last.checked_add(increment).filter(|&value| (value < end) == (last < end) || value == end)?;

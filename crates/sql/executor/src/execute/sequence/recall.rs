@@ -18,12 +18,14 @@ use super::position::Position;
 use crate::context::Context;
 use crate::failure::Outcome;
 use crate::services::Services;
-use crate::services::sequence_block::{LIFE_MICROS, Look, TRUST_MICROS};
+use crate::services::sequence_block::{Block, LIFE_MICROS, Look, TRUST_MICROS};
 use crate::survey::Question;
 
 /// A block that was lent this long ago has lapsed, even if the clocks of gateways are far apart.
 const SURELY_LAPSED_MICROS: i64 = 6 * LIFE_MICROS;
 const PATIENCE_FOR_ANSWERS: Duration = Duration::from_millis(200);
+const PATIENCE_FOR_A_LOOK: Duration = Duration::from_secs(10);
+const PAUSE_BETWEEN_LOOKS: Duration = Duration::from_millis(100);
 /// With a margin for clocks that run at different rates.
 const END_OF_TRUST: Duration = Duration::from_micros(TRUST_MICROS as u64 * 9 / 8);
 
@@ -63,6 +65,22 @@ pub async fn look(services: &Services) -> Outcome<()> {
         .last_look
         .update(|last| Look { asked_at, schema_version: version.max(last.schema_version) });
     Ok(())
+}
+
+/// The same for a call that is about to draw from `block`. If that is alive, a stall of some seconds only delays the call.
+pub async fn look_patiently(services: &Services, block: Block) -> Outcome<()> {
+    let give_up =
+        block.is_alive(services.host.now_micros()).then(|| services.database.now() + PATIENCE_FOR_A_LOOK);
+    loop {
+        match look(services).await {
+            Err(failure)
+                if failure.is_timeout() && give_up.is_some_and(|it| services.database.now() < it) =>
+            {
+                services.database.sleep(PAUSE_BETWEEN_LOOKS).await;
+            }
+            looked => return looked,
+        }
+    }
 }
 
 /// The snapshot of `transaction` must have come or be tentative. It was asked for after the transaction began.
