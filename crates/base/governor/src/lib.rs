@@ -144,6 +144,11 @@ impl Governor {
         self.account.may_log_in()
     }
 
+    /// Lets the session run small statements, however much its role's other sessions hold.
+    pub fn spare(&self) {
+        self.account.is_spared.set(true);
+    }
+
     /// Sets the limits of the session's next statement, whose memory is counted from here.
     #[inline]
     pub fn begin_statement(&self, limits: Limits) {
@@ -159,7 +164,7 @@ impl Governor {
         self.account.end_transaction();
     }
 
-    /// Call this before each statement. `kept_bytes` says how much the session keeps from earlier transactions,
+    /// Call this before each statement, and after the last of a request. `kept_bytes` says how much the session keeps from earlier transactions,
     /// and is called only while memory is scarce.
     #[inline]
     pub fn count_kept(&self, kept_bytes: impl FnOnce() -> usize) {

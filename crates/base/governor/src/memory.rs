@@ -316,6 +316,8 @@ pub(crate) struct Account {
     /// What the session has kept from earlier transactions. It is not part of `usage`.
     kept_bytes: Cell<usize>,
     pub crowd: Crowd,
+    /// Whether the session is held to no [allowance](Self::allowance).
+    pub is_spared: Cell<bool>,
 }
 
 impl Account {
@@ -341,22 +343,28 @@ impl Account {
     pub fn check(&self, more: usize, limit_bytes: usize) -> Result<(), Stop> {
         self.usage().check(more, limit_bytes)?;
         let taken = self.usage.get().session_bytes.saturating_add(more);
-        if self.allowance().is_some_and(|bytes| taken >= bytes) { Err(Stop::ProcessMemory) } else { Ok(()) }
+        let is_over = self.allowance(false).is_some_and(|bytes| taken >= bytes);
+        if is_over && !self.is_spared.get() { Err(Stop::ProcessMemory) } else { Ok(()) }
     }
 
     pub fn may_log_in(&self) -> bool {
-        self.allowance().is_none_or(|bytes| bytes >= LEAST_ALLOWANCE_TO_LOG_IN)
+        self.allowance(true).is_none_or(|bytes| bytes >= LEAST_ALLOWANCE_TO_LOG_IN)
     }
 
     /// How much a transaction may allocate, if the process is nearly full and the session is one of a large crowd.
     /// Sessions of any size add up, so this falls to nothing as the process fills. The largest crowd gets there
     /// first, which leaves the others room.
-    fn allowance(&self) -> Option<usize> {
+    fn allowance(&self, is_login: bool) -> Option<usize> {
         let (limit, filled) = (PROCESS_LIMIT.load(Ordering::Relaxed), filled_bytes());
-        if filled <= limit / 8 * 7 || self.crowd.bytes() <= limit / LARGE_CROWD_SHARE {
+        if filled <= limit / 8 * 7 || self.crowd.bytes_with_sessions() <= limit / LARGE_CROWD_SHARE {
             return None;
         }
-        let ceiling = limit / 32 * if self.crowd.is_largest() { 30 } else { 31 };
+        let (own, other) = (self.crowd.bytes(), self.crowd.bytes_of_largest_other());
+        // Those who are only many go on, if another role is known to hold the memory.
+        if !is_login && own <= limit / LARGE_CROWD_SHARE && other > limit / LARGE_CROWD_SHARE {
+            return None;
+        }
+        let ceiling = limit / 32 * if own >= other { 30 } else { 31 };
         let fraction = ceiling.saturating_sub(filled) as f64 / (limit / 16) as f64;
         Some((MIDDLING_SESSION_BYTES as f64 * fraction) as usize)
     }
@@ -366,7 +374,7 @@ impl Account {
         self.usage.get().session_bytes.saturating_add(self.kept_bytes.get())
     }
 
-    /// What a statement leaves behind is known only when the next begins. Until then, the most that it has held stands for that.
+    /// What a statement leaves behind is known only when it is [counted](Self::set_kept). Until then, the most that it has held stands for that.
     #[inline]
     fn tell_crowd(&self) {
         if is_scarce() {

@@ -293,7 +293,7 @@ impl Settings {
 
     /// About how much memory they take.
     pub fn bytes(&self) -> usize {
-        self.values.iter().map(|(name, value)| name.len() + value.len()).sum()
+        self.values.iter().map(|(name, value)| size_of::<[String; 4]>() + name.len() + value.len()).sum()
     }
 
     /// Shows the locale of the session's database.

@@ -85,6 +85,7 @@ impl Socket {
         });
     }
     pub fn ready(&mut self, session: &mut Session) {
+        session.count_kept();
         for (name, value) in session.parameter_changes() {
             self.message(b'S', |out| [name, &value].map(|text| put_text(out, text)));
         }

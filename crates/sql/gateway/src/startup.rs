@@ -110,9 +110,13 @@ async fn open(
     socket.authentication(Authentication::Ok, &[]);
     let login = session.enter_database(parameters, address).await?;
     let is_one_too_many = !governor::process_has_room(0) && slot.would_join_a_crowd(login.role);
-    if !login.is_superuser && (is_one_too_many || !session.governor().has_room_for_login()) {
-        return Err(Error::new(code::TOO_MANY_CONNECTIONS, "sorry, too many clients already")
-            .with_detail("The gateway is short of memory, and this role's sessions hold much of it."));
+    if is_one_too_many || !session.governor().has_room_for_login() {
+        if !login.is_superuser {
+            return Err(Error::new(code::TOO_MANY_CONNECTIONS, "sorry, too many clients already")
+                .with_detail("The gateway is short of memory, and this role's sessions hold much of it."));
+        }
+        // It may have come to end them.
+        session.governor().spare();
     }
     slot.log_in(login.role, login.is_superuser)?;
     socket.role = login.role;

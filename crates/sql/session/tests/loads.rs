@@ -200,6 +200,12 @@ fn one_at_read_committed_outlives_their_failure_unless_it_is_small_or_has_asked_
         let is_regained = load == LOAD || load == after_truncate;
         let outcome = if has_failed && !is_regained { "ERROR 40001" } else { "COMMIT" };
         assert_eq!(world.ask(&mut loader, "COMMIT"), outcome, "{load}");
+        let rows = match outcome {
+            "COMMIT" if load == few => "10 | 10",
+            "COMMIT" => "1000 | 1000",
+            _ => "0 | 0",
+        };
+        assert_eq!(world.ask(&mut loader, COUNT), rows, "{load}");
     }
 }
 

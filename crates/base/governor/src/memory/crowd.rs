@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, Weak};
 
-/// About what a session takes that holds nothing. This always counts.
+/// About what a session takes that holds nothing.
 const IDLE_SESSION_BYTES: usize = 12 << 10;
 
 static TOTALS: Mutex<BTreeMap<u32, Weak<AtomicUsize>>> = Mutex::new(BTreeMap::new());
@@ -33,19 +33,26 @@ impl Crowd {
 
     #[inline]
     pub fn bytes(&self) -> usize {
-        self.total.get().map_or(0, bytes_of)
+        self.total.get().map_or(0, |total| total.load(Ordering::Relaxed))
     }
 
-    /// Whether no other role's sessions hold more.
+    /// With the sessions themselves.
+    pub fn bytes_with_sessions(&self) -> usize {
+        self.bytes() + self.total.get().map_or(0, Arc::strong_count) * IDLE_SESSION_BYTES
+    }
+
+    /// The most that another role's sessions hold.
     #[cold]
-    pub fn is_largest(&self) -> bool {
+    pub fn bytes_of_largest_other(&self) -> usize {
         let totals = TOTALS.lock().expect("nothing panics while it holds the totals");
         let is_other = |total: &Arc<_>| self.total.get().is_none_or(|own| !Arc::ptr_eq(own, total));
         totals
             .values()
             .filter_map(Weak::upgrade)
             .filter(is_other)
-            .all(|other| bytes_of(&other) <= self.bytes())
+            .map(|other| other.load(Ordering::Relaxed))
+            .max()
+            .unwrap_or(0)
     }
 
     #[inline]
@@ -61,11 +68,6 @@ impl Crowd {
             total.fetch_add(bytes.wrapping_sub(self.part.replace(bytes)), Ordering::Relaxed);
         }
     }
-}
-
-#[inline]
-fn bytes_of(total: &Arc<AtomicUsize>) -> usize {
-    total.load(Ordering::Relaxed) + Arc::strong_count(total) * IDLE_SESSION_BYTES
 }
 
 impl Drop for Crowd {
@@ -87,12 +89,10 @@ mod tests {
             crowd
         });
         first.set_part(3);
-        assert_eq!(
-            [second.bytes(), stranger.bytes()],
-            [13 + 2 * IDLE_SESSION_BYTES, 10 + IDLE_SESSION_BYTES]
-        );
-        assert_eq!([second.is_largest(), stranger.is_largest()], [true, false]);
+        assert_eq!([second.bytes(), stranger.bytes()], [13, 10]);
+        assert_eq!(second.bytes_with_sessions(), 13 + 2 * IDLE_SESSION_BYTES);
+        assert_eq!([second.bytes_of_largest_other(), stranger.bytes_of_largest_other()], [10, 13]);
         drop(second);
-        assert_eq!(first.bytes(), 3 + IDLE_SESSION_BYTES);
+        assert_eq!([first.bytes(), first.bytes_with_sessions()], [3, 3 + IDLE_SESSION_BYTES]);
     }
 }

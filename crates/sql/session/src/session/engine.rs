@@ -21,6 +21,8 @@ use super::statement::{Script, Statement};
 /// The cache of statements has two generations. Once the newer has taken in statements and plans of this size, the
 /// older is dropped, but for what has been used meanwhile. Prepared statements keep their plans regardless.
 const GENERATION_BYTES: usize = 16 << 20;
+/// In a small gateway, it is one part in this many of a thread's memory instead.
+const GENERATION_SHARE: usize = 8;
 
 /// A longer text is not cached, since its tree alone may take a good part of a generation.
 const LONGEST_CACHED_TEXT: usize = GENERATION_BYTES / 512;
@@ -33,6 +35,7 @@ pub struct Engine {
     pub(super) services: Rc<Services>,
     pub(super) sessions: Rc<Sessions>,
     pub(super) pacer: Pacer,
+    generation_bytes: usize,
     newer: RefCell<Generation>,
     older: RefCell<Generation>,
 }
@@ -49,6 +52,7 @@ impl Engine {
     /// Its sessions must run on a thread with [`crate::STACK_BYTES`] of stack.
     pub fn new(database: Database, host: Rc<dyn Host>) -> Rc<Engine> {
         Rc::new(Engine {
+            generation_bytes: GENERATION_BYTES.min(host.thread_bytes() / GENERATION_SHARE),
             services: Services::new(database, host),
             sessions: Rc::default(),
             pacer: Pacer::default(),
@@ -126,14 +130,14 @@ impl Engine {
     /// To be called after each request that may have made a plan. A short text can fold into a huge constant.
     #[inline]
     pub(crate) fn limit_cached_plans(&self) {
-        if self.services.cached_bytes.get() > GENERATION_BYTES {
+        if self.services.cached_bytes.get() > self.generation_bytes {
             self.begin_generation();
         }
     }
 
     fn begin_generation(&self) {
         // One huge plan must not outlast the request that made it.
-        let is_bloated = self.services.cached_bytes.replace(0) > 2 * GENERATION_BYTES;
+        let is_bloated = self.services.cached_bytes.replace(0) > 2 * self.generation_bytes;
         let newer = self.newer.take();
         self.older.replace(if is_bloated { Generation::default() } else { newer });
     }

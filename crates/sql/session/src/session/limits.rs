@@ -50,6 +50,9 @@ pub(super) fn new_governor(services: &Rc<Services>, canceller: &Canceller) -> Rc
     Rc::new(Governor::new(Thread { services: services.clone(), canceller: canceller.clone() }))
 }
 
+/// About what it takes to listen on one.
+const CHANNEL_BYTES: usize = 384;
+
 impl Session {
     /// Execution is always governed. Run all of the session's calls under this, and parsing and planning are too.
     pub fn governor(&self) -> Rc<Governor> {
@@ -89,10 +92,15 @@ impl Session {
             deadline_micros: micros_left.map(|left| self.context.services.host.now_micros() + left),
             memory_bytes: self.context.settings().statement_memory_bytes,
         });
+        self.count_kept();
+    }
+
+    /// Call this when a request has been answered. Otherwise what it has freed would count against the session's role.
+    pub fn count_kept(&self) {
         self.governor.count_kept(|| self.kept_bytes());
     }
 
-    /// About how much the session holds that outlives a transaction: prepared statements, held cursors and settings.
+    /// About how much the session holds that outlives a transaction: prepared statements, held cursors, settings and channels.
     #[cold]
     fn kept_bytes(&self) -> usize {
         let cursors = || self.portals.iter().filter(|portal| portal.committed);
@@ -106,7 +114,8 @@ impl Session {
             .chain([lasting_settings]);
         let distinct_settings: HashMap<_, _> = all_settings.map(|it| (Rc::as_ptr(&it), it)).collect();
         let settings = distinct_settings.into_values().map(|it| it.bytes());
-        statements.chain(settings).chain(cursors().map(Portal::stored_bytes)).sum()
+        let channels = self.listener.iter().map(|listener| listener.channels().len() * CHANNEL_BYTES);
+        statements.chain(settings).chain(channels).chain(cursors().map(Portal::stored_bytes)).sum()
     }
 
     /// For a statement that adds to what the session holds, and has no checkpoint of its own.
