@@ -12,8 +12,6 @@ Of a change and a mention of one name, the later commit fails, and anybody may m
 
 The SQL of a temporary object still requires its names to be unchanged, but leaves no mark for a change to meet. If what it names has gone, it fails when it is used.
 
-**Open:** an index on a temporary table still leaves its mark, since a change that had not seen it would leave it with wrong entries (`a_strangers_temporary_index_fails_no_migration.py`).
-
 ## Tests
 
 In `tests/bugs/limits`: `a_strangers_temporary_table_fails_no_migration.py` and `a_temporary_object_fails_alone_if_what_it_names_has_gone.py`.
@@ -22,7 +20,7 @@ In `tests/bugs/limits`: `a_strangers_temporary_table_fails_no_migration.py` and 
 
 A second reader changed or dropped what nine kinds of temporary object named, in six ways. Every migration committed, each object followed the change or failed alone, and the catalogs could still be read.
 The test rightly accepts 42809 for a sequence that has gone: `nextval` gives that for any oid that is no sequence's, and PostgreSQL gives an internal error.
-A temporary index that is already there can fail a migration too, as it could before. That is open: `a_strangers_temporary_rows_fail_no_migration.py`.
+A temporary index [could still fail a migration](a-temporary-index-failed-a-migration.md).
 
 ## Cost
 

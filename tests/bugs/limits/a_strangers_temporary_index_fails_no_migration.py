@@ -1,10 +1,7 @@
-"""S5: a role with no grant fails the commit of a migration with 40001, by making an index on a temporary table whose expression names what is being changed. Revoking `TEMPORARY` on the database closes the way.
+"""S5: a role with no grant fails the commit of a migration with 40001, by making an index on a temporary table whose expression names what is being changed.
 
-Seen on 782cca0b. The other SQL of temporary objects no longer does that (`note_mentions` in crates/sql/executor/src/ddl/difference.rs). An index was left out: a change
-that had not seen it would not refill it, so it would keep entries that its expression no longer gives, and queries would miss rows.
-Fix: have its session remember how it was bound when it was filled, and refuse to use it once that differs.
+Seen on 782cca0b.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 from _roles import *
 

@@ -1,9 +1,7 @@
-"""S5: a role with no grant fails `CREATE OR REPLACE FUNCTION`, by an index that calls the function on a temporary table of her own. It gets 23505 for as long as her rows would clash under the new body, and 40001 if she writes the table meanwhile. Revoking `TEMPORARY` on the database and ending her session closes the way.
+"""S5: a role with no grant fails `CREATE OR REPLACE FUNCTION`, by an index that calls the function on a temporary table of her own. It gets 23505 for as long as her rows would clash under the new body, and 40001 if she writes the table meanwhile.
 
-Seen on 782cca0b. The change refills every index that calls the function, also those of other sessions (`refill_changed_indexes` in crates/sql/executor/src/ddl/text.rs).
-To pass over them would leave them with wrong entries, so the fix is that of `a_strangers_temporary_index_fails_no_migration.py`.
+Seen on 782cca0b.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 from _roles import *
 

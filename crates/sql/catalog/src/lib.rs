@@ -78,6 +78,8 @@ pub struct Catalog {
     pub is_private: bool,
     /// Present in the copy that a session with temporary objects keeps for itself. It sees no other session's.
     pub temporary_schema: Option<Oid>,
+    /// In that copy, the storage of the session's indexes whose entries may no longer be what their expressions give.
+    pub stale_storage: BTreeSet<Oid>,
     /// By oid: a table's bound expressions or a routine's parsed body, whose types only higher layers know.
     derived: RefCell<BTreeMap<Oid, Rc<dyn Any>>>,
 }
@@ -126,6 +128,7 @@ impl Clone for Catalog {
             elsewhere,
             unstored_owners,
             converted: self.converted.clone(),
+            stale_storage: self.stale_storage.clone(),
             oids,
             derived,
             ..*self
@@ -148,6 +151,7 @@ impl Catalog {
             unreadable: None,
             is_private: false,
             temporary_schema: None,
+            stale_storage: BTreeSet::new(),
             derived,
         }
     }

@@ -23,6 +23,7 @@ mod rewrite;
 mod routine;
 mod sequence;
 mod share;
+mod stale;
 mod storage;
 mod table;
 mod task;
@@ -51,6 +52,7 @@ pub(crate) use self::constraint::expression_label;
 pub(crate) use self::difference::{door_key, publishing_key};
 pub(crate) use self::share::Growth;
 pub use self::share::commit_within_shares;
+pub(crate) use self::stale::Entries;
 pub use self::table::create_table_as;
 pub use self::task::Task;
 pub(crate) use self::task::check_loaded_rows;
@@ -265,6 +267,7 @@ pub(crate) fn keys_changed_between(before: &Catalog, after: &Catalog) -> BTreeSe
 
 /// Makes an edited catalog, which has been written, the transaction's own.
 fn make_current(context: &Context, mut catalog: Catalog) {
+    stale::note_own_change(context, &catalog);
     let state = &mut *context.state.borrow_mut();
     let known: HashSet<Oid> = state.catalog.storages().collect();
     state.staged.own_storage.extend(catalog.storages().filter(|storage| !known.contains(storage)));

@@ -11,6 +11,7 @@ use catalog::{Catalog, Oid};
 use types::{Error, Result, code};
 
 use super::Context;
+use crate::ddl::Entries;
 use crate::services::leases::Lease;
 
 /// What a session keeps for as long as it has a temporary schema.
@@ -22,6 +23,7 @@ pub struct TemporarySchema {
     _lease: Rc<Lease>,
     /// The tables that do not simply keep their rows.
     pub(crate) on_commit: Vec<(Oid, OnCommit)>,
+    pub(crate) entries: Entries,
     /// The shared catalog that was last seen, and the session's copy of it.
     copy: RefCell<Option<(Weak<Catalog>, Rc<Catalog>)>>,
 }
@@ -35,7 +37,13 @@ pub enum OnCommit {
 
 impl TemporarySchema {
     pub(crate) fn new(oid: Oid, name: String, lease: Rc<Lease>) -> TemporarySchema {
-        TemporarySchema { oid, name, _lease: lease, on_commit: Vec::new(), copy: RefCell::default() }
+        let (on_commit, entries, copy) = Default::default();
+        TemporarySchema { oid, name, _lease: lease, on_commit, entries, copy }
+    }
+
+    fn copy_of(&self, shared: &Rc<Catalog>) -> Option<Rc<Catalog>> {
+        let copy = self.copy.borrow();
+        copy.as_ref().filter(|(source, _)| source.as_ptr() == Rc::as_ptr(shared)).map(|it| it.1.clone())
     }
 }
 
@@ -44,18 +52,29 @@ impl Context {
     /// temporary table might then mean a permanent one.
     #[inline]
     pub fn own_view(&self, shared: Rc<Catalog>) -> Result<Rc<Catalog>> {
-        let Some(temporary) = &self.state.borrow().temporary else { return Ok(shared) };
+        let Some(temporary) = self.state.borrow().temporary.clone() else { return Ok(shared) };
         if !shared.is_temporary(temporary.oid) || shared.schema_name(temporary.oid) != temporary.name {
             let message = "this session's temporary schema is not there at this snapshot";
             return Err(Error::new(code::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
                 .with_hint("If it was removed while the gateway was out of touch, use DISCARD TEMP."));
         }
-        let mut copy = temporary.copy.borrow_mut();
-        copy.take_if(|(source, _)| source.as_ptr() != Rc::as_ptr(&shared));
-        let made = copy.get_or_insert_with(|| {
-            (Rc::downgrade(&shared), with_temporary_schema(&shared, Some(temporary.oid)))
-        });
-        Ok(made.1.clone())
+        if let Some(copy) = temporary.copy_of(&shared) {
+            return Ok(copy);
+        }
+        let mut copy = with_temporary_schema(&shared, Some(temporary.oid));
+        copy.stale_storage = temporary.entries.stale_in(self, &copy);
+        let copy = Rc::new(copy);
+        temporary.copy.replace(Some((Rc::downgrade(&shared), copy.clone())));
+        Ok(copy)
+    }
+
+    /// As [`Self::own_view`], if the session has seen that catalog last. It is for a guess, by which no index is judged.
+    #[inline]
+    pub fn known_view(&self, shared: Rc<Catalog>) -> Option<Rc<Catalog>> {
+        match &self.state.borrow().temporary {
+            Some(temporary) => temporary.copy_of(&shared),
+            None => Some(shared),
+        }
     }
 
     /// Tells the name of the session's next temporary schema from that of any other.
@@ -76,7 +95,7 @@ impl Context {
             state.discarded_schemas.retain(|name| state.catalog.named(0, name).is_some());
             state.discarded_schemas.push(temporary.name.clone());
             self.temporary_schema_number.take();
-            state.catalog = with_temporary_schema(&state.catalog, None);
+            state.catalog = Rc::new(with_temporary_schema(&state.catalog, None));
         }
     }
 
@@ -90,8 +109,8 @@ impl Context {
     }
 }
 
-fn with_temporary_schema(catalog: &Catalog, schema: Option<Oid>) -> Rc<Catalog> {
+fn with_temporary_schema(catalog: &Catalog, schema: Option<Oid>) -> Catalog {
     let mut copy = catalog.clone();
     copy.temporary_schema = schema;
-    Rc::new(copy)
+    copy
 }

@@ -13,14 +13,14 @@
 //! most one commits. Those that only rely on a name pass each other. The locks merely turn that failure
 //! into a wait. All of this is derived from the catalogs before and after, so no statement can forget it.
 //!
-//! The exception is what the SQL of a temporary object mentions, outside of its indexes. A change of that name may commit
+//! The exception is what the SQL of a temporary object mentions. A change of that name may commit
 //! after it, since any role could otherwise fail every migration.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use bytes::Bytes;
-use catalog::{Catalog, Column, Holder, NAMES, Object, Oid, Rights, Sql, Table};
+use catalog::{Catalog, Column, NAMES, Object, Oid, Rights, Sql, Table};
 use parser::Name;
 use protocol::row::Columns;
 use protocol::{HashSet, Key, KeyRange, TableId};
@@ -181,7 +181,7 @@ impl Difference {
     /// Notes what the object's SQL names.
     pub fn note_mentions(&mut self, object: &Object, catalog: &Catalog) {
         let is_temporary = catalog.is_temporary(object.identity().1);
-        for (holder, sql) in object.sql() {
+        for (_, sql) in object.sql() {
             let mut names = BTreeSet::new();
             for oid in sql.foundations() {
                 let has_index = |table: &&Rc<Table>| table.indexes.iter().any(|index| index.oid == oid);
@@ -197,9 +197,8 @@ impl Difference {
                 is_bound_with_bodies.then_some(&path),
                 catalog,
             );
-            // Other SQL is bound anew when it is next used, and fails then. An index would keep its old entries.
-            let may_break = is_temporary && !matches!(holder, Holder::Index(_));
-            if may_break { &mut self.glanced_at } else { &mut self.mentioned }.extend(names);
+            // It is bound anew when it is next used. It fails then, or its index is found to be stale.
+            if is_temporary { &mut self.glanced_at } else { &mut self.mentioned }.extend(names);
         }
     }
 

@@ -5,6 +5,7 @@
 //!
 //! Invariant: no change leaves an index whose entries would now be computed differently. Nor does it leave stored SQL
 //! that cannot be bound, unless a body names something that is missing. That fails each write which would compute it.
+//! Other sessions' temporary objects are [left to those sessions](super::stale).
 
 use std::collections::BTreeSet;
 use std::rc::Rc;
@@ -16,6 +17,7 @@ use planner::expression::{Expr, Op};
 use planner::plan::IndexLayout;
 use types::{Environment, Error, Result, Volatility};
 
+use super::stale::layout_as_defined;
 use super::task::given_up;
 use super::{Editor, Task};
 use crate::context::Context;
@@ -91,6 +93,11 @@ impl Editor<'_> {
         }
         for oid in affected(before, &self.catalog) {
             let Some(object) = self.catalog.get(oid).cloned() else { continue };
+            // Anybody could otherwise keep an owner from changing what is hers.
+            let schema = object.identity().1;
+            if self.catalog.is_temporary(schema) && self.catalog.temporary_schema != Some(schema) {
+                continue;
+            }
             self.check_sound(before, &object)?;
             if let (Some(Object::Table(old)), Object::Table(new)) = (before.get(oid), &object) {
                 self.refill_changed_indexes(before, old, new)?;
@@ -156,11 +163,6 @@ impl Editor<'_> {
     }
 
     fn check_sound(&self, before: &Catalog, object: &Object) -> Result<()> {
-        // Anybody could otherwise keep an owner from changing what is hers.
-        let schema = object.identity().1;
-        if self.catalog.is_temporary(schema) && self.catalog.temporary_schema != Some(schema) {
-            return Ok(());
-        }
         let has = |catalog: &Catalog, oid: Oid| {
             catalog.exists(oid)
                 || catalog.tables().flat_map(|table| &table.indexes).any(|index| index.oid == oid)
@@ -206,12 +208,11 @@ impl Editor<'_> {
     }
 
     fn refill_changed_indexes(&mut self, before: &Catalog, old: &Rc<Table>, new: &Rc<Table>) -> Result<()> {
-        let may_vary =
-            |index: &Index| index.sql().any(|sql| sql.names_row() || !sql.foundations().is_empty());
         if new.indexes.iter().all(|index| index.sql().next().is_none()) {
             return Ok(());
         }
-        let (was, is) = (Binder::new(self.context, before).layout(old)?, self.binder().layout(new)?);
+        let was = layout_as_defined(self.context, before, old)?;
+        let is = layout_as_defined(self.context, &self.catalog, new)?;
         if is.indexes.iter().any(is_broken) {
             // Two changes could otherwise mend it between them, and neither would refill it.
             self.elsewhere.note_mentions(&Object::Table(new.clone()), &self.catalog);
@@ -291,12 +292,17 @@ fn affected(before: &Catalog, after: &Catalog) -> BTreeSet<Oid> {
     found
 }
 
-fn is_broken(index: &IndexLayout) -> bool {
+/// Whether a change of another object than its table can alter what an index computes.
+pub(super) fn may_vary(index: &Index) -> bool {
+    index.sql().any(|sql| sql.names_row() || !sql.foundations().is_empty())
+}
+
+pub(super) fn is_broken(index: &IndexLayout) -> bool {
     index.predicate.iter().any(|it| matches!(it.op, Op::Broken(_)))
 }
 
 /// Whether two forms of an index give every row the same entry. One that is broken gives none, and can wait.
-fn are_alike(old: &IndexLayout, new: &IndexLayout, is_relabelled: &dyn Fn(Oid) -> bool) -> bool {
+pub(super) fn are_alike(old: &IndexLayout, new: &IndexLayout, is_relabelled: &dyn Fn(Oid) -> bool) -> bool {
     is_broken(new)
         || old.collations == new.collations
             && old.is_unsteady == new.is_unsteady

@@ -133,6 +133,11 @@ impl Binder<'_> {
             }
             (bound.reads_times, bound.is_unsteady) = (true, true);
         }
+        for (index, bound) in table.indexes.iter().zip(&mut layout.indexes) {
+            if self.catalog.stale_storage.contains(&index.storage) {
+                put_out_of_use(index, bound);
+            }
+        }
         let layout = Rc::new(layout);
         // What failed may have been this statement, by running out of time or memory.
         if is_sound && is_shared {
@@ -453,6 +458,27 @@ impl Binder<'_> {
         refuse([(!self.parameters.is_empty(), "a parameter in EXECUTE")])?;
         self.finish(super::Query { plan: Default::default(), outputs }, "SELECT")
     }
+}
+
+/// Keeps a stale index from serving queries and from getting entries. A unique one fails the writes that it must judge.
+fn put_out_of_use(index: &Index, layout: &mut IndexLayout) {
+    // That does both already, and tells the reason.
+    if layout.predicate.iter().any(|it| matches!(it.op, Op::Broken(_))) {
+        return;
+    }
+    let bar = if index.is_unique() {
+        let error = Error::new(
+            code::OBJECT_NOT_IN_PREREQUISITE_STATE,
+            format!("index \"{}\" is out of date", index.name),
+        );
+        let error = error
+            .with_detail("Another session has changed something that it is computed with.")
+            .with_hint("REINDEX it, or drop it.");
+        Expr::new(Op::Broken(error), Vec::new(), Type::BOOL)
+    } else {
+        Expr::constant(false, Type::BOOL)
+    };
+    layout.predicate.insert(0, bar);
 }
 
 /// Whether it has a call such as `current_user`, which would fail for every row under the `pinned` settings.

@@ -117,7 +117,7 @@ impl Statement {
             .database
             .newest_schema_version()
             .and_then(|version| engine.cached_catalog(version, context.database));
-        self.cached_plan(parameters, &context.own_view(catalog?).ok()?, context)
+        self.cached_plan(parameters, &context.known_view(catalog?)?, context)
     }
 
     /// The plan of [`Self::query`] under the session's catalog and settings.
