@@ -41,12 +41,16 @@ asks for a trace of a vacuum. The test is `a_partition_that_is_emptied_in_other_
 
 A fourth reader added partitions to busy tables in both ways, also as branches, beside autovacuum, `VACUUM FREEZE` and `VACUUM FULL` of the catalogs, and then cut over. Both sides ended equal.
 But the age of a transaction misled both ways. An older writer of a partition that had come empty set its table aside, and an older attacher hid that rows were gone.
-The importer now notes which transactions had ended when it first saw a partition attached. Only those can have written it in an earlier life. The ages count if it has started again since.
+The importer now notes which transactions had ended when it first saw a partition attached. Only those can have written it in an earlier life.
 The test is `a_partition_that_is_attached_empty_is_followed_beside_older_writers`.
+
+A fifth reader showed that both faults came back once the importer had started anew, as it also does whenever it sets a table aside, since that note was only in memory.
+It is now stored in the target, with the partition's file and in the same commit. The test is `an_importer_that_starts_again_knows_when_a_partition_came`.
 
 ## Cost
 
 One more query to the source for each commit that changes a partitioned table, and one whenever the stream describes a partition.
 During an import, a partition cannot be made unlogged, and one that is detached stays published. An unfinished import of an earlier release copies again if it has a partitioned table.
 A table is still set aside if it is truncated and then gains a partition, or gains one and is then vacuumed in full, before the importer has caught up with the first of the two.
-So is one whose new partition came empty, if the importer starts again and a transaction that had begun to write before `ATTACH PARTITION` then writes it. `PARTITION OF` has no such cost.
+So is one whose new partition is written so soon after `ATTACH PARTITION` that the importer has not seen it empty. `PARTITION OF` has no such cost.
+The stored file of a new partition ends in a snapshot of the source. For one that was stored without it, the transactions' ages count.

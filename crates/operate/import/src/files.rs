@@ -14,6 +14,8 @@ use crate::sql::{self, literal};
 /// A commit that waits for the importer, as for a synchronous standby, must not wait for ever.
 const SETTLING_LIMIT: Duration = Duration::from_secs(10);
 const POLL: Duration = Duration::from_millis(2);
+/// In the target, a file's moment follows its authors after this.
+const FIRST_SEEN: char = '@';
 
 /// Where the rows of a table or of a partition are.
 #[derive(Clone, PartialEq)]
@@ -24,6 +26,8 @@ pub struct File {
     /// The transactions that last changed each column. For a partition, the one that attached it comes first, with a
     /// colon. Then comes its place in the publication or, since it may have been unlogged without one, its file.
     authors: String,
+    /// For a partition that is newer than the first copy, a moment at which it had been attached.
+    pub first_seen: Option<Moment>,
 }
 
 impl File {
@@ -37,12 +41,43 @@ impl File {
     }
 }
 
+/// Which of the source's transactions had ended at some moment.
+#[derive(Clone, PartialEq)]
+pub struct Moment {
+    /// As the source writes it: `oldest:bound:running,running`.
+    snapshot: String,
+    /// None from this one on had.
+    bound: u32,
+    running: Vec<u32>,
+}
+
+impl Moment {
+    pub async fn now(source: &mut Connection) -> Result<Moment> {
+        Moment::parse(&sql::value(source, "SELECT txid_current_snapshot()").await?)
+    }
+
+    fn parse(snapshot: &str) -> Result<Moment> {
+        // The stream has only the lower half of each id.
+        let ids = snapshot.split([':', ',']).skip(1).filter(|id| !id.is_empty());
+        let mut running: Vec<_> = ids.map(|id| Ok(id.parse::<u64>()? as u32)).collect::<Result<_>>()?;
+        Ok(Moment { snapshot: snapshot.to_string(), bound: running.remove(0), running })
+    }
+
+    pub fn is_after(&self, transaction: u32) -> bool {
+        (transaction.wrapping_sub(self.bound) as i32) < 0 && !self.running.contains(&transaction)
+    }
+}
+
 /// By the oid of the table or partition.
 pub type Files = BTreeMap<u32, File>;
 
 async fn read(connection: &mut Connection, query: &str) -> Result<Files> {
     let file = |[oid, table, number, authors]: [String; 4]| {
-        Ok((oid.parse()?, File { table: table.parse()?, number: number.parse()?, authors }))
+        let (authors, first_seen) = match authors.split_once(FIRST_SEEN) {
+            Some((authors, snapshot)) => (authors.to_string(), Some(Moment::parse(snapshot)?)),
+            None => (authors, None),
+        };
+        Ok((oid.parse()?, File { table: table.parse()?, number: number.parse()?, authors, first_seen }))
     };
     sql::rows(connection, query).await?.into_iter().map(file).collect()
 }
@@ -73,8 +108,11 @@ pub async fn load(target: &mut Connection) -> Result<Files> {
 pub async fn save(target: &mut Connection, files: &Files) -> Result<()> {
     target.run("DELETE FROM ledgerline_import.files").await?;
     if !files.is_empty() {
-        let row =
-            |(oid, it): (_, &File)| format!("({oid}, {}, {}, {})", it.table, it.number, literal(&it.authors));
+        let row = |(oid, it): (_, &File)| {
+            let mut authors = it.authors.clone();
+            authors.extend(it.first_seen.iter().map(|moment| format!("{FIRST_SEEN}{}", moment.snapshot)));
+            format!("({oid}, {}, {}, {})", it.table, it.number, literal(&authors))
+        };
         let rows = sql::list(files.iter().map(row));
         target.run(&format!("INSERT INTO ledgerline_import.files VALUES {rows}")).await?;
     }

@@ -19,8 +19,8 @@ use client::replication::{Action, Field, Lsn, Message, Relation, Stream};
 use tokio::sync::mpsc;
 
 use self::batch::{Batch, Shape, Unfollowable};
-use self::partitions::{Layout, Moment};
-use crate::files::{self, Files};
+use self::partitions::Layout;
+use crate::files::{self, Files, Moment};
 use crate::source::{self, Table};
 use crate::sql::{self, literal, qualified};
 use crate::state::{self, State};
@@ -113,8 +113,6 @@ pub struct Follower<'a> {
     described: HashMap<u32, Option<Described>>,
     /// The partitions that the stream has named since the last commit, and that `files` lacks.
     new_partitions: Files,
-    /// For each partition that this follower has added to `files`, a moment at which it had been attached.
-    first_seen: HashMap<u32, Moment>,
     /// The source's transactions since the last commit.
     transaction_ids: Vec<u32>,
     /// As they were last seen, at a commit.
@@ -145,7 +143,6 @@ pub async fn follow<T>(
         set_aside: state.set_aside().cloned().collect(),
         described: HashMap::new(),
         new_partitions: Files::new(),
-        first_seen: HashMap::new(),
         transaction_ids: Vec::new(),
         files,
         taken: state.position,
@@ -275,9 +272,12 @@ impl Follower<'_> {
 
     /// Fails if a followed table has changed in a way that the stream does not carry.
     async fn require_same_rows(&mut self, source: &mut Connection, target: &mut Connection) -> Result<()> {
-        let now = files::in_source(source, self.followed().map(|(oid, _)| oid)).await?;
-        for oid in now.keys().filter(|oid| !self.files.contains_key(oid)) {
-            self.first_seen.insert(*oid, Moment::now(source).await?);
+        let mut now = files::in_source(source, self.followed().map(|(oid, _)| oid)).await?;
+        for (oid, file) in &mut now {
+            file.first_seen = match self.files.get(oid) {
+                Some(was) => was.first_seen.clone(),
+                None => Some(Moment::now(source).await?),
+            };
         }
         let mut stale = files::stale_tables(source, [&self.files, &now], &self.new_partitions).await?;
         for (oid, was) in &self.new_partitions {
@@ -375,7 +375,7 @@ impl Follower<'_> {
         }
         // An importer that is behind may have found it empty before the stream came to these rows.
         if let Some(&writer) = self.transaction_ids.last()
-            && partitions::was_emptied_since(source, relation.id, writer, &self.first_seen).await?
+            && partitions::was_emptied_since(source, relation.id, writer, &self.files).await?
         {
             return Err(self.unfollowed(table, "a partition may have lost rows while it was detached"));
         }

@@ -1,11 +1,12 @@
 //! The stream names partitions, since only then does it tell of their truncation. In the target, each is part of a table.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::BTreeSet;
 
 use anyhow::Result;
 use client::Connection;
 use client::replication::{Field, Relation};
 
+use crate::files::Files;
 use crate::sql::{self, identifier, literal};
 
 /// Makes a partition's rows like those of the others, whose columns may be in another order, so that all go in one batch.
@@ -45,42 +46,22 @@ pub async fn generates_alone(source: &mut Connection, partition: u32, table: u32
     sql::is_true(source, &condition).await
 }
 
-/// Which of the source's transactions had ended at some moment.
-pub struct Moment {
-    /// None from this one on had.
-    bound: u32,
-    running: Vec<u32>,
-}
-
-impl Moment {
-    pub async fn now(source: &mut Connection) -> Result<Moment> {
-        let snapshot = sql::value(source, "SELECT txid_current_snapshot()").await?;
-        // It is written `oldest:bound:running,running`. The stream has only the lower half of each id.
-        let ids = snapshot.split([':', ',']).skip(1).filter(|id| !id.is_empty());
-        let mut running: Vec<_> = ids.map(|id| Ok(id.parse::<u64>()? as u32)).collect::<Result<_>>()?;
-        Ok(Moment { bound: running.remove(0), running })
-    }
-
-    fn is_after(&self, transaction: u32) -> bool {
-        (transaction.wrapping_sub(self.bound) as i32) < 0 && !self.running.contains(&transaction)
-    }
-}
-
 /// Whether the transaction `writer` may have written the partition in an earlier life, whose rows it lost while detached.
-/// It or one above it was then attached anew, which updates its columns. `first_seen` says when that was at the latest.
-/// Without that, as after a restart, it counts if the writer itself or a younger transaction did it.
+/// It or one above it was then attached anew, which updates its columns. `files` says when that was at the latest.
+/// Where it does not, as for a partition of the first copy, it counts if the writer itself or a younger transaction did it.
 pub async fn was_emptied_since(
     source: &mut Connection,
     partition: u32,
     writer: u32,
-    first_seen: &HashMap<u32, Moment>,
+    files: &Files,
 ) -> Result<bool> {
+    let is_seen_later = |oid: &u32| Some(files.get(oid)?.first_seen.as_ref()?.is_after(writer));
     // Attaching waits for a partition's writers, so one that outlasted it has written only since.
-    if first_seen.get(&partition).is_some_and(|moment| !moment.is_after(writer)) {
+    if is_seen_later(&partition) == Some(false) {
         return Ok(false);
     }
-    let seen_later = first_seen.iter().filter(|(_, moment)| moment.is_after(writer));
-    let seen_later = sql::list(seen_later.map(|(oid, _)| oid.to_string()));
+    let seen_later = files.keys().filter(|oid| is_seen_later(oid) == Some(true));
+    let seen_later = sql::list(seen_later.map(u32::to_string));
     let condition = format!(
         "EXISTS (SELECT FROM pg_partition_ancestors({partition}::oid) JOIN pg_type t ON typrelid = relid
                    JOIN pg_inherits i ON inhrelid = relid
