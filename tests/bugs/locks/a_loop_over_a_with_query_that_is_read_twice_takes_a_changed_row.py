@@ -1,10 +1,7 @@
 """S2: at READ COMMITTED, a FOR loop with EXIT or RETURN over SKIP LOCKED leaves out a free row that was updated during an earlier round, if the lock is in a WITH query that is read twice, or is joined to a volatile function in FROM.
 
 Seen on 782cca0b too. The row is left for the next such loop.
-Other loops put a changed row through their query again (crates/sql/executor/src/execute/row_in_turn.rs). That does not reach these: the first has
-only its candidates' outputs left by then, and the second would call its function twice. To lock all rows at once would hide them from other workers.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 from _scenes import read_committed
 from _sweeps import *

@@ -111,6 +111,7 @@ pub struct Execution<'a> {
     /// Present if it is one that tests a changed row again instead: how many rows are made before the first round.
     loop_first_batch: Option<usize>,
     retested: RefCell<Vec<row_in_turn::Retested>>,
+    called_once: RefCell<HashMap<*const planner::expression::Expr, Vec<Value>>>,
     /// The WITH queries that are locked as far as their readers have got.
     partly_locked: RefCell<HashMap<usize, candidates::Progress>>,
     /// It has begun to read some table.
@@ -203,6 +204,7 @@ impl<'a> Execution<'a> {
             loop_may_end_early: None,
             loop_first_batch: None,
             retested: RefCell::default(),
+            called_once: RefCell::default(),
             partly_locked: RefCell::default(),
             has_read: Cell::new(false),
             second_look: Cell::new(None),

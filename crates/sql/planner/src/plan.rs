@@ -321,6 +321,19 @@ pub struct SetCall {
     pub spread: bool,
 }
 
+impl SetCall {
+    /// Whether it is volatile but depends on no row, so that its values can stand when a changed row is tested again.
+    pub fn is_made_once(&self) -> bool {
+        let call = &self.call;
+        let makes_values_on_demand =
+            matches!(&call.op, expression::Op::Call(function) if function.kind == types::Kind::Set);
+        call.is_volatile()
+            && !makes_values_on_demand
+            && !call.has_subquery()
+            && !call.any(&mut |expr| expr.as_slot().is_some())
+    }
+}
+
 #[derive(Clone, Debug)]
 pub struct Join {
     pub kind: JoinKind,

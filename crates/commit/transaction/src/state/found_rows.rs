@@ -2,7 +2,7 @@
 //!
 //! Under READ COMMITTED it keeps to those that it found first, as in PostgreSQL. A row that was deleted and inserted
 //! again is not one of them. But a row that was given another key meanwhile cannot be told from a new one. So whoever
-//! moves a row touches a marker, and after that every row counts.
+//! moves a row touches markers that tell roughly where to, and after that every row there counts.
 //!
 //! Invariant: a statement does not go on finding new rows without end.
 
@@ -13,7 +13,7 @@ use crate::read::holds::InUse;
 use crate::{Error, Isolation, Result, Transaction};
 use protocol::message::check::{Question, Reply};
 use protocol::{Epoch, Key, Node};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -29,8 +29,10 @@ pub struct FoundRows {
     _in_use: InUse,
     /// Those that have been deleted since are no longer among `keys`.
     is_sifted: bool,
-    /// Whether the present look takes other rows too, once that is known.
-    takes_newcomers: Option<bool>,
+    /// The markers that the present look has asked about, and whether each has been touched.
+    touched: BTreeMap<Key, bool>,
+    /// The present look has taken other rows too.
+    has_newcomers: bool,
     growths: u32,
 }
 
@@ -54,8 +56,8 @@ impl FoundRows {
 
 impl Transaction {
     /// Must go with giving a row another key, for those who wait for it. No two of these conflict.
-    pub fn note_move(&self, marker: &Key) {
-        self.state().writes.touch_shared(marker);
+    pub fn note_move(&self, markers: &[Key]) {
+        markers.iter().for_each(|marker| self.state().writes.touch_shared(marker));
     }
 
     /// Must come before a new row is put at `key`, which would hide from those who wait that its last was deleted.
@@ -91,7 +93,8 @@ impl Transaction {
             first_snapshot,
             _in_use: self.database.use_snapshot(first_snapshot),
             is_sifted: self.isolation() != Isolation::ReadCommitted,
-            takes_newcomers: None,
+            touched: BTreeMap::new(),
+            has_newcomers: false,
             growths,
         }
     }
@@ -101,21 +104,25 @@ impl Transaction {
         std::mem::replace(&mut self.state().statements.found, found)
     }
 
-    /// Whether the statement is to change a row that it meets on looking again. `marker` is that of its table.
-    pub async fn is_about(&self, found: &mut FoundRows, key: &Key, marker: Key) -> Result<bool> {
+    /// Whether the statement is to change a row that it meets on looking again. To move a row there touches all `markers`.
+    pub async fn is_about(&self, found: &mut FoundRows, key: &Key, markers: &[Key]) -> Result<bool> {
         if !std::mem::replace(&mut found.is_sifted, true) {
             self.leave_out_deleted(&mut found.keys, found.snapshot).await?;
         }
         if found.keys.contains(key) {
             return Ok(true);
         }
-        if let Some(takes) = found.takes_newcomers {
-            return Ok(takes);
+        for marker in markers.iter().filter(|_| self.isolation() == Isolation::ReadCommitted) {
+            if !found.touched.contains_key(marker) {
+                let (only, now) = (std::slice::from_ref(marker), self.snapshot().await?);
+                found.touched.insert(marker.clone(), self.may_have_changed(only, found.snapshot, now).await?);
+            }
+            if !found.touched[marker] {
+                return Ok(false);
+            }
         }
-        let takes = self.isolation() != Isolation::ReadCommitted
-            || self.may_have_changed(&[marker], found.snapshot, self.snapshot().await?).await?;
-        (found.takes_newcomers, found.growths) = (Some(takes), found.growths + u32::from(takes));
-        if found.growths > MOST_GROWTHS { Err(Error::Conflict(key.clone())) } else { Ok(takes) }
+        found.growths += u32::from(!std::mem::replace(&mut found.has_newcomers, true));
+        if found.growths > MOST_GROWTHS { Err(Error::Conflict(key.clone())) } else { Ok(true) }
     }
 
     pub fn first_run_at(&self, snapshot: Epoch) -> FirstRun {

@@ -220,8 +220,10 @@ pub async fn write(
             let (before, after) = (entry(old)?, entry(new)?);
             if index == 0 {
                 row_keys = [&before, &after].map(|entry| entry.as_ref().map(|entry| entry.key.clone()));
-                if locks_keys && matches!(&row_keys, [Some(old), Some(new)] if old != new) {
-                    transaction.note_move(&table_locks::marker_of_moves(layout.table.oid));
+                if let (true, [Some(old), Some(new)]) = (locks_keys, &row_keys)
+                    && old != new
+                {
+                    transaction.note_move(&table_locks::markers_of_moves_to(layout.table.oid, new));
                 }
                 if let (true, [None, Some(new)]) = (locks_keys, &row_keys) {
                     transaction.note_new_row(new)?;

@@ -8,6 +8,7 @@ use protocol::{HashMap, Key};
 use types::Value;
 
 use super::Execution;
+use super::row_in_turn::{MOST_CANDIDATES, Turns};
 use crate::failure::Outcome;
 
 /// A query of which nothing but its `LIMIT` and its outputs depends on which rows have been locked.
@@ -44,6 +45,9 @@ pub(super) struct Progress {
     tried: usize,
     /// The places of those that were locked.
     taken: Vec<usize>,
+    /// In a loop's query: the outputs of those that had changed by their turn.
+    changed: HashMap<usize, Vec<Value>>,
+    turns: Turns,
 }
 
 impl<'a> LockingQuery<'a> {
@@ -62,6 +66,16 @@ impl<'a> LockingQuery<'a> {
             below = &below.inputs[0];
         }
     }
+
+    /// What makes the rows that it locks, and the operators above the lock, outermost first.
+    fn parts(&self) -> (&'a Plan, Vec<&'a Node>) {
+        let (mut plan, mut above) = (self.plan, Vec::new());
+        while !matches!(plan.node, Node::Lock(_)) {
+            above.push(&plan.node);
+            plan = &plan.inputs[0];
+        }
+        (&plan.inputs[0], above)
+    }
 }
 
 impl Execution<'_> {
@@ -79,20 +93,17 @@ impl Execution<'_> {
     ) -> Outcome<Candidates> {
         let (mut missing, mut left) = (HashMap::<&[Key], usize>::default(), found.len());
         found.iter().for_each(|row| *missing.entry(&row.keys).or_default() += 1);
-        let (mut plan, mut projections) = (query.plan, Vec::new());
-        while !matches!(plan.node, Node::Lock(_)) {
-            match &plan.node {
-                Node::Project(values) => projections.push(values),
-                Node::With { cte, generation, reads, .. } => self.begin_with(*cte, *generation, reads),
-                _ => {}
+        let (input, above) = query.parts();
+        for node in &above {
+            if let Node::With { cte, generation, reads, .. } = node {
+                self.begin_with(*cte, *generation, reads);
             }
-            plan = &plan.inputs[0];
         }
         let bounds = match &query.lock.limit {
             Some(limit) => self.bounds(limit).await?,
             None => (0, usize::MAX),
         };
-        let (mut cursor, mut rows, mut memory) = (self.open(&plan.inputs[0]), Vec::new(), self.reservation());
+        let (mut cursor, mut rows, mut memory) = (self.open(input), Vec::new(), self.reservation());
         let (most, was_making) = (bounds.1.saturating_add(spare), self.makes_candidates.replace(true));
         while (rows.len() < most || left > 0) && cursor.next().await? {
             let mut candidate = Candidate { keys: self.locked_keys(query.lock), row: Vec::new() };
@@ -101,15 +112,24 @@ impl Execution<'_> {
                 _ if rows.len() >= most => continue,
                 _ => {}
             }
-            for values in projections.iter().rev() {
-                self.compute(values).await?;
-            }
-            self.evaluate_all(query.outputs, &mut candidate.row).await?;
+            candidate.row = self.outputs_of(query, &above).await?;
             memory.add_row(&candidate.row)?;
             rows.push(candidate);
         }
         self.makes_candidates.set(was_making);
         Ok(Candidates { are_all: rows.len() < most, rows, bounds, bytes: memory.bytes() })
+    }
+
+    /// What `query` returns for the row in the frame, given the operators `above` its lock.
+    async fn outputs_of(&self, query: LockingQuery<'_>, above: &[&Node]) -> Outcome<Vec<Value>> {
+        for node in above.iter().rev() {
+            if let Node::Project(values) = node {
+                self.compute(values).await?;
+            }
+        }
+        let mut row = Vec::new();
+        self.evaluate_all(query.outputs, &mut row).await?;
+        Ok(row)
     }
 
     /// Locks all of `rows`, which were made at `snapshot`. Asks for a second run if one has changed since.
@@ -157,7 +177,8 @@ impl Execution<'_> {
             let (place, goal) =
                 (place + offset, (place / step + 1).saturating_mul(step).saturating_add(offset));
             while progress.taken.len() <= place && self.lock_more(query, &mut progress, goal).await? {}
-            let row = progress.taken.get(place).map(|&place| progress.candidates.rows[place].row.clone());
+            let row_at = |place| progress.changed.get(place).unwrap_or(&progress.candidates.rows[*place].row);
+            let row = progress.taken.get(place).map(row_at).cloned();
             self.partly_locked.borrow_mut().insert(cte, progress);
             let Some(row) = row else { break };
             self.emit_row(slots, &row).await;
@@ -172,10 +193,18 @@ impl Execution<'_> {
         progress: &mut Progress,
         goal: usize,
     ) -> Outcome<bool> {
-        let Progress { candidates, tried, taken } = progress;
+        let Progress { candidates, tried, taken, .. } = progress;
         let (lock, wanted) = (query.lock, goal.min(candidates.bounds.1) - taken.len());
         if wanted > 0 && *tried == candidates.rows.len() && !candidates.are_all {
             *candidates = self.candidates(query, 4 * *tried).await?;
+        }
+        let has_all_tables = |row: &Candidate| row.keys.len() == lock.tables.len();
+        let next = &candidates.rows[(*tried).min(candidates.rows.len())..];
+        let next = &next[..next.len().min(*tried + 1 - taken.len()).min(MOST_CANDIDATES)];
+        let is_in_loop = self.loop_first_batch.is_some() && lock.may_test_again;
+        if is_in_loop && wanted > 0 && !next.is_empty() && next.iter().all(has_all_tables) {
+            let keys = Vec::from_iter(next.iter().map(|row| row.keys.clone()));
+            return Box::pin(self.lock_in_turn(query, &keys, progress)).await.map(|()| true);
         }
         let batch = if lock.wait == LockWait::Skip { wanted.saturating_add(*tried) } else { wanted };
         let rows = candidates.rows.iter().skip(*tried).take(batch);
@@ -192,5 +221,30 @@ impl Execution<'_> {
         taken.extend(locked.into_iter().filter(|place| !is_overtaken(place)).map(|place| *tried + place));
         *tried += reached;
         Ok(true)
+    }
+
+    /// For a loop: locks one of the next candidates, which have these `keys`, and [tests it again](super::row_in_turn) if it has changed.
+    async fn lock_in_turn(
+        &self,
+        query: LockingQuery<'_>,
+        keys: &[Vec<Key>],
+        progress: &mut Progress,
+    ) -> Outcome<()> {
+        let Some(turn) = self.next_turn(query.lock, keys, &progress.turns).await? else {
+            progress.tried += keys.len();
+            return Ok(());
+        };
+        let (own, place, (input, above)) = (&keys[turn.place], progress.tried + turn.place, query.parts());
+        progress.tried = place + 1;
+        if own.iter().any(|key| self.is_overtaken_at(key)) {
+            return Ok(());
+        }
+        if let Some(made) = self.remake(query.lock, input, own, turn, &mut progress.turns).await? {
+            let Some(row) = made.pop_front() else { return Ok(()) };
+            self.restore(&input.live, &row);
+            progress.changed.insert(place, self.outputs_of(query, &above).await?);
+        }
+        progress.taken.push(place);
+        Ok(())
     }
 }

@@ -6,7 +6,9 @@
 use std::collections::VecDeque;
 
 use planner::expression::{Expr, Slot};
-use planner::plan::{Action, KeyValues, Layout, Lock, LockScope, LockWait, Node, Plan, Scan, Write};
+use planner::plan::{
+    Action, JoinKind, KeyValues, Layout, Lock, LockScope, LockWait, Node, Plan, Scan, Write,
+};
 use protocol::{Epoch, HashMap, Key};
 use transaction::{FoundRows, Isolation, LockMode, Reading};
 
@@ -47,6 +49,13 @@ fn places_in_order_of(earlier: &[Key], keys: &[Key]) -> Option<Vec<usize>> {
     let mut places = Vec::from_iter(0..keys.len());
     places.sort_by_key(|&place| ranked[place]);
     Some(places)
+}
+
+/// Whether some join in `plan` gives rows their partners.
+fn makes_pairs(plan: &Plan) -> bool {
+    governor::work(1);
+    matches!(&plan.node, Node::Join(join) if join.kind != JoinKind::Anti)
+        || plan.inputs.iter().any(makes_pairs)
 }
 
 impl Execution<'_> {
@@ -109,11 +118,29 @@ impl Execution<'_> {
                 }
                 return locked.map(|()| keys);
             }
+            if let Some(found) = found.as_ref().filter(|_| makes_pairs(input)) {
+                Box::pin(self.keep_to_partners(found.first_snapshot())).await?;
+            }
             keys.iter().for_each(|key| _ = self.changed.borrow_mut().remove(key));
             self.rescans.take();
             rows.clear();
             earlier = keys;
         }
+    }
+
+    /// Has the next look read [as a second run does](super::first_run), so that a changed row gets no new partner.
+    async fn keep_to_partners(&self, snapshot: Epoch) -> Outcome<()> {
+        let first_look = self.transaction.first_run_at(snapshot);
+        if self.first_look.take().is_some() {
+            self.keep_to(&first_look).await?;
+        } else if self.program.nesting.targets.len() != 1
+            || self.repeated_statement().is_some()
+            || !self.try_to_keep_to(&first_look).await?
+        {
+            return Ok(());
+        }
+        self.first_look.set(Some(first_look));
+        Ok(())
     }
 
     /// Has the rest of the statement, such as a subquery in `SET`, see the other rows as they were at first.
@@ -139,8 +166,8 @@ impl Execution<'_> {
         while cursor.next().await? {
             let key = layout.row_key(&self.frame.borrow()[first..], &mut scratch);
             if let Some(found) = &mut found {
-                let marker = table_locks::marker_of_moves(layout.table.oid);
-                if !Box::pin(self.transaction.is_about(found, &key, marker)).await? {
+                let markers = table_locks::markers_of_moves_to(layout.table.oid, &key);
+                if !Box::pin(self.transaction.is_about(found, &key, &markers)).await? {
                     continue;
                 }
             }

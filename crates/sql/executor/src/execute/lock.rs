@@ -10,6 +10,7 @@ use types::{Error, code};
 
 use super::Execution;
 use super::apply::{Change, Changes};
+use super::candidates::LockingQuery;
 use super::found_rows::Finder;
 use crate::failure::Outcome;
 
@@ -107,7 +108,12 @@ impl Execution<'_> {
         let is_read_committed = self.transaction.isolation() == Isolation::ReadCommitted;
         // `SKIP LOCKED` waits for nobody, and would pass over each free row that has changed during the earlier rounds.
         let misses_in = |cte: usize| {
-            skips_changed_rows(&ctes[cte].plan, is_read_committed && self.leads_to(plan, cte, true))
+            let body = &ctes[cte];
+            let is_in_parts = body.references > 1 && LockingQuery::of(&body.plan, &body.outputs).is_some();
+            skips_changed_rows(
+                &body.plan,
+                is_read_committed && (is_in_parts || self.leads_to(plan, cte, true)),
+            )
         };
         let misses_rows = skips_changed_rows(plan, is_read_committed) || (0..ctes.len()).any(misses_in);
         if misses_rows && !may_end_early {

@@ -8,7 +8,7 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use bytes::Bytes;
-use planner::expression::Slot;
+use planner::expression::{Expr, Op, Slot};
 use planner::plan::{Lock, LockWait, Node, Plan, Scan};
 use protocol::{Epoch, HashMap, Key};
 use transaction::Reading;
@@ -21,7 +21,7 @@ use crate::failure::Outcome;
 use crate::table_locks::marker_of_moves;
 
 /// The most rows that are asked about at once, where those before them were held or had gone.
-const MOST_CANDIDATES: usize = 256;
+pub(super) const MOST_CANDIDATES: usize = 256;
 
 /// The only row that a table has while the query's row is tested again.
 #[derive(Clone)]
@@ -33,10 +33,19 @@ pub(super) struct Retested {
 }
 
 /// The candidate that has been locked.
-struct Turn {
-    place: usize,
+pub(super) struct Turn {
+    pub place: usize,
     /// If that was at a newer snapshot than the query's: which, and the stored rows there.
     newer: Option<(Epoch, HashMap<Key, Bytes>)>,
+}
+
+/// What a query remembers from one turn to the next.
+#[derive(Default)]
+pub(super) struct Turns {
+    /// What changed rows have made on their second test, and has yet to be given. A join may make several.
+    remade: HashMap<Vec<Key>, VecDeque<Vec<Value>>>,
+    /// Where its locks were last confirmed, if that was past its own snapshot.
+    confirmed_at: Option<Epoch>,
 }
 
 impl Execution<'_> {
@@ -47,9 +56,7 @@ impl Execution<'_> {
         mut wanted: usize,
     ) -> Outcome<()> {
         let (mut cursor, mut rows, mut batch) = (self.open(input), self.spool(&input.live), 1);
-        // What changed rows have made on their second test, and has yet to be given. A join may make several.
-        let mut remade = HashMap::<Vec<Key>, VecDeque<Vec<Value>>>::default();
-        let mut confirmed_at = self.transaction.snapshot().await?;
+        let mut turns = Turns::default();
         while wanted > 0 {
             let (mut keys, mut next) = (Vec::new(), 0);
             while rows.len() < batch && cursor.next().await? {
@@ -58,10 +65,7 @@ impl Execution<'_> {
             }
             let Some(last) = rows.len().checked_sub(1) else { break };
             while next <= last && wanted > 0 {
-                let turn = match remade.contains_key(&keys[next]) {
-                    true => Some(Turn { place: 0, newer: None }),
-                    false => self.lock_next(lock, &keys[next..]).await?,
-                };
+                let turn = self.next_turn(lock, &keys[next..], &turns).await?;
                 let place = turn.as_ref().map_or(last + 1, |turn| next + turn.place);
                 batch = if place > next && lock.has_calm_input { MOST_CANDIDATES.min(4 * batch) } else { 1 };
                 for passed in next..place {
@@ -77,19 +81,7 @@ impl Execution<'_> {
                     self.draw_numbers_in_vain(lock).await?;
                     continue;
                 }
-                if let Some((snapshot, now)) = turn.newer.filter(|_| !remade.contains_key(own))
-                    && let Some(made) = self.test_again(lock, input, own, &now).await?
-                {
-                    // Otherwise the row could show the other half of a transaction that has changed earlier ones.
-                    if !made.is_empty()
-                        && self.transaction.may_have_changed(own, confirmed_at, snapshot).await?
-                    {
-                        self.transaction.confirm_locks_so_far().await?;
-                        confirmed_at = snapshot;
-                    }
-                    remade.insert(own.clone(), made);
-                }
-                if let Some(made) = remade.get_mut(own) {
+                if let Some(made) = self.remake(lock, input, own, turn, &mut turns).await? {
                     self.draw_numbers_in_vain(lock).await?;
                     let Some(row) = made.pop_front() else { continue };
                     self.restore(&input.live, &row);
@@ -105,6 +97,42 @@ impl Execution<'_> {
             rows.clear();
         }
         Ok(())
+    }
+
+    /// As [`Self::lock_next`], unless the first of these rows has been tested again already.
+    pub(super) async fn next_turn(
+        &self,
+        lock: &Lock,
+        rows: &[Vec<Key>],
+        turns: &Turns,
+    ) -> Outcome<Option<Turn>> {
+        match turns.remade.contains_key(&rows[0]) {
+            true => Ok(Some(Turn { place: 0, newer: None })),
+            false => self.lock_next(lock, rows).await,
+        }
+    }
+
+    /// If the rows at `keys` have changed by their `turn`: what `input` makes of them, less what has been given.
+    pub(super) async fn remake<'t>(
+        &self,
+        lock: &Lock,
+        input: &Plan,
+        keys: &[Key],
+        turn: Turn,
+        turns: &'t mut Turns,
+    ) -> Outcome<Option<&'t mut VecDeque<Vec<Value>>>> {
+        if let Some((snapshot, now)) = turn.newer.filter(|_| !turns.remade.contains_key(keys))
+            && let Some(made) = self.test_again(lock, input, keys, &now).await?
+        {
+            let confirmed_at = turns.confirmed_at.unwrap_or(self.transaction.snapshot().await?);
+            // Otherwise the row could show the other half of a transaction that has changed earlier ones.
+            if !made.is_empty() && self.transaction.may_have_changed(keys, confirmed_at, snapshot).await? {
+                self.transaction.confirm_locks_so_far().await?;
+                turns.confirmed_at = Some(snapshot);
+            }
+            turns.remade.insert(keys.to_vec(), made);
+        }
+        Ok(turns.remade.get_mut(keys))
     }
 
     /// Locks the first of these rows that is to be had, and leaves the snapshot as it was.
@@ -176,7 +204,11 @@ impl Execution<'_> {
         now: &HashMap<Key, Bytes>,
     ) -> Outcome<Option<VecDeque<Vec<Value>>>> {
         let found = self.transaction.get_as_of(self.past.as_ref(), keys, &[], Reading::Untracked).await?;
-        let matched = lock.tables.iter().filter(|(layout, first)| !self.get(first + layout.key[0]).is_null());
+        let has_all = keys.len() == lock.tables.len();
+        let matched = lock
+            .tables
+            .iter()
+            .filter(|(layout, first)| has_all || !self.get(first + layout.key[0]).is_null());
         let rows = Vec::from_iter(matched.zip(keys).zip(found).map(|((&(_, first), key), found)| {
             let as_found = found.expect("the query has found it at this snapshot");
             Retested { first, key: key.clone(), as_found, now: now[key].clone() }
@@ -223,6 +255,24 @@ impl Execution<'_> {
             only.make_ready(key, now);
         }
         Ok(Some(only))
+    }
+
+    /// The values of a [lone call](planner::plan::SetCall::is_made_once) in a loop's query, which a second test does not repeat.
+    pub(super) async fn call_once(&self, call: &Expr) -> Outcome<Vec<Value>> {
+        let place = std::ptr::from_ref(call);
+        if let Some(values) = self.called_once.borrow().get(&place).filter(|_| self.is_testing_again()) {
+            return Ok(values.clone());
+        }
+        let values = match &call.op {
+            Op::Routine(callee) => {
+                let mut arguments = Vec::new();
+                self.evaluate_all(&call.arguments, &mut arguments).await?;
+                Vec::from_iter(self.call_routine(callee, &arguments).await?)
+            }
+            _ => vec![self.evaluate(call).await?],
+        };
+        self.called_once.borrow_mut().insert(place, values.clone());
+        Ok(values)
     }
 
     /// PostgreSQL computes a row before it locks it, so one that is left out or made again leaves a gap in a sequence.

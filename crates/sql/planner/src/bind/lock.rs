@@ -12,7 +12,7 @@ use types::{Error, Result};
 
 use super::Binder;
 use crate::plan::expression::{Expr, Op, Slot};
-use crate::plan::{JoinKind, Layout, Limit, Lock, LockScope, LockWait, Node, Plan, RowUse, Slots};
+use crate::plan::{JoinKind, Layout, Limit, Lock, LockScope, LockWait, Node, Plan, RowUse, SetCall, Slots};
 
 /// What a locking clause would lock of a view, a subquery or a join with an alias.
 #[derive(Clone, Default)]
@@ -101,7 +101,9 @@ fn add_tested(expr: &Expr, tested: &mut Slots, is_strict: bool) {
 /// See [`Lock::may_test_again`]. The locked tables begin at the `locked` slots.
 fn may_test_again(plan: &mut Plan, locked: &Slots) -> bool {
     if plan.written().is_disjoint(locked) {
-        return !plan.is_volatile();
+        let is_made_once =
+            matches!(&plan.node, Node::Functions { calls, .. } if calls.iter().all(SetCall::is_made_once));
+        return is_made_once || !plan.is_volatile();
     }
     matches!(
         plan.node,

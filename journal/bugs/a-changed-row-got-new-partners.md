@@ -1,0 +1,36 @@
+# A changed row got new partners
+
+## How it showed
+
+Under PostgreSQL's READ COMMITTED:
+
+- After a wait, `UPDATE … FROM`, `DELETE … USING` or a locking join without `LIMIT` paired a changed row with rows that it had not matched at first.
+- A waiting write took every row that had been inserted meanwhile, if any primary key of its table had been changed too.
+- A loop over `SKIP LOCKED` left out a free row that had changed, or locked all its rows at once, if the lock was in a `WITH` query that is read twice, or beside a volatile function in `FROM`.
+
+## Cause
+
+A [second look](a-waiting-write-starts-afresh.md) knew the keys that it had found, but not the rows as they were. One marker stood for all moves in a table.
+And those two shapes of loop had no way to [test a row again](a-loop-did-not-test-a-changed-row-again.md).
+
+## Fix
+
+- A second look with a join reads as [a second run](a-second-run-met-new-rows.md) does, which sees each changed row both ways.
+- A move also touches a marker in the bucket of its new key. A second look takes a row that it had not found only if that bucket's marker was touched.
+- The candidates of a `WITH` query take their turns as other rows of a loop do. The values of a function in `FROM` that depends on no row are kept for a second test.
+
+## Tests
+
+In `tests/bugs/locks`: `a_waiting_join_gives_a_changed_row_no_new_partner.py`, `a_waiting_write_tells_a_moved_row_from_a_new_one.py`, and the two that begin with `a_loop_over_a_with_query_that_is_read_twice`.
+`a_waiting_statement_takes_no_new_row_after_a_key_has_moved.py` and `a_loop_that_calls_a_function_in_from_for_each_row_takes_a_changed_row.py` show what is left.
+
+Three differences from PostgreSQL are left on purpose, since its manual describes none of them. Here a changed row must pass `NOT EXISTS` and `IN` again. A volatile function may be called fewer or more times for such a row.
+And a locking query may return a row that a function among its outputs has changed.
+
+## Attempts to break it
+
+None yet.
+
+## Cost
+
+After a wait, a join reads its target's rows twice. A transaction that changes primary keys touches up to 256 more keys for each table, and a second look may ask about as many.
