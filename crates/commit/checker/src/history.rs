@@ -95,8 +95,9 @@ impl Record {
         self.changed > snapshot
     }
 
-    pub fn was_deleted_after(&self, snapshot: Epoch) -> bool {
-        self.deleted > snapshot
+    /// A later deletion must not count. Whoever reads at `to` still has the row, and learns of that when it locks it.
+    pub fn was_last_deleted_between(&self, from: Epoch, to: Epoch) -> bool {
+        from < self.deleted && self.deleted <= to
     }
 
     /// Whether nothing but holders of a shared lock have committed to the key since `snapshot`.

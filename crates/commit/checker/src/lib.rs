@@ -444,7 +444,7 @@ impl Checker {
                 keys.iter().map(|key| self.keys.slot(key)),
             )),
             Question::Deleted { mut keys, from: since, to } if self.history.position() >= to => {
-                keys.retain(|key| self.keys.slot(key).record.borrow().was_deleted_after(since));
+                keys.retain(|key| self.keys.slot(key).record.borrow().was_last_deleted_between(since, to));
                 Reply::Deleted(keys)
             }
             Question::Deleted { .. } if self.put_off.len() < self.config.max_pending => {

@@ -354,7 +354,7 @@ pub enum Question {
     Ping,
     /// Has the transaction held these locks without a break since it was granted them, under `tenure`?
     Holds { transaction: TransactionId, tenure: Tenure, keys: Vec<Key> },
-    /// Which of these keys are known to have been deleted after `from`? It is answered once the stream has reached `to`.
+    /// Which of these keys are known to have been last deleted after `from`, and by `to`? It is answered once the stream has reached `to`.
     Deleted { keys: Vec<Key>, from: Epoch, to: Epoch },
 }
 
