@@ -86,11 +86,8 @@ def judge(j):
             j.require("D39", op["outcome"] == "ok", f"a waiter ({op['way']}) got {op.get('code')} with no fault: {op.get('message')}", op)
         if "rows" in op and holder and (op["outcome"] == "ok" or weather == "quiet"):
             found = [[1, 10], *CHANGES[holder["change"]][1], [3, 30]]
-            # A gateway may run a statement afresh after a fault, if it has told nothing yet.
-            afresh = sorted(found + [[4, 40], [5, 5]], key=lambda row: row[1])
-            answers = [found] + [afresh] * (weather == "faults" and op["way"] != "cursor")
             rows = sorted(op["rows"]) if op["way"] in ("update", "delete") else op["rows"]
-            j.require("D116", rows in [as_told(op["way"], answer) for answer in answers], f"a waiter ({op['way']}, {holder['change']}) got {rows}", op, holder)
+            j.require("D116", rows == as_told(op["way"], found), f"a waiter ({op['way']}, {holder['change']}) got {rows}", op, holder)
     winners = {op["id"]: op for op in j.ok("hold-lockers")}
     for op in j.ok("try-lockers"):
         if op["holder"] in winners:
@@ -105,7 +102,14 @@ def waiter(record, way):
     return ok(calm(record), "await-parcel", lambda op: op["way"] == way and op["van"] in vans)
 
 
-PLANTS = [("D116", "a waiter takes a new row", lambda r: waiter(r, "update")["rows"].append([5, 5])),
+def afresh_after_a_fault(record):
+    op = waiter(record, "update")
+    record["fault"] = [dict(fault="kill", target="checker", gateways=[], cut_off=[], t0=op["t0"], t1=op["t1"], well=op["t1"], problem=None, complaint=None)]
+    op["rows"] += [[4, 40], [5, 5]]
+
+
+PLANTS = [("D116", "a waiter runs afresh after a fault", afresh_after_a_fault),
+          ("D116", "a waiter takes a new row", lambda r: waiter(r, "update")["rows"].append([5, 5])),
           ("D116", "a cursor sorts its rows anew", lambda r: waiter(r, "cursor")["rows"].reverse()),
           ("D39", "a waiter gets 40001", lambda r: waiter(r, "query").update(outcome="failed", code="40001", message="planted")),
           ("D26", "one of many locks has two holders", lambda r: ok(r, "try-lockers", lambda op: op["holder"] == ok(r, "hold-lockers")["id"]).update(rows=1)),
