@@ -26,7 +26,18 @@ it merges two casts in a row, as in `v::text::varchar`, and so misses a key, and
 
 ## Attempts to break it
 
-None yet.
+A second reader compared 11,000 queries with PostgreSQL 15 and 782cca0b, with windows, domains, collations, `USING` and views. These are now mended (`grouping_knows_a_key_in_a_window_and_behind_two_casts.py`):
+
+- A window that was ordered or partitioned by a key with a subquery computed its own copy, and so ranked the total wrongly. One that was ordered by a key with `COLLATE` missed that key.
+- Two casts in a row between `text` and `varchar` now count as one, as in PostgreSQL.
+- The refusal hit subqueries that read other tables, columns or rows than the output. It now needs all of those to be alike.
+
+They also found [a fault of `USING`](a-join-showed-the-wrong-column-of-using.md).
+
+The answers that still differ are those where PostgreSQL 15's planner loses track of a key as it simplifies. It then shows the value of whichever row it read last in a total, takes two keys for one,
+or leaves out a sort. We give the answer that the query asks for.
+
+**Open:** the 157, which use a column although only its cast is a key (`grouping_by_a_cast_does_not_group_its_column.py`). And a few queries that repeat a subquery are rejected, as before (`a_repeated_subquery_is_known_as_a_key.py`).
 
 ## Cost
 

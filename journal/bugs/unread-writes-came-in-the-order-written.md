@@ -18,7 +18,9 @@ So do we.
 
 ## Attempts to break it
 
-None yet.
+A second reader compared 231 statements of several writes with PostgreSQL 15 and 782cca0b, with foreign keys, and with and without triggers. Whatever PostgreSQL ran left the same rows. One that fails there with 23505 now fails with 21000.
+
+**Open:** as before, all AFTER triggers for rows fire before any for the statement, and not write by write (`each_write_of_a_with_ends_with_its_own_statement_triggers.py`).
 
 ## Cost
 

@@ -438,12 +438,12 @@ impl<'a> Binder<'a> {
         self.role.map_or(Ok(()), |role| self.context.require(self.catalog, role, privileges, object))
     }
 
-    /// Whether this is stored SQL, and no draft. An earlier release may have taken what is now rejected.
+    /// Whether this is stored SQL, and no draft, or may be a dump's. An earlier release may have taken what is now rejected.
     fn was_accepted_before(&self) -> bool {
-        self.is_in_stored_text() && !self.is_noting() || self.is_lenient()
+        self.is_in_stored_text() && !self.is_noting() || self.is_lenient() || self.may_be_restoring()
     }
 
-    /// Whether it may be restoring a dump, which has what an earlier release took, and names no schema in its path.
+    /// A dump makes its definitions with no schema in its path.
     fn may_be_restoring(&self) -> bool {
         (self.is_noting() || self.is_describing)
             && self.search_path.iter().all(|schema| matches!(schema.as_str(), "" | "pg_catalog"))

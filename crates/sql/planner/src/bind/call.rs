@@ -477,7 +477,7 @@ impl Binder<'_> {
         // Stored SQL keeps its meaning, and so does the body of a function within a table's expression.
         let is_settled = || match self.scope {
             Some(_) => self.conditions.is_some() || self.is_resolved(),
-            None => self.is_resolved() || self.was_accepted_before() || self.may_be_restoring(),
+            None => self.is_resolved() || self.was_accepted_before(),
         };
         let is_in = |extension: &str| {
             let home = self.catalog.extension(extension);

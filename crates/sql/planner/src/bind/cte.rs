@@ -153,7 +153,6 @@ impl Binder<'_> {
             cast.is_some_and(|cast| count_of_one_field(cast).is_some())
                 && matches!(next.value.op, Op::Call(_))
                 && written.len() == outputs.len()
-                && !self.may_be_restoring()
         };
         if !self.was_accepted_before()
             && (anchor.outputs.iter().zip(&outputs).any(loses_modifier)

@@ -44,6 +44,11 @@ impl Binder<'_> {
         domain.filter(|&oid| self.catalog.user_type(oid).is_some_and(|domain| domain.ty() == expr.ty))
     }
 
+    /// Whether it has neither a modifier nor a domain.
+    pub(super) fn is_undeclared(&self, expr: &Expr) -> bool {
+        self.modifier(expr) == NO_MODIFIER && self.domain_of(expr).is_none()
+    }
+
     pub(super) fn common_domain<'e>(&self, values: impl IntoIterator<Item = &'e Expr>) -> Option<Oid> {
         common(values.into_iter().map(|value| self.domain_of(value))).flatten()
     }

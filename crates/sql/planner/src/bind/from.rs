@@ -15,7 +15,7 @@ use super::lock::{Lockable, Use};
 use super::query::column_name;
 use super::resolve::Edit;
 use super::routine::named_results;
-use super::scope::{Allows, Relation, only_match, unqualified};
+use super::scope::{Allows, Grouping, Relation, only_match, unqualified};
 use super::{Binder, Output, Query};
 use crate::plan::expression::{Expr, Op, Slot};
 use crate::plan::{Callee, JoinKind, Layout, Node, OutputColumn, Plan, SetCall};
@@ -45,9 +45,7 @@ impl<'a> Binder<'a> {
             Syntax::RangeFunction(function) => (self.function_source(function)?, &None),
             Syntax::RangeSubselect(subselect) => {
                 let select = unpack!(required(&subselect.subquery)?, SelectStmt)?;
-                if subselect.alias.is_none()
-                    && !(self.was_accepted_before() || self.may_be_restoring() || self.scope.is_some())
-                {
+                if subselect.alias.is_none() && !self.was_accepted_before() && self.scope.is_none() {
                     return Err(syntax_error("subquery in FROM must have an alias"));
                 }
                 let hidden = if subselect.lateral { 0 } else { self.level().relations.len() };
@@ -525,11 +523,13 @@ impl<'a> Binder<'a> {
             let mut pair = vec![find(left)?, find(right)?];
             self.note_use(&pair);
             condition.push(self.operator("=", pair.clone())?);
+            let written = pair.clone();
             let ty = self.unify("JOIN/USING", pair.iter_mut().collect())?;
             let has_one_domain = self.domain_of(&pair[0]) == self.domain_of(&pair[1]);
             let mut value = match join.jointype() {
                 ast::JoinType::JoinFull => Expr::new(Op::Coalesce, pair, ty),
                 ast::JoinType::JoinRight => pair.remove(1),
+                ast::JoinType::JoinInner if self.shows_right_side(&written, ty) => pair.remove(1),
                 _ => pair.remove(0),
             };
             if !has_one_domain && self.domain_of(&value).is_some() {
@@ -540,6 +540,15 @@ impl<'a> Binder<'a> {
         }
         columns.extend(sides.into_iter().flatten().filter(|column| !using.contains(&column.name)));
         Ok(columns)
+    }
+
+    /// PostgreSQL's inner join shows the right side's column of USING if only the left side's needs a cast to `ty`.
+    /// That matters where equal values can look different, or where grouping sets make one of them NULL.
+    fn shows_right_side(&self, pair: &[Expr], ty: Type) -> bool {
+        let needs_cast = |value: &Expr| value.ty != ty || !self.is_undeclared(value);
+        let matters = matches!(ty, Type::NUMERIC | Type::FLOAT8 | Type::BPCHAR | Type::INTERVAL)
+            || self.levels.last().is_some_and(|level| level.grouping == Grouping::Sets);
+        matters && needs_cast(&pair[0]) && !needs_cast(&pair[1])
     }
 }
 

@@ -3,20 +3,23 @@
 //! Grouping sets make a key NULL wherever it is written. So two expressions must be the same here just if they are in
 //! PostgreSQL, although a cast that changes no value usually leaves no trace, and no two subqueries are equal.
 
+use std::collections::BTreeSet;
+
+use catalog::Oid;
 use parser::{ast, refuse};
-use types::{Result, Type};
+use types::{Cast, Category, Coercion, Result, Type};
 
 use super::query::{is_widening, replace_computed};
-use super::scope::{AGGREGATES_ARGUMENTS, Grouping};
+use super::scope::{AGGREGATES_ARGUMENTS, Grouping, Level};
 use super::{Binder, Output};
-use crate::plan::Slots;
 use crate::plan::expression::{Expr, Op, Slot, Subquery};
+use crate::plan::{Node, Slots};
 
 impl Binder<'_> {
     /// The grouping whose keys are looked for in the clause that is being bound.
     pub(super) fn grouping_here(&self) -> Grouping {
-        let level =
-            self.levels.last().filter(|level| !matches!(level.clause, "WHERE" | AGGREGATES_ARGUMENTS));
+        let is_late = |it: &&Level| !it.is_in_from && !matches!(it.clause, "WHERE" | AGGREGATES_ARGUMENTS);
+        let level = self.levels.last().filter(is_late);
         level.map_or(Grouping::None, |level| level.grouping)
     }
 
@@ -26,6 +29,22 @@ impl Binder<'_> {
             && expr.ty != Type::UNKNOWN
             && !expr.ty.element_or_self().is_record()
             && !matches!(expr.op, Op::Constant(_) | Op::Parameter(_))
+    }
+
+    /// As in PostgreSQL, two casts in a row between `text` and `varchar` are one, or none if they lead back.
+    pub(super) fn mark_cast(&self, expr: Expr, to: Type) -> Expr {
+        let mut first = &expr;
+        while first.is_noop_cast() {
+            first = &first.arguments[0];
+        }
+        let is_text = |ty| matches!(ty, Type::TEXT | Type::VARCHAR);
+        let cast = first.arguments.first().filter(|cast| is_mark(first) && cast.is_noop_cast());
+        let source = cast.map(|cast| &cast.arguments[0]);
+        match source.filter(|source| [source.ty, first.ty, to].into_iter().all(is_text)) {
+            Some(source) if source.ty == to && self.is_undeclared(source) => source.clone(),
+            Some(source) => marked(source.clone(), to),
+            None => marked(expr, to),
+        }
     }
 
     /// For a value that is used as its base type.
@@ -66,9 +85,34 @@ impl Binder<'_> {
         })
     }
 
+    /// A sort key drops its value's COLLATE. A key of GROUP BY may be known by that, so here it stays.
+    pub(super) fn sort_key_in_window(&self, value: Expr) -> Result<Expr> {
+        let mut key = self.sort_key_of(value.clone())?;
+        if self.grouping_here() != Grouping::None && matches!(value.op, Op::Collate(_)) {
+            *sorted_value(&mut key) = value;
+        }
+        Ok(key)
+    }
+
+    /// A window that is partitioned or ordered by a `key` with a subquery uses that key, and no copy.
+    pub(super) fn share_with_windows(&mut self, key: &Expr) {
+        if !key.has_subquery() {
+            return;
+        }
+        let mut windows = std::mem::take(&mut self.level().windows);
+        for own in windows.iter_mut().flat_map(|window| &mut window.keys) {
+            let own = sorted_value(own);
+            if self.is_written_alike(&own.clone().without_noop_casts(), key) {
+                *own = key.clone();
+            }
+        }
+        self.level().windows = windows;
+    }
+
     /// PostgreSQL compares what subqueries mean, so it may take an output for a key whose text is another.
     pub(super) fn refuse_respelt_subqueries(&self, keys: &[Expr], outputs: &[Output]) -> Result<()> {
         let values = || governor::paced(outputs).map(|output| output.value.clone().without_noop_casts());
+        let may_be_same = |own: &Subquery, other: &Subquery| self.may_be_same(own, other);
         let is_in_doubt = |key: &Expr| {
             key.has_subquery()
                 && values().all(|value| value != *key)
@@ -79,6 +123,39 @@ impl Binder<'_> {
             "a subquery in grouping sets that resembles an output, but is written otherwise,",
         )])
     }
+
+    /// Whether they compute alike, from the same tables and columns.
+    fn may_be_same(&self, own: &Subquery, other: &Subquery) -> bool {
+        let [(own_sources, own), (other_sources, other)] = [own, other].map(|it| self.outline(it));
+        (own_sources, own.len()) == (other_sources, other.len())
+            && own.iter().zip(&other).all(|(own, other)| is_alike(own, other, &|a, b| self.may_be_same(a, b)))
+    }
+
+    /// The columns that a subquery reads, with 0 for a table itself. Then its expressions, in which all slots are one.
+    fn outline(&self, subquery: &Subquery) -> (BTreeSet<(Oid, i16)>, Vec<Expr>) {
+        let (mut plan, mut expressions) = (subquery.plan.clone(), vec![subquery.output.clone()]);
+        let mut read = plan.read();
+        subquery.output.add_slots_to(&mut read);
+        let mut sources: BTreeSet<_> = read.iter().map(|&slot| self.slots[slot].origin).collect();
+        plan.walk(&mut |plan| {
+            if let Node::Scan(scan) = &plan.node {
+                sources.insert((scan.layout.table.oid, 0));
+            }
+            expressions.extend(plan.node.parts().expressions.into_iter().map(|it| it.clone()));
+        });
+        for expr in &mut expressions {
+            expr.rewrite(&mut |part| {
+                if let Op::Slot(slot) = &mut part.op {
+                    *slot = 0;
+                }
+            });
+        }
+        (sources, expressions)
+    }
+}
+
+fn sorted_value(key: &mut Expr) -> &mut Expr {
+    if matches!(key.op, Op::SortKey(_)) { &mut key.arguments[0] } else { key }
 }
 
 fn is_alike(own: &Expr, other: &Expr, are_alike: &dyn Fn(&Subquery, &Subquery) -> bool) -> bool {
@@ -93,29 +170,25 @@ fn is_alike(own: &Expr, other: &Expr, are_alike: &dyn Fn(&Subquery, &Subquery) -
         && own.arguments.iter().zip(&other.arguments).all(|(own, other)| is_alike(own, other, are_alike))
 }
 
-/// Whether they compute their outputs alike, from whatever columns.
-fn may_be_same(own: &Subquery, other: &Subquery) -> bool {
-    let [own, other] = [own, other].map(|subquery| {
-        let mut output = subquery.output.clone();
-        output.rewrite(&mut |part| {
-            if let Op::Slot(slot) = &mut part.op {
-                *slot = 0;
-            }
-        });
-        output
-    });
-    is_alike(&own, &other, &may_be_same)
+/// Unlike a cast that changes no value, a COALESCE of one value is never taken off. A string keeps its cast within,
+/// which tells what type it had.
+fn marked(expr: Expr, ty: Type) -> Expr {
+    let value =
+        match Cast::find(expr.ty, ty, Coercion::Explicit).filter(|_| ty.category() == Category::String) {
+            Some(cast) => Expr::new(Op::Cast(cast.into()), vec![expr], ty),
+            None => Expr { ty, ..expr },
+        };
+    Expr::new(Op::Coalesce, vec![value], ty)
 }
 
-/// Unlike a cast that changes no value, a COALESCE of one value is never taken off.
-pub(super) fn marked(expr: Expr, ty: Type) -> Expr {
-    Expr::new(Op::Coalesce, vec![Expr { ty, ..expr }], ty)
+fn is_mark(expr: &Expr) -> bool {
+    expr.op == Op::Coalesce && expr.arguments.len() == 1
 }
 
 fn unmarked(mut expr: Expr) -> Expr {
     expr.rewrite(&mut |part| {
-        if part.op == Op::Coalesce && part.arguments.len() == 1 {
-            *part = Expr { ty: part.ty, ..part.arguments.remove(0) };
+        if is_mark(part) {
+            *part = Expr { ty: part.ty, ..part.arguments.remove(0).without_noop_casts() };
         }
     });
     expr

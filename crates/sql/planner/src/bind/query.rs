@@ -62,16 +62,16 @@ impl Binder<'_> {
 
     /// The clauses are bound in PostgreSQL's order, since a parameter takes its type from its first use.
     fn simple_select(&mut self, select: &ast::SelectStmt) -> Result<Query> {
-        self.level().is_in_from = true;
-        let mut from = self.from(&select.from_clause)?;
-        self.level().is_in_from = false;
-        let inputs = from.written();
         let has_sets = select.group_clause.iter().any(|item| unpack!(item, GroupingSet).is_ok());
         self.level().grouping = match &select.group_clause[..] {
             [] => Grouping::None,
             _ if has_sets => Grouping::Sets,
             _ => Grouping::Keys,
         };
+        self.level().is_in_from = true;
+        let mut from = self.from(&select.from_clause)?;
+        self.level().is_in_from = false;
+        let inputs = from.written();
         for definition in &select.window_clause {
             self.define_window(unpack!(definition, WindowDef)?)?;
         }
@@ -292,6 +292,7 @@ impl Binder<'_> {
     ) -> Result<Expr> {
         let bind = |binder: &mut Self| binder.key("GROUP BY", item, &mut selection.outputs);
         let key = self.within_clause("GROUP BY", Allows::Scalars, bind)?.without_noop_casts();
+        self.share_with_windows(&key);
         let level = self.level();
         if key.reads(|slot| level.aggregates.iter().any(|call| call.slot == slot)) {
             return Err(Error::new(code::GROUPING_ERROR, "aggregate functions are not allowed in GROUP BY"));

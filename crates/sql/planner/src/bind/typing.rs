@@ -11,7 +11,6 @@ use types::{
 };
 
 use super::Binder;
-use super::key::marked;
 use super::query::is_widening;
 use super::scope::Grouping;
 use crate::plan::TimeLiterals;
@@ -112,11 +111,10 @@ impl Binder<'_> {
                 None => constant,
             }));
         }
-        let loses_declaration = how == Coercion::Explicit
-            && (self.modifier(&expr) != NO_MODIFIER || self.domain_of(&expr).is_some());
+        let loses_declaration = how == Coercion::Explicit && !self.is_undeclared(&expr);
         let is_relabelled = cast.is_noop() && (expr.ty != to || loses_declaration);
         if is_relabelled && self.must_mark(&expr) {
-            expr = marked(expr, to);
+            expr = self.mark_cast(expr, to);
         }
         Ok(Some(match cast.is_noop() && !loses_declaration {
             true => Expr { ty: to, ..expr },

@@ -73,7 +73,7 @@ impl Binder<'_> {
                 let item = unpack!(item, SortBy)?;
                 order.push(sort_key(item, keys.len())?);
                 let key = binder.operand(&item.node)?;
-                keys.push(binder.sort_key_of(key)?);
+                keys.push(binder.sort_key_in_window(key)?);
             }
             let frame = match binder.frame_of(&over.name) {
                 Some(shared) => shared,
