@@ -356,7 +356,7 @@ impl Binder<'_> {
                                 check_assignable(column, false)?;
                                 self.assign(value.clone(), column)?
                             }
-                            None => self.default_value(table, column)?,
+                            None => self.assigned_default(table, column)?,
                         };
                         assignments.push((place, value));
                         continue;
@@ -364,7 +364,7 @@ impl Binder<'_> {
                 }
             }
             let value = match node.node {
-                Some(Syntax::SetToDefault(_)) => self.default_value(table, column)?,
+                Some(Syntax::SetToDefault(_)) => self.assigned_default(table, column)?,
                 _ => {
                     uncoerced.push(place);
                     self.given_value("UPDATE", node, column, false)?
@@ -381,6 +381,15 @@ impl Binder<'_> {
             assignments.sort_by_key(|(place, _)| *place);
         }
         Ok(assignments)
+    }
+
+    /// For `SET column = DEFAULT`. Through a view, that means the default of the view's column, which has only its domain's.
+    fn assigned_default(&mut self, table: &Table, column: &Column) -> Result<Expr> {
+        if self.level().written_view.is_none() {
+            return self.default_value(table, column);
+        }
+        check_assignable(column, false)?;
+        self.default_value(table, &Column { default: None, ..column.clone() })
     }
 
     /// The values for `SET (a, b) = source`, where the syntax does not show how many there are. `None` is DEFAULT.
