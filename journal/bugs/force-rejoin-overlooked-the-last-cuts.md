@@ -20,7 +20,8 @@ The sequencer answers the command with the last cut in its log. Even a cut that 
 
 ## Attempts to break it
 
-None yet.
+A second reader tried it by reading. No sound journal is refused. But only the cut with the latest epoch was used, and a deposed leader's may be that, and yet cover less than its successor's.
+The command now compares with the last cut of every replica. That case was not reproduced.
 
 ## Cost
 

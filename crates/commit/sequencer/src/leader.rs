@@ -310,6 +310,9 @@ impl Leader {
             proposal::stamp(&mut next, current, era, epoch);
             next.succession = self.seating.succession(current, &next, self.clock.now);
             positions.retain(|(journal, _)| next.journals.contains_key(journal));
+            if next.checkers != current.checkers {
+                self.seating.moved_at = epoch;
+            }
             if next.shards != current.shards {
                 self.watermark.shards_changed();
             }

@@ -44,6 +44,8 @@ pub struct Seating {
     checkers: BTreeMap<NodeId, Checker>,
     /// That of the newest cut when this leader took office.
     first_epoch: Epoch,
+    /// No seat has moved since.
+    pub moved_at: Epoch,
     pub paths: Paths,
 }
 
@@ -78,6 +80,7 @@ impl Seating {
         Seating {
             checkers: topology.checkers.values().flatten().map(|seat| (seat.node, checker(seat))).collect(),
             first_epoch,
+            moved_at: topology.generation.first_epoch(),
             paths: Paths::new(topology.nodes_in(Role::Checker).filter(is_beside)),
         }
     }
@@ -196,9 +199,9 @@ impl Seating {
 
     /// Whether no fault calls for a new generation at `epoch`, and one could still cost locks.
     pub fn is_too_soon(&self, current: &Topology, moves_seats: bool, epoch: Epoch, now: Time) -> bool {
-        let pause = if moves_seats { HAND_OVER_TIME + current.succession.grace } else { timing::STALL };
+        let is_handing_over = epoch.since(self.moved_at) < HAND_OVER_TIME + current.succession.grace;
         let is_well = |seat: CheckerSeat| self.is_alive(seat, now) && !self.paths.is_blamed(seat.node, now);
-        epoch.since(current.generation.first_epoch()) < pause
+        (epoch.since(current.generation.first_epoch()) < timing::STALL || moves_seats && is_handing_over)
             && !current.succession.well.is_empty()
             && current.checkers.values().all(|seat| seat.is_some_and(is_well))
     }

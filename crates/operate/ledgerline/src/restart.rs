@@ -94,8 +94,8 @@ pub fn force_rejoin(ForceRejoin { directory, nodes }: ForceRejoin) -> Result<()>
             );
         }
         let mut waiting = chosen.iter().filter(|process| process.state == Condition::Rejoining);
-        let cut = newest_cut(&topology, &access).await;
-        waiting.try_for_each(|replica| ensure_nothing_is_ahead(replica, &processes, cut.as_deref()))?;
+        let cuts = last_cuts(&topology, &access).await;
+        waiting.try_for_each(|replica| ensure_nothing_is_ahead(replica, &processes, &cuts))?;
         for &Process { node, state, .. } in chosen {
             let mut call =
                 Call::dial(&topology, node, &access).await.with_context(|| format!("cannot reach {node}"))?;
@@ -111,8 +111,9 @@ pub fn force_rejoin(ForceRejoin { directory, nodes }: ForceRejoin) -> Result<()>
     })
 }
 
-/// The newest in the log of any replica of the sequencer. Committed or not, it covers only entries that are.
-async fn newest_cut(topology: &Topology, access: &Access) -> Option<Arc<Cut>> {
+/// The last in the log of each replica of the sequencer. Committed or not, a cut covers only entries that are. That of a
+/// deposed leader may have the latest epoch, and yet not cover the most.
+async fn last_cuts(topology: &Topology, access: &Access) -> Vec<Arc<Cut>> {
     let ask = async |node: &NodeId| {
         let question = ToSequencer::GetCuts { request: 0, after: Epoch(u64::MAX) };
         match timeout(STOP_TIME, async { Call::dial(topology, *node, access).await?.ask(question).await })
@@ -122,11 +123,11 @@ async fn newest_cut(topology: &Topology, access: &Access) -> Option<Arc<Cut>> {
             _ => None,
         }
     };
-    join_all(topology.sequencer.iter().map(ask)).await.into_iter().flatten().max_by_key(|cut| cut.epoch)
+    join_all(topology.sequencer.iter().map(ask)).await.into_iter().flatten().collect()
 }
 
 /// A disk may be old without knowing it. It shows if the cluster has built on more than the group's logs still have.
-fn ensure_nothing_is_ahead(replica: &Process, processes: &[Process], cut: Option<&Cut>) -> Result<()> {
+fn ensure_nothing_is_ahead(replica: &Process, processes: &[Process], cuts: &[Arc<Cut>]) -> Result<()> {
     let Some(group) = &replica.group else { return Ok(()) };
     let fellows = || processes.iter().filter(|process| process.group == replica.group);
     let best =
@@ -137,7 +138,7 @@ fn ensure_nothing_is_ahead(replica: &Process, processes: &[Process], cut: Option
             others.filter_map(|process| process.epoch).any(|epoch| epoch.0 > best("sequencer_synced_epoch"))
         }
         _ => {
-            let mut covered = cut.iter().flat_map(|cut| &cut.positions);
+            let mut covered = cuts.iter().flat_map(|cut| &cut.positions);
             covered.any(|(journal, position)| {
                 journal.to_string() == *group && position.index > best("raft_last_index")
             })

@@ -39,6 +39,23 @@ fn a_planned_change_of_seats_waits_for_the_last_hand_over_and_a_fault_does_not()
 }
 
 #[test]
+fn first_slots_that_keep_coming_do_not_put_off_a_change_of_seats() {
+    let mut cluster = Cluster::start();
+    cluster.run_for(500);
+    for database in 0..10 {
+        let mut next = protocol::Topology::clone(&cluster.topology());
+        let (id, after, state) = Default::default();
+        let audience = Some(protocol::Audience { database, wants_all_tables: false });
+        next.slots.insert(database.to_string(), protocol::Slot { id, after, audience, state });
+        next.nodes.get_mut(&CHECKERS[0]).unwrap().draining = database >= 5;
+        next.version += 1;
+        cluster.propose(next);
+        cluster.run_for(250);
+    }
+    assert_eq!(seats(&cluster), [0, 4]);
+}
+
+#[test]
 fn short_pauses_start_no_generation() {
     let mut cluster = Cluster::start();
     let before = cluster.topology().generation;
