@@ -6,7 +6,6 @@ Cause: a new checker knows one second of its keys' history, and older history is
 the first lock (crates/commit/transaction/src/state/long_holders.rs), and storage never vouches for a locked row (`reread.rs`).
 Fix: let storage vouch for such a row, if it can tell that the row has not been written since the snapshot.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 from rig import *
 

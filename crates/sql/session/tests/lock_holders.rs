@@ -188,6 +188,44 @@ fn old_locks_are_vouched_for_by_the_checker_that_hands_them_over() {
     }
 }
 
+/// A transaction runs `first`, and a rival commits `meanwhile`. Then the keys go to a checker that knows nothing of
+/// that time, and the transaction runs `last`. Returns the answer to its commit.
+fn lock_after_a_move(first: &str, meanwhile: &str, last: &str) -> String {
+    let mut world = World::new();
+    let mut rival = world.set_up(SETUP);
+    let mut holder = world.connect();
+    world.cluster.block_on(rival.wait(1000));
+    world.cluster.rearrange(give_all_keys_to_checker(1));
+    world.ask(&mut holder, &format!("BEGIN; {first}"));
+    world.ask(&mut rival, &format!("BEGIN; {meanwhile}"));
+    assert_eq!(world.ask(&mut rival, "COMMIT"), "COMMIT");
+    world.cluster.block_on(rival.wait(2000));
+    world.cluster.rearrange(give_all_keys_to_checker(2));
+    assert!(!world.ask(&mut holder, last).contains("ERROR"), "{last}");
+    world.ask(&mut holder, "COMMIT")
+}
+
+#[test]
+fn rows_that_are_locked_after_their_keys_have_moved_are_judged_by_storage() {
+    let (one, two) = ("SELECT note FROM jobs WHERE id = 1", "SELECT note FROM jobs WHERE id = 2");
+    let under_lock = |write: &str| format!("{one} FOR UPDATE; {write}");
+    let (insert, update) = ("INSERT INTO done VALUES (1)", "UPDATE jobs SET note = 'b' WHERE id = 2");
+    for mode in ["UPDATE", "NO KEY UPDATE", "SHARE", "KEY SHARE", "UPDATE SKIP LOCKED"] {
+        let lock = format!("{one} FOR {mode}");
+        assert_eq!(lock_after_a_move(two, insert, &lock), "COMMIT", "{mode}");
+        assert_eq!(lock_after_a_move(two, "UPDATE jobs SET n = 1 WHERE id = 2", &lock), "COMMIT", "{mode}");
+        for change in ["UPDATE jobs SET note = 'b' WHERE id = 1", "DELETE FROM jobs WHERE id = 1"] {
+            assert_eq!(lock_after_a_move(two, change, &lock), "ERROR 40001", "{mode} after {change}");
+        }
+    }
+    // It has missed what the last holder did.
+    for (write, read) in [(insert, "SELECT count(*) FROM done"), (update, two)] {
+        assert_eq!(lock_after_a_move(read, &under_lock(write), &under_lock(one)), "ERROR 40001", "{read}");
+        assert_eq!(lock_after_a_move(one, &under_lock(write), &under_lock(read)), "ERROR 40001", "{read}");
+    }
+    assert_eq!(lock_after_a_move(two, &under_lock(insert), &under_lock(insert)), "ERROR 40001");
+}
+
 #[test]
 fn a_second_run_gives_back_what_its_caught_exception_had_locked() {
     let shared = "SELECT id FROM jobs ORDER BY id FOR SHARE SKIP LOCKED";

@@ -62,11 +62,16 @@ impl Transaction {
         // The stream then tells of any checker that has been replaced.
         let (now, _) = self.database.fresh_epoch(Duration::ZERO).await?;
         self.check_locks_are_known()?;
-        self.check_required_guards(self.working_snapshot().await?, now)?;
+        let snapshot = self.working_snapshot().await?;
+        self.check_required_guards(snapshot, now)?;
         self.state().leave_snapshot_for(now);
         // Holding a lock all along is no proof by itself. A checker that has forgotten the snapshot grants the
         // lock without knowing whether the row had changed before.
-        try_join(self.confirm_locks(), self.confirm_earlier_statements()).await.map(drop)
+        match try_join(self.confirm_locks(), self.confirm_earlier_statements()).await {
+            Err(Error::SnapshotTooOld) => Box::pin(self.vouch_for_locked_rows(snapshot)).await?,
+            confirmed => return confirmed.map(drop),
+        }
+        self.confirm_locks().await
     }
 
     /// Fails unless each of its locks has lasted until now. The rows that it has locked are then the same at its

@@ -239,7 +239,9 @@ impl Transaction {
             let is_large = self.written_bytes() > self.database.config().large_commit_bytes;
             match self.confirm_earlier_statements().await {
                 // The bases stay. The commit of such work may [do without](super::vouching) the checkers' past.
-                Err(Error::SnapshotTooOld) if is_large || self.has_changed_schema() => {
+                Err(Error::SnapshotTooOld)
+                    if is_large || self.has_changed_schema() || !self.changes_anything() =>
+                {
                     self.state().statements.last_confirmed = Some(snapshot);
                 }
                 confirmed => confirmed?,
@@ -320,11 +322,17 @@ impl Transaction {
     /// Has the checkers confirm that what earlier statements wrote or required is unchanged at the present
     /// snapshot, which then is its base. It fails only where a lock was lost or never taken.
     pub async fn confirm_earlier_statements(&self) -> Result<()> {
+        self.confirm_part_of_earlier_statements(|_| {}).await
+    }
+
+    /// The same, for a caller that has other proof of what `narrow` takes out of each footprint.
+    pub(super) async fn confirm_part_of_earlier_statements(&self, narrow: fn(&mut Footprint)) -> Result<()> {
         let give_up = self.database.now() + self.database.config().read_patience;
         'asking: loop {
             let topology = self.database.seated_topology().await?;
             let to = self.working_snapshot().await?;
             let mut footprints = self.state().earlier_footprints(&topology);
+            footprints.iter_mut().for_each(|(_, footprint)| narrow(footprint));
             while !footprints.is_empty() {
                 let some = footprints.split_off(footprints.len().saturating_sub(ASKED_AT_ONCE));
                 if let Err(refusal) = self.database.confirm_footprints(some, to).await {

@@ -4,12 +4,14 @@
 //! in use. So all that the commit depends on is read at both ends, and the checkers answer from the later one on.
 //!
 //! Invariant: this is used only where it is the rows that matter, and not what happened to them on the way. A copy of a
-//! table is as good as one made later, if the table is the same then. A lock says more, and is never vouched for.
+//! table is as good as one made later, if the table is the same then. A lock says more: that its holder has seen all that
+//! earlier holders did. So it is vouched for only if the transaction writes nothing, and would see the same now.
 
 use super::buffer::{Read, Target, Write};
+use super::refresh::seen;
 use super::reread::{COMPARED_AT_ONCE, compare_range};
 use super::row_beside;
-use crate::{Error, Result, Transaction};
+use crate::{Error, Isolation, Result, Transaction};
 use futures_util::future::{try_join, try_join_all};
 use protocol::message::check::{Counter, Footprint, RangeRead};
 use protocol::row::{self, Cell, Columns};
@@ -25,6 +27,51 @@ impl Transaction {
         Ok(())
     }
 
+    /// The same, for a transaction that writes nothing and has just left `snapshot`. Whether its locks have lasted is
+    /// another question.
+    pub(crate) async fn vouch_for_locked_rows(&self, snapshot: Epoch) -> Result<()> {
+        assert!(!self.changes_anything(), "values alone cannot vouch for a write under a lock");
+        let (topology, to) = (self.database.seated_topology().await?, self.working_snapshot().await?);
+        // There, each statement has seen all that came before its own snapshot, and is promised no more.
+        if self.isolation() != Isolation::ReadCommitted {
+            self.compare_reads(snapshot, to).await?;
+        }
+        let mut footprints = self.state().earlier_footprints(&topology);
+        footprints.iter_mut().for_each(|(_, footprint)| keep_only(footprint, is_users));
+        self.compare_rows(&footprints, to).await?;
+        self.confirm_part_of_earlier_statements(|footprint| keep_only(footprint, |key| !is_users(key))).await
+    }
+
+    /// Fails unless all that the transaction has read at `from` would be read the same at `to`.
+    async fn compare_reads(&self, from: Epoch, to: Epoch) -> Result<()> {
+        if !self.state().can_refresh() {
+            return Err(Error::SnapshotTooOld);
+        }
+        self.check_guards(from, to)?;
+        let [before, after] = [from, to].map(|epoch| self.database.begin_reading_at(epoch));
+        before.expect_writes();
+        after.expect_writes();
+        let (of_keys, of_ranges): (Vec<Read>, Vec<Read>) =
+            self.state().reads.iter().cloned().partition(|read| matches!(read.target, Target::Key(_)));
+        for reads in of_keys.chunks(COMPARED_AT_ONCE) {
+            let keys: Vec<Key> = reads.iter().map(|read| read.target.start().clone()).collect();
+            let (old, new) =
+                try_join(before.get(&keys, Columns::ALL), after.get(&keys, Columns::ALL)).await?;
+            let is_same = |(place, read): (usize, &Read)| match (&old[place], &new[place]) {
+                (Some(old), Some(new)) => seen(old, read.columns).eq(seen(new, read.columns)),
+                (old, new) => old == new,
+            };
+            if !reads.iter().enumerate().all(is_same) {
+                return Err(Error::SnapshotTooOld);
+            }
+        }
+        for reads in of_ranges.chunks(COMPARED_AT_ONCE.isqrt()) {
+            let compare = |read| compare_range(read, &before, &after, |_| Error::SnapshotTooOld);
+            try_join_all(reads.iter().map(compare)).await?;
+        }
+        Ok(())
+    }
+
     /// Fails unless each footprint covers the same rows at `to` as at its own snapshot.
     pub(super) async fn compare_footprints(
         &self,
@@ -34,6 +81,10 @@ impl Transaction {
         if !footprints.iter().all(|(_, footprint)| self.is_only_about_rows(footprint)) {
             return Err(Error::SnapshotTooOld);
         }
+        self.compare_rows(footprints, to).await
+    }
+
+    async fn compare_rows(&self, footprints: &[(NodeId, Footprint)], to: Epoch) -> Result<()> {
         let parents: HashSet<Key> = {
             let state = self.state();
             state
@@ -77,7 +128,6 @@ impl Transaction {
     /// The keys of the system's own tables may conflict without holding anything, but for outcomes, which are written once.
     fn is_only_about_rows(&self, footprint: &Footprint) -> bool {
         let state = self.state();
-        let is_users = |key: &Key| key.table().is_some_and(|table| table >= TableId::FIRST_FOR_USERS);
         let is_outcome = |key: &Key| key.table() == Some(TableId::OUTCOMES);
         let is_lock = |key: &Key| matches!(state.writes.get(key), Some(Write::Touch | Write::SharedTouch));
         footprint.keys.iter().all(|(key, _)| (is_users(key) || is_outcome(key)) && !is_lock(key))
@@ -106,4 +156,13 @@ impl Transaction {
         }
         Ok(())
     }
+}
+
+fn is_users(key: &Key) -> bool {
+    key.table().is_some_and(|table| table >= TableId::FIRST_FOR_USERS)
+}
+
+fn keep_only(footprint: &mut Footprint, is_kept: fn(&Key) -> bool) {
+    footprint.keys.retain(|(key, _)| is_kept(key));
+    footprint.ranges.retain(|read| is_kept(&read.range.start));
 }
