@@ -12,7 +12,7 @@ The cursor knew its rows only by their keys, and took no others when it made the
 
 A row with a new key cannot be told from a new row. So a cursor takes both kinds, [as other statements do](../../docs/read-committed.md#what-changes), but only if it misses one of its rows and a key of the table has changed.
 If it finds as many as it misses, they take the vacant places. Otherwise each goes where the query now sorts it.
-A cursor that its `LIMIT` has filled is as before: it gives the next rows that the query now finds, and the moved one only if it is among them.
+That does nothing for a cursor that its `LIMIT` has filled, which has [a fix of its own](a-filled-cursor-lost-a-moved-row.md).
 
 ## Tests
 
@@ -21,8 +21,7 @@ A cursor that its `LIMIT` has filled is as before: it gives the next rows that t
 ## Attempts to break it
 
 A second reader compared 40 cases with PostgreSQL: moves, swaps and chains of keys, a transfer, `LIMIT`, `OFFSET`, and the cursor's own transaction moving a row. No row came twice, and none showed half of a transfer.
-Rows that trade keys come in another order, and a cursor that its `LIMIT` has filled can give another row. Both need each moved row's former key, which no commit stores:
-`a_cursor_that_its_limit_has_filled_follows_a_moved_row.py` is open, and shows two commits that are stored alike and that PostgreSQL answers differently.
+Rows that traded keys came in another order, and a cursor that its `LIMIT` had filled could give another row.
 
 ## Cost
 

@@ -23,6 +23,7 @@ mod lock;
 mod memory;
 mod merge;
 mod mirror;
+mod moves;
 mod nesting;
 mod operators;
 mod pushdown;
