@@ -47,6 +47,11 @@ The test is `a_partition_that_is_attached_empty_is_followed_beside_older_writers
 A fifth reader showed that both faults came back once the importer had started anew, as it also does whenever it sets a table aside, since that note was only in memory.
 It is now stored in the target, with the partition's file and in the same commit. The test is `an_importer_that_starts_again_knows_when_a_partition_came`.
 
+A sixth reader continued imports that 782cca0b and 22676c51 had begun, stored 1,000 new partitions beside 270 running transactions, and killed the importer 60 times around that commit. Each ended equal.
+But `partitions_that_change_at_random_show_only_whole_transactions` failed now and then, also on 22676c51. A partition that had come with rows was truncated between the look at its file and the look at its size,
+so it seemed to have come empty, and the target lacked those rows until the stream came to the truncation. The importer now looks at a new partition's file again after measuring it, which is one more query.
+The test is `a_partition_that_is_truncated_while_it_is_measured_hides_no_rows`.
+
 ## Cost
 
 One more query to the source for each commit that changes a partitioned table, and one whenever the stream describes a partition.

@@ -170,6 +170,12 @@ pub async fn stale_tables(
         let is_followed = has_first_file && sql::is_true(source, &came_empty).await?;
         stale.extend((!is_followed).then_some(file.table));
     }
+    // Measuring waits for a `TRUNCATE` or a `DROP`, after which one that came with rows is empty too.
+    for (oid, file) in new.iter().filter(|(oid, file)| **oid != file.table && !old.contains_key(oid)) {
+        let has_same_file =
+            format!("EXISTS (SELECT FROM pg_class WHERE oid = {oid} AND relfilenode = {})", file.number);
+        stale.extend((!sql::is_true(source, &has_same_file).await?).then_some(file.table));
+    }
     stale.retain(|table| new.get(table).is_some_and(|file| file.table == *table));
     Ok(stale)
 }
