@@ -4,7 +4,6 @@ Seen on 22676c51, by `tests/promises/check`. It breaks D41 and D118. Each commit
 Cause: `move_for_rerun`, in crates/commit/transaction/src/state/read_committed.rs, has only the checkers confirm the earlier statements.
 Fix: have storage vouch for them where the checkers have forgotten, as a spill does.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 from rig import *
 

@@ -21,7 +21,7 @@ use transaction::{Reading, Transaction, Wait};
 use types::Value;
 
 pub(crate) use self::commit::explain_loss;
-pub use self::commit::{commit, may_catch_up};
+pub use self::commit::{check_fit, commit, may_catch_up};
 pub use self::rewrite::rewrite_table;
 pub use self::spill::Spill;
 use crate::context::Context;

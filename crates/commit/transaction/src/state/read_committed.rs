@@ -40,6 +40,8 @@ pub(crate) struct Statements {
     /// The snapshot from which the transaction has [gone back](super::nesting) to its present one.
     pub(super) newest: Option<Epoch>,
     has_moved_on: bool,
+    /// The snapshot has passed another's change of schema, and no checker has said that the transaction's own fit it.
+    pub(super) has_passed_unjudged_schema: bool,
     /// The snapshot up to which checkers were last asked to confirm all. It only says when to ask again.
     last_confirmed: Option<Epoch>,
     pub(super) found: Option<FoundRows>,
@@ -94,7 +96,7 @@ impl Statements {
     /// All that was done at earlier snapshots is known to be unchanged at the present one.
     pub(super) fn forget_bases(&mut self) {
         self.bases.clear();
-        self.outcome_base = None;
+        (self.outcome_base, self.has_passed_unjudged_schema) = (None, false);
         // A confirmation that is under way in the background would bring back an older base.
         self.undos += 1;
     }
@@ -303,7 +305,12 @@ impl Transaction {
         // The newer catalog must fit the transaction's own changes of schema, which are laid over it.
         let has_own_changes = self.state().schema.has_own_changes;
         if has_own_changes && self.database.schema_log(|log| log.version(from) != log.version(to)) {
-            self.confirm_earlier_statements().await?;
+            self.state().statements.has_passed_unjudged_schema = true;
+            match self.confirm_earlier_statements().await {
+                // The bases stay, and the caller compares the two catalogs before it takes up the newer.
+                Err(Error::SnapshotTooOld) => {}
+                confirmed => confirmed?,
+            }
         }
         Ok(())
     }

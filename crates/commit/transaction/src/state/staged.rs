@@ -192,6 +192,18 @@ impl Transaction {
         (state.statement_reads, state.statement_writes) = (state.reads.mark(), state.writes.mark());
     }
 
+    /// Must come before a newer catalog takes the place of the one from which [`Self::catch_up`] would be told what has
+    /// changed. Unless checkers have ruled it out, fails if an earlier statement wrote or required one of the `changed` keys.
+    pub async fn check_fit_of_schema(&self, changed: impl FnOnce() -> BTreeSet<Key>) -> Result<()> {
+        if !self.state().statements.has_passed_unjudged_schema {
+            return Ok(());
+        }
+        let topology = self.database.seated_topology().await?;
+        let known = KnownChanges { keys: changed(), ..KnownChanges::default() };
+        let mut footprints = self.state().earlier_footprints(&topology);
+        footprints.iter_mut().try_for_each(|(_, it)| known.settle(it)).map_err(|_| Error::SchemaChanged)
+    }
+
     /// Moves the snapshot to `to`, past the commits of the staged tables. It must come before the commit of a
     /// transaction that has adopted any, and no statement may follow it.
     ///

@@ -65,6 +65,11 @@ pub fn may_catch_up(
         && shared(before) == shared(&context.catalog())
 }
 
+/// Must come before `newer` takes the place of `before`, since [`commit`] looks only for later changes.
+pub async fn check_fit(transaction: &Transaction, before: &Catalog, newer: &Catalog) -> Outcome<()> {
+    Ok(transaction.check_fit_of_schema(|| ddl::keys_changed_between(before, newer)).await?)
+}
+
 /// Keeps long work that has lost to a writer from being run again unasked.
 pub(crate) fn explain_loss(context: &Context, failure: Failure) -> Failure {
     if failure.is_conflict() && age(context) > LONGEST_REPEATED {

@@ -161,6 +161,9 @@ impl Session {
     async fn follow_schema(&mut self, transaction: &Transaction) -> Outcome<()> {
         let (context, open) = (&self.context, self.open.as_mut().expect("a transaction has been opened"));
         let (mut catalog, version) = (None, transaction.schema_version().await?);
+        let load = async |reader: &Transaction| context.services.catalog(reader, context.database).await;
+        let committed = transaction.delegate(transaction.without_own_writes(), load).await?;
+        executor::load::check_fit(transaction, &open.before.catalog, &committed).await?;
         if context.catalog().is_private {
             let began = context.services.database.now();
             let mut own = catalog_store::load(transaction, context.database).await?;
@@ -168,8 +171,6 @@ impl Session {
             own.is_private = true;
             catalog = Some(Rc::new(own));
         }
-        let load = async |reader: &Transaction| context.services.catalog(reader, context.database).await;
-        let committed = transaction.delegate(transaction.without_own_writes(), load).await?;
         let catalog = context.own_view(catalog.unwrap_or_else(|| committed.clone()))?;
         context.state.borrow_mut().catalog = catalog;
         // Rights are from now on compared with these.

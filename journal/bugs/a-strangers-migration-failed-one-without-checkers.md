@@ -1,0 +1,33 @@
+# A stranger's migration failed one that had lost its checkers
+
+## How it showed
+
+With PostgreSQL's READ COMMITTED, a migration, or a `TRUNCATE` and a load, had its checkers killed. If anybody then changed any schema, its next statement got 40001.
+Without that statement it would have committed. The check of promises found it, with seed 742909311.
+
+## Cause
+
+A statement takes up the newer catalog, with the transaction's own changes laid over it. Only checkers were asked whether those fit, and new checkers cannot tell.
+
+Storage cannot vouch for them either, since a name's key conflicts without holding anything. Nor can the question be left to the commit,
+which compares two catalogs and would start from the newer one.
+
+## Fix
+
+Where checkers have not answered, the session compares the two catalogs before it takes up the newer, by the rule that the commit uses.
+The earlier statements stay unconfirmed, so the commit still answers for their rows.
+
+## Tests
+
+In `tests/bugs/schema`:
+
+- `a_migration_at_read_committed_outlasts_its_checkers_beside_another.py`
+- `a_migration_that_has_lost_its_checkers_does_not_pass_its_rival.py`, which held before too, and guards the comparison
+
+## Attempts to break it
+
+None yet.
+
+## Cost
+
+Such a transaction compares two catalogs for each change of schema that it passes.
