@@ -529,7 +529,10 @@ impl<'a> Binder<'a> {
             let mut value = match join.jointype() {
                 ast::JoinType::JoinFull => Expr::new(Op::Coalesce, pair, ty),
                 ast::JoinType::JoinRight => pair.remove(1),
-                ast::JoinType::JoinInner if self.shows_right_side(&written, ty) => pair.remove(1),
+                ast::JoinType::JoinInner if self.shows_right_side(&written, ty) => {
+                    self.level().has_right_side_shown = true;
+                    pair.remove(1)
+                }
                 _ => pair.remove(0),
             };
             if !has_one_domain && self.domain_of(&value).is_some() {
@@ -548,7 +551,8 @@ impl<'a> Binder<'a> {
         let needs_cast = |value: &Expr| value.ty != ty || !self.is_undeclared(value);
         let matters = matches!(ty, Type::NUMERIC | Type::FLOAT8 | Type::BPCHAR | Type::INTERVAL)
             || self.levels.last().is_some_and(|level| level.grouping == Grouping::Sets);
-        matters && needs_cast(&pair[0]) && !needs_cast(&pair[1])
+        let is_allowed = self.levels.last().is_some_and(|level| !level.shows_only_left_sides);
+        is_allowed && matters && needs_cast(&pair[0]) && !needs_cast(&pair[1])
     }
 }
 

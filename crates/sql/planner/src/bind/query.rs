@@ -45,7 +45,7 @@ impl Binder<'_> {
                     let values = binder.values(&select.values_lists)?;
                     binder.order_and_limit(select, values)
                 }
-                _ => binder.simple_select(select),
+                _ => binder.simple_select_of_any_release(select),
             })
         })
     }
@@ -58,6 +58,25 @@ impl Binder<'_> {
             }
             Ok(Query { plan, outputs })
         })
+    }
+
+    /// In earlier releases, an inner join always showed its left side's column of USING. A stored query that groups or
+    /// sorts as if the two were one is bound again in that way.
+    fn simple_select_of_any_release(&mut self, select: &ast::SelectStmt) -> Result<Query> {
+        if !self.was_accepted_before() {
+            return self.simple_select(select);
+        }
+        let references: Vec<_> = self.ctes.iter().map(|cte| cte.references).collect();
+        let bound = self.simple_select(select);
+        let codes = [code::GROUPING_ERROR, code::INVALID_COLUMN_REFERENCE, code::FEATURE_NOT_SUPPORTED];
+        let is_rejected = bound.as_ref().is_err_and(|error| codes.iter().any(|&code| error.code == code));
+        if !is_rejected || !self.level().has_right_side_shown {
+            return bound;
+        }
+        self.ctes.iter_mut().zip(references).for_each(|(cte, count)| cte.references = count);
+        *self.level() =
+            Level { first_slot: self.slots.len(), shows_only_left_sides: true, ..Level::default() };
+        self.simple_select(select)
     }
 
     /// The clauses are bound in PostgreSQL's order, since a parameter takes its type from its first use.

@@ -43,6 +43,10 @@ pub struct Level {
     pub is_in_from: bool,
     /// A subquery there locks the nullable side of a join, so a condition of this query must rule out its NULLs.
     pub has_doubtful_lock: bool,
+    /// An inner join there shows its right side's column of USING.
+    pub has_right_side_shown: bool,
+    /// None may, as in earlier releases.
+    pub shows_only_left_sides: bool,
     pub grouping: Grouping,
     /// If it has a GROUP BY: the text of each of its subqueries, by id.
     pub subquery_texts: BTreeMap<usize, String>,
