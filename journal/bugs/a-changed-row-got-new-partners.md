@@ -29,7 +29,8 @@ And a locking query may return a row that a function among its outputs has chang
 
 ## Attempts to break it
 
-None yet.
+A second reader compared 100 cases with PostgreSQL: inner, outer, lateral and self joins, cascades and loops. None had become worse, and ten better. No update was lost [under load](a-waiting-write-missed-a-moving-row.md#attempts-to-break-it).
+Transactions that move many keys side by side got no new conflict at any level. Where a primary key of the table has changed, the rows are still joined anew, as they cannot be told from new ones.
 
 ## Cost
 

@@ -87,6 +87,11 @@ impl Execution<'_> {
         Ok(is_kept)
     }
 
+    /// The snapshot of the first run, if this one reads as that did.
+    pub(super) fn snapshot_kept_to(&self) -> Option<Epoch> {
+        self.runs.first.get().copied().flatten()
+    }
+
     /// Whether a row of a table that it locks or changes may have got another key after `snapshot`.
     pub async fn may_have_moved_rows(&self, snapshot: Epoch) -> Outcome<bool> {
         let now = self.transaction.snapshot().await?;

@@ -118,7 +118,10 @@ impl Execution<'_> {
                 }
                 return locked.map(|()| keys);
             }
-            if let Some(found) = found.as_ref().filter(|_| makes_pairs(input)) {
+            if let Some(first) = self.snapshot_kept_to() {
+                // A row that has moved during this wait would seem to have been deleted.
+                Box::pin(self.keep_to(&transaction.first_run_at(first))).await?;
+            } else if let Some(found) = found.as_ref().filter(|_| makes_pairs(input)) {
                 Box::pin(self.keep_to_partners(found.first_snapshot())).await?;
             }
             keys.iter().for_each(|key| _ = self.changed.borrow_mut().remove(key));
@@ -131,15 +134,12 @@ impl Execution<'_> {
     /// Has the next look read [as a second run does](super::first_run), so that a changed row gets no new partner.
     async fn keep_to_partners(&self, snapshot: Epoch) -> Outcome<()> {
         let first_look = self.transaction.first_run_at(snapshot);
-        if self.first_look.take().is_some() {
-            self.keep_to(&first_look).await?;
-        } else if self.program.nesting.targets.len() != 1
-            || self.repeated_statement().is_some()
-            || !self.try_to_keep_to(&first_look).await?
+        if self.program.nesting.targets.len() == 1
+            && self.repeated_statement().is_none()
+            && self.try_to_keep_to(&first_look).await?
         {
-            return Ok(());
+            self.first_look.set(Some(first_look));
         }
-        self.first_look.set(Some(first_look));
         Ok(())
     }
 
