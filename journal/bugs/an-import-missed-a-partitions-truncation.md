@@ -52,6 +52,11 @@ But `partitions_that_change_at_random_show_only_whole_transactions` failed now a
 so it seemed to have come empty, and the target lacked those rows until the stream came to the truncation. The importer now looks at a new partition's file again after measuring it, which is one more query.
 The test is `a_partition_that_is_truncated_while_it_is_measured_hides_no_rows`.
 
+A seventh reader held the importer between those two looks with a lock, and meanwhile dropped or detached the new partition. Where that had partitions of its own, the reader dropped it whole,
+truncated, dropped or detached its leaf, detached a middle level, or deleted the leaf's rows and vacuumed it. Each time the table was set aside before the target showed a part of a transaction.
+The vacuum could not shrink the file while the importer's query waited. One that falls between two of its queries was not tried.
+The random test, which is in the slow set, held in 12 runs of 12 with `SEED=1`.
+
 ## Cost
 
 One more query to the source for each commit that changes a partitioned table, and one whenever the stream describes a partition.
