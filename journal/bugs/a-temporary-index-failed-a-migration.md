@@ -21,9 +21,17 @@ In `tests/bugs/limits`: `a_strangers_temporary_index_fails_no_migration.py`, `a_
 
 ## Attempts to break it
 
-None yet.
+A second reader had eight sessions write, rebuild and roll back, in transactions and routines and under both kinds of READ COMMITTED, while the function was replaced some hundreds of times.
+No answer was wrong, no duplicate got in, and no migration failed. None of 31 kinds of index went stale by a change that left its meaning alone, by a setting or by a timeout.
+Indexes that were made while 13 kinds of change were open followed them or failed alone.
+
+Two faults were found, and mended (`a_strangers_temporary_index_fails_no_cascade.py`). A cascade that rewrote her table still filled the stale index, and so failed with 23505.
+And `ON CONFLICT` that named a stale index gave 42P10, as if there were none.
+A third reader checked that mend by reading only: storage that her session has not filled is never taken for sound, and a primary key is never left empty, since it has no expression.
+
+**Open:** her write still fails such a cascade with 40001, as it did before, whatever indexes the table has (`a_strangers_temporary_write_fails_no_cascade.py`).
 
 ## Cost
 
 A temporary index that another session's change used to refill now waits for a `REINDEX`. When in doubt it counts as stale: after a new label of an enum that it turns into text,
-or if it could not be bound for a while. A session with such an index keeps one more copy of the catalog, and binds the index again after each change of schema.
+after another session's cascade has rewritten its table, or if it could not be bound for a while. A session with such an index keeps one more copy of the catalog, and binds the index again after each change of schema.

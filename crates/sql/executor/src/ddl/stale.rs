@@ -11,8 +11,9 @@ use std::rc::Rc;
 
 use catalog::{Catalog, Index, Object, Oid, Table};
 use planner::bind::Binder;
+use planner::expression::Expr;
 use planner::plan::Layout;
-use types::Result;
+use types::{Result, Type};
 
 use super::text::{are_alike, is_broken, may_vary};
 use crate::context::Context;
@@ -88,6 +89,19 @@ pub(super) fn layout_as_defined(
     let mut catalog = catalog.clone();
     catalog.stale_storage.clear();
     Binder::new(context, &catalog).layout(table)
+}
+
+/// The layout by which a rewrite fills new storage. If a cascade has reached another session's temporary table, the
+/// indexes that may vary get no entries: that session has not filled their new storage, and so finds them stale.
+pub(super) fn layout_to_fill(catalog: &Catalog, mut layout: Rc<Layout>) -> Rc<Layout> {
+    let schema = layout.table.schema;
+    if catalog.is_temporary(schema) && catalog.temporary_schema != Some(schema) {
+        let Layout { table, indexes, .. } = Rc::make_mut(&mut layout);
+        for (_, bound) in table.indexes.iter().zip(indexes).filter(|(index, _)| may_vary(index)) {
+            bound.predicate.insert(0, Expr::constant(false, Type::BOOL));
+        }
+    }
+    layout
 }
 
 /// The session's own temporary tables that have an index whose meaning others can change.

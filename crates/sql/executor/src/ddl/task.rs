@@ -22,6 +22,7 @@ use transaction::{Reading, Transaction};
 use types::{Error, Value, code};
 
 use super::reindex::Replaced;
+use super::stale::layout_to_fill;
 use crate::context::{Context, ShownProgress, Side};
 use crate::execute::{
     Batches, Execution, TableReader, Validation, checks_of_copies, complete_copy, complete_row,
@@ -461,6 +462,7 @@ async fn rewrite(
 ) -> Outcome<()> {
     transaction.require_table(old.indexes[0].storage);
     let (layout, calls_routines) = (layout_of(context, old.table.oid)?, values.iter().any(Expr::waits));
+    let layout = layout_to_fill(&context.catalog(), layout);
     let checks = checks_of_copies(&old.table, &layout, &values);
     let source = Some((&*old, &checks[..]));
     let mut program = Program::internal(Plan::scan(old.clone(), 0), values, old.width());

@@ -296,10 +296,12 @@ impl Binder<'_> {
         unique.retain(|&index| {
             let (own, predicate) =
                 (shifted(&layout.indexes[index].keys), shifted(&layout.indexes[index].predicate));
+            // It then fails the write, and tells the reason.
+            let is_stale = self.catalog.stale_storage.contains(&indexes[index].storage);
             indexes[index].ready
                 && within(&own, &keys)
                 && within(&keys, &own)
-                && predicate.iter().all(|needed| follows(&condition, needed))
+                && (is_stale || predicate.iter().all(|needed| follows(&condition, needed)))
         });
         let message = "there is no unique or exclusion constraint matching the ON CONFLICT specification";
         if unique.is_empty() { Err(Error::new(code::INVALID_COLUMN_REFERENCE, message)) } else { Ok(unique) }

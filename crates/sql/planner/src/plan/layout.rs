@@ -20,7 +20,7 @@ use crate::plan::{Calendar, Pinned, PinnedSettings};
 pub const MAX_KEY_BYTES: usize = 8191;
 
 /// In these expressions, slot `n` is column `n`.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Layout {
     pub table: Rc<Table>,
     /// In step with the table's.
@@ -42,7 +42,7 @@ pub struct Layout {
     pub homes: Vec<(catalog::Holder, catalog::Oid)>,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct IndexLayout {
     pub storage: TableId,
     pub keys: Vec<Expr>,
