@@ -227,6 +227,20 @@ fn rows_that_are_locked_after_their_keys_have_moved_are_judged_by_storage() {
 }
 
 #[test]
+fn storage_vouches_for_no_late_lock_on_a_stale_row_at_any_level() {
+    let (update, delete) = ("UPDATE jobs SET n = n + 1 WHERE id = 1", "DELETE FROM jobs WHERE id = 1");
+    for level in ["REPEATABLE READ", "SERIALIZABLE"] {
+        let first = format!("SET TRANSACTION ISOLATION LEVEL {level}; SELECT FROM jobs WHERE id = 2");
+        for (mode, change) in [("UPDATE", update), ("SHARE", update), ("KEY SHARE", delete)] {
+            let lock = format!("SELECT id FROM jobs WHERE id = 1 FOR {mode}");
+            let last = format!("SAVEPOINT s; {lock}; ROLLBACK TO s; {lock}; SAVEPOINT t; ROLLBACK TO t");
+            assert_eq!(lock_after_a_move(&first, change, &last), "ERROR 40001", "{level}, {mode}");
+            assert_eq!(lock_after_a_move(&first, "INSERT INTO done VALUES (1)", &last), "COMMIT", "{level}");
+        }
+    }
+}
+
+#[test]
 fn a_second_run_gives_back_what_its_caught_exception_had_locked() {
     let shared = "SELECT id FROM jobs ORDER BY id FOR SHARE SKIP LOCKED";
     for (before, free) in [("NULL", "1; 2"), ("PERFORM FROM jobs WHERE id = 1 FOR SHARE", "2")] {
