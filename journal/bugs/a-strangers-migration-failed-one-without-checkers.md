@@ -26,7 +26,8 @@ In `tests/bugs/schema`:
 
 ## Attempts to break it
 
-None yet.
+A second reader tried 14 more pairs of a migration and a rival, with all checkers killed: a rename, an index, `TRUNCATE`, a change of type, a foreign key, a function and locked rows among them.
+Each migration went on with a query, with a change of schema that it rolled back, or with one in a routine. None committed, and one without a rival always did.
 
 ## Cost
 

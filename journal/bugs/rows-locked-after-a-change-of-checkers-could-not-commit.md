@@ -25,8 +25,11 @@ One case is still open. If something else that the transaction has read did chan
 
 ## Attempts to break it
 
-None yet.
+A second reader tried 60 cases on real processes: after `scale` and after killing all checkers, at three levels, with exclusive and shared locks. A rival changed or deleted the row
+before the lock, or tried to change and restore it under the lock. Nobody committed who had seen a stale row or lost a lock. Savepoints make no difference:
+`storage_vouches_for_no_late_lock_on_a_stale_row_at_any_level`. A rival's commit that is still on its way to storage was considered only by reading.
 
 ## Cost
 
-Such a commit reads its rows twice more.
+Such a commit reads its rows twice more. Under PostgreSQL's READ COMMITTED, a transaction that has only locked rows and then lost its checkers
+gets its 40001 at `COMMIT`, and no longer at its next statement.
