@@ -23,8 +23,13 @@ A second reader compared 1,400 queries and plans with PostgreSQL 15 and 782cca0b
 A view of 782cca0b failed if it took the joined column and the left one for the same. Stored SQL that is rejected for that is now bound again with the left side's column
 (`tests/bugs/stored/a_stored_view_may_group_by_the_left_column_of_using.py`).
 
+Another reader made 44 views with 782cca0b and read them after the upgrade, and again after renames. They had windows, grouping sets, correlated and lateral subqueries, recursion and locks. Rights, dependencies and a parameter were tried too.
+One gave a wrong answer: a rejected subquery left its `WITH` in sight, and the second binding read that in place of an outer one of the same name. Those names are now forgotten first
+(`tests/bugs/stored/a_stored_view_that_is_bound_again_reads_the_same_with_query.py`).
+
 ## Cost
 
-Such a query can no longer group by the left side's column and show the joined one, or the reverse. It fails with 42803, as in PostgreSQL. Stored views go on working.
+Such a query can no longer group by the left side's column and show the joined one, or the reverse. It fails with 42803, as in PostgreSQL, also in a function whose body is a string. Stored views go on working.
+Each such query that is nested in another doubles the work of binding the view, which the limit on a statement's size bounds: 12 levels were read, and 15 failed with 54001 within a second.
 
 A condition or an order on the joined column now goes by the right side's index, and no longer by the left side's.

@@ -67,6 +67,7 @@ impl Binder<'_> {
             return self.simple_select(select);
         }
         let references: Vec<_> = self.ctes.iter().map(|cte| cte.references).collect();
+        let (visible, recursing) = (self.cte_names.len(), self.recursing.len());
         let bound = self.simple_select(select);
         let codes = [code::GROUPING_ERROR, code::INVALID_COLUMN_REFERENCE, code::FEATURE_NOT_SUPPORTED];
         let is_rejected = bound.as_ref().is_err_and(|error| codes.iter().any(|&code| error.code == code));
@@ -74,6 +75,9 @@ impl Binder<'_> {
             return bound;
         }
         self.ctes.iter_mut().zip(references).for_each(|(cte, count)| cte.references = count);
+        // A subquery that was rejected has left its WITH in sight.
+        self.cte_names.truncate(visible);
+        self.recursing.truncate(recursing);
         *self.level() =
             Level { first_slot: self.slots.len(), shows_only_left_sides: true, ..Level::default() };
         self.simple_select(select)
