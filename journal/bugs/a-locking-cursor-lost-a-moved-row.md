@@ -12,7 +12,7 @@ The cursor knew its rows only by their keys, and took no others when it made the
 
 A row with a new key cannot be told from a new row. So a cursor takes both kinds, [as other statements do](../../docs/read-committed.md#what-changes), but only if it misses one of its rows and a key of the table has changed.
 If it finds as many as it misses, they take the vacant places. Otherwise each goes where the query now sorts it.
-That does nothing for a cursor that its `LIMIT` has filled, which has [a fix of its own](a-filled-cursor-lost-a-moved-row.md).
+A cursor that its `LIMIT` has filled is as before: it gives the next rows that the query now finds, and the moved one only if it is among them.
 
 ## Tests
 
@@ -21,7 +21,15 @@ That does nothing for a cursor that its `LIMIT` has filled, which has [a fix of 
 ## Attempts to break it
 
 A second reader compared 40 cases with PostgreSQL: moves, swaps and chains of keys, a transfer, `LIMIT`, `OFFSET`, and the cursor's own transaction moving a row. No row came twice, and none showed half of a transfer.
-Rows that traded keys came in another order, and a cursor that its `LIMIT` had filled could give another row.
+Rows that trade keys come in another order, and a cursor that its `LIMIT` has filled can give another row. Both need each moved row's former key, which no commit stores:
+`a_cursor_that_its_limit_has_filled_follows_a_moved_row.py` is open, and shows two commits that are stored alike and that PostgreSQL answers differently.
+
+An attempt to mend that (6e13ecba) was undone. A move touched a marker for its pair of keys, and the cursor had a checker confirm its guess at the new key. That followed single moves.
+A second reader compared it with PostgreSQL on chains of moves, joins, keys of 8,100 bytes and two rivals that move different rows, and found that it broke three things:
+
+- A marker names keys, not rows. If the moved row was then deleted or moved on, and another took the key, the cursor gave that one in its place. `a_locking_cursor_takes_no_other_row_for_one_that_has_moved.py` guards against this.
+- The search ran the query without its `LIMIT`, so a fetch failed on a division by zero in a row far beyond it.
+- Each marker counted about 50 bytes towards a statement's 255 MiB. This was read in the code: the trial, with two million rows, ran out of memory with and without the change.
 
 ## Cost
 

@@ -23,7 +23,6 @@ mod lock;
 mod memory;
 mod merge;
 mod mirror;
-mod moves;
 mod nesting;
 mod operators;
 mod pushdown;

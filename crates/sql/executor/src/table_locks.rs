@@ -10,8 +10,6 @@
 //! PostgreSQL's modes are made of ordinary locks on three kinds of key, one for each group of users that a mode
 //! may keep out. The two busy kinds are striped, so that a table's writers do not all meet at one checker.
 
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
-
 use catalog::{Oid, TABLE_LOCKS};
 pub use pg_query::LockMode as Mode;
 use planner::plan::{Program, RowUse};
@@ -29,10 +27,9 @@ enum Users {
     RowLockers,
     Writers,
     Maintainers,
-    /// No mode keeps these three out.
+    /// No mode keeps these two out.
     Movers,
     Arrivals,
-    Departures,
 }
 
 fn key(table: Oid, users: Users, stripe: u8) -> Key {
@@ -49,18 +46,6 @@ pub(crate) fn marker_of_moves(table: Oid) -> Key {
 pub(crate) fn markers_of_moves_to(table: Oid, row: &Key) -> [Key; 2] {
     let arrivals = Key::new(row.bucket(), TABLE_LOCKS, key(table, Users::Arrivals, 0).columns());
     [marker_of_moves(table), arrivals]
-}
-
-/// What is touched when a row leaves a key in the same bucket and table as `old`.
-pub(crate) fn marker_of_moves_from(old: &Key) -> Key {
-    let storage = old.table().expect("it is a row's key");
-    Key::new(old.bucket(), TABLE_LOCKS, key(storage.0, Users::Departures, 0).columns())
-}
-
-/// What is touched when a row goes from `old` to `new`. It holds their hash, since keys can be long.
-pub(crate) fn marker_of_move(old: &Key, new: &Key) -> Key {
-    let hash = BuildHasherDefault::<DefaultHasher>::new().hash_one([&old[..], &new[..]]);
-    Key::new(old.bucket(), TABLE_LOCKS, &[marker_of_moves_from(old).columns(), &hash.to_be_bytes()].concat())
 }
 
 /// The table whose lock `key` is a part of.

@@ -224,10 +224,6 @@ pub async fn write(
                     && old != new
                 {
                     transaction.note_move(&table_locks::markers_of_moves_to(layout.table.oid, new));
-                    transaction.note_move(&[
-                        table_locks::marker_of_moves_from(old),
-                        table_locks::marker_of_move(old, new),
-                    ]);
                 }
                 if let (true, [None, Some(new)]) = (locks_keys, &row_keys) {
                     transaction.note_new_row(new)?;

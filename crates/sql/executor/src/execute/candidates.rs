@@ -93,7 +93,12 @@ impl Execution<'_> {
     ) -> Outcome<Candidates> {
         let (mut missing, mut left) = (HashMap::<&[Key], usize>::default(), found.len());
         found.iter().for_each(|row| *missing.entry(&row.keys).or_default() += 1);
-        let (input, above) = self.begin_locking(query);
+        let (input, above) = query.parts();
+        for node in &above {
+            if let Node::With { cte, generation, reads, .. } = node {
+                self.begin_with(*cte, *generation, reads);
+            }
+        }
         let bounds = match &query.lock.limit {
             Some(limit) => self.bounds(limit).await?,
             None => (0, usize::MAX),
@@ -113,17 +118,6 @@ impl Execution<'_> {
         }
         self.makes_candidates.set(was_making);
         Ok(Candidates { are_all: rows.len() < most, rows, bounds, bytes: memory.bytes() })
-    }
-
-    /// Begins the WITH queries of `query`, and returns its [parts](LockingQuery::parts).
-    pub(super) fn begin_locking<'q>(&self, query: LockingQuery<'q>) -> (&'q Plan, Vec<&'q Node>) {
-        let (input, above) = query.parts();
-        for node in &above {
-            if let Node::With { cte, generation, reads, .. } = node {
-                self.begin_with(*cte, *generation, reads);
-            }
-        }
-        (input, above)
     }
 
     /// What `query` returns for the row in the frame, given the operators `above` its lock.

@@ -1,14 +1,12 @@
 //! A cursor or a portal with `FOR UPDATE` or its kin. Its rows are made when it is opened, and each is locked when it is fetched.
 //!
 //! If one has changed by then, the snapshot moves on and the rows are made again. Under READ COMMITTED the cursor then
-//! keeps to those that it had found, in their order. It follows a row that has been moved once to its new key. Any other
-//! row with a new key cannot be told from a new row, so it takes both kinds if it misses a row and a key has changed.
-//! At the other levels it becomes the query at the new snapshot.
+//! keeps to those that it had found, in their order. But a row with a new key cannot be told from a new row, so it takes
+//! both kinds if it misses a row and a key has changed. At the other levels it becomes the query at the new snapshot.
 //!
 //! Invariant: at those levels, all that has been fetched is what that query gives, or else the fetch fails. Under READ
 //! COMMITTED it fails if a lock has been lost, since the newer rows could then show half of another's transaction.
 
-use std::borrow::Cow;
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use std::rc::Rc;
@@ -162,28 +160,11 @@ impl Locking {
             lasting.extend(self.candidates.rows.iter().flat_map(|row| &row.keys).cloned());
             Box::pin(transaction.leave_out_deleted(&mut lasting, self.snapshot)).await?;
         }
-        let has_moves = self.sorts_anew && execution.may_have_moved_rows(self.snapshot).await?;
-        let mut known = Cow::from(&self.candidates.rows[..]);
-        if has_moves {
-            let mut search = Execution::new(context, transaction, &self.program, &self.parameters);
-            search.past = execution.past.clone();
-            let ahead = &mut known.to_mut()[self.passed..];
-            let new_keys = Box::pin(search.follow_moves(query, ahead, self.snapshot)).await?;
-            for key in ahead.iter_mut().flat_map(|row| &mut row.keys) {
-                match new_keys.get(key) {
-                    Some(new) => *key = new.clone(),
-                    // Another row has its key now, and no claim to its place.
-                    None if new_keys.values().any(|new| new == key) => *key = Key::default(),
-                    None => {}
-                }
-            }
-            lasting.extend(new_keys.into_values());
-        }
         let keeps_place =
             |row: &Candidate| self.sorts_anew && row.keys.iter().all(|key| lasting.contains(key));
-        let found = Vec::from_iter(known.iter().filter(|row| keeps_place(row)));
+        let found = Vec::from_iter(self.candidates.rows.iter().filter(|row| keeps_place(row)));
         let mut new = execution.candidates_including(query, spare, &found).await?;
-        let (passed, ahead) = known.split_at(self.passed);
+        let (passed, ahead) = self.candidates.rows.split_at(self.passed);
         let rest = match transaction.isolation() {
             Isolation::ReadCommitted => {
                 if !passed.is_empty() {
@@ -191,7 +172,7 @@ impl Locking {
                 }
                 let newcomers = if !self.candidates.are_all {
                     Newcomers::ComeLast
-                } else if has_moves {
+                } else if self.sorts_anew && execution.may_have_moved_rows(self.snapshot).await? {
                     Newcomers::MayHaveMoved
                 } else {
                     Newcomers::AreLeftOut
