@@ -19,7 +19,13 @@ A statement that keeps to its first run asks again before each further look, and
 
 ## Attempts to break it
 
-None yet.
+A second reader ran 1,972 statements that waited up to five times, 305 of them three times or more: updates, deletes, `MERGE`, `FOR UPDATE`, routines and loops, in and out of a transaction block.
+Meanwhile rows were deleted, locked, changed, moved, moved back, and moved to a key that another had left. No row was missed or changed twice, and no earlier insert was repeated. On 782cca0b, 21 of as many went wrong.
+
+Two faults that 782cca0b has too are open, with marked tests in `tests/bugs/locks`. No attempt has been made to fix them:
+
+- `a_joined_update_ends_while_keys_keep_moving.py`: beside six clients that move its rows without pause, an `UPDATE … FROM` ends only when they stop.
+- `a_lone_update_of_a_counter_outlasts_a_change_of_checkers.py`: during `scale`, such an update may get 40001, "snapshot too old".
 
 ## Cost
 
