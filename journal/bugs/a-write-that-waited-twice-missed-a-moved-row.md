@@ -24,7 +24,7 @@ Meanwhile rows were deleted, locked, changed, moved, moved back, and moved to a 
 
 Two faults that 782cca0b has too are open, with marked tests in `tests/bugs/locks`. No attempt has been made to fix them:
 
-- `a_joined_update_ends_while_keys_keep_moving.py`: beside six clients that move its rows without pause, an `UPDATE … FROM` ends only when they stop.
+- `a_joined_update_ends_while_keys_keep_moving.py`: beside six clients that move its rows without pause, an `UPDATE … FROM` of six rows takes seconds, and often over ten.
 - `a_lone_update_of_a_counter_outlasts_a_change_of_checkers.py`: during `scale`, such an update may get 40001, "snapshot too old".
 
 ## Cost

@@ -1,7 +1,7 @@
-"""S4: under PostgreSQL's READ COMMITTED, an `UPDATE … FROM` may not end for as long as several clients keep changing its rows' primary keys.
+"""S4: under PostgreSQL's READ COMMITTED, an `UPDATE … FROM` can take over ten seconds for six rows while several clients keep changing their primary keys.
 
-Seen on 782cca0b too. It ends when they stop, and has then changed each row once. A join with `FOR UPDATE` waits likewise.
-The same update ends within half a second without the join, with `IN`, or as a `MERGE`. The cause has not been looked for.
+Seen on 782cca0b too. It ends by luck or when they stop, and has then changed each row once. A join with `FOR UPDATE` waits likewise.
+The same update ends within half a second without the join, with `IN`, or as a `MERGE`. Now and then it fails with 40001 instead. The cause has not been looked for.
 """
 # Expected to fail until its bug is fixed.
 # Slow set: takes long, depends on a race.
@@ -28,7 +28,7 @@ with server() as s:
     moving = [meanwhile(move, session, owner) for owner, session in enumerate(movers, 1)]
     try:
         time.sleep(0.5)
-        for _ in range(10):
+        for _ in range(60):
             expect(writer("UPDATE carts SET n = n + 1 FROM owners WHERE owners.id = owner"), 6)
     finally:
         stop.set()
