@@ -49,5 +49,5 @@ others when it is loaded. No code after that point has to know. An unknown name 
 
 ## What still differs
 
-A cursor `FOR UPDATE` locks all its rows at once: refusing it would refuse Django's `select_for_update().iterator()`. The catalog shows expressions as they were written, and
+A cursor `FOR UPDATE` locked all its rows at once, which is [mended since](bugs/a-cursor-locks-rows-that-are-not-fetched.md). The catalog shows expressions as they were written, and
 lists no built-in functions: refusing those would stop psql and every ORM.

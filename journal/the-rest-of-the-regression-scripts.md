@@ -39,9 +39,9 @@ The last kind returns and stores nothing, and was not sorted further. The tables
 | A locale or a role that only the test's PostgreSQL lacked, or an invalid index that only it had kept | 24 | Made by the comparison |
 | Options that have no effect here, and are not checked | 16 | Harmless |
 | The right answer, where PostgreSQL meets a limit of its own or fails early | 13 | Harmless |
-| The syntax of later versions, and an enum's label in the transaction that added it | 7 | The label is [mended](bugs/rare-statements-were-misjudged.md), and the syntax is open |
+| The syntax of later versions, and an enum's label in the transaction that added it | 7 | The label is [mended](bugs/rare-statements-were-misjudged.md), and so are [two forms of the syntax](bugs/later-syntax-was-accepted.md) |
 | Updates of a published table without a key | 6 | We publish the whole row |
-| Collations or modifiers that disagree, and a column that is grouped only after a cast | 5 | Modifiers and grouping are [mended](bugs/rare-statements-were-misjudged.md) |
+| Collations or modifiers that disagree, and a column that is grouped only after a cast | 5 | Modifiers are [mended](bugs/rare-statements-were-misjudged.md). So is grouping, [but for casts that change no value](bugs/grouping-sets-mistook-their-keys.md) |
 | Looser rules, such as dropping a constraint that has deferred checks | 5 | That one is [mended](bugs/a-table-changed-under-its-deferred-checks.md) |
 | A trigger's error that depends on the order of rows | 1 | Left to the plan |
 | An index in a schema that the role may not create in | 1 | [Mended](bugs/an-owner-took-names-without-the-right.md) |
@@ -64,7 +64,7 @@ Two of the last hid something worse. With other inputs, the star stored a wrong 
 | cause | | |
 |---|--:|---|
 | Views, indexes and conditions are shown as they were written | 93 | [Documented](../docs/sql.md#catalogs) |
-| Built-in objects, TOAST, statistics, oids and the types of some columns. Also options that are forgotten, such as `UNLOGGED` | 132 | The options are open |
+| Built-in objects, TOAST, statistics, oids and the types of some columns. Also options that are forgotten, such as `UNLOGGED` | 132 | The options are [open](bugs/the-catalogs-forget-options-without-effect.md) |
 | Identity columns, the names of indexes, views' triggers, and discarded tables | 35 | [Mended](bugs/the-catalogs-misdescribed-sequences-and-indexes.md) |
 
 ## What the comparison cannot see

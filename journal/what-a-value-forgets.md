@@ -55,7 +55,7 @@ All 219 scripts of PostgreSQL 15.18, at `f84e417`. The count of different answer
 | Whether a table was rewritten, a command's tag, and a `COMMIT` after a statement that only we accept | 3 |
 | **A cursor `FOR UPDATE` shows a row that its own transaction has since updated,** which PostgreSQL skips. [Since mended](bugs/a-locking-cursor-shows-old-rows.md) | 1 |
 
-The last is left because refusing a fetch after a write would refuse Django's `select_for_update().iterator()`.
+The last was left then, because refusing a fetch after a write would refuse Django's `select_for_update().iterator()`.
 One of the 84, a NULL from `current_schema()` in `temp.sql`, did not come again, and we do not know its cause.
 
 | the 79 that we accept | |

@@ -21,8 +21,9 @@ And those two shapes of loop had no way to [test a row again](a-loop-did-not-tes
 
 ## Tests
 
-In `tests/bugs/locks`: `a_waiting_join_gives_a_changed_row_no_new_partner.py`, `a_waiting_write_tells_a_moved_row_from_a_new_one.py`, and the two that begin with `a_loop_over_a_with_query_that_is_read_twice`.
-`a_waiting_statement_takes_no_new_row_after_a_key_has_moved.py` and `a_loop_that_calls_a_function_in_from_for_each_row_takes_a_changed_row.py` show what is left.
+In `tests/bugs/locks`: `a_waiting_join_gives_a_changed_row_no_new_partner.py`, `a_waiting_write_tells_a_moved_row_from_a_new_one.py`,
+`a_loop_over_a_with_query_that_is_read_twice_locks_each_row_in_its_turn.py` and `a_loop_over_a_with_query_that_is_read_twice_takes_a_changed_row.py`.
+`a_waiting_statement_takes_no_new_row_after_a_key_has_moved.py` and `a_loop_that_calls_a_function_in_from_for_each_row_takes_a_changed_row.py` show what is still open.
 
 Three differences from PostgreSQL are left on purpose, since its manual describes none of them. Here a changed row must pass `NOT EXISTS` and `IN` again. A volatile function may be called fewer or more times for such a row.
 And a locking query may return a row that a function among its outputs has changed.

@@ -25,7 +25,7 @@ A view of 782cca0b failed if it took the joined column and the left one for the 
 
 Another reader made 44 views with 782cca0b and read them after the upgrade, and again after renames. They had windows, grouping sets, correlated and lateral subqueries, recursion and locks. Rights, dependencies and a parameter were tried too.
 One gave a wrong answer: a rejected subquery left its `WITH` in sight, and the second binding read that in place of an outer one of the same name. Those names are now forgotten first
-(`tests/bugs/stored/a_stored_view_that_is_bound_again_reads_the_same_with_query.py`).
+(`tests/bugs/stored/a_stored_view_that_is_bound_again_reads_the_same_with_query.py`). A further reader checked that mend (0cf942af) by reading only, and found nothing.
 
 ## Cost
 

@@ -13,7 +13,8 @@ All that told an old disk from a sound one was in the machine itself, and went b
 
 Peers remember each replica's pulse: see [one history](../one-history.md#a-machine-that-is-put-back).
 
-A peer that has heard nothing since the snapshot cannot tell. That page shows that no protocol could, and the case has a reproduction that is expected to fail.
+A peer that has heard nothing since the snapshot cannot tell. That page shows that no protocol could, and the case is open:
+`tests/bugs/cluster/a_machine_that_is_put_back_to_a_time_when_a_peer_was_away_loses_no_commit.py`.
 
 ## Tests
 

@@ -11,7 +11,7 @@ It is run again whole, at a newer snapshot, and nothing bounded that.
 ## Fix
 
 At READ COMMITTED an `UPDATE` or a `DELETE` of one table leaves out the rows that its last run did not find. A change of a primary key touches a marker of its table, and then every row counts,
-since a row that has moved looks new. New rows in 32 runs end the statement with 40001. A join, a subquery or a statement in a routine still takes new rows, which is a serial result but not PostgreSQL's.
+since a row that has moved looks new. New rows in 32 runs end the statement with 40001. A join, a subquery or a statement in a routine still took new rows, until [a later fix](a-second-run-met-new-rows.md).
 
 ## Tests
 

@@ -27,6 +27,8 @@ Two faults that 782cca0b has too are open, with marked tests in `tests/bugs/lock
 - `a_joined_update_ends_while_keys_keep_moving.py`: beside six clients that move its rows without pause, an `UPDATE … FROM` of six rows takes seconds, and often over ten.
 - `a_lone_update_of_a_counter_outlasts_a_change_of_checkers.py`: during `scale`, such an update may get 40001, "snapshot too old".
 
+The first test could hold by luck with ten updates, and now makes sixty. A further reader checked that change: each update has the same limit of time, so the test is stricter.
+
 ## Cost
 
 One more question to a checker for each further wait of such a statement.

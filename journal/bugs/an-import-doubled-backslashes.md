@@ -18,7 +18,7 @@ In `tests/bugs/import`: `an_import_keeps_the_backslashes_of_its_source.py`.
 
 ## Attempts to break it
 
-A second engineer, who did not write the fix, tried backslashes in defaults, arrays, `bytea`, a check and an enum, with seven settings of the source's database changed, among them `array_nulls`, `IntervalStyle` and `quote_all_identifiers`. These held. A line of a function's text that begins with `\restrict ` is dropped, by another cause. That is open: `an_import_keeps_every_line_of_a_function.py`.
+A second engineer, who did not write the fix, tried backslashes in defaults, arrays, `bytea`, a check and an enum, with seven settings of the source's database changed, among them `array_nulls`, `IntervalStyle` and `quote_all_identifiers`. These held. A line of a function's text that begins with `\restrict ` was dropped, by another cause. That is [fixed since](an-import-dropped-lines-of-constants.md).
 
 ## Cost
 

@@ -18,7 +18,7 @@ In `tests/bugs/import`: `import_keeps_rows_whose_key_is_partly_generated.py`, `i
 
 ## Attempts to break it
 
-A second engineer, who did not write the fix, tried a deferrable key whose values were swapped, a generated column in an identity index and in `INCLUDE`, keys that differ only in scale, and rows with long values that moved between nested partitions with reordered columns. These held. Two rows of a table without a key were confused if their `bpchar` values differed only in trailing spaces, and the cut-over was called off. That is open: `an_import_tells_rows_apart_by_their_trailing_spaces.py`.
+A second engineer, who did not write the fix, tried a deferrable key whose values were swapped, a generated column in an identity index and in `INCLUDE`, keys that differ only in scale, and rows with long values that moved between nested partitions with reordered columns. These held. Two rows of a table without a key were confused if their `bpchar` values differed only in trailing spaces, and the cut-over was called off. That is [fixed since](an-import-deleted-a-row-that-looked-alike.md).
 
 ## Cost
 

@@ -24,7 +24,7 @@ Only plain dates and times were pinned, by a search of the text, and labels were
 ## Attempts to break it
 
 A second engineer, who did not write the fix, tried literals of times, labels and names in some 30 places. The ranges of a restored backup [changed their meaning](an-index-was-read-in-the-wrong-time-zone.md).
-Still open, in tests/bugs/stored: `a_view_may_read_one_literal_as_a_date_and_as_text` and `a_restored_view_follows_a_renamed_type`.
+Two more findings are fixed since: [a literal that is read as two types](a-literal-of-two-types-was-refused.md), and [a restored view that names a renamed type](a-restored-view-named-objects-in-text.md).
 
 ## Cost
 

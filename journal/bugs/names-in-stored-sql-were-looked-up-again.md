@@ -31,8 +31,8 @@ Stored SQL was bare text. It was bound again at each use, along another search p
 ## Attempts to break it
 
 A second engineer, who did not write the fix, ran some 55 schemas with renames, rivals to built-in functions and types, overloads and cascades, here, on commit 95cb781 and on PostgreSQL. Each was also
-dumped, and restored from a backup of that commit. No name was captured. Some changes that used to work are now refused, and have marked tests in tests/bugs/stored:
-`a_table_can_change_while_a_view_uses_its_row_type` and `a_function_behind_a_check_can_be_dropped_and_made_again`.
+dumped, and restored from a backup of that commit. No name was captured. Two kinds of change that used to work were now refused, and are fixed since:
+that of [a table whose row type a view uses](a-row-type-could-not-change.md), and dropping [a function behind a check](changes-were-refused-for-a-name-in-a-body.md).
 
 ## Cost
 

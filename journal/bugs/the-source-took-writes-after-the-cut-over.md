@@ -19,8 +19,7 @@ In `tests/bugs/import`: `no_commit_is_left_behind_by_a_cut_over.py`, `the_source
 ## Attempts to break it
 
 A second engineer, who did not write the fix, tried skipped tables, sequences and new tables. A skipped table took writes, and is now closed
-too if the user owns it (`a_skipped_table_is_closed_with_its_source.py`). The other two remain, as `a_closed_source_changes_no_more.py`
-shows.
+too if the user owns it (`a_skipped_table_is_closed_with_its_source.py`). The other two were [closed later](a-closed-source-still-drew-numbers.md).
 
 ## Cost
 

@@ -25,7 +25,7 @@ Names were respelled by their spelling, a changed table was wrapped in a subquer
 ## Attempts to break it
 
 A second engineer, who did not write the fix, restored the dumps of some 55 schemas here and on PostgreSQL. Two [did not restore](a-dump-lost-a-table-whose-check-calls-a-function.md).
-Still open, in tests/bugs/stored: `a_dump_orders_a_domain_after_the_types_in_its_functions`.
+A domain [came before the types in its functions](a-domain-was-dumped-too-early.md). All three are fixed.
 
 ## Cost
 

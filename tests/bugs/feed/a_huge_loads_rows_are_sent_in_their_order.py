@@ -1,4 +1,4 @@
-"""S5: the rows of one huge load reach a consumer in the order in which they are stored, and not in that in which the statement made them. None is lost, and the statements keep their order.
+"""S5: logical replication sends the rows of a huge load in the order in which they are stored, and not in that in which the statement made them. After a `TRUNCATE` in the same transaction, a few megabytes count as huge. None is lost, and the statements keep their order.
 
 This describes commit 9dae398. A load is committed in pieces that leave no trail, and the row log has each piece by key.
 A fix would have to store each row's place in its load, and sort the whole load before sending any of it.

@@ -1,4 +1,4 @@
-"""S5: a role with no grant fails the commit of `DROP TYPE … CASCADE` with 40001, by writing a temporary table whose primary key has a column of that type. Revoking `TEMPORARY` on the database and ending her session closes the way.
+"""S5: a role with no grant can make another's `DROP TYPE … CASCADE` fail with 40001, by writing a temporary table whose primary key has a column of that type. To prevent that, revoke `TEMPORARY` on the database and end her session.
 
 Seen on 782cca0b. The table loses its key, so its rows are copied to new storage (`carry_rows_over`), and the commit must fail if one was written meanwhile.
 PostgreSQL makes her wait. Fix, not tried: leave the copying to her session.

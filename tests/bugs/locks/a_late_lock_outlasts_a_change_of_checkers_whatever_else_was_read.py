@@ -1,4 +1,4 @@
-"""S5: a transaction that writes nothing fails with 40001 if it locks rows after `scale` has changed the checkers, and has read another row that has changed since.
+"""S5: a transaction that writes nothing fails with 40001 if it began before `scale` changed the checkers, locks rows afterwards, and has read another row that has changed since.
 
 docs/isolation.md says that a transaction that has only locked rows is spared. This one's snapshot must be more than a second older than the change.
 Cause: the new checker does not know who held the rows before, and storage keeps no trace of a lock. So the other row may have been changed

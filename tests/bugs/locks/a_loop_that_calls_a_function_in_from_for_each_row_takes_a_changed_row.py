@@ -1,4 +1,4 @@
-"""S2: at READ COMMITTED, a FOR loop with EXIT or RETURN over SKIP LOCKED leaves out a free row that was updated during an earlier round, if a volatile function in FROM is given that row's columns.
+"""S2: under PostgreSQL's READ COMMITTED, a FOR loop with EXIT or RETURN over SKIP LOCKED leaves out a free row that was updated during an earlier round, if a volatile function in FROM is given that row's columns.
 
 Seen on 782cca0b too. The row is left for the next such loop.
 What was tried: a changed row is put through the query again, and the values of a function in FROM are kept for that. It works only for a function that depends on no row.

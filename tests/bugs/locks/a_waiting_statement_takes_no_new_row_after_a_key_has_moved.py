@@ -1,4 +1,4 @@
-"""S2: at READ COMMITTED, a statement that has waited for a row may take rows that were inserted meanwhile, if a primary key of its table was changed too. With a LIMIT, it sorts them all anew.
+"""S2: under PostgreSQL's READ COMMITTED, a statement that has waited for a row may take rows that were inserted meanwhile, if a primary key of its table was changed too. It then also joins its rows anew, and with a LIMIT sorts them anew.
 
 Seen on 782cca0b. The result is a serial one, but PostgreSQL finds only the rows that were there when the statement began.
 What was tried: a move now tells the bucket of its new key, which keeps most new rows from a statement that looks again by itself. That does not help one that is run again whole,

@@ -1,4 +1,4 @@
-"""S5: the writes of a WITH come in another order than PostgreSQL's, so they draw other numbers, and one statement may delete a key and insert it again where PostgreSQL fails with 23505.
+"""S5: a write in a WITH whose rows are read does not take turns with its reader, so the two draw other numbers than in PostgreSQL. And a statement may insert a key that its WITH deletes, where PostgreSQL fails with 23505.
 
 Seen on 255b9289. PostgreSQL promises no order. It runs such a write as its rows are asked for. We run it whole, and judge uniqueness at the end of the statement, on which `SET id = id + 1` relies too.
 """
