@@ -44,13 +44,17 @@ Each entry under "What differs" and "Known shortfalls" in `docs`, and each diffe
 | A waiting statement takes new rows once a key has changed | `locks/a_waiting_statement_takes_no_new_row_after_a_key_has_moved` |
 | The limit on writes beside `test_decoding` | `feed/a_transaction_of_any_size_commits_beside_a_slot_of_test_decoding` |
 | A load of narrow rows replaces its table | `schema/a_load_of_narrow_rows_commits_beside_a_writer` |
+| After a wait, `NOT EXISTS` and `IN` are tested again, `FOR KEY SHARE` returns the row as it is now, [a volatile function is called less often](bugs/a-changed-row-got-new-partners.md), and a `MERGE` updates a row that a rival has just inserted | `locks/a_changed_row_is_tested_again_only_as_far_as_in_postgresql` |
+| `pg_blocking_pids` names only holders, and a deadlock that PostgreSQL ends by reordering a queue gives 40P01 | `locks/a_wait_behind_another_waiter_is_shown_and_reordered` |
+| [A lock outside a sorted subquery](bugs/a-sort-by-key-locked-too-few-rows.md) takes fewer rows than PostgreSQL's | `locks/a_lock_outside_a_sorted_subquery_takes_all_its_rows` |
+| `pg_notification_queue_usage` is 0, and `pg_tablespace_size` of a name fails with 22P02 | `queries/the_sizes_of_a_tablespace_and_of_the_notification_queue_are_told` |
+| PostgreSQL rejects, and we run: [grouping some unlike records](bugs/small-differences-were-admitted.md), [a few locking queries](bugs/doubtful-names-and-locks-were-misjudged.md), and [a cast of a row from a further subquery](bugs/a-subquerys-row-did-not-follow-its-type.md) | `queries/unlike_records_and_rare_casts_and_locks_are_rejected` |
 
 **Neither.** These have no marked test. The first group was documented at 95cb781, but no design calls for it:
 
 - A few missing functions and rare spellings of dates get another SQLSTATE, and a few calls that fail in PostgreSQL have an answer. `scripts/compare-protocol` lists small differences in the protocol.
 - Routines and stored views may have the syntax of later versions. That is now left on purpose, so that old dumps restore.
 - Access lists have the type `text[]`, an empty `"char"` is padded by a cast, and an aggregate of a domain gives the base type.
-- After a wait for a key that a rival is inserting, the whole statement sees the newer snapshot. So a `MERGE` updates a row where PostgreSQL's fails with 23505.
 - `ALTER SEQUENCE` does not wait for a transaction that has called `nextval`, and `lock_timeout` has another message.
 - A locking cursor locks all its rows at once if its query is volatile, locks in a subquery, or follows a load. A loop with no `EXIT` may take the rest of its rows at once. At 95cb781 every cursor and loop did.
 - A bulk load beside a replication slot keeps drained storage nodes from leaving.
@@ -62,19 +66,12 @@ The second group was written down later, as the price of a fix:
 - New refusals: `set_config` in a check, sorting unlike records, some subqueries in grouping sets, some overloads and drops of columns, a transaction id in octal, and a bound locking query whose table was altered.
 - A swap of unique values is sent with a NULL in between, or fails. A stream stops at a huge write from before its publication. A large transaction fails if its table is published meanwhile, and published rows count more towards its size.
 
-The third was written down later, when it was noticed:
-
-- After a wait, `NOT EXISTS` and `IN` are tested again, and `FOR KEY SHARE` returns the row as it is now.
-- A deadlock that PostgreSQL ends by reordering a queue gives 40P01. `pg_blocking_pids` names only holders, `pg_notification_queue_usage` is 0, and `pg_tablespace_size` of a name fails with 22P02.
-
-Most of what the journal's pages list as left is about speed. These are not, and have no marked test either:
+Most of what the journal's pages list as left is about speed. These are not, and have no marked test either, since each takes a fault or a crowd:
 
 - [A lock that is given back during a hand-over](locks-that-went-unnoticed.md#what-is-left) may stay until its transaction ends.
 - [A load may keep failing](a-laggard-that-never-caught-up.md#what-is-left) while its journal is full, and [a cold cache may not fill](ten-times-the-clients.md#what-still-falls) under a crowd.
 - [A transaction of thousands of writes](read-committed.md#still-open) at PostgreSQL's READ COMMITTED may not survive the replacement of a checker.
 - [A group waits for a replacement](bugs/two-empty-voters-wait-for-each-other.md) if a machine is lost in one brief moment of its recovery. That was found by reading.
-- [A lock outside a sorted subquery](bugs/a-sort-by-key-locked-too-few-rows.md) takes fewer rows than PostgreSQL's, and [a changed row](bugs/a-changed-row-got-new-partners.md) may have a volatile function called more or less often.
-- PostgreSQL rejects, and we run: [grouping some unlike records](bugs/small-differences-were-admitted.md), [a few locking queries](bugs/doubtful-names-and-locks-were-misjudged.md), and [a cast of a row from a further subquery](bugs/a-subquerys-row-did-not-follow-its-type.md).
 
 ### Lead 9, measured again
 

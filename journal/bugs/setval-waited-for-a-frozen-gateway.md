@@ -27,6 +27,10 @@ But [a stall of two seconds now failed `nextval`](nextval-failed-in-a-stall.md).
 
 That reader also checked the changed test. Its lower bound is still the time for which a silent gateway may draw, and the upper one is new. Its clock is simulated, so load cannot fail it.
 
+A third reader stopped a gateway's clock while it was frozen, as in a paused virtual machine. **A transaction that was already open there drew a number that another had drawn since the `setval` or `RESTART`,**
+if it called `nextval` before the recall had reached its gateway. So did one on 782cca0b. New transactions never did, nor did any while the clock ran.
+That breaks the promise that no answer depends on a clock, and is open: `a_gateway_whose_clock_stood_still_repeats_no_number.py` in `tests/bugs/outcomes`.
+
 ## Cost
 
 A `nextval` that follows a silence of 400 ms on its thread, in an old transaction or at a tentative snapshot, waits for a snapshot, and so does every one while snapshots take longer than that,
