@@ -19,7 +19,10 @@ A row of over 16 KB is handed back with the wanted columns, as any row may be. T
 ## Attempts to break it
 
 A second engineer, who did not write the fix, used rows just under 16 KB and forty measures, which took storage to 530 MB and a gateway of 512 MB to 742. Now any row is
-handed back whose copies would be over 512 bytes and twice its own text: `crates/base/protocol/tests/reductions.rs`. Only its author has tried that.
+handed back whose copies would be over 512 bytes and twice its own text: `crates/base/protocol/tests/reductions.rs`.
+
+A third used texts on both sides of each bound with up to 40 ranks or measures, and got the same answers as without a reduction. They also tried groups that begin with a short row
+and go on with long ones, 240 ranks of numbers, and 80 sums in each of 40,000 groups. Storage processes that were given 128 MB stayed under 120, and a gateway of 512 MB under 300.
 
 ## Cost
 

@@ -26,8 +26,9 @@ so it misses the body's, while its volatile functions see them.
 A second engineer, who did not write the fix, tried loops over queries that read, write, draw numbers and take locks. The first fix still made
 all rows at once, and refused to leave early if they had written. So it missed locks, and refused a query that sorts.
 A third compared twenty loops whose bodies write, roll back, load and change the schema. A loop over the system's tables saw its body's changes of
-schema, as `a_loops_query_misses_the_bodys_changes_of_schema.py` shows. A query that may be overtaken now keeps its first catalog for those tables,
-which only its author has tried.
+schema, as `a_loops_query_misses_the_bodys_changes_of_schema.py` shows. A query that may be overtaken now keeps its first catalog for those tables.
+A fourth compared 50 loops with PostgreSQL, static and with `EXECUTE`, which come late to twelve of those tables and views after their body has created, renamed or dropped something.
+All agreed, also where an inner loop or a volatile function must see the change.
 
 A loop that could not end early [still took its locks too soon](a-loop-locked-its-rows-too-soon.md).
 

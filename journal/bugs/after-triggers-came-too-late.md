@@ -27,7 +27,13 @@ A second engineer, who did not write the fix, tried a trigger that counts the ch
 rows before any cascade.
 A third compared a dozen cascades over three levels, with two keys, a table that refers to itself, `MERGE` and triggers that move children. The stored rows were right.
 But where each row took the key that an earlier one had given up, the triggers lost their order, as `triggers_keep_their_order_when_keys_move_down.py` shows. So they did where one mended a key in time
-(`triggers_keep_their_order_when_one_mends_a_key.py`). Only their author has tried the mends of both. [The order among several tables of children](a-cascade-had-a-queue-for-each-table.md) was mended later.
+(`triggers_keep_their_order_when_one_mends_a_key.py`).
+
+A fourth compared 100 cases with PostgreSQL: keys that move down, deletions and `MERGE`, under `CASCADE` and `SET NULL`, beside a second key that is immediate, deferred or
+`RESTRICT`, and that an early or a late trigger mends. Rows and errors agreed, and so did the order, but for six that fail: after a row has broken a key, later rows still fire
+their early triggers. If one of those mends the key, the statement succeeds. That is open: `no_trigger_fires_after_a_row_has_broken_a_key.py`.
+
+[The order among several tables of children](a-cascade-had-a-queue-for-each-table.md) was mended later.
 
 ## Cost
 

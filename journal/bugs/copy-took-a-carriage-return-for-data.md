@@ -22,7 +22,10 @@ As in PostgreSQL, the first line decides whether lines end in a bare carriage re
 A second engineer, who did not write the fix, tried 22 files as text and CSV, whole and byte by byte, against PostgreSQL. Those with one
 kind of ending agree. Some with mixed endings were loaded and not rejected, one with an extra empty row:
 `tests/bugs/queries/copy_rejects_lines_with_mixed_endings.py` shows that. The decoder now tells all three kinds apart, and knows which newline it has added itself.
-Only its author has tried that.
+
+A third compared 62 files as text, CSV and CSV with a header, whole and byte by byte: each pair of endings around plain, empty, quoted and escaped lines. These agree with PostgreSQL.
+The end marker `\.` does not: it is taken with any ending, which is open (`copy_rejects_an_end_marker_with_another_ending.py`). It is also taken with none, where PostgreSQL
+fails or, in CSV, loads it as a row. And a header whose quote is never closed is rejected, where PostgreSQL loads nothing.
 
 ## Cost
 

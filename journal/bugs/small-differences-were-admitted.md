@@ -37,7 +37,10 @@ The test of hostile statements found that the refusal also hit a recursive `UNIO
 A second reader found 23 more queries that it refused, and that PostgreSQL and 95cb781 run: see `records_that_differ_in_a_later_field_are_compared.py`.
 It now applies only if no earlier field can tell the records apart, and not to a bare NULL or a `CASE` that decides alike for all rows. It still hits records
 of which one shape happens never to occur. So that nothing that now runs takes a number for a date, fields that are kept as integers are compared with their type's category.
-Only its author has tried that. Prepared statements with `'now'` agreed with PostgreSQL, but for one that is prepared in the transaction that creates its table.
+Prepared statements with `'now'` agreed with PostgreSQL, but for one that is prepared in the transaction that creates its table.
+
+A third put each pair of fifteen kinds of value into a later field, under `UNION` and a join. Nothing that PostgreSQL runs was refused or answered otherwise, and no number equalled a date.
+But within a category a date can equal a time or another day's timestamp, and one enum's label another's, where PostgreSQL fails. That is open: `records_do_not_take_a_date_for_a_time.py`.
 
 ## Cost
 

@@ -31,17 +31,22 @@ reproductions in `tests/bugs/queries`, such as `a_subquery_that_sets_several_col
 
 A second engineer, who did not write the fix, tried some ninety more positions. An `ORDER BY` that repeated a volatile aggregate or window
 function computed it again, and so sorted by other values than it showed. The two refusals took away queries that had worked, such as a
-`ROLLUP` of any function that is not marked stable. All three are fixed, with cases in `crates/sql/session/tests/scripts/volatile.sql`,
-which only their author has tried.
+`ROLLUP` of any function that is not marked stable. All three are fixed, with cases in `crates/sql/session/tests/scripts/volatile.sql`.
+A volatile key of grouping sets is still refused, as it was on 95cb781.
 
 A third tried the grouping sets in twenty more queries. In a subquery they were made too seldom, which
-`grouping_sets_in_a_subquery_run_again_for_each_outer_row.py` shows. They are now made again at each run of their query, which only its author has tried. They also found
+`grouping_sets_in_a_subquery_run_again_for_each_outer_row.py` shows. They are now made again at each run of their query. They also found
 `a_window_function_computes_its_argument_when_it_needs_it.py` and `a_null_test_that_a_constant_decides_calls_nothing.py`. A window function now computes
 a volatile argument at each use and a frame's offset once, and a row's `IS NULL` goes field by field.
 
 Two window functions took their turns one after the other, as `two_window_functions_take_turns_row_by_row.py` shows. If any is volatile, those of one window now
 share an operator, which goes row by row and takes the aggregates last. Those of a named window also share its frame's offsets
-(`the_functions_of_a_window_share_its_offsets_and_turns.py`). Only their author has tried these. The order among different windows is the plan's to choose.
+(`the_functions_of_a_window_share_its_offsets_and_turns.py`). The order among different windows is the plan's to choose.
+
+A fourth compared the answers and the counts of calls of 48 queries with PostgreSQL's: repeated aggregates and window functions in `ORDER BY`, grouping sets in scalar, array and
+recursive subqueries, comparisons of rows, and mixed functions over frames of each kind. Three met the refusals above. Under grouping sets the counts agree, though PostgreSQL may sort before it calls.
+A window without rows computes no offset, where PostgreSQL computes one. Two windows that are written out alike do not share a volatile offset, which is open:
+`windows_that_are_written_alike_share_a_volatile_offset.py`.
 
 ## Cost
 
