@@ -21,7 +21,9 @@ Such a list is stored as one comparison for each item, and a `BETWEEN` as one fo
 
 ## Attempts to break it
 
-A second reader tried nested and negated lists, escapes and a renamed label, which held. `BETWEEN`, and a row's `IN` list, were still refused, and are now spread out too. Nobody has attacked that part yet.
+A second reader tried nested and negated lists, escapes and a renamed label, which held. `BETWEEN`, and a row's `IN` list, were still refused, and are now spread out too.
+Another reader compared 101 such views with PostgreSQL, after a rename and under another `DateStyle`: negated and symmetric forms, bounds with `CASE` or subqueries, nesting, comments and nulls.
+None gave a wrong answer, though we accept one list with a subquery that PostgreSQL refuses. A `BETWEEN` of rows is still refused: tests/bugs/stored/a_view_may_read_a_literal_in_a_row_as_two_types_between_two_rows.py.
 
 ## Cost
 

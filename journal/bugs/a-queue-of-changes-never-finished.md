@@ -21,7 +21,10 @@ without. `LOCK TABLE` takes the turn and also locks the name itself, which holds
 
 ## Attempts to break it
 
-Only its author has tried it. The seed fails with the old key and passes with the new.
+The author saw the seed fail with the old key and pass with the new.
+A second reader ran one script in eight sessions, with and without killing every checker: all committed, after one 40001 in all.
+Of four pairs of conflicting changes whose turns were lost in that way, only one of each pair committed. A change that had lost its turn waited for a later `LOCK TABLE`
+in the weakest mode, and got 40001 beside the strongest.
 
 ## Cost
 
