@@ -24,8 +24,12 @@ In `tests/bugs/outcomes`: `a_pipeline_that_has_told_nothing_needs_no_retry`, `a_
 A second engineer, who did not write the fix, compared the messages of over thirty pipelines with PostgreSQL's: answers that outgrow the buffer, binary rows, Describe, notices, `COPY TO`,
 sequences, and errors and timeouts in the second run. No answer was wrong. 40001 remains after a row limit, `PREPARE`, `DECLARE`, an advisory lock, or a `setval` that would now go back. Cancel requests were not tried.
 
-A third found 40001 after any named portal, and after a limit of rows on a statement that returns none, which is how JDBC sends a write. So it was on 95cb781. Both are mended,
-which only their author has tried. What was left [came later](a-second-run-had-no-portals.md).
+A third found 40001 after any named portal, and after a limit of rows on a statement that returns none, which is how JDBC sends a write. So it was on 95cb781. Both are mended.
+What was left [came later](a-second-run-had-no-portals.md).
+
+A fourth tried those two mends with 14 pipelines: portals that are reused, unused, closed, bound twice or run twice, JDBC's batches, savepoints, and an error in the second run.
+Thirteen got PostgreSQL's answers, as if the rival had gone first. The longest got 40001, as one of over about 4 KB does with or without names, since the gateway sends its answers before it reads on.
+That is open: `tests/bugs/outcomes/a_long_pipeline_that_is_sent_whole_needs_no_retry.py`.
 
 ## Cost
 
