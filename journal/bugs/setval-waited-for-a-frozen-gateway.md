@@ -29,7 +29,7 @@ That reader also checked the changed test. Its lower bound is still the time for
 
 A third reader stopped a gateway's clock while it was frozen, as in a paused virtual machine. **A transaction that was already open there drew a number that another had drawn since the `setval` or `RESTART`,**
 if it called `nextval` before the recall had reached its gateway. So did one on 782cca0b. New transactions never did, nor did any while the clock ran.
-That breaks the promise that no answer depends on a clock, and is open: `a_gateway_whose_clock_stood_still_repeats_no_number.py` in `tests/bugs/outcomes`.
+That broke the promise that no answer depends on a clock, and has [a page of its own](a-stopped-clock-repeated-a-number.md).
 
 ## Cost
 

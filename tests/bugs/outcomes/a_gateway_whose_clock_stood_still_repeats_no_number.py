@@ -2,9 +2,8 @@
 
 Seen on 60753cf3. It breaks D15. The recall waits 650 ms for a silent gateway, which trusts its blocks for 400 ms by its own clock (`may_be_trusted` in services/sequence_block.rs).
 The call must come before the gateway hears of the recall, so here its switch wakes last. A new transaction is safe, since its snapshot shows the change.
-Fix: have each statement that draws in an older transaction ask for the present, which costs it a round trip. This needs libfaketime.
+This needs libfaketime.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: depends on a race.
 from rig import *
 from _machines import *

@@ -23,7 +23,7 @@ use crate::settings::{Identity, NO_ROLE, Settings, is_limit, not_allowed_to_set}
 pub struct Rights {
     /// The schema version up to which this is known.
     known_until: Cell<Epoch>,
-    /// The client may know of a REVOKE that this gateway has not heard of yet.
+    /// The client may know of a REVOKE, or a `setval`, that this gateway has not heard of yet.
     may_be_behind: Cell<bool>,
     /// The committed catalog at the snapshot.
     at_snapshot: RefCell<Option<Rc<Catalog>>>,
@@ -47,6 +47,11 @@ impl Rights {
     /// Notes whether the next statement may have been sent after the rights were last looked at.
     pub fn set_behind(&self, may_be_behind: bool) {
         self.may_be_behind.set(may_be_behind);
+    }
+
+    /// Whether the session has not asked for the present since its statement arrived.
+    pub fn may_be_behind(&self) -> bool {
+        self.may_be_behind.get()
     }
 
     /// The transaction has ended.

@@ -89,7 +89,7 @@ pub(super) async fn call(
                     Box::pin(recall::look(services)).await?;
                 } else {
                     let block = services.sequences.stock(sequence.incarnation).block.get();
-                    Box::pin(recall::look_patiently(services, block)).await?;
+                    Box::pin(recall::look_patiently(context, block)).await?;
                 }
             }
             let value = match earlier.or_else(|| draw_at_once(context, version, &sequence)) {
@@ -247,7 +247,7 @@ fn needs_look(context: &Context, sequence: &Sequence) -> bool {
         services.sequences.stock(sequence.incarnation).block.get().has_values()
             || context.serials.borrow().set_aside.iter().any(|aside| aside.0 == sequence.incarnation)
     };
-    !sequence.is_ordered && !services.sequences.may_be_trusted(services.host.now_micros()) && has_values()
+    !sequence.is_ordered && !recall::is_up_to_date(context) && has_values()
 }
 
 fn draw(
@@ -350,9 +350,9 @@ async fn next(
         let block = stock.block.get();
         if block.has_values()
             && request.as_ref().is_none_or(|request| request.is_of_load() && request.may_draw_from(&block))
-            && !services.sequences.may_be_trusted(services.host.now_micros())
+            && !recall::is_up_to_date(context)
         {
-            recall::look_patiently(services, block).await?;
+            recall::look_patiently(context, block).await?;
         }
         let Some(request) = &request else { return Ok(draw_from_stock(services, version, sequence, stock)) };
         let Some(mut block) = Some(stock.block.get()).filter(|block| request.may_draw_from(block)) else {

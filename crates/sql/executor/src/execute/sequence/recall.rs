@@ -5,6 +5,7 @@
 //!
 //! Invariant: a call draws from an older block only if its thread has asked for the present within [`TRUST_MICROS`]
 //! before the call, or since. So once that long has passed after such a change, no call can overlook it.
+//! Since a clock may stand still, its session must also have asked since the statement arrived.
 
 use std::future::poll_fn;
 use std::pin::pin;
@@ -55,6 +56,13 @@ pub async fn outwait(services: &Services) {
     services.database.sleep(END_OF_TRUST).await;
 }
 
+/// Whether a call may draw from a block without another look. A snapshot that is tentative counts, since the
+/// statement starts afresh if the schema turns out to have changed.
+pub fn is_up_to_date(context: &Context) -> bool {
+    let services = &context.services;
+    !context.rights.may_be_behind() && services.sequences.may_be_trusted(services.host.now_micros())
+}
+
 /// Learns of every recall that has been announced by now.
 pub async fn look(services: &Services) -> Outcome<()> {
     let asked_at = services.host.now_micros();
@@ -68,7 +76,8 @@ pub async fn look(services: &Services) -> Outcome<()> {
 }
 
 /// The same for a call that is about to draw from `block`. If that is alive, a stall of some seconds only delays the call.
-pub async fn look_patiently(services: &Services, block: Block) -> Outcome<()> {
+pub async fn look_patiently(context: &Context, block: Block) -> Outcome<()> {
+    let services = &context.services;
     let give_up =
         block.is_alive(services.host.now_micros()).then(|| services.database.now() + PATIENCE_FOR_A_LOOK);
     loop {
@@ -78,7 +87,7 @@ pub async fn look_patiently(services: &Services, block: Block) -> Outcome<()> {
             {
                 services.database.sleep(PAUSE_BETWEEN_LOOKS).await;
             }
-            looked => return looked,
+            looked => return looked.inspect(|()| context.rights.set_behind(false)),
         }
     }
 }

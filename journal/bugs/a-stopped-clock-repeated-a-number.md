@@ -1,0 +1,31 @@
+# A gateway whose clock had stood still gave a number twice
+
+## How it showed
+
+A gateway was frozen and its clock stopped, as in a paused virtual machine. Another client called `setval` or `RESTART`, and drew a number. When the gateway woke, a transaction that was open there drew the same one.
+
+## Cause
+
+[The recall of blocks](setval-waited-for-a-frozen-gateway.md) outwaits a silent gateway, which trusts its blocks for 400 ms after it has asked for a snapshot. By its own clock that time had not passed.
+
+## Fix
+
+A call now also needs a snapshot that its session has asked for since the statement arrived. No clock decides that: the session notes whenever it waits for its client in an open transaction, as it already did to learn of a `REVOKE`.
+The statement's own snapshot counts, and so does the one for its rights. Statements that arrived together share one. The rule is `is_up_to_date` in `execute/sequence/recall.rs`.
+
+A statement that had arrived before the `setval` returned, and runs on after it, still learns of it by the recall or by the 400 ms. If the clock stands still in the middle of it, it may draw from the old block until its gateway hears the cluster again.
+Such a statement overlaps the `setval`, so as a rule its numbers count as drawn before it. **That does not hold for a `COPY` whose rows are sent afterwards, which is open:** `a_stopped_clock_repeats_no_number_in_a_running_copy.py`.
+A routine that waits for the setter's lock may be another case.
+
+## Tests
+
+`a_gateway_whose_clock_stood_still_repeats_no_number.py` and `a_stopped_clock_repeats_no_number_in_an_insert_or_a_fetch.py` in `tests/bugs/outcomes`.
+
+## Attempts to break it
+
+None yet.
+
+## Cost
+
+In an interactive transaction of the first superuser, each statement after the first that draws from a block waits for one more round trip, however many numbers it draws. Other roles already made that trip.
+So it waits from the start of a stall of the sequencer, and not only after 400 ms, [as patiently as before](nextval-failed-in-a-stall.md). The on-sale's checkout uses no sequence, and pays nothing. The cost in throughput has not been measured.
