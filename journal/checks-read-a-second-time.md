@@ -66,3 +66,4 @@ These verdicts are by reading alone.
 | `hostile-statements` looks at its clock before it takes an answer | **Stricter.** A script whose answers keep coming is now cancelled or hung up on in time |
 | `PROMISES.md` lost 21 lines | **No promise was weakened or dropped.** Two rows name more checks. The rest was the list of caveats: each is still there, has a test, or is said to have gone. Of a silent gateway's `DROP DATABASE`, only the code has changed: it fails with 40001, which B8 allows |
 | `ARCHITECTURE.md` says that an override of the sequencer may lose the last epochs | **Not weaker.** At 95cb781 the runbook said that forcing an old or empty disk "can lose acknowledged commits", and it is still only then. D105 is unchanged. The sentence had left that condition out, and now has it |
+| b7d6e0da: `compare-protocol` excuses the refusal of `FETCH` by its new words | **As strict.** The old words no longer occur. The new ones excuse only a portal that returns no rows, where the old excused any but a `SELECT`. So a write with `RETURNING` must now answer as PostgreSQL does. The refusal of a portal of `FETCH` or `EXECUTE` is not excused |

@@ -23,7 +23,12 @@ A routine that waits for the setter's lock may be another case.
 
 ## Attempts to break it
 
-None yet.
+A second reader tried to use a revoked right, since a look clears the note that `REVOKE` relies on too. All 152 attempts got 42501.
+They drew by a call, a default, a trigger or a definer's routine, and then read in the same script, pipeline or statement, as three kinds of role and at three levels of isolation.
+In eight of them the gateway was frozen during the `REVOKE`, and had the statement before it heard the cluster again. A look brings the newest schema version, and that alone makes the rights stale.
+
+These ended as on 60753cf3: a transaction's own new, altered or set sequence, another's `setval` or change of schema, a cursor, an imported snapshot, and one that was seven seconds old. `fuzz-outcomes` found nothing in a minute.
+Only a stall of the sequencer differed. A draw that came in its first 400 ms used to be answered at once. It now waits, and gets 40001 if the stall lasts over ten seconds.
 
 ## Cost
 
