@@ -40,7 +40,8 @@ of which one shape happens never to occur. So that nothing that now runs takes a
 Prepared statements with `'now'` agreed with PostgreSQL, but for one that is prepared in the transaction that creates its table.
 
 A third put each pair of fifteen kinds of value into a later field, under `UNION` and a join. Nothing that PostgreSQL runs was refused or answered otherwise, and no number equalled a date.
-But within a category a date can equal a time or another day's timestamp, and one enum's label another's, where PostgreSQL fails. That is open: `records_do_not_take_a_date_for_a_time.py`.
+But within a category a date could equal a time or another day's timestamp, and one enum's label another's, where PostgreSQL fails. Dates, times and enums are now compared with their very type
+(`records_do_not_take_a_date_for_a_time.py`), so such records are unequal. Nobody else has tried to break that yet.
 
 ## Cost
 

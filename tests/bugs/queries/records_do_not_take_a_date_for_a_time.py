@@ -4,7 +4,6 @@ Seen on 60753cf3. `Field::comparand` (crates/sql/types/src/value.rs) tells integ
 
 Fix: compare the types themselves, for dates, times and enums.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 with server() as s:

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use governor::paced;
 
 use crate::numeric::float_order;
-use crate::{Error, Interval, Json, Numeric, Result, Text, Type, code};
+use crate::{Category, Error, Interval, Json, Numeric, Result, Text, Type, code};
 
 /// Bounds the recursion of everything that walks a record, dropping it included.
 const MAX_RECORD_DEPTH: usize = 500;
@@ -51,8 +51,12 @@ pub struct Field {
 
 impl Field {
     /// Numbers, dates and labels are all kept as integers. Records of unlike shapes must not be equal by that accident.
-    fn comparand(&self) -> (&Value, Option<u8>) {
-        (&self.value, matches!(self.value, Value::Int(_)).then(|| self.ty.category() as u8))
+    fn comparand(&self) -> (&Value, Option<(u8, Option<Type>)>) {
+        let unit = || match self.ty.category() {
+            category @ (Category::DateTime | Category::Enumeration) => (category as u8, Some(self.ty)),
+            category => (category as u8, None),
+        };
+        (&self.value, matches!(self.value, Value::Int(_)).then(unit))
     }
 }
 
