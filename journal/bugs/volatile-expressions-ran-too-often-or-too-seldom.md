@@ -45,8 +45,9 @@ share an operator, which goes row by row and takes the aggregates last. Those of
 
 A fourth compared the answers and the counts of calls of 48 queries with PostgreSQL's: repeated aggregates and window functions in `ORDER BY`, grouping sets in scalar, array and
 recursive subqueries, comparisons of rows, and mixed functions over frames of each kind. Three met the refusals above. Under grouping sets the counts agree, though PostgreSQL may sort before it calls.
-A window without rows computes no offset, where PostgreSQL computes one. Two windows that are written out alike do not share a volatile offset, which is open:
-`windows_that_are_written_alike_share_a_volatile_offset.py`.
+A window without rows computes no offset, where PostgreSQL computes one. Two windows that are written out alike did not share a volatile offset
+(`windows_that_are_written_alike_share_a_volatile_offset.py`). A window without a name is now the first that is written like it, named or not.
+An offset with a subquery is shared too (`a_window_shares_an_offset_that_is_a_subquery.py`). Nobody else has tried to break these two yet.
 
 ## Cost
 

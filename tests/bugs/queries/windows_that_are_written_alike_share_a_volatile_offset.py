@@ -2,7 +2,6 @@
 
 Seen on 60753cf3. Only the functions over one named window share its offsets.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 with server() as s:

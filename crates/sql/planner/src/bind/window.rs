@@ -1,6 +1,6 @@
 //! Window functions and their frames.
 
-use parser::{ast, refuse, required, unpack};
+use parser::{Syntax, ast, refuse, required, unpack};
 use types::{Coercion, Error, Function, Kind, NO_MODIFIER, Result, Type, code};
 
 use super::Binder;
@@ -26,8 +26,14 @@ pub struct PendingWindow {
     pub window: Window,
     /// The partition's keys, then the order's.
     pub keys: Vec<Expr>,
-    /// Its name in the WINDOW clause, or nothing.
-    name: String,
+    /// Only if an offset of its frame may be volatile. The functions over one window share those.
+    identity: Option<Identity>,
+}
+
+#[derive(PartialEq)]
+enum Identity {
+    Name(String),
+    Text(String),
 }
 
 impl PendingWindow {
@@ -75,10 +81,9 @@ impl Binder<'_> {
                 let key = binder.operand(&item.node)?;
                 keys.push(binder.sort_key_in_window(key)?);
             }
-            let frame = match binder.frame_of(&over.name) {
-                Some(shared) => shared,
-                None => binder.frame(&definition, &order, &keys)?,
-            };
+            let frame = binder.frame(&definition, &order, &keys)?;
+            let identity = binder.identify_window(&definition, &frame);
+            let frame = identity.as_ref().and_then(|it| binder.frame_of(it)).unwrap_or(frame);
             let slot = binder.new_slot(name);
             binder.derive_slot(slot, &arguments)?;
             if let ("first_value" | "last_value" | "nth_value", _) | ("lag" | "lead", 1 | 2) =
@@ -87,18 +92,36 @@ impl Binder<'_> {
                 binder.slots[slot].domain = binder.domain_of(&arguments[0]);
             }
             let window = Window { partition, order, frame, function, arguments, filter, slot };
-            binder.level().windows.push(PendingWindow { window, keys, name: over.name.clone() });
+            binder.level().windows.push(PendingWindow { window, keys, identity });
             Ok(Expr::slot(slot, ty))
         })
     }
 
-    /// The frame that an earlier function has over the window of this name. They share its offsets, which may be volatile.
-    fn frame_of(&mut self, name: &str) -> Option<Frame> {
-        let earlier = if name.is_empty() { &[] } else { &self.level().windows[..] };
-        let frame = &governor::paced(earlier).find(|it| it.name == name)?.window.frame;
-        let has_volatile_offset =
-            |edge: &FrameEdge| matches!(edge, FrameEdge::Offset { offset, .. } if offset.is_volatile());
-        [&frame.start, &frame.end].into_iter().any(has_volatile_offset).then(|| frame.clone())
+    /// Which window this is, if an offset may be volatile. One without a name is the first that is written like it.
+    fn identify_window(&mut self, definition: &ast::WindowDef, frame: &Frame) -> Option<Identity> {
+        // A subquery that runs once does not count as volatile, whatever it calls.
+        let may_vary = |edge: &FrameEdge| match edge {
+            FrameEdge::Offset { offset, .. } => offset.is_volatile() || offset.has_subquery(),
+            _ => false,
+        };
+        if !may_vary(&frame.start) && !may_vary(&frame.end) {
+            return None;
+        }
+        if !definition.name.is_empty() {
+            return Some(Identity::Name(definition.name.clone()));
+        }
+        self.needs_literals = true;
+        let text = text_of(definition)?;
+        let named =
+            governor::paced(&self.level().named_windows).find(|it| text_of(it).as_ref() == Some(&text));
+        Some(named.map_or(Identity::Text(text), |it| Identity::Name(it.name.clone())))
+    }
+
+    /// The frame that an earlier function has over this window.
+    fn frame_of(&mut self, identity: &Identity) -> Option<Frame> {
+        let earlier =
+            governor::paced(&self.level().windows).find(|it| it.identity.as_ref() == Some(identity));
+        earlier.map(|it| it.window.frame.clone())
     }
 
     /// Fills in what a definition takes from the WINDOW clause.
@@ -308,6 +331,17 @@ impl Binder<'_> {
         }
         Ok(plan)
     }
+}
+
+/// A text that is the same for windows that are written alike, whatever their names.
+fn text_of(definition: &ast::WindowDef) -> Option<String> {
+    let call = ast::FuncCall {
+        funcname: vec![parser::node(Syntax::String(ast::String { sval: "rank".into() }))],
+        funcformat: ast::CoercionForm::CoerceExplicitCall.into(),
+        over: Some(Box::new(ast::WindowDef { name: String::new(), ..definition.clone() })),
+        ..Default::default()
+    };
+    parser::expression_text(&parser::node(Syntax::FuncCall(Box::new(call)))).ok()
 }
 
 /// The keys and the functions of each operator. Those of one window share it if the order of their work could show.
