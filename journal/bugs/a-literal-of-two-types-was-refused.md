@@ -17,13 +17,15 @@ Such a list is stored as one comparison for each item, and a `BETWEEN` as one fo
 - tests/bugs/stored/a_view_may_read_one_literal_as_a_date_and_as_text.py
 - tests/bugs/stored/a_view_may_read_an_ambiguous_date_as_text_too.py
 - tests/bugs/stored/a_view_may_read_a_literal_in_a_row_as_two_types.py
+- tests/bugs/stored/a_view_may_read_a_literal_in_a_row_as_two_types_between_two_rows.py
+- tests/bugs/stored/a_row_between_two_rows_survives_a_dump.py
 - crates/sql/session/tests/scripts/stored_changes.sql
 
 ## Attempts to break it
 
 A second reader tried nested and negated lists, escapes and a renamed label, which held. `BETWEEN`, and a row's `IN` list, were still refused, and are now spread out too.
 Another reader compared 101 such views with PostgreSQL, after a rename and under another `DateStyle`: negated and symmetric forms, bounds with `CASE` or subqueries, nesting, comments and nulls.
-None gave a wrong answer, though we accept one list with a subquery that PostgreSQL refuses. A `BETWEEN` of rows is still refused: tests/bugs/stored/a_view_may_read_a_literal_in_a_row_as_two_types_between_two_rows.py.
+None gave a wrong answer, though we accept one list with a subquery that PostgreSQL refuses. A `BETWEEN` of rows was still refused, and is now spread out too. Nobody else has tried to break that yet.
 
 ## Cost
 

@@ -2,7 +2,6 @@
 
 This describes commit 60753cf3. A fix: ask for `Edit::SpreadBetween` (crates/sql/planner/src/bind/resolve.rs) for a row too, as is done for a row's `IN` list.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 with server() as c:

@@ -162,11 +162,16 @@ impl<'a> Tokens<'a> {
         Ok((start..end, format!("{}.{}", &self.text[middle..end], &self.text[start..middle])))
     }
 
+    /// The last token of the literal or the row that starts here.
+    fn last_of_literal_or_row(&self, start: usize) -> Result<usize> {
+        let is_last = |&(place, depth): &(usize, i32)| depth == 0 && !self.is(place, Token::Row);
+        Ok(self.depths_from(self.place(start)?).find(is_last).ok_or_else(malformed)?.0)
+    }
+
     /// The span of the `literal [NOT] IN (…)` that starts here, and the same as one comparison for each item. A row may
     /// stand for the literal.
     pub fn list_as_comparisons(&self, start: usize) -> Result<(Range<usize>, String)> {
-        let is_last = |&(place, depth): &(usize, i32)| depth == 0 && !self.is(place, Token::Row);
-        let (last, _) = self.depths_from(self.place(start)?).find(is_last).ok_or_else(malformed)?;
+        let last = self.last_of_literal_or_row(start)?;
         let (value, is_negated) = (&self.text[start..self.end(last)?], self.is(last + 1, Token::Not));
         let (operator, junction) = if is_negated { ("<>", " AND ") } else { ("=", " OR ") };
         let opening = self.tokens.get(last + 2 + usize::from(is_negated)).ok_or_else(malformed)?;
@@ -179,17 +184,18 @@ impl<'a> Tokens<'a> {
     }
 
     /// The span of the `literal [NOT] BETWEEN [SYMMETRIC] … AND …` that starts here, and the same as comparisons.
+    /// A row may stand for the literal.
     pub fn between_as_comparisons(&self, start: usize) -> Result<(Range<usize>, String)> {
-        let first = self.place(start)?;
-        let (literal, is_negated) = (&self.text[start..self.end(first)?], self.is(first + 1, Token::Not));
-        let word = first + 1 + usize::from(is_negated);
+        let (first, last) = (self.place(start)?, self.last_of_literal_or_row(start)?);
+        let (value, is_negated) = (&self.text[start..self.end(last)?], self.is(last + 1, Token::Not));
+        let word = last + 1 + usize::from(is_negated);
         let is_symmetric = self.is(word + 1, Token::Symmetric);
         let is_junction = |&(place, depth): &(usize, i32)| depth == 0 && self.is(place, Token::And);
         let (junction, _) = self.depths_from(first).find(is_junction).ok_or_else(malformed)?;
         let end = self.end_of_between(start, junction)?;
         let low = &self.text[self.end(word + usize::from(is_symmetric))?..self.end(junction - 1)?];
         let high = &self.text[self.end(junction)?..end];
-        let within = |low, high| format!("{literal} >= ({low}) AND {literal} <= ({high})");
+        let within = |low, high| format!("{value} >= ({low}) AND {value} <= ({high})");
         let test = match is_symmetric {
             true => format!("({} OR {})", within(low, high), within(high, low)),
             false => format!("({})", within(low, high)),

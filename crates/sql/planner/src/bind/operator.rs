@@ -40,11 +40,7 @@ impl Binder<'_> {
                     AexprBetween | AexprNotBetween => within(low, high)?,
                     _ => Expr::test(Op::Or, vec![within(low, high)?, within(high, low)?]),
                 };
-                if let Some(Syntax::AConst(literal)) = &left.node
-                    && self.has_two_readings(literal.location)
-                {
-                    self.note_edit(literal.location, || Edit::SpreadBetween);
-                }
+                self.spread_if_read_twice(left, Edit::SpreadBetween);
                 Ok(if matches!(kind, AexprBetween | AexprBetweenSym) { test } else { test.negated() })
             }
             Undefined => Err(malformed()),
@@ -104,6 +100,18 @@ impl Binder<'_> {
                 let operands = vec![self.expression(left)?, self.expression(right)?];
                 self.operator(name, operands)
             }
+        }
+    }
+
+    /// Asks for `edit` if `operand` is a literal that has been read as two types, or a row with such a literal.
+    fn spread_if_read_twice(&self, operand: &ast::Node, edit: Edit) {
+        let (location, parts) = match &operand.node {
+            Some(Syntax::AConst(literal)) => (literal.location, std::slice::from_ref(operand)),
+            Some(Syntax::RowExpr(row)) => (row.location, &row.args[..]),
+            _ => return,
+        };
+        if parts.iter().any(|it| unpack!(it, AConst).is_ok_and(|it| self.has_two_readings(it.location))) {
+            self.note_edit(location, || edit);
         }
     }
 
@@ -253,13 +261,8 @@ impl Binder<'_> {
             return self.quantified(name, all, value, array);
         }
         let mut tests = items.iter().map(|item| self.binary(name, left, item)).collect::<Result<Vec<_>>>()?;
-        if let Some(Syntax::RowExpr(row)) = &left.node
-            && row
-                .args
-                .iter()
-                .any(|it| unpack!(it, AConst).is_ok_and(|it| self.has_two_readings(it.location)))
-        {
-            self.note_edit(row.location, || Edit::SpreadList);
+        if let Some(Syntax::RowExpr(_)) = &left.node {
+            self.spread_if_read_twice(left, Edit::SpreadList);
         }
         Ok(if tests.len() == 1 {
             tests.remove(0)
