@@ -41,7 +41,12 @@ Prepared statements with `'now'` agreed with PostgreSQL, but for one that is pre
 
 A third put each pair of fifteen kinds of value into a later field, under `UNION` and a join. Nothing that PostgreSQL runs was refused or answered otherwise, and no number equalled a date.
 But within a category a date could equal a time or another day's timestamp, and one enum's label another's, where PostgreSQL fails. Dates, times and enums are now compared with their very type
-(`records_do_not_take_a_date_for_a_time.py`), so such records are unequal. Nobody else has tried to break that yet.
+(`records_do_not_take_a_date_for_a_time.py`), so such records are unequal.
+
+A fourth put pairs of dates, timestamps, enums, domains, nulls and bare literals through `=`, `IN`, `DISTINCT`, joins, `GROUP BY` and `UNION`, and tried composite columns, ranges and functions that return records.
+No answer changed where PostgreSQL gives one. Where it fails with 42804, a `timestamp` field no longer equals a `timestamptz` field of the same reading in UTC.
+A composite column cannot be indexed, and ranges that 60753cf3 had stored and indexed were found again.
+An array of dates can still equal an array of times. That is open: `records_do_not_take_an_array_of_dates_for_one_of_times.py`.
 
 ## Cost
 

@@ -47,8 +47,11 @@ A fourth compared the answers and the counts of calls of 48 queries with Postgre
 recursive subqueries, comparisons of rows, and mixed functions over frames of each kind. Three met the refusals above. Under grouping sets the counts agree, though PostgreSQL may sort before it calls.
 A window without rows computes no offset, where PostgreSQL computes one. Two windows that are written out alike did not share a volatile offset
 (`windows_that_are_written_alike_share_a_volatile_offset.py`). A window without a name is now the first that is written like it, named or not.
-An offset with a subquery is shared too (`a_window_shares_an_offset_that_is_a_subquery.py`). Nobody else has tried to break these two yet.
+An offset with a subquery is shared too (`a_window_shares_an_offset_that_is_a_subquery.py`).
+
+A fifth compared some 550 queries with PostgreSQL: windows that differ only in a literal or a parameter, prepared and repeated statements with other values, and subqueries as offsets of `RANGE` under `ROLLUP`.
+None that had been right went wrong. Two different windows may compute their volatile offsets in another order than PostgreSQL's, as they did before.
 
 ## Cost
 
-None.
+A statement with an unnamed window whose offset is volatile or a subquery no longer shares its plan across literals.
