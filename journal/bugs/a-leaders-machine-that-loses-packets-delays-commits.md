@@ -17,7 +17,7 @@ None. The bug is open.
 ## Tests
 
 `tests/bugs/cluster/commits_go_around_a_leaders_machine_that_loses_packets.py` is marked as expected to fail. It aims the same loss at the machine of the sequencer's leader, in rounds of 2 s, and ends at the first gap of a second.
-Its first four runs ended in rounds 3, 30, 6 and 4, with gaps of 1.01 to 1.05 s. A trial with rounds of 3.5 s ended in round 25, with 1.02 s, after gaps of 0.30 to 0.92 s.
+Its six runs ended in rounds 3, 30, 6, 4, 7 and 31, with gaps of 1.01 to 1.11 s. A trial with rounds of 3.5 s ended in round 25, with 1.02 s, after gaps of 0.30 to 0.92 s.
 All ran on four cores, with three clients. As it ends at the first breach, it does not tell how long a gap can get.
 
 `tests/bugs/cluster/commits_go_around_a_machine_that_loses_packets.py` holds. Its lossy machine has a checker and no leader.
