@@ -29,7 +29,7 @@ What was left [came later](a-second-run-had-no-portals.md).
 
 A fourth tried those two mends with 14 pipelines: portals that are reused, unused, closed, bound twice or run twice, JDBC's batches, savepoints, and an error in the second run.
 Thirteen got PostgreSQL's answers, as if the rival had gone first. The longest got 40001, as one of over about 4 KB does with or without names, since the gateway sends its answers before it reads on.
-That is open: `tests/bugs/outcomes/a_long_pipeline_that_is_sent_whole_needs_no_retry.py`.
+That was [mended later](a-long-pipeline-sent-its-answers-early.md).
 
 ## Cost
 

@@ -13,9 +13,7 @@ A gateway was frozen and its clock stopped, as in a paused virtual machine. Anot
 A call now also needs a snapshot that its session has asked for since the statement arrived. No clock decides that: the session notes whenever it waits for its client in an open transaction, as it already did to learn of a `REVOKE`.
 The statement's own snapshot counts, and so does the one for its rights. Statements that arrived together share one. The rule is `is_up_to_date` in `execute/sequence/recall.rs`.
 
-A statement that had arrived before the `setval` returned, and runs on after it, still learns of it by the recall or by the 400 ms. If the clock stands still in the middle of it, it may draw from the old block until its gateway hears the cluster again.
-Such a statement overlaps the `setval`, so as a rule its numbers count as drawn before it. **That does not hold for a `COPY` whose rows are sent afterwards, which is open:** `a_stopped_clock_repeats_no_number_in_a_running_copy.py`.
-A routine that waits for the setter's lock may be another case.
+That left a statement that was already running, which was [mended later](a-running-statement-overlooked-setval.md).
 
 ## Tests
 

@@ -29,7 +29,7 @@ Two faults were found, and mended (`a_strangers_temporary_index_fails_no_cascade
 And `ON CONFLICT` that named a stale index gave 42P10, as if there were none.
 A third reader checked that mend by reading only: storage that her session has not filled is never taken for sound, and a primary key is never left empty, since it has no expression.
 
-**Open:** her write still fails such a cascade with 40001, as it did before, whatever indexes the table has (`a_strangers_temporary_write_fails_no_cascade.py`).
+Her write still failed such a cascade with 40001, which was [mended later](a-temporary-write-failed-a-cascade.md).
 
 ## Cost
 

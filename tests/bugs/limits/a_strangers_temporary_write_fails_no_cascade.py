@@ -3,7 +3,6 @@
 Seen on 782cca0b. The table loses its key, so its rows are copied to new storage (`carry_rows_over`), and the commit must fail if one was written meanwhile.
 PostgreSQL makes her wait. Fix, not tried: leave the copying to her session.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 from _roles import *
 

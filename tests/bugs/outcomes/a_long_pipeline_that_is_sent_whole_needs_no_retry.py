@@ -5,7 +5,6 @@ and docs/isolation.md adds that no answer that differs may have left the gateway
 Cause: `frame` (crates/sql/gateway/src/socket.rs) sends what it has before each read, even if the rest of the pipeline has already arrived.
 Fix: try the read first, and send only if that would wait. None has been tried.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 from _pipelines import *
 

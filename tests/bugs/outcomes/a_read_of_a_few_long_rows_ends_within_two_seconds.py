@@ -7,7 +7,6 @@ Here each of two scans of three rows meets a stall of 1.4 s.
 
 Fix: have the page say how many rows storage has seen.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: judges a time.
 from rig import *
 

@@ -4,7 +4,6 @@ It breaks D15. A statement asks for the present when it begins, and from then on
 The row must come before the gateway hears of the recall, so here its switch wakes last. This needs libfaketime.
 Fix, not tried: ask again after every wait for the client or for a lock. That costs a COPY a round trip for each piece of its data.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: depends on a race.
 from rig import *
 from _machines import *

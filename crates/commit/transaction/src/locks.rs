@@ -182,6 +182,11 @@ impl Transaction {
         self.state().places.is_any_asked_for
     }
 
+    /// Whether a claim has been answered since the last call. That tells what others have done since the snapshot.
+    pub fn take_news_of_locks(&self) -> bool {
+        std::mem::take(&mut self.state().places.has_news)
+    }
+
     /// Whether it holds any lock, as opposed to hints.
     pub fn has_locks(&self) -> bool {
         self.state().places.has_locks()

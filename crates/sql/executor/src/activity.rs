@@ -197,6 +197,7 @@ impl Context {
     /// Asks every engine, and warns the client of what the answers lack.
     async fn survey(&self, question: Question) -> Vec<Answer> {
         let Survey { answers, silent } = self.services.host.survey(&question).await;
+        self.rights.note_news();
         for gateway in silent {
             self.warn(
                 code::WARNING,

@@ -78,6 +78,9 @@ pub async fn lock_table(context: &Context, transaction: &Transaction, copy: &ast
         .table_for(Privileges::INSERT, required(&copy.relation)?)?
         .table
         .oid;
+    if !table_locks::is_due(context, table) {
+        return Ok(());
+    }
     table_locks::lock_for_writing(context, transaction, table).await
 }
 
@@ -129,6 +132,7 @@ async fn copy_out(
         count += 1;
         if client.is_full() {
             client.flush().await?;
+            context.rights.note_news();
         }
     }
     format.write_trailer(&mut line);
@@ -179,6 +183,7 @@ async fn copy_in(
     client.begin_copy_in(places.len(), format.is_binary());
     loop {
         let data = load.alongside(async { Ok(client.read_copy_data().await?) }).await?;
+        context.rights.note_news();
         decoder.feed(data.as_deref())?;
         context.count_progress(0, data.as_deref().map_or(0, <[u8]>::len));
         let on_line = |count: u64| {

@@ -361,7 +361,8 @@ impl<'a> Editor<'a> {
         let is_superuser = before.is_superuser(self.context.role());
         let wait = self.context.lock_wait();
         let is_table = |&&oid: &&Oid| matches!(before.get(oid), Some(Object::Table(_)));
-        for &table in difference.redefined.iter().filter(is_table).filter(|_| self.context.locks_keys()) {
+        let is_locked = |&&oid: &&Oid| self.context.locks_keys() || self.rewrites_table_of_another(oid);
+        for &table in difference.redefined.iter().filter(is_table).filter(is_locked) {
             table_locks::lock(self.context, self.transaction, table, Mode::AccessExclusiveLock, wait).await?;
         }
         let is_own = |oid: Oid| {

@@ -7,10 +7,12 @@
 //! Invariant: whoever writes a row holds its table's lock for writers, be that a statement, a routine, a trigger or a
 //! cascade. Each takes it before it reads the table, and [`crate::execute::apply`] makes sure.
 //!
+//! Any other database has them only for the temporary tables that another session [may rewrite](is_due).
+//!
 //! PostgreSQL's modes are made of ordinary locks on three kinds of key, one for each group of users that a mode
 //! may keep out. The two busy kinds are striped, so that a table's writers do not all meet at one checker.
 
-use catalog::{Oid, TABLE_LOCKS};
+use catalog::{Generated, KeySource, Object, Oid, TABLE_LOCKS};
 pub use pg_query::LockMode as Mode;
 use planner::plan::{Program, RowUse};
 use protocol::Key;
@@ -58,6 +60,34 @@ fn own_stripe(context: &Context) -> u8 {
     context.process_id.rem_euclid(STRIPES.into()) as u8
 }
 
+/// Whether those who write `table` take its lock. They always do for a temporary table whose primary key may go with a
+/// type or a function. The cascade then copies its rows, and any role could otherwise fail that by a write.
+#[inline]
+pub(crate) fn is_due(context: &Context, table: Oid) -> bool {
+    context.locks_keys() || context.has_temporary_schema() && may_lose_its_key(context, table)
+}
+
+fn may_lose_its_key(context: &Context, oid: Oid) -> bool {
+    let catalog = context.catalog();
+    let Some(Object::Table(table)) = catalog.get(oid) else { return false };
+    let (key, mut columns) = (&table.indexes[0], table.columns.iter().enumerate());
+    let is_in_key = |place| {
+        key.included.contains(&place) || key.keys.iter().any(|it| it.source == KeySource::Column(place))
+    };
+    catalog.is_temporary(table.schema)
+        && !context.state.borrow().staged.own_objects.contains(&oid)
+        && columns.any(|(place, column)| {
+            is_in_key(place)
+                && (column.generated == Generated::Stored || column.user_types().next().is_some())
+        })
+}
+
+/// Whether [`lock_for_statement`] has any to take.
+#[inline]
+pub fn are_due(context: &Context, program: &Program) -> bool {
+    program.row_uses.iter().any(|&(table, _)| is_due(context, table))
+}
+
 /// Takes the locks that go with a statement's writes and row locks. After [`transaction::Error::Rerun`] the
 /// statement must be planned again, since it may have waited for a change of schema.
 pub async fn lock_for_statement(
@@ -69,7 +99,7 @@ pub async fn lock_for_statement(
         let users = if row_use == RowUse::Write { Users::Writers } else { Users::RowLockers };
         key(table, users, own_stripe(context))
     };
-    let keys: Vec<Key> = program.row_uses.iter().map(of_use).collect();
+    let keys: Vec<Key> = program.row_uses.iter().filter(|it| is_due(context, it.0)).map(of_use).collect();
     Ok(transaction.lock(&keys, LockMode::SharedWrite, context.lock_wait()).await?)
 }
 

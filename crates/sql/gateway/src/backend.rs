@@ -156,7 +156,7 @@ impl Socket {
         loop {
             let (tag, body) = self.receive_or_refuse(MAX_MESSAGE_BYTES).await?;
             match (tag, body?) {
-                (frontend::COPY_DATA, data) => return Ok(Some(data)),
+                (frontend::COPY_DATA, data) => return Ok(Some(self.with_arrived_data(data).await)),
                 (frontend::COPY_DONE, _) => return Ok(None),
                 (frontend::COPY_FAIL, body) => {
                     let reason = Reader(&body).text()?;

@@ -111,6 +111,8 @@ impl Conversation<'_> {
             if !self.socket.has_message() {
                 self.session.pause();
             }
+            // An error is sent at once, since a Flush after it is skipped.
+            self.socket.expects_more = self.is_busy && !skipping;
             let (tag, body) = match self.session.idle_timeout() {
                 None if self.session.is_listening() && !self.is_busy => Box::pin(self.listen()).await?,
                 None => self.socket.receive_or_refuse(MAX_MESSAGE_BYTES).await?,

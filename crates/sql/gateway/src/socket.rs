@@ -13,14 +13,15 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
+use futures_util::future::poll_immediate;
 use runtime::Transport;
 use tokio::io::{AsyncReadExt, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsStream;
 use types::{Error, Result, code};
 
-use crate::TlsAcceptor;
 use crate::unfinished::{Place, Unfinished};
+use crate::{TlsAcceptor, frontend};
 
 /// Once this much output is waiting, the session stops until the client has taken it.
 const FULL_BYTES: usize = limits::FULL_BUFFER_BYTES;
@@ -28,6 +29,10 @@ const FULL_BYTES: usize = limits::FULL_BUFFER_BYTES;
 const LARGE_MESSAGE_BYTES: usize = limits::BYTES_PER_TURN;
 /// A shorter one counts among the [`Unfinished`] while it arrives, unless it is no longer than this.
 const TINY_MESSAGE_BYTES: usize = 2 * limits::SHORT_MESSAGE_BYTES;
+/// Short messages of COPY data are joined up to about this size.
+const COPY_PIECE_BYTES: usize = 4 * FULL_BYTES;
+/// How long answers that nobody has asked for yet are kept back, while the rest of their pipeline is awaited.
+const PATIENCE_FOR_THE_REST: Duration = timing::STALL;
 /// A client whose machine has vanished is noticed after about four of these.
 const PROBE_EVERY: Duration = timing::IDLE_TIMEOUT;
 
@@ -63,6 +68,8 @@ pub struct Socket {
     pub is_private: bool,
     /// The one that has logged in, or else 0.
     pub role: u32,
+    /// The client is in the middle of a pipeline, and will send Sync or Flush before it waits for an answer.
+    pub expects_more: bool,
     input: BytesMut,
     refused: Option<Refused>,
     unfinished: Rc<Unfinished>,
@@ -109,6 +116,7 @@ impl Socket {
             stream,
             is_private,
             role: 0,
+            expects_more: false,
             input: BytesMut::new(),
             refused: None,
             unfinished,
@@ -166,6 +174,34 @@ impl Socket {
         }
     }
 
+    /// Adds the COPY data that has arrived behind `first`, and never waits. A statement that draws from a sequence pays
+    /// a round trip for each piece, and some clients send a message for each row.
+    pub async fn with_arrived_data(&mut self, first: Bytes) -> Bytes {
+        if first.len() >= FULL_BYTES {
+            return first;
+        }
+        let mut data = BytesMut::from(&first[..]);
+        while data.len() < COPY_PIECE_BYTES {
+            if self.input.len() < 5 {
+                // The next read meets any failure again.
+                _ = poll_immediate(self.fill()).await;
+            }
+            let Some((&frontend::COPY_DATA, mut length)) = self.input.get(..5).and_then(<[u8]>::split_first)
+            else {
+                break;
+            };
+            if length.get_u32() as usize > FULL_BYTES {
+                break;
+            }
+            let Some(Ok((_, more))) = poll_immediate(self.receive(FULL_BYTES)).await else { break };
+            if more.is_empty() {
+                break;
+            }
+            data.extend_from_slice(&more);
+        }
+        data.freeze()
+    }
+
     /// The body of a connection's first messages, which have no type.
     pub async fn receive_untagged(&mut self, max_bytes: usize) -> Result<Bytes> {
         Ok(self.frame(0, max_bytes).await?.slice(4..))
@@ -200,10 +236,23 @@ impl Socket {
             if self.place.is_some() {
                 Box::pin(self.fill_unless_evicted()).await?;
             } else {
-                self.flush().await?;
-                self.fill().await?;
+                self.read_on().await?;
             }
         }
+    }
+
+    /// Sends the answers before it waits. But those of an unfinished pipeline can be replaced after a conflict for as
+    /// long as they are here, so they go only if the client falls silent.
+    async fn read_on(&mut self) -> Result<()> {
+        if self.expects_more
+            && !self.output.is_empty()
+            && !self.is_full()
+            && let Ok(filled) = Box::pin(tokio::time::timeout(PATIENCE_FOR_THE_REST, self.fill())).await
+        {
+            return filled;
+        }
+        self.flush().await?;
+        self.fill().await
     }
 
     /// Whether there is memory for more of the message in `input`, which will have `length` bytes.
@@ -220,7 +269,7 @@ impl Socket {
         let Some(eviction) = self.place.as_ref().map(Place::evicted) else { return Ok(()) };
         tokio::select! {
             biased;
-            filled = async { self.flush().await?; self.fill().await } => filled,
+            filled = self.read_on() => filled,
             () = eviction => Ok(()),
         }
     }

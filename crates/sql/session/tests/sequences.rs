@@ -3,8 +3,11 @@
 mod support;
 
 use std::collections::BTreeSet;
+use std::pin::pin;
+use std::time::Duration;
 
-use futures_util::future::join;
+use futures_util::future::{Either, join, maybe_done, select};
+use protocol::Role;
 use support::story::tell;
 use support::{Connection, World};
 
@@ -329,5 +332,37 @@ fn an_older_transaction_does_not_start_again_once_a_position_is_deleted() {
             world.tidy(&[&changer], 1);
             assert_eq!(world.ask(&mut older, statement), answer, "{opening}, {change}");
         }
+    }
+}
+
+/// Its clock may have stood still meanwhile, so only an answer of the sequencer shows that no block was recalled.
+#[test]
+fn a_statement_that_has_had_news_draws_only_after_a_look_at_the_present() {
+    for (between, waits) in [
+        ("PERFORM pg_sleep(0.05)", true),
+        ("PERFORM FROM t FOR UPDATE", true),
+        ("PERFORM pg_advisory_xact_lock(1)", true),
+        ("PERFORM FROM t", false),
+    ] {
+        let mut world = World::new();
+        let (mut drawer, mut holder, clock) = (world.set_up(NUMBERS), world.connect(), world.cluster.clock());
+        world.ask(&mut holder, "INSERT INTO t VALUES (77)");
+        world.ask(&mut holder, "BEGIN; SELECT pg_advisory_xact_lock(1) FROM t FOR UPDATE");
+        draw(&mut world, &mut drawer, 100);
+        world.ask(&mut drawer, "BEGIN");
+        let routine = format!("DO $$ BEGIN PERFORM nextval('s'); {between}; PERFORM nextval('s'); END $$");
+        let mut drawing = pin!(maybe_done(drawer.ask(&routine)));
+        let mut is_done_after = |world: &mut World, milliseconds| {
+            let pause = clock.sleep(Duration::from_millis(milliseconds));
+            matches!(world.cluster.block_on(select(drawing.as_mut(), pin!(pause))), Either::Left(_))
+        };
+        assert_eq!(is_done_after(&mut world, 30), !waits, "{between}");
+        let sequencers = Vec::from_iter(world.cluster.topology().nodes_in(Role::Sequencer));
+        sequencers.iter().for_each(|&node| world.cluster.world.pause(node, true));
+        world.ask(&mut holder, "ROLLBACK");
+        assert_eq!(is_done_after(&mut world, 60), !waits, "{between}");
+        sequencers.iter().for_each(|&node| world.cluster.world.pause(node, false));
+        assert!(is_done_after(&mut world, 2000), "{between}");
+        assert_eq!(drawing.take_output().unwrap(), "DO");
     }
 }

@@ -155,6 +155,7 @@ impl Transaction {
         let (mut open, mut seem_free, mut paused) = (Vec::from_iter(0..keys.len()), false, Duration::ZERO);
         while picked.taken.len() < want && !open.is_empty() {
             let picks = self.pick(&keys, &open, want - picked.taken.len(), seem_free, mode).await?;
+            self.state().places.has_news = true;
             if picks.values().any(Option::is_none) {
                 self.database.pause_for_move(&mut paused).await?;
             }

@@ -65,6 +65,8 @@ pub struct Places {
     pub ahead: Option<Ahead>,
     /// See [`Transaction::note_lock_is_asked_for`].
     pub is_any_asked_for: bool,
+    /// See [`Transaction::take_news_of_locks`].
+    pub has_news: bool,
     /// How often places have been given back to break a cycle of our own making.
     pub times_given_way: u32,
     /// The running statement has been in a cycle that was not of our making, so to give way is of no use.

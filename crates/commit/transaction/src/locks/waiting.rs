@@ -131,6 +131,7 @@ impl Transaction {
         let result = self.await_turn(keys, statement, mode, wait).await;
         self.database.set_chain(self.id(), Vec::new());
         let state = &mut *self.state();
+        state.places.has_news = true;
         match &result {
             Ok(Waited::Granted(tenure)) => {
                 state.trace.note(format_args!("{} row locks are granted", keys.len()));

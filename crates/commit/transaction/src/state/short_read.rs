@@ -2,16 +2,20 @@
 //!
 //! A statement that has read much, or has gone to storage many times, is a long one. It is making progress, and must
 //! not fail for a few stalls that have nothing to do with each other. So each of its lookups has the limit to itself.
+//!
+//! A page may also end for its bytes. That makes no statement long, but the time that those bytes may need is no stall.
 
 use crate::state::State;
 use protocol::Time;
-use protocol::message::read::Answer;
+use protocol::message::read::{Answer, Page};
 use std::ops::Range;
 use std::time::Duration;
 
 /// Past either of these, a statement is long.
 const MOST_EXCHANGES: usize = 32;
 const MOST_ROWS: usize = 1000;
+/// Even a crowded link or disk gives one reader this much.
+const SLOWEST_BYTES_PER_SECOND: f64 = (2 << 20) as f64;
 
 /// What a statement has had from storage so far.
 pub(crate) struct ShortRead {
@@ -34,24 +38,33 @@ impl State {
     /// Each scan has asked for at least `page_rows`.
     pub(super) fn count_exchange(&mut self, wait: Range<Time>, answers: &[Option<Answer>], page_rows: u32) {
         let Some(read) = &mut self.short_read else { return };
-        let rows = |answer: &Answer| match answer {
-            Answer::Page(page) => match page.rows.len() + page.groups.len() {
-                // Storage has stopped short, after filtering or folding all that it does for one page.
-                given if page.rest.is_some() && given < page_rows as usize => MOST_ROWS + 1,
-                given => given,
-            },
-            _ => 1,
-        };
+        // Storage has stopped short, after all that it does for one page.
+        let is_cut_short = |answer: &Answer| matches!(answer, Answer::Page(page) if page.rest.is_some() && given_rows(page) < page_rows as usize);
+        let (has_toiled, mut bytes) = (answers.iter().flatten().any(is_cut_short), 0);
         read.exchanges += 1;
-        read.rows += answers.iter().flatten().map(rows).sum::<usize>();
+        for answer in answers.iter().flatten() {
+            read.rows += match answer {
+                Answer::Page(page) if has_toiled => {
+                    bytes += page.effort.bytes;
+                    page.effort.rows
+                }
+                Answer::Page(page) => given_rows(page),
+                _ => 1,
+            };
+        }
         let is_long = read.exchanges > MOST_EXCHANGES || read.rows > MOST_ROWS;
         if is_long || self.statement_is_writing || self.reads_patiently {
             self.waited = self.waited.saturating_sub(read.unanswered);
             self.short_read = None;
             return;
         }
-        let time = wait.end - wait.start.max(read.counted_until);
+        let transfer = Duration::from_secs_f64(bytes as f64 / SLOWEST_BYTES_PER_SECOND);
+        let time = (wait.end - wait.start.max(read.counted_until)).saturating_sub(transfer);
         (read.unanswered, read.counted_until) = (read.unanswered + time, wait.end);
         self.waited += time;
     }
+}
+
+fn given_rows(page: &Page) -> usize {
+    page.rows.len() + page.groups.len()
 }

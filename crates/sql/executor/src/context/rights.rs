@@ -25,6 +25,8 @@ pub struct Rights {
     known_until: Cell<Epoch>,
     /// The client may know of a REVOKE, or a `setval`, that this gateway has not heard of yet.
     may_be_behind: Cell<bool>,
+    /// So may the running statement, from something that it has heard on its way. Only sequences mind that.
+    has_news: Cell<bool>,
     /// The committed catalog at the snapshot.
     at_snapshot: RefCell<Option<Rc<Catalog>>>,
     /// Present if some role has lost a right.
@@ -49,14 +51,31 @@ impl Rights {
         self.may_be_behind.set(may_be_behind);
     }
 
-    /// Whether the session has not asked for the present since its statement arrived.
+    /// The statement has heard from its client or of another session, or has let time pass.
+    pub fn note_news(&self) {
+        self.has_news.set(true);
+    }
+
+    /// The same, if `transaction` has had an answer about a lock.
+    pub fn note_locks_of(&self, transaction: &Transaction) {
+        self.has_news.update(|has_news| has_news | transaction.take_news_of_locks());
+    }
+
+    /// The session has asked for the present, and been answered.
+    pub fn note_look(&self) {
+        self.may_be_behind.set(false);
+        self.has_news.set(false);
+    }
+
+    /// Whether the session has not asked for the present since its statement arrived, or since it last had news.
     pub fn may_be_behind(&self) -> bool {
-        self.may_be_behind.get()
+        self.may_be_behind.get() || self.has_news.get()
     }
 
     /// The transaction has ended.
     pub fn forget(&self) {
         self.may_be_behind.set(false);
+        self.has_news.set(false);
         self.at_snapshot.take();
         self.reduced.take();
     }
@@ -109,8 +128,9 @@ impl Context {
         let load = async |reader: &Transaction| -> Outcome<_> {
             Ok((reader.schema_version().await?, self.services.catalog(reader, self.database).await?))
         };
+        self.rights.note_locks_of(transaction);
         let (version, newest) = transaction.delegate(self.services.database.begin_errand(), load).await?;
-        self.rights.may_be_behind.set(false);
+        self.rights.note_look();
         if self.rights.known_until.replace(version) == version {
             return Ok(());
         }

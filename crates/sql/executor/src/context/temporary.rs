@@ -77,6 +77,11 @@ impl Context {
         }
     }
 
+    #[inline]
+    pub fn has_temporary_schema(&self) -> bool {
+        self.state.borrow().temporary.is_some()
+    }
+
     /// Tells the name of the session's next temporary schema from that of any other.
     pub(crate) fn temporary_schema_number(&self) -> u64 {
         *self.temporary_schema_number.borrow_mut().get_or_insert_with(|| self.services.host.random())

@@ -1,6 +1,6 @@
 //! Invariant: no statement gives a table new storage without carrying its rows over, unless it means to empty it.
 
-use catalog::{Catalog, Object, Table};
+use catalog::{Catalog, Object, Oid, Table};
 use planner::bind::Binder;
 use types::{Error, Result, code};
 
@@ -34,5 +34,13 @@ impl Editor<'_> {
             self.catalog.put(table);
         }
         Ok(())
+    }
+
+    /// Whether `table` is another session's, whose writes must [wait](crate::table_locks::is_due) while its rows are copied.
+    pub(super) fn rewrites_table_of_another(&self, table: Oid) -> bool {
+        let is_foreign =
+            |schema| self.catalog.is_temporary(schema) && self.catalog.temporary_schema != Some(schema);
+        let is_it = |old: &Table| old.oid == table && is_foreign(old.schema);
+        self.tasks.iter().any(|task| matches!(task, Task::Rewrite { old, .. } if is_it(&old.table)))
     }
 }

@@ -194,7 +194,7 @@ pub async fn write(
         false => None,
     };
     let layout = &**settled.as_ref().unwrap_or(&changes.layout);
-    if wait.is_some() && context.locks_keys() {
+    if wait.is_some() && table_locks::is_due(context, layout.table.oid) {
         Box::pin(table_locks::lock_for_writing(context, transaction, layout.table.oid)).await?;
     }
     transaction.guard_schema(TableId(layout.table.oid));

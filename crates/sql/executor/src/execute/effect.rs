@@ -27,6 +27,18 @@ impl Execution<'_> {
         if !matches!(effect, Effect::NextValue | Effect::RowId) {
             self.transaction.confirm_snapshot().await?;
         }
+        let tells_nothing_of_others = matches!(
+            effect,
+            Effect::NextValue
+                | Effect::CurrentValue
+                | Effect::LastValue
+                | Effect::RowId
+                | Effect::TransactionId
+                | Effect::Notify
+        );
+        if !tells_nothing_of_others {
+            context.rights.note_news();
+        }
         let is_lasting = matches!(
             effect,
             Effect::CancelBackend

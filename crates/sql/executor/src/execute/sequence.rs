@@ -82,11 +82,13 @@ pub(super) async fn call(
                 return Err(Error::new(code::SERIALIZATION_FAILURE, message).into());
             }
             recall::count_snapshot_as_look(context, transaction);
+            context.rights.note_locks_of(transaction);
             if earlier.is_none() && needs_look(context, &sequence) {
                 let services = &context.services;
                 // A statement whose own snapshot has yet to come is owed an answer as soon as any other.
                 if transaction.is_tentative() {
                     Box::pin(recall::look(services)).await?;
+                    context.rights.note_look();
                 } else {
                     let block = services.sequences.stock(sequence.incarnation).block.get();
                     Box::pin(recall::look_patiently(context, block)).await?;

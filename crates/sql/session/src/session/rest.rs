@@ -248,6 +248,7 @@ impl Rest {
                 memory.add_row(&row)?;
             } else if sink.is_full() {
                 sink.client.flush().await?;
+                context.rights.note_news();
             }
         }
         Ok(())

@@ -110,7 +110,7 @@ impl Session {
         if !program.assumptions.is_empty() {
             program = Box::pin(self.plan_by_cost(call, &transaction)).await?;
         }
-        if program.writes && self.context.locks_keys() {
+        if program.writes && (self.context.locks_keys() || table_locks::are_due(&self.context, &program)) {
             return Box::pin(self.plan_under_table_locks(call)).await;
         }
         Ok((transaction, program))
@@ -365,6 +365,7 @@ pub(super) async fn stream(
             memory.add_row(&row)?;
         } else if sink.is_full() {
             sink.client.flush().await?;
+            context.rights.note_news();
         }
     }
     drop(ahead);

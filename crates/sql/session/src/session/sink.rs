@@ -112,6 +112,7 @@ impl<'a> Sink<'a> {
             self.send(&row, columns, context)?;
             if self.is_full() {
                 self.client.flush().await?;
+                context.rights.note_news();
             }
         }
         Ok(())

@@ -17,6 +17,7 @@ use std::time::Duration;
 use executor::catalog_store;
 use executor::context::Context;
 use executor::failure::{Failure, Outcome};
+use executor::table_locks;
 use protocol::Time;
 use transaction::{Isolation, Transaction};
 use types::Type;
@@ -59,7 +60,10 @@ impl Session {
             return Ok(false);
         }
         // What a volatile routine does with stale rows might not be confined to its transaction.
-        if statement.current_plan(types, context).is_some_and(|it| it.writes && !it.nesting.calls_volatile) {
+        let plan = statement.current_plan(types, context);
+        if plan
+            .is_some_and(|it| it.writes && !it.nesting.calls_volatile && !table_locks::are_due(context, &it))
+        {
             count_preparation(self.preparation.take(), &open.transaction, context);
             open.transaction.begin_tentatively().await?;
         }
@@ -150,10 +154,11 @@ impl Session {
     async fn renew_snapshot(&mut self) -> Outcome<()> {
         // A cursor's rows are those of the snapshot at which it was opened.
         self.run_started_portals_ahead().await?;
-        let open = self.begin();
-        open.transaction.renew_snapshot().await?;
-        open.is_snapshot_spent = false;
-        self.context.rights.set_behind(false);
+        let transaction = self.begin().transaction.clone();
+        self.context.rights.note_locks_of(&transaction);
+        transaction.renew_snapshot().await?;
+        self.begin().is_snapshot_spent = false;
+        self.context.rights.note_look();
         Ok(())
     }
 

@@ -121,7 +121,7 @@ impl Session {
             Syntax::CopyStmt(statement) => {
                 self.run_portals_ahead().await?;
                 self.load_catalog().await?;
-                if statement.is_from && self.context.locks_keys() {
+                if statement.is_from && (self.context.locks_keys() || self.context.has_temporary_schema()) {
                     self.edit_catalog(async |session, transaction| {
                         copy::lock_table(&session.context, transaction, statement).await
                     })

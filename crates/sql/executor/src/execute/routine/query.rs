@@ -302,7 +302,7 @@ impl<'a> Activation<'a> {
         'a: 'b,
     {
         let Execution { context, transaction, .. } = *self.caller;
-        if !program.row_uses.is_empty() && context.locks_keys() {
+        if table_locks::are_due(context, program) {
             Box::pin(table_locks::lock_for_statement(context, transaction, program)).await?;
         }
         let definitions = program.nesting.tables.iter().flat_map(|layout| &layout.definitions);

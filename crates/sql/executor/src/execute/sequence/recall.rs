@@ -5,7 +5,9 @@
 //!
 //! Invariant: a call draws from an older block only if its thread has asked for the present within [`TRUST_MICROS`]
 //! before the call, or since. So once that long has passed after such a change, no call can overlook it.
-//! Since a clock may stand still, its session must also have asked since the statement arrived.
+//! Since a clock may stand still, its session must also have asked since it last heard of anything outside its snapshot:
+//! from its client, from a checker, or by a function such as `pg_sleep`. So nothing shows that a call which has
+//! overlooked a recall came after it.
 
 use std::future::poll_fn;
 use std::pin::pin;
@@ -87,7 +89,7 @@ pub async fn look_patiently(context: &Context, block: Block) -> Outcome<()> {
             {
                 services.database.sleep(PAUSE_BETWEEN_LOOKS).await;
             }
-            looked => return looked.inspect(|()| context.rights.set_behind(false)),
+            looked => return looked.inspect(|()| context.rights.note_look()),
         }
     }
 }

@@ -1,0 +1,26 @@
+# A long pipeline's answers were sent before anybody had asked for them
+
+## How it showed
+
+A pipeline of over about 4 KB that was sent whole got 40001 with no fault, if a rival had changed one of its early answers.
+
+## Cause
+
+The gateway sent what it had before each read of the socket. An answer that has left [cannot be replaced](a-pipeline-kept-answers-that-nobody-had-seen.md).
+
+## Fix
+
+In the middle of a pipeline it reads on first (`read_on` in `gateway/src/socket.rs`). To try only once would fail whenever the rest is still on the network.
+So the answers leave at a Sync, a Flush or an error, when they fill the buffer of 64 KB, or when the client has been silent for 100 ms.
+
+## Tests
+
+In `tests/bugs/outcomes`: `a_long_pipeline_that_is_sent_whole_needs_no_retry.py` and `a_pipeline_that_stops_short_gets_its_answers.py`.
+
+## Attempts to break it
+
+None yet.
+
+## Cost
+
+A client that waits for an answer without having sent Sync or Flush gets it 100 ms later. From PostgreSQL it would get none.

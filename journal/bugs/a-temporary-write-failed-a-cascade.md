@@ -1,0 +1,28 @@
+# A stranger's write of a temporary table failed a cascade
+
+## How it showed
+
+A role with no grant had a temporary table with an enum in its primary key. By writing it, she made another's `DROP TYPE … CASCADE` fail with 40001.
+
+## Cause
+
+A table that loses its key is copied to new storage, and the commit must fail if a row was written meanwhile. Unless the database locks keys, nothing kept her out.
+
+## Fix
+
+The two take turns, as in PostgreSQL. Whoever writes a temporary table takes its lock if the primary key has a column of a user's type, or a generated one (`table_locks::is_due`).
+A cascade that copies another session's table takes that lock first, and then moves its snapshot past her last write. The commit still checks the old storage, so no row depends on the lock.
+
+Like any change of schema, a cascade gets 40001 if it cannot move its snapshot, because other rows that its transaction has read have changed.
+
+## Tests
+
+In `tests/bugs/limits`: `a_strangers_temporary_write_fails_no_cascade.py` and `a_cascade_keeps_a_strangers_temporary_rows.py`.
+
+## Attempts to break it
+
+None yet.
+
+## Cost
+
+A transaction that writes such a table makes one more round trip. The cascade waits for it to end, and `lock_timeout` limits that wait.
