@@ -13,7 +13,7 @@ A table that loses its key is copied to new storage, and the commit must fail if
 The two take turns, as in PostgreSQL. Whoever writes a temporary table takes its lock if the primary key has a column of a user's type, or a generated one (`table_locks::is_due`).
 A cascade that copies another session's table takes that lock first, and then moves its snapshot past her last write. The commit still checks the old storage, so no row depends on the lock.
 
-Like any change of schema, a cascade gets 40001 if it cannot move its snapshot, because other rows that its transaction has read have changed.
+Like [any change of schema that has waited](../../docs/sql.md), a cascade gets 40001 if it cannot move its snapshot, because other rows that its transaction has read have changed.
 
 ## Tests
 
