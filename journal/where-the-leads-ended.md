@@ -38,7 +38,7 @@ Each entry under "What differs" and "Known shortfalls" in `docs`, and each diffe
 
 | what | in `tests/bugs` |
 |---|---|
-| Some statements that PostgreSQL rejects are run | `queries/grouping_by_a_cast_does_not_group_its_column`, `queries/doubtful_names_and_locks_are_judged_as_in_postgresql`, `queries/a_cascade_fails_where_postgresqls_does` |
+| Some statements that PostgreSQL rejects are run | `queries/a_cascade_fails_where_postgresqls_does` |
 | Uniqueness among the writes of a `WITH` | `queries/the_writes_of_a_with_come_in_postgresqls_order` |
 | The options that do nothing are forgotten | `queries/the_catalogs_remember_options_that_have_no_effect` |
 | A waiting statement takes new rows once a key has changed | `locks/a_waiting_statement_takes_no_new_row_after_a_key_has_moved` |
@@ -47,8 +47,6 @@ Each entry under "What differs" and "Known shortfalls" in `docs`, and each diffe
 | After a wait, `NOT EXISTS` and `IN` are tested again, `FOR KEY SHARE` returns the row as it is now, [a volatile function is called less often](bugs/a-changed-row-got-new-partners.md), and a `MERGE` updates a row that a rival has just inserted | `locks/a_changed_row_is_tested_again_only_as_far_as_in_postgresql` |
 | `pg_blocking_pids` names only holders, and a deadlock that PostgreSQL ends by reordering a queue gives 40P01 | `locks/a_wait_behind_another_waiter_is_shown_and_reordered` |
 | [A lock outside a sorted subquery](bugs/a-sort-by-key-locked-too-few-rows.md) takes fewer rows than PostgreSQL's | `locks/a_lock_outside_a_sorted_subquery_takes_all_its_rows` |
-| `pg_notification_queue_usage` is 0, and `pg_tablespace_size` of a name fails with 22P02 | `queries/the_sizes_of_a_tablespace_and_of_the_notification_queue_are_told` |
-| PostgreSQL rejects, and we run: [grouping some unlike records](bugs/small-differences-were-admitted.md), [a few locking queries](bugs/doubtful-names-and-locks-were-misjudged.md), and [a cast of a row from a further subquery](bugs/a-subquerys-row-did-not-follow-its-type.md) | `queries/unlike_records_and_rare_casts_and_locks_are_rejected` |
 
 **Neither.** These have no marked test. The first group was documented at 95cb781, but no design calls for it:
 

@@ -24,8 +24,8 @@ kind of ending agree. Some with mixed endings were loaded and not rejected, one 
 `tests/bugs/queries/copy_rejects_lines_with_mixed_endings.py` shows that. The decoder now tells all three kinds apart, and knows which newline it has added itself.
 
 A third compared 62 files as text, CSV and CSV with a header, whole and byte by byte: each pair of endings around plain, empty, quoted and escaped lines. These agree with PostgreSQL.
-The end marker `\.` does not: it is taken with any ending, which is open (`copy_rejects_an_end_marker_with_another_ending.py`). It is also taken with none, where PostgreSQL
-fails or, in CSV, loads it as a row. And a header whose quote is never closed is rejected, where PostgreSQL loads nothing.
+The end marker `\.` did not, which is [fixed since](copy-took-an-end-marker-with-any-ending.md).
+A header whose quote is never closed is rejected, where PostgreSQL loads nothing.
 
 ## Cost
 

@@ -19,12 +19,12 @@ Views that were stored before go on working.
 
 ## Tests
 
-`tests/bugs/queries/ambiguous_fields_and_locks_on_missing_rows_are_rejected.py`. Its cases came unchanged from `doubtful_names_and_locks_are_judged_as_in_postgresql.py`, where one is still open.
+`tests/bugs/queries/ambiguous_fields_and_locks_on_missing_rows_are_rejected.py`. Its cases came unchanged from `doubtful_names_and_locks_are_judged_as_in_postgresql.py`.
 
 ## Attempts to break it
 
 A second reader compared some 250 locking queries, 64 quoted names and 17 fields with PostgreSQL 15 and 782cca0b. None that both ran was rejected, and a locking subquery locked the same rows as in PostgreSQL.
-A few that PostgreSQL rejects are run, with the right rows, such as one whose outer condition is `IN` with a subquery.
+A few that PostgreSQL rejects were run, with the right rows. One whose outer condition is `IN` with a subquery is [now rejected](unlike-records-and-rare-casts-and-locks-were-run.md).
 
 A dump of 782cca0b no longer restored if one of its views broke the new rules. Definitions that are made with an empty search path, as a dump's are, are now spared by all of them
 (`tests/bugs/stored/a_dump_restores_views_that_are_now_rejected.py`).

@@ -37,7 +37,7 @@ They also found [a fault of `USING`](a-join-showed-the-wrong-column-of-using.md)
 The answers that still differ are those where PostgreSQL 15's planner loses track of a key as it simplifies. It then shows the value of whichever row it read last in a total, takes two keys for one,
 or leaves out a sort. We give the answer that the query asks for.
 
-**Open:** the 157, which use a column although only its cast is a key (`grouping_by_a_cast_does_not_group_its_column.py`). And a few queries that repeat a subquery are rejected, as before (`a_repeated_subquery_is_known_as_a_key.py`).
+The 157 used a column although only its cast is a key, which has [its own page](grouping-by-a-cast-grouped-its-column.md). So have the queries that [repeat a subquery](a-repeated-subquery-was-not-known-as-a-key.md).
 
 ## Cost
 

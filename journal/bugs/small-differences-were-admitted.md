@@ -21,8 +21,8 @@ The causes are separate. Each was a shortcut, and the documents listed most of t
 - `session/literals.rs` keeps what a statement's literals were read under, until one of its tables or the search path changes.
 - The catalogs ask the binder whether a write can go through a view. The rest is rejected with PostgreSQL's errors.
 
-Records of unlike shapes that only a function's result reveals are still grouped, where PostgreSQL may fail.
-A sort [now fails](later-syntax-was-accepted.md) if their first fields differ. An aggregate with `DISTINCT` [does fail](rare-statements-were-misjudged.md).
+Records of unlike shapes that only a function's result reveals were still grouped, where PostgreSQL may fail.
+A [sort](later-syntax-was-accepted.md), or [grouping by them alone](unlike-records-and-rare-casts-and-locks-were-run.md), now fails if their first fields differ. An aggregate with `DISTINCT` [does fail](rare-statements-were-misjudged.md).
 
 ## Tests
 
@@ -46,7 +46,7 @@ But within a category a date could equal a time or another day's timestamp, and 
 A fourth put pairs of dates, timestamps, enums, domains, nulls and bare literals through `=`, `IN`, `DISTINCT`, joins, `GROUP BY` and `UNION`, and tried composite columns, ranges and functions that return records.
 No answer changed where PostgreSQL gives one. Where it fails with 42804, a `timestamp` field no longer equals a `timestamptz` field of the same reading in UTC.
 A composite column cannot be indexed, and ranges that 60753cf3 had stored and indexed were found again.
-An array of dates can still equal an array of times. That is open: `records_do_not_take_an_array_of_dates_for_one_of_times.py`.
+An array of dates could still equal an array of times, which is [fixed since](an-array-of-dates-equalled-one-of-times.md).
 
 ## Cost
 

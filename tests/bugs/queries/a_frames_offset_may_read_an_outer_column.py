@@ -2,7 +2,6 @@
 
 Seen on 60753cf3. `Binder::frame` (crates/sql/planner/src/bind/window.rs) rejects an offset that reads any slot.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 with server() as s:

@@ -2,7 +2,6 @@
 
 Seen on 782cca0b and b3283837. A subquery is known by its text only where it is a whole key of its query or of a window.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 SOLD = "(n IN (SELECT 1))"

@@ -2,7 +2,6 @@ r"""S5: COPY takes a `\.` whose line ends otherwise than the earlier ones for th
 
 Seen on 60753cf3. `Decoder` (crates/sql/executor/src/copy/format.rs) looks for the marker before either ending, and does not ask `Endings`.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 with server() as s:

@@ -2,7 +2,6 @@
 
 Seen on 255b9289. Here the function has read all its rows by then. To reject every such change would also reject those that PostgreSQL runs, since there it depends on how many rows the loop has fetched ahead.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 with server() as s:

@@ -2,7 +2,6 @@
 
 Seen on b3283837. Such a cast usually leaves no trace. To reject these queries, we would have to place a cast everywhere that PostgreSQL has an implicit one, or else reject some that it runs.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 with server() as s:

@@ -4,7 +4,6 @@ Seen on 60753cf3. `Field::comparand` (crates/sql/types/src/value.rs) looks at th
 
 Fix: tell arrays apart by their elements' type in the same way.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 with server() as s:

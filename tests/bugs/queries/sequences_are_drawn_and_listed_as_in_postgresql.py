@@ -2,7 +2,6 @@
 
 Seen on 255b9289. PostgreSQL locks each sequence that a query selects from the view. We compute all of the view before any condition, so a wait would also hold up queries about other sequences.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 with server() as s:

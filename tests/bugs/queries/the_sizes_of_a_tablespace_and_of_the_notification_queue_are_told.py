@@ -2,7 +2,6 @@
 
 Seen on 60753cf3. The first takes only an OID, and the second measures nothing.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 with server() as s:

@@ -2,7 +2,6 @@
 
 Seen on 60753cf3. Each is a check that the binder or the grouping lacks.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 with server() as s:

@@ -7,9 +7,11 @@ use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::rc::Rc;
+use std::time::Duration;
 
 use catalog::{Catalog, FIRST_DATABASE, Oid};
 use futures_util::future::join_all;
+use protocol::Epoch;
 use transaction::{Database, LockMode, Wait};
 use types::{Error, Result, code};
 
@@ -26,6 +28,8 @@ use crate::survey::{
 const SHOWN_QUERY_BYTES: usize = 1023;
 /// Beyond this one is forgotten, which costs its next login a lock.
 const MOST_OPEN_DATABASES: usize = 4096;
+/// In milliseconds, between questions to threads that have yet to receive some notifications.
+const PAUSES_FOR_LISTENERS: [u64; 6] = [1, 4, 16, 64, 256, 1024];
 
 /// Those of one engine that have logged in.
 #[derive(Default)]
@@ -183,11 +187,12 @@ impl Sessions {
                 }
                 Answer::Done
             }
-            // Only a gateway times statements, and leases belong to the engine. They answer these themselves.
+            // Only a gateway times statements, and leases and listeners belong to the engine. They answer these themselves.
             Question::Statements
             | Question::ResetStatements
             | Question::Lease(_)
             | Question::Lockers { .. }
+            | Question::Unread(_)
             | Question::RecallBlocks { .. } => Answer::Done,
         }
     }
@@ -225,6 +230,21 @@ impl Context {
             }
         }
         sums
+    }
+
+    /// `pg_notification_queue_usage()`. Each listener has a queue of its own, so this is the fullest on any gateway.
+    pub(crate) async fn notification_queue_usage(&self, snapshot: Epoch) -> f64 {
+        let (mut fullest, mut pauses) = (0.0, PAUSES_FOR_LISTENERS.into_iter());
+        loop {
+            let mut has_all = true;
+            for answer in self.survey(Question::Unread(snapshot)).await {
+                if let Answer::Unread { share, is_complete } = answer {
+                    (fullest, has_all) = (share.max(fullest), has_all && is_complete);
+                }
+            }
+            let Some(pause) = pauses.next().filter(|_| !has_all) else { return fullest };
+            self.services.database.sleep(Duration::from_millis(pause)).await;
+        }
     }
 
     /// `pg_stat_statements_reset()`.

@@ -50,6 +50,8 @@ pub enum Question {
         since: Epoch,
         topology_version: u64,
     },
+    /// How full the fullest queue of a listener is, with what was sent up to this epoch.
+    Unread(Epoch),
 }
 
 /// What one engine says about its own sessions.
@@ -74,6 +76,11 @@ pub enum Answer {
     Done,
     /// See [`transaction::Database::lockers_since`].
     Lockers(Option<usize>),
+    /// See [`transaction::Database::fullest_queue`].
+    Unread {
+        share: f64,
+        is_complete: bool,
+    },
 }
 
 /// The outcome of asking every engine.
@@ -246,6 +253,7 @@ impl Question {
             Question::Snapshot { process_id, .. } => Some(*process_id),
             Question::Locks
             | Question::Slots
+            | Question::Unread(_)
             | Question::Lockers { .. }
             | Question::Lease(_)
             | Question::RecallBlocks { .. }

@@ -18,12 +18,15 @@ mod routines;
 
 use std::rc::Rc;
 
-use catalog::Catalog;
 use catalog::system::{INFORMATION_SCHEMA, PG_CATALOG, SYSTEM_SCHEMAS, SystemTable, TABLES, relation_oid};
+use catalog::{Catalog, Oid};
 use types::{Result, Value};
 
 pub use self::definitions::mentions;
 use crate::context::Context;
+
+/// The oid and the name of the only one.
+pub(crate) const TABLESPACE: (Oid, &str) = (1663, "pg_default");
 
 /// The rows of `table` as this session sees them under `catalog`.
 pub async fn rows(table: &SystemTable, context: &Context, catalog: Rc<Catalog>) -> Result<Vec<Vec<Value>>> {
@@ -64,9 +67,7 @@ pub async fn rows(table: &SystemTable, context: &Context, catalog: Rc<Catalog>) 
         "pg_replication_slots" => {
             sight.pg_replication_slots(&mut rows).await.map_err(|failure| failure.into_error(context))?
         }
-        "pg_sequences" => {
-            sight.pg_sequences(&mut rows).await.map_err(|failure| failure.into_error(context))?
-        }
+        "pg_sequences" => sight.pg_sequences(&mut rows),
         "pg_stat_replication" => sight.pg_stat_replication(&mut rows).await,
         "pg_locks" => context.all_locks().await.iter().for_each(|lock| activity::pg_locks(lock, &mut rows)),
         _ if table.schema() == PG_CATALOG => sight.pg_catalog(&mut rows),

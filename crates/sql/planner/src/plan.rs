@@ -319,6 +319,8 @@ pub struct SetCall {
     pub slots: Vec<Slot>,
     /// Each value is a record, with a field for each slot.
     pub spread: bool,
+    /// There PostgreSQL runs a function in SQL only as far as its values are asked for.
+    pub is_in_select_list: bool,
 }
 
 impl SetCall {

@@ -50,13 +50,22 @@ pub struct Field {
 }
 
 impl Field {
-    /// Numbers, dates and labels are all kept as integers. Records of unlike shapes must not be equal by that accident.
+    /// Numbers, dates and labels are all kept as integers, also in arrays, and several types as bytes. Records of unlike
+    /// shapes must not be equal by that accident.
     fn comparand(&self) -> (&Value, Option<(u8, Option<Type>)>) {
-        let unit = || match self.ty.category() {
-            category @ (Category::DateTime | Category::Enumeration) => (category as u8, Some(self.ty)),
-            category => (category as u8, None),
+        if !matches!(self.value, Value::Int(_) | Value::Bytes(_) | Value::Array(_)) {
+            return (&self.value, None);
+        }
+        let ty = self.ty.element_or_self();
+        let unit = match ty.category() {
+            // Their own fields tell.
+            _ if ty.is_record() => None,
+            category @ (Category::DateTime | Category::Enumeration | Category::Other) => {
+                Some((category as u8, Some(ty)))
+            }
+            category => Some((category as u8, None)),
         };
-        (&self.value, matches!(self.value, Value::Int(_)).then(unit))
+        (&self.value, unit)
     }
 }
 

@@ -308,6 +308,16 @@ impl Database {
     pub fn keep_unread_notifications_in(&self, room: Room) {
         self.listeners(|listeners, _| listeners.room = Some(room));
     }
+
+    /// The largest share of its bound that a listener of this thread has left unread, and whether they have all been
+    /// given what was sent up to `epoch`.
+    pub fn fullest_queue(&self, epoch: Epoch) -> (f64, bool) {
+        self.listeners(|Listeners { feeds, .. }, _| {
+            let listening = feeds.values().flat_map(|feed| feed.channels.values().flatten());
+            let bytes = listening.map(|(inbox, _)| inbox.unread_bytes.get()).max().unwrap_or(0);
+            (bytes as f64 / MOST_UNREAD_BYTES as f64, feeds.values().all(|feed| feed.position >= epoch))
+        })
+    }
 }
 
 /// One reader of notifications. It stops listening when it is dropped.

@@ -324,10 +324,7 @@ impl<'a> Decoder<'a> {
             && (self.is_complete || self.buffer.len() >= self.awaited)
         {
             let mut input = &self.buffer[self.used..];
-            let endings: &[&[u8]] =
-                if self.format.is_binary() { &[b"\xff\xff"] } else { &[b"\\.\n", b"\\.\r"] };
-            let is_own_newline = self.endings.is_own(input);
-            self.saw_end = is_own_newline || endings.iter().any(|ending| input.starts_with(ending));
+            self.saw_end = self.is_at_end(input)?;
             row.clear();
             let is_whole = match self.format.style {
                 _ if self.saw_end => return Ok(false),
@@ -349,6 +346,23 @@ impl<'a> Decoder<'a> {
             }
         }
         Ok(false)
+    }
+
+    /// As in PostgreSQL, `\.` marks the end only if its line ends like the earlier ones. Otherwise it is read as a row,
+    /// which then fails for that ending.
+    fn is_at_end(&self, input: &[u8]) -> Result<bool> {
+        if self.format.is_binary() {
+            return Ok(input.starts_with(b"\xff\xff"));
+        }
+        let given = &input[..input.len() - usize::from(self.endings.has_own_newline)];
+        let Some(rest) = given.strip_prefix(b"\\.") else { return Ok(given.is_empty()) };
+        if rest.is_empty() && self.is_complete && self.format.style == Style::Text {
+            return Err(bad_data("end-of-copy marker corrupt"));
+        }
+        Ok(match self.endings.first.get() {
+            Some(ending) => rest.starts_with(ending.as_bytes()),
+            None => matches!(rest, [b'\n' | b'\r', ..]),
+        })
     }
 
     fn line(&self, input: &mut &[u8], row: &mut Vec<Value>, environment: &dyn Environment) -> Result<bool> {

@@ -64,12 +64,19 @@ impl Execution<'_> {
                 _ => Box::new(std::iter::once(Ok(self.evaluate(call).await?))),
             };
             sets.push(set.fuse());
+            if !set_call.is_in_select_list {
+                let is_alone = calls.len() == 1 && ordinality.is_none();
+                self.note_end_of_set(call, is_alone && !call.is_volatile() && !call.has_subquery());
+            }
         }
         for number in 1i64.. {
             let mut any = false;
             for (set, call) in sets.iter_mut().zip(calls) {
                 let value = set.next().transpose()?;
                 any |= value.is_some();
+                if value.is_none() && call.is_in_select_list {
+                    self.note_end_of_set(&call.call, false);
+                }
                 match value.unwrap_or_default() {
                     Value::Record(fields) if call.spread => {
                         call.slots
@@ -87,6 +94,14 @@ impl Execution<'_> {
             self.emit_row(ordinality.as_slice(), &[number.into()]).await;
         }
         Ok(())
+    }
+
+    /// Its function is no longer [unfinished](super::routine::UnfinishedSet), unless both allow it to be inlined.
+    fn note_end_of_set(&self, call: &Expr, may_be_inlined: bool) {
+        if let Op::Routine(callee) = &call.op {
+            let sets = &mut *self.unfinished_sets.borrow_mut();
+            sets.retain(|&oid, set| oid != callee.routine.oid || may_be_inlined && set.may_be_inlined);
+        }
     }
 
     fn new_generation(&self, slot: Slot) {

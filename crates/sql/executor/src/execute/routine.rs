@@ -23,6 +23,7 @@ use types::{Error, Type, Value, code as sql_state};
 use self::activation::{Activation, record};
 pub use self::code::check_body;
 use self::code::{Code, Source};
+pub(super) use self::fetch::UnfinishedSet;
 use self::settings::Imposed;
 use super::Execution;
 use super::trigger::Firing;

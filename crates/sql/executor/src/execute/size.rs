@@ -5,13 +5,17 @@
 use catalog::{Catalog, Oid, Table};
 use planner::expression::SizeOf;
 use protocol::{Key, KeyRange, TableId};
-use types::{Value, code};
+use types::{Error, Value, code};
 
 use super::Execution;
 use crate::failure::Outcome;
+use crate::system::TABLESPACE;
 
 impl Execution<'_> {
     pub(super) async fn size(&self, what: SizeOf, argument: &Value) -> Outcome<Value> {
+        if what == SizeOf::Tablespace {
+            return self.size_of_tablespace(argument).await;
+        }
         let Some(storages) = storages(&self.context.catalog(), self.context.database, what, argument)? else {
             // An error would spoil psql's list of all databases.
             if what == SizeOf::Database {
@@ -29,6 +33,21 @@ impl Execution<'_> {
         }
         Ok((bytes as i64).into())
     }
+
+    /// The only one holds all that is stored, for all databases.
+    async fn size_of_tablespace(&self, tablespace: &Value) -> Outcome<Value> {
+        let (oid, name) = TABLESPACE;
+        match tablespace {
+            Value::Int(other) if *other != i64::from(oid) => return Ok(Value::Null),
+            Value::Text(other) if other != name => {
+                let message = format!("tablespace \"{other}\" does not exist");
+                return Err(Error::new(code::UNDEFINED_OBJECT, message).into());
+            }
+            _ => {}
+        }
+        let in_bucket = |bucket| KeyRange::with_prefix(Key::from(&[bucket][..]));
+        Ok((self.transaction.size_bytes((0..=u8::MAX).map(in_bucket).collect()).await? as i64).into())
+    }
 }
 
 /// `None` if there is no such relation, or if the database is another.
@@ -45,7 +64,7 @@ fn storages(catalog: &Catalog, database: Oid, what: SizeOf, argument: &Value) ->
         let counts = |place: usize| match what {
             SizeOf::Relation => place == 0,
             SizeOf::Indexes => place > 0,
-            SizeOf::RelationAndIndexes | SizeOf::Database => true,
+            SizeOf::RelationAndIndexes | SizeOf::Database | SizeOf::Tablespace => true,
         };
         table
             .indexes

@@ -286,11 +286,16 @@ impl<'a> Partition<'a> {
                 "invalid preceding or following size in window function",
             )
         };
+        let null = || Error::new(code::NULL_VALUE_NOT_ALLOWED, "a frame's offset must not be null");
         let distance = match (edge, &row.offsets[side]) {
             (FrameEdge::Unbounded, _) => return Ok(side * self.rows.len()),
             (FrameEdge::Current, _) => 0,
+            (_, Value::Null) => return Err(null()),
             (FrameEdge::Offset { preceding, .. }, Value::Record(pair)) => {
                 let (key, own, limit) = (&self.window.order[0], &pair[0].value, &pair[1].value);
+                if limit.is_null() && !own.is_null() {
+                    return Err(null());
+                }
                 let direction = compare_values(key, limit, own);
                 let is_lost = |value: &Value| match value {
                     Value::Float(number) => number.is_nan(),

@@ -42,15 +42,6 @@ impl Sight<'_> {
                 .filter(|_| arguments[0].bool())
                 .chain(self.searched_schemas())
                 .collect(),
-            "pg_tablespace_size" => {
-                if self.context.notices.borrow().is_empty() {
-                    self.context.warn(
-                        code::FEATURE_NOT_SUPPORTED,
-                        "the size of a tablespace is not known, and so is NULL",
-                    );
-                }
-                Value::Null
-            }
             "pg_my_temp_schema" => self.catalog.temporary_schema.unwrap_or(0).into(),
             "pg_is_other_temp_schema" => self.is_hidden(oid()).into(),
             "pg_backend_pid" => self.context.process_id.into(),

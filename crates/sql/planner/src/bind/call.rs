@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use parser::{Name, ast, refuse, syntax_error, unpack};
-use types::{Coercion, Error, Extension, Function, Kind, NO_MODIFIER, Result, Type, Value, code};
+use types::{Category, Coercion, Error, Extension, Function, Kind, NO_MODIFIER, Result, Type, Value, code};
 
 use super::Binder;
 use super::operator::types_of;
@@ -47,6 +47,7 @@ const EFFECTS: &[(&str, Effect, &[Type], usize, Type)] = &[
     ("pg_drop_replication_slot", Effect::DropSlot, &[Type::NAME], 1, Type::VOID),
     ("pg_sleep", Effect::Sleep, &[Type::FLOAT8], 1, Type::VOID),
     ("pg_notify", Effect::Notify, &[Type::TEXT, Type::TEXT], 2, Type::VOID),
+    ("pg_notification_queue_usage", Effect::QueueUsage, &[], 0, Type::FLOAT8),
 ];
 
 /// Each names its lock by one bigint or two integers.
@@ -180,7 +181,12 @@ impl Binder<'_> {
         if let Op::Call(function) = &expr.op {
             self.slots[slot].fields = function.columns;
         }
-        self.level().sets.push(SetCall { call: expr, slots: vec![slot], spread: false });
+        self.level().sets.push(SetCall {
+            call: expr,
+            slots: vec![slot],
+            spread: false,
+            is_in_select_list: true,
+        });
         Ok(Expr::slot(slot, ty))
     }
 
@@ -227,12 +233,12 @@ impl Binder<'_> {
             self.notifies |= effect == Effect::Notify;
             return Ok(Expr::new(Op::Effect(effect), arguments, result));
         }
-        if name == "pg_database_size" && arguments.len() == 1 {
-            let database = arguments.remove(0);
-            let is_oid = [Type::OID, Type::INT4, Type::INT8].contains(&database.ty);
-            let database = self.pass(database, if is_oid { Type::OID } else { Type::NAME }, name)?;
+        if let ("pg_database_size" | "pg_tablespace_size", [given]) = (name, &arguments[..]) {
+            let what = if name == "pg_database_size" { SizeOf::Database } else { SizeOf::Tablespace };
+            let ty = if given.ty.category() == Category::Number { Type::OID } else { Type::NAME };
+            let argument = self.pass(arguments.remove(0), ty, name)?;
             self.has_effects = true;
-            return Ok(Expr::new(Op::Effect(Effect::Size(SizeOf::Database)), vec![database], Type::INT8));
+            return Ok(Expr::new(Op::Effect(Effect::Size(what)), vec![argument], Type::INT8));
         }
         if ["pg_advisory_lock_shared", "pg_try_advisory_lock_shared", "pg_advisory_unlock_shared"]
             .contains(&name)
@@ -359,6 +365,10 @@ impl Binder<'_> {
             if let Some(sorted) = arguments.last().filter(|_| call.agg_within_group) {
                 // Its values are those that it sorts, which must not be computed a second time.
                 key = sorted.clone();
+            }
+            if key.has_subquery() {
+                let mut copies = arguments.iter().map(|argument| Expr { ty: key.ty, ..argument.clone() });
+                key = copies.find(|copy| self.is_written_alike(copy, &key)).unwrap_or(key);
             }
             self.settle(&mut key)?;
             check_comparable(key.ty)?;

@@ -17,7 +17,7 @@ use super::resolve::Edit;
 use super::routine::named_results;
 use super::scope::{Allows, Grouping, Relation, only_match, unqualified};
 use super::{Binder, Output, Query};
-use crate::plan::expression::{Expr, Op, Slot};
+use crate::plan::expression::{Effect, Expr, Op, Slot};
 use crate::plan::{Callee, JoinKind, Layout, Node, OutputColumn, Plan, SetCall};
 
 impl<'a> Binder<'a> {
@@ -146,7 +146,15 @@ impl<'a> Binder<'a> {
                 .iter_mut()
                 .for_each(|slot| slot.collation = Derived::Implicit(types::Collation::C));
             let hidden_column = columns.pop_if(|last| last.name == "tableoid");
-            let plan = Plan::leaf(Node::System { table, first });
+            let mut plan = Plan::leaf(Node::System { table, first });
+            if let ("pg_sequences", Some(Output { value, .. })) = (table.name, columns.last_mut()) {
+                *value = Expr::new(Op::Effect(Effect::ListedValue), vec![value.clone()], value.ty);
+                // A subquery can use a key of GROUP BY only if that has a slot.
+                if self.level().grouping != Grouping::None {
+                    Query { plan, outputs: columns } =
+                        self.materialize_outputs(Query { plan, outputs: columns })?;
+                }
+            }
             return Ok((plan, Relation { hidden_column, ..relation(columns) }, &[]));
         };
         self.require(Privileges::SELECT, oid)?;
@@ -226,11 +234,8 @@ impl<'a> Binder<'a> {
     /// A sequence, read as a table of one row.
     fn sequence_row(&mut self, oid: u32) -> Result<Query> {
         self.has_effects = true;
-        let state = Expr::new(
-            Op::Effect(crate::plan::expression::Effect::SequenceState),
-            vec![Expr::constant(oid, Type::OID)],
-            Type::RECORD,
-        );
+        let state =
+            Expr::new(Op::Effect(Effect::SequenceState), vec![Expr::constant(oid, Type::OID)], Type::RECORD);
         let columns = [("last_value", Type::INT8), ("log_cnt", Type::INT8), ("is_called", Type::BOOL)];
         let slots: Vec<_> = columns.iter().map(|column| self.new_slot(column.0)).collect();
         let output = |(&(name, ty), &slot): (&(&str, Type), &Slot)| Output {
@@ -238,7 +243,7 @@ impl<'a> Binder<'a> {
             value: Expr::slot(slot, ty),
         };
         let outputs = columns.iter().zip(&slots).map(output).collect();
-        let calls = vec![SetCall { call: state, slots, spread: true }];
+        let calls = vec![SetCall { call: state, slots, spread: true, is_in_select_list: false }];
         Ok(Query { plan: Plan::leaf(Node::Functions { calls, ordinality: None }), outputs })
     }
 
@@ -295,7 +300,7 @@ impl<'a> Binder<'a> {
                 }
                 None => slots.iter().try_for_each(|&slot| self.derive_slot(slot, [&call]))?,
             }
-            calls.push(SetCall { spread: call.ty.is_record(), call, slots });
+            calls.push(SetCall { spread: call.ty.is_record(), call, slots, is_in_select_list: false });
         }
         // They are all called again whenever an outer value changes. PostgreSQL calls only those that use it.
         let outer_values = |call: &SetCall| {
@@ -348,7 +353,7 @@ impl<'a> Binder<'a> {
             outputs.push(Output { name: column.name.as_str().into(), value });
         }
         let plan = Plan::leaf(Node::Functions {
-            calls: vec![SetCall { call, slots, spread: true }],
+            calls: vec![SetCall { call, slots, spread: true, is_in_select_list: false }],
             ordinality: None,
         });
         let Query { plan, outputs: columns } = self.materialize_outputs(Query { plan, outputs })?;

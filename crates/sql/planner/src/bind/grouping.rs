@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use parser::{Syntax, ast, refuse};
 use types::{Error, Result, Type, code};
 
-use super::key::replace_keys;
+use super::key::{replace_copies, replace_keys};
 use super::query::{Selection, items_of_list, ungrouped};
 use super::scope::Allows;
 use super::{Binder, Output};
@@ -105,15 +105,22 @@ impl Binder<'_> {
             masked.push((shown, Expr::new(Op::Case, branches, key.ty)));
             replacements.push((shown, key));
         }
-        let is_strict = !self.was_accepted_before();
+        let (is_strict, cast_columns) = (!self.was_accepted_before(), self.columns_grouped_by_casts());
+        let mut read = Slots::from_iter(self.used_bare(&cast_columns));
         let level = self.levels.last_mut().expect("a SELECT has a level");
-        let mut read = Slots::new();
+        let texts = level.subquery_texts.clone();
         for expr in selection.late_expressions(level).chain(&mut having) {
             replace_keys(expr, &replacements, inputs, is_strict);
+            // In a total, PostgreSQL computes a copy of a key from whichever row it has read last.
+            let mut without_copies = expr.clone();
+            replace_copies(&mut without_copies, &replacements, &texts, inputs)?;
             let is_correlated = &mut |part: &Expr| {
                 matches!(part.op, Op::Subquery(_)) && part.reads(|slot| inputs.contains(&slot))
             };
-            refuse([(expr.any(is_correlated), "a subquery that uses a key of grouping sets")])?;
+            refuse([(
+                expr.any(is_correlated) || without_copies != *expr,
+                "a subquery that uses a key of grouping sets",
+            )])?;
             expr.add_slots_to(&mut read);
         }
         if let Some(&slot) = read.intersection(inputs).next() {

@@ -3,11 +3,11 @@
 //! Grouping sets make a key NULL wherever it is written. So two expressions must be the same here just if they are in
 //! PostgreSQL, although a cast that changes no value usually leaves no trace, and no two subqueries are equal.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use catalog::Oid;
 use parser::{ast, refuse};
-use types::{Cast, Category, Coercion, Result, Type};
+use types::{Cast, Category, Coercion, Result, Type, Volatility};
 
 use super::query::{is_widening, replace_computed};
 use super::scope::{AGGREGATES_ARGUMENTS, Grouping, Level};
@@ -21,6 +21,51 @@ impl Binder<'_> {
         let is_late = |it: &&Level| !it.is_in_from && !matches!(it.clause, "WHERE" | AGGREGATES_ARGUMENTS);
         let level = self.levels.last().filter(is_late);
         level.map_or(Grouping::None, |level| level.grouping)
+    }
+
+    /// Whether what is being bound may have to be known as a key of GROUP BY or DISTINCT.
+    fn has_keys_here(&self) -> bool {
+        self.grouping_here() != Grouping::None
+            || self.levels.last().is_some_and(|level| level.has_distinct && level.clause == "SELECT")
+    }
+
+    /// For an output or a sort key that is written as a column.
+    pub(super) fn note_bare_column(&mut self, value: &Expr) {
+        if self.grouping_here() != Grouping::None && value.as_slot().is_some() {
+            self.level().bare_columns.push(value.clone());
+        }
+    }
+
+    /// The column that is in `slot`, as its own relation has it. A join may show it as another type.
+    fn column_in(&self, slot: Slot) -> Option<&Expr> {
+        let relations = self.levels.last()?.relations.iter().filter(|relation| !relation.is_join);
+        let columns = governor::paced(relations.flat_map(|relation| &relation.columns));
+        columns.map(|column| &column.value).find(|value| value.as_slot() == Some(slot))
+    }
+
+    /// For a key of GROUP BY that still has its casts.
+    pub(super) fn note_column_key(&mut self, key: &Expr) {
+        if let Some(slot) = unmarked(key.clone()).without_noop_casts().as_slot() {
+            let differs =
+                |column: &Expr| column.ty != key.ty || self.domain_of(column) != self.domain_of(key);
+            let is_cast = !self.was_accepted_before() && self.column_in(slot).is_some_and(differs);
+            self.level().column_keys.push((slot, is_cast));
+        }
+    }
+
+    /// The columns that are no keys, although casts of them are.
+    pub(super) fn columns_grouped_by_casts(&mut self) -> Slots {
+        let keys = &self.level().column_keys;
+        let slots = |is_cast| Slots::from_iter(keys.iter().filter(|key| key.1 == is_cast).map(|key| key.0));
+        &slots(true) - &slots(false)
+    }
+
+    /// Those of these `columns` that are outputs or sort keys as they are. Anywhere else PostgreSQL may add the very
+    /// cast that is a key.
+    pub(super) fn used_bare(&self, columns: &Slots) -> Vec<Slot> {
+        let bare = self.levels.last().map_or(&[][..], |level| &level.bare_columns);
+        let is_bare = |slot: &Slot| self.column_in(*slot).is_some_and(|column| bare.contains(column));
+        columns.iter().copied().filter(is_bare).collect()
     }
 
     /// Whether a cast of `expr` that changes no value must be [`marked`].
@@ -56,7 +101,7 @@ impl Binder<'_> {
 
     /// For the subquery that is made next.
     pub(super) fn note_subquerys_text(&mut self, link: &ast::SubLink) {
-        if self.grouping_here() != Grouping::None
+        if (self.has_keys_here() || self.level().clause == AGGREGATES_ARGUMENTS)
             && let Some(select) = link.subselect.as_ref().and_then(|it| it.node.as_ref())
             && let Ok(text) = parser::statement_text(select)
         {
@@ -67,14 +112,13 @@ impl Binder<'_> {
 
     /// Equality, in which subqueries of this level count by their texts.
     pub(super) fn is_written_alike(&self, own: &Expr, other: &Expr) -> bool {
-        let text = |it: &Subquery| self.levels.last()?.subquery_texts.get(&it.id);
-        is_alike(own, other, &|own, other| own == other || text(own).is_some() && text(own) == text(other))
+        self.levels.last().is_some_and(|level| is_written_alike(own, other, &level.subquery_texts))
     }
 
     /// A key with a subquery is the first output, or else the first key, that is written like it. As in PostgreSQL,
     /// any other copy of that subquery is computed on its own.
     pub(super) fn share_subqueries(&mut self, key: Expr, outputs: &[Output]) -> Expr {
-        if self.grouping_here() == Grouping::None || !key.has_subquery() {
+        if !self.has_keys_here() || !key.has_subquery() {
             return key;
         }
         let keys = self.levels.last().into_iter().flat_map(|level| &level.keys_with_subqueries);
@@ -156,6 +200,49 @@ impl Binder<'_> {
 
 fn sorted_value(key: &mut Expr) -> &mut Expr {
     if matches!(key.op, Op::SortKey(_)) { &mut key.arguments[0] } else { key }
+}
+
+fn is_written_alike(own: &Expr, other: &Expr, texts: &BTreeMap<usize, String>) -> bool {
+    let text = |it: &Subquery| texts.get(&it.id);
+    is_alike(own, other, &|own, other| own == other || text(own).is_some() && text(own) == text(other))
+}
+
+/// Replaces each part of `expr` that needs an `ungrouped` column, but is written like one of the `keys` with a subquery.
+/// PostgreSQL computes such a copy from some row of the group, which gives the key's value unless it is volatile.
+pub(super) fn replace_copies(
+    expr: &mut Expr,
+    keys: &[(Slot, Expr)],
+    texts: &BTreeMap<usize, String>,
+    ungrouped: &Slots,
+) -> Result<()> {
+    if !expr.has_subquery() || !expr.reads(|slot| ungrouped.contains(&slot)) {
+        return Ok(());
+    }
+    let is_copy = |key: &Expr| is_written_alike(&Expr { ty: key.ty, ..expr.clone() }, key, texts);
+    if keys.iter().any(|(_, key)| key.is_same(expr)) {
+        return Ok(());
+    }
+    match keys.iter().find(|(_, key)| key.has_subquery() && is_copy(key)) {
+        Some((slot, _)) => {
+            refuse([(may_vary(expr), "a copy of a key that has a volatile subquery")])?;
+            *expr = Expr::slot(*slot, expr.ty);
+            Ok(())
+        }
+        None => expr.arguments.iter_mut().try_for_each(|part| replace_copies(part, keys, texts, ungrouped)),
+    }
+}
+
+/// Whether it calls anything volatile, even in a subquery that runs once.
+fn may_vary(expr: &Expr) -> bool {
+    expr.any(&mut |part| {
+        let Op::Subquery(subquery) = &part.op else { return part.op.volatility() == Volatility::Volatile };
+        let mut varies = may_vary(&subquery.output);
+        subquery.plan.clone().walk(&mut |plan| {
+            varies |= matches!(plan.node, Node::With { volatile: true, .. });
+            varies |= plan.node.parts().expressions.iter().any(|expr| may_vary(expr));
+        });
+        varies
+    })
 }
 
 fn is_alike(own: &Expr, other: &Expr, are_alike: &dyn Fn(&Subquery, &Subquery) -> bool) -> bool {

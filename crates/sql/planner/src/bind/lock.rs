@@ -11,7 +11,7 @@ use protocol::LockMode;
 use types::{Error, Result};
 
 use super::Binder;
-use crate::plan::expression::{Expr, Op, Slot};
+use crate::plan::expression::{Comparison, Expr, Op, Slot, SubqueryKind};
 use crate::plan::{JoinKind, Layout, Limit, Lock, LockScope, LockWait, Node, Plan, RowUse, SetCall, Slots};
 
 /// What a locking clause would lock of a view, a subquery or a join with an alias.
@@ -58,8 +58,11 @@ impl Lockable {
 /// it may rule that out, so a side counts only if none of its slots is `tested` for more than being NULL.
 fn may_lack_a_row(plan: &mut Plan, mut tested: Slots, mut locked: Slots, is_strict: bool) -> bool {
     governor::work(1);
+    let is_outside_lock = is_strict && locked.is_empty();
     let test = |conjuncts: &[Expr], tested: &mut Slots| {
-        let tests = conjuncts.iter().filter(|conjunct| !matches!(conjunct.op, Op::IsNull));
+        let counts =
+            |test: &&Expr| !(matches!(test.op, Op::IsNull) || is_outside_lock && stays_outside(test));
+        let tests = conjuncts.iter().filter(counts);
         tests.for_each(|conjunct| add_tested(conjunct, tested, is_strict));
     };
     match &plan.node {
@@ -87,6 +90,28 @@ fn may_lack_a_row(plan: &mut Plan, mut tested: Slots, mut locked: Slots, is_stri
         _ => {}
     }
     plan.inputs.iter_mut().any(|input| may_lack_a_row(input, tested.clone(), locked.clone(), is_strict))
+}
+
+/// Whether PostgreSQL cannot move a condition into a locking subquery. So it is with `IN (SELECT column …)`, unless
+/// that column may be known to equal a constant.
+fn stays_outside(conjunct: &Expr) -> bool {
+    let conjunct = if conjunct.op == Op::Not { &conjunct.arguments[0] } else { conjunct };
+    let (Op::Quantified { .. }, [_, Expr { op: Op::Subquery(set), .. }]) =
+        (&conjunct.op, &conjunct.arguments[..])
+    else {
+        return false;
+    };
+    let Some(column) = set.output.as_slot().filter(|_| set.kind == SubqueryKind::Set) else { return false };
+    let (mut is_read, mut is_equated) = (false, false);
+    set.plan.clone().walk(&mut |plan| {
+        let is_source = matches!(plan.node, Node::Scan(_));
+        let parts = plan.node.parts();
+        is_read |= is_source && parts.writes.contains(&column);
+        is_equated |= parts.expressions.iter().any(|expr| {
+            expr.any(&mut |it| it.op == Op::Compare(Comparison::Equal) && it.reads(|slot| slot == column))
+        });
+    });
+    is_read && !is_equated
 }
 
 /// A COALESCE lets NULLs pass, which an earlier release overlooked.

@@ -7,7 +7,7 @@ use parser::{Name, Syntax, ast, refuse, required, syntax_error, unpack};
 use types::{Error, Result, Text, Type, code};
 
 use super::expression::star_qualifier;
-use super::key::narrower_column;
+use super::key::{narrower_column, replace_copies};
 use super::scope::{Allows, Grouping, Level, only_match, unqualified};
 use super::typing::check_comparable;
 use super::{Binder, Output, Query};
@@ -91,6 +91,7 @@ impl Binder<'_> {
             _ if has_sets => Grouping::Sets,
             _ => Grouping::Keys,
         };
+        self.level().has_distinct = !select.distinct_clause.is_empty();
         self.level().is_in_from = true;
         let mut from = self.from(&select.from_clause)?;
         self.level().is_in_from = false;
@@ -181,12 +182,18 @@ impl Binder<'_> {
                     let names = || columns.iter().map(|column| column.name.to_string()).collect();
                     self.note_edit(target.location, || super::resolve::Edit::SpreadFields(names()));
                 }
+                if unpack!(node, ColumnRef).is_ok() {
+                    columns.iter().for_each(|column| self.note_bare_column(&column.value));
+                }
                 outputs.extend(columns);
                 continue;
             }
             let name = if target.name.is_empty() { column_name(node).0 } else { &target.name };
             let (names_before, rows_before) = (self.names_noted(), self.unlisted_rows.len());
             let value = self.expression(node)?;
+            if unpack!(node, ColumnRef).is_ok() {
+                self.note_bare_column(&value);
+            }
             // Whatever is made of an output later must leave its name and those of its fields alone.
             self.unlisted_rows.truncate(rows_before);
             // What a subquery's `*` stands for is known only now.
@@ -245,6 +252,9 @@ impl Binder<'_> {
         let Some(place) = self.output_named(clause, node, outputs)? else {
             let known = (self.level().aggregates.len(), self.level().windows.len());
             let key = self.expression(node)?;
+            if clause != "GROUP BY" && unpack!(node, ColumnRef).is_ok() {
+                self.note_bare_column(&key);
+            }
             let key = self.share_with_output(key, known, outputs);
             let key = self.share_subqueries(key, outputs);
             // An output that is written the same way shares the key's value.
@@ -314,7 +324,9 @@ impl Binder<'_> {
         selection: &mut Selection,
     ) -> Result<Expr> {
         let bind = |binder: &mut Self| binder.key("GROUP BY", item, &mut selection.outputs);
-        let key = self.within_clause("GROUP BY", Allows::Scalars, bind)?.without_noop_casts();
+        let key = self.within_clause("GROUP BY", Allows::Scalars, bind)?;
+        self.note_column_key(&key);
+        let key = key.without_noop_casts();
         self.share_with_windows(&key);
         let level = self.level();
         if key.reads(|slot| level.aggregates.iter().any(|call| call.slot == slot)) {
@@ -339,12 +351,16 @@ impl Binder<'_> {
             keys.push(self.key_slot(&mut key, &mut projected)?);
             key_columns.extend(key.as_slot().map(|slot| (slot, key.ty)));
         }
-        let is_strict = !self.was_accepted_before();
+        let (is_strict, cast_columns) = (!self.was_accepted_before(), self.columns_grouped_by_casts());
+        let used_bare = self.used_bare(&cast_columns);
         let level = self.levels.last_mut().expect("a SELECT has a level");
         let tables = level.relations.iter().filter_map(|relation| relation.table.as_ref());
-        let determined =
-            tables.filter(|(layout, first)| layout.key_slots(*first).all(|slot| keys.contains(&slot)));
+        let is_key = |slot| keys.contains(&slot) && !cast_columns.contains(&slot);
+        let determined = tables.filter(|(layout, first)| layout.key_slots(*first).all(is_key));
         let determined: Slots = determined.flat_map(|(layout, first)| layout.slots(*first)).collect();
+        if let Some(&slot) = used_bare.iter().find(|slot| !determined.contains(slot)) {
+            return Err(ungrouped(&self.slots[slot].name));
+        }
         let is_grouped = |row: &&super::scope::Relation| {
             row.table.as_ref().is_some_and(|table| determined.contains(&table.1))
                 || projected.iter().any(|key| key.1.any(&mut |part| *part == row.as_record()))
@@ -352,8 +368,14 @@ impl Binder<'_> {
         if let Some(row) = level.whole_rows.iter().find(|row| !is_grouped(row)) {
             return Err(ungrouped(&format!("{}.*", row.name)));
         }
-        let mut read = Slots::new();
+        let (mut read, texts) = (Slots::new(), level.subquery_texts.clone());
+        let others = if texts.is_empty() {
+            Slots::new()
+        } else {
+            &(inputs - &determined) - &keys.iter().copied().collect()
+        };
         for expr in selection.late_expressions(level).chain(&mut having) {
+            replace_copies(expr, &projected, &texts, &others)?;
             replace_computed(expr, &projected);
             expr.add_slots_to(&mut read);
             let narrower = narrower_column(expr, inputs, &key_columns);

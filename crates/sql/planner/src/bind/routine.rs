@@ -198,7 +198,7 @@ impl Binder<'_> {
         }
         let spread = !slots.is_empty();
         slots.extend((!spread).then(|| self.new_slot("")));
-        let calls = vec![SetCall { call, slots, spread }];
+        let calls = vec![SetCall { call, slots, spread, is_in_select_list: false }];
         Query { plan: Plan::leaf(Node::Functions { calls, ordinality: None }), outputs }
     }
 

@@ -11,6 +11,7 @@ use super::expression::star_qualifier;
 use super::from::aliased;
 use super::resolve::Edit;
 use super::scope::{Relation, only_match};
+use super::shape::Shapes;
 use super::{Binder, Output};
 use crate::plan::expression::{Expr, Op};
 
@@ -161,6 +162,15 @@ impl Binder<'_> {
             return record.arguments.pop().expect("its last branch has the columns");
         }
         record
+    }
+
+    /// As in PostgreSQL, an anonymous record can be cast only where its fields are spelt out. Otherwise a view could not
+    /// follow its type. One of unknown shape, or a routine's, may well have a composite type in PostgreSQL.
+    pub(super) fn may_cast_record(&self, record: &Expr) -> bool {
+        matches!(record.op, Op::Record(_) | Op::Constant(_) | Op::Parameter(_))
+            || matches!(self.shapes([record]), Shapes::Unknown)
+            || self.scope.is_some()
+            || self.was_accepted_before()
     }
 
     /// The values of a record that is given the type `ty`. If it is a `ROW(…)` of stored SQL, they are for the fields

@@ -48,10 +48,15 @@ pub struct Level {
     /// None may, as in earlier releases.
     pub shows_only_left_sides: bool,
     pub grouping: Grouping,
-    /// If it has a GROUP BY: the text of each of its subqueries, by id.
+    pub has_distinct: bool,
+    /// If it has keys, or within an aggregate: the text of each of its subqueries, by id.
     pub subquery_texts: BTreeMap<usize, String>,
     /// Likewise the keys so far that have a subquery, and are no output.
     pub keys_with_subqueries: Vec<Expr>,
+    /// If it has a GROUP BY: the outputs and sort keys that are written as a column and no more.
+    pub bare_columns: Vec<Expr>,
+    /// The slot of each column that is a key, or of which a cast is, and whether it is a cast.
+    pub column_keys: Vec<(Slot, bool)>,
 }
 
 /// A [clause](Level::clause).

@@ -63,7 +63,7 @@ impl Binder<'_> {
         }
     }
 
-    /// Has a volatile `value` that reads no column computed once for each run of this level's query.
+    /// Has a volatile `value` that reads no column of this level computed once for each run of this level's query.
     pub(super) fn computed_once(&mut self, value: Expr) -> Expr {
         if !value.is_volatile() {
             return value;

@@ -232,7 +232,8 @@ impl Binder<'_> {
             };
             let (offset, preceding) =
                 (self.scalar("a frame", offset)?, options & option::START_OFFSET_PRECEDING != 0);
-            if offset.reads(|_| true) {
+            let level = self.level();
+            if offset.reads(|slot| slot >= level.first_slot && Some(slot) != level.run) {
                 return Err(Error::new(
                     code::INVALID_COLUMN_REFERENCE,
                     "a frame's offset must not contain variables",

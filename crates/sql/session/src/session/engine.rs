@@ -77,6 +77,10 @@ impl Engine {
             Question::Lockers { tables, since, .. } => {
                 Answer::Lockers(self.services.database.lockers_since(tables, *since))
             }
+            &Question::Unread(epoch) => {
+                let (share, is_complete) = self.services.database.fullest_queue(epoch);
+                Answer::Unread { share, is_complete }
+            }
             _ => self.sessions.answer(question),
         }
     }

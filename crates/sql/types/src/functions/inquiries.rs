@@ -47,8 +47,6 @@ pub(super) fn define(table: &mut Table) {
         lsn_at(&position(&sides[0]).subtract(sides[1].numeric())?)
     });
     table.scalar("pg_is_in_recovery() bool stable", |_, _| Ok(false.into()));
-    // Each listener has a queue of its own, and a full one fails no sender.
-    table.scalar("pg_notification_queue_usage() float8 volatile", |_, _| Ok(0.0.into()));
     table.set("pg_listening_channels() text stable", |_, call| rows(inquire(&[], call)?.elements()));
     table.scalar("pg_client_encoding,getdatabaseencoding() name stable", |_, _| Ok("UTF8".into()));
     table.scalar("pg_encoding_to_char(int4) name stable", |number, _| {
@@ -155,7 +153,8 @@ const INQUIRIES: &[&str] = &[
     "pg_has_role(T, text) bool stable | name oid",
     "pg_has_role(name, T, text) bool stable | name oid",
     "pg_has_role(oid, T, text) bool stable | name oid",
-    "pg_tablespace_size(oid) int8 stable",
+    // The planner makes effects of these. They are listed so that they hide a user's function, like any built-in one.
+    "pg_database_size,pg_tablespace_size(T) int8 volatile | name oid",
     "pg_relation_is_publishable(regclass) bool stable",
     "pg_get_replica_identity_index(regclass) regclass stable",
 ];

@@ -6,7 +6,7 @@ use std::cell::RefCell;
 
 use catalog::Oid;
 use parser::plpgsql::{Action, Query, Statement, Target};
-use planner::plan::Program;
+use planner::plan::{JoinMethod, Node, Plan, Program};
 use types::Value;
 
 use super::activation::Activation;
@@ -27,6 +27,13 @@ pub struct RowLoop<'a> {
     pub body: &'a [Statement],
 }
 
+/// A function in SQL whose query PostgreSQL would still be running, although here all its rows have been made.
+pub(in crate::execute) struct UnfinishedSet {
+    pub tables: Vec<Oid>,
+    /// In FROM, its query would be a part of the caller's, and last as long.
+    pub may_be_inlined: bool,
+}
+
 /// While it lasts, the tables of a loop's query cannot be altered, truncated or dropped.
 struct Looping<'a> {
     tables: &'a RefCell<Vec<Oid>>,
@@ -35,9 +42,9 @@ struct Looping<'a> {
 }
 
 impl<'a> Looping<'a> {
-    fn over(program: &Program, context: &'a Context) -> Looping<'a> {
+    fn over(more: impl Iterator<Item = Oid>, context: &'a Context) -> Looping<'a> {
         let (tables, outer) = (&context.looped_tables, context.looped_tables.borrow().len());
-        tables.borrow_mut().extend(program.nesting.tables.iter().map(|layout| layout.table.oid));
+        tables.borrow_mut().extend(more);
         Looping { tables, outer }
     }
 }
@@ -78,7 +85,8 @@ impl<'a> Activation<'a> {
     ) -> Outcome<(Option<Flow<'a>>, bool)> {
         let [first, later] = if self.is_outside_block() { [1; 2] } else { BATCHES };
         let mut execution = self.begin(program, parameters, true).await?;
-        let _looping = Looping::over(program, execution.context);
+        let _looping =
+            Looping::over(program.nesting.tables.iter().map(|layout| layout.table.oid), execution.context);
         execution.lock_for_loop(may_leave(each.body), first);
         let (mut cursor, mut has_run) = (execution.start(), false);
         loop {
@@ -96,6 +104,13 @@ impl<'a> Activation<'a> {
                 return Ok((None, has_run));
             }
             has_run = true;
+            let mut unfinished = Vec::from_iter(
+                execution.unfinished_sets.borrow().values().flat_map(|set| set.tables.clone()),
+            );
+            if !unfinished.is_empty() && may_read_ahead(&program.plan) {
+                unfinished.clear();
+            }
+            let _functions = Looping::over(unfinished.into_iter(), execution.context);
             if let Some(flow) = self.go_through(program, rows, each).await? {
                 return Ok((Some(flow), true));
             }
@@ -123,6 +138,16 @@ impl<'a> Activation<'a> {
         }
         Ok(None)
     }
+}
+
+/// Whether PostgreSQL may use up a function's values before it gives the first row.
+fn may_read_ahead(plan: &Plan) -> bool {
+    governor::work(1);
+    let gathers = match &plan.node {
+        Node::Join(join) => !join.condition.is_empty() || !matches!(join.method, JoinMethod::Loop),
+        node => matches!(node, Node::Distinct(_) | Node::Compare { .. }),
+    };
+    gathers || plan.inputs.iter().any(may_read_ahead)
 }
 
 /// Whether a loop with this body might end early, other than by an error.

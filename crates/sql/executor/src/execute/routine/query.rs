@@ -12,6 +12,7 @@ use types::{Error, NO_MODIFIER, Result, Type, Value, code};
 
 use super::activation::{Activation, Typed, convert};
 use super::code::{Planned, check_final_columns, is_planned};
+use super::fetch::UnfinishedSet;
 use crate::context::Context;
 use crate::execute::Execution;
 use crate::execute::nesting::Caller;
@@ -86,11 +87,31 @@ impl<'a> Activation<'a> {
             answer = self.run_sql(sql, wanted).await.map_err(|failure| self.locate(failure, place + 1))?;
         }
         check_final_columns(routine, self.result_fields.as_deref(), answer.columns.as_deref())?;
+        if routine.returns_set && self.caller.caller.is_some() {
+            self.note_unfinished_set(statements)?;
+        }
         let columns = answer.columns.unwrap_or_default();
         answer.rows.into_iter().try_for_each(|row| self.give_row(&columns, row))?;
         if self.results.is_empty() && !routine.returns_set {
             self.results.push(Value::Null);
         }
+        Ok(())
+    }
+
+    /// Tells the caller which tables PostgreSQL would still be reading, if the last of these `statements` is a query.
+    fn note_unfinished_set(&self, statements: &[Sql]) -> Result<()> {
+        let is_query = |sql: &&Sql| matches!(sql.syntax, Syntax::SelectStmt(_)) && is_planned(&sql.syntax);
+        let (routine, Some(last)) = (&self.code.routine, statements.last().filter(is_query)) else {
+            return Ok(());
+        };
+        let program = &self.code.plan(last, self.scope(), self.caller.context)?.program;
+        let tables = program.nesting.tables.iter().filter(|_| !program.changes_rows);
+        let is_plain = !(routine.is_volatile() || routine.strict || routine.security_definer);
+        let set = UnfinishedSet {
+            tables: tables.map(|layout| layout.table.oid).collect(),
+            may_be_inlined: is_plain && routine.settings.is_empty() && statements.len() == 1,
+        };
+        self.caller.unfinished_sets.borrow_mut().insert(routine.oid, set);
         Ok(())
     }
 

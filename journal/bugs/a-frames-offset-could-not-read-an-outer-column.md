@@ -1,0 +1,25 @@
+# A frame's offset could not read an outer column
+
+## How it showed
+
+`ROWS width PRECEDING` failed with 42P10 if `width` was a column of an outer query.
+
+## Cause
+
+The binder rejected an offset that read any column.
+
+## Fix
+
+It rejects only those of the window's own query, as it does for `LIMIT`. An offset that is NULL now fails with 22004, as in PostgreSQL.
+
+## Tests
+
+`a_frames_offset_may_read_an_outer_column.py` and `keys_and_casts_that_postgresql_accepts_are_accepted.py` in `tests/bugs/queries`.
+
+## Attempts to break it
+
+None yet.
+
+## Cost
+
+None.

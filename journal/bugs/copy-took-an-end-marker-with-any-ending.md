@@ -1,0 +1,25 @@
+# COPY took an end marker with any ending
+
+## How it showed
+
+`\.` ended the data even if its line ended otherwise than the earlier ones, or not at all. PostgreSQL fails with 22P04, or in CSV loads an unended one as a row.
+
+## Cause
+
+The decoder looked for the marker before either ending, and counted the newline that it adds to data that lack one.
+
+## Fix
+
+`Decoder::is_at_end` asks for the ending of the first line, and looks only at what the client has sent.
+
+## Tests
+
+`tests/bugs/queries/copy_rejects_an_end_marker_with_another_ending.py`. Each pair of endings was compared once with PostgreSQL 15, as text and CSV, whole and byte by byte.
+
+## Attempts to break it
+
+None yet.
+
+## Cost
+
+Such files now fail, as in PostgreSQL.

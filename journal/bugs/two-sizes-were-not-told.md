@@ -1,0 +1,27 @@
+# Two sizes were not told
+
+## How it showed
+
+`pg_tablespace_size` was NULL, and failed with 22P02 for a name. `pg_notification_queue_usage` was always 0. And a function in `public` could capture a call of `pg_database_size`.
+
+## Cause
+
+The first two measured nothing. The third was not among the built-in functions that hide a user's.
+
+## Fix
+
+- The size of `pg_default` is storage's estimate for all its keys.
+- Each listener has a queue of its own, so the usage is that of the fullest on any gateway. A new question asks every thread, and is repeated for up to 1.4 s while one has yet to receive what the caller can see.
+- Both functions for sizes are declared like other built-in ones.
+
+## Tests
+
+`tests/bugs/queries/the_sizes_of_a_tablespace_and_of_the_notification_queue_are_told.py` and `tests/bugs/access/no_function_captures_a_call_for_a_size.py`.
+
+## Attempts to break it
+
+None yet.
+
+## Cost
+
+Gateways have one more question and answer. `pg_notification_queue_usage` costs about as much as a query of `pg_stat_activity`.

@@ -1,0 +1,31 @@
+# Unlike records, and rare casts and locks, were run
+
+## How it showed
+
+We ran three kinds of query that PostgreSQL rejects: grouping unlike records that a function returns, casting a row that has passed through a further subquery, and locking the nullable side of a join under an outer `IN`.
+A view with such a cast broke when its type got a column.
+
+## Cause
+
+Each was a check that we lacked.
+
+## Fix
+
+- `GROUP BY`, `DISTINCT` and `UNION` with one key fail with 42804 if its records differ in the type of their first fields, as a sort does. With more keys, it is up to PostgreSQL's plan whether they are compared.
+- An anonymous record of a known shape can be cast to a composite type only where its fields are spelt out (`may_cast_record`). Routines are spared, since their `record` often has a composite type in PostgreSQL.
+- `IN` with a subquery of a table's column does not rule out the missing rows of a locking subquery (`stays_outside`). It still does if that column may equal a constant, since PostgreSQL then moves the condition inside.
+
+Stored views and those of a dump are spared by the last two.
+
+## Tests
+
+`unlike_records_and_rare_casts_and_locks_are_rejected.py` and `keys_and_casts_that_postgresql_accepts_are_accepted.py` in `tests/bugs/queries`,
+and `tests/bugs/stored/a_dump_restores_views_that_group_by_a_cast_or_cast_a_record.py`.
+
+## Attempts to break it
+
+None yet.
+
+## Cost
+
+Such statements now fail, as in PostgreSQL.
