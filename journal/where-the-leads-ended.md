@@ -41,7 +41,7 @@ Each entry under "What differs" and "Known shortfalls" in `docs`, and each diffe
 | Some statements that PostgreSQL rejects are run | `queries/a_cascade_fails_where_postgresqls_does` |
 | Uniqueness among the writes of a `WITH` | `queries/the_writes_of_a_with_come_in_postgresqls_order` |
 | The options that do nothing are forgotten | `queries/the_catalogs_remember_options_that_have_no_effect` |
-| A waiting statement takes new rows once a key has changed | `locks/a_waiting_statement_takes_no_new_row_after_a_key_has_moved` |
+| A waiting statement takes new rows once thousands of keys have changed | `locks/a_waiting_statement_takes_no_new_row_after_very_many_keys_have_moved` |
 | The limit on writes beside `test_decoding` | `feed/a_transaction_of_any_size_commits_beside_a_slot_of_test_decoding` |
 | A load of narrow rows replaces its table | `schema/a_load_of_narrow_rows_commits_beside_a_writer` |
 | After a wait, `NOT EXISTS` and `IN` are tested again, `FOR KEY SHARE` returns the row as it is now, [a volatile function is called less often](bugs/a-changed-row-got-new-partners.md), and a `MERGE` updates a row that a rival has just inserted | `locks/a_changed_row_is_tested_again_only_as_far_as_in_postgresql` |

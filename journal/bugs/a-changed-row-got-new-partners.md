@@ -23,7 +23,7 @@ And those two shapes of loop had no way to [test a row again](a-loop-did-not-tes
 
 In `tests/bugs/locks`: `a_waiting_join_gives_a_changed_row_no_new_partner.py`, `a_waiting_write_tells_a_moved_row_from_a_new_one.py`,
 `a_loop_over_a_with_query_that_is_read_twice_locks_each_row_in_its_turn.py` and `a_loop_over_a_with_query_that_is_read_twice_takes_a_changed_row.py`.
-`a_waiting_statement_takes_no_new_row_after_a_key_has_moved.py` and `a_loop_that_calls_a_function_in_from_for_each_row_takes_a_changed_row.py` show what is still open.
+`a_loop_that_calls_a_function_in_from_for_each_row_takes_a_changed_row.py` shows what is still open.
 
 Three differences from PostgreSQL are left on purpose, since its manual describes none of them. Here a changed row must pass `NOT EXISTS` and `IN` again. A volatile function may be called fewer or more times for such a row.
 And a locking query may return a row that a function among its outputs has changed.
@@ -31,7 +31,7 @@ And a locking query may return a row that a function among its outputs has chang
 ## Attempts to break it
 
 A second reader compared 100 cases with PostgreSQL: inner, outer, lateral and self joins, cascades and loops. None had become worse, and ten better. No update was lost [under load](a-waiting-write-missed-a-moving-row.md#attempts-to-break-it).
-Transactions that move many keys side by side got no new conflict at any level. Where a primary key of the table has changed, the rows are still joined anew, as they cannot be told from new ones.
+Transactions that move many keys side by side got no new conflict at any level. Where a primary key of the table has changed, the rows were still joined anew, until [a later fix](a-moved-row-could-not-be-told-from-a-new-one.md).
 
 ## Cost
 

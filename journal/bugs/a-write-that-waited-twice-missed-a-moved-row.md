@@ -22,10 +22,10 @@ A statement that keeps to its first run asks again before each further look, and
 A second reader ran 1,972 statements that waited up to five times, 305 of them three times or more: updates, deletes, `MERGE`, `FOR UPDATE`, routines and loops, in and out of a transaction block.
 Meanwhile rows were deleted, locked, changed, moved, moved back, and moved to a key that another had left. No row was missed or changed twice, and no earlier insert was repeated. On 782cca0b, 21 of as many went wrong.
 
-Two faults that 782cca0b has too are open, with marked tests in `tests/bugs/locks`. No attempt has been made to fix them:
+Two faults that 782cca0b has too came to light. Their tests are in `tests/bugs/locks`, and [the first](a-write-never-caught-up-with-moving-rows.md) and [the second](a-lone-counter-was-too-old-after-a-change-of-checkers.md) were fixed later:
 
-- `a_joined_update_ends_while_keys_keep_moving.py`: beside six clients that move its rows without pause, an `UPDATE … FROM` of six rows takes seconds, and often over ten.
-- `a_lone_update_of_a_counter_outlasts_a_change_of_checkers.py`: during `scale`, such an update may get 40001, "snapshot too old".
+- `a_joined_update_ends_while_keys_keep_moving.py`: beside six clients that move its rows without pause, an `UPDATE … FROM` of six rows took seconds, and often over ten.
+- `a_lone_update_of_a_counter_outlasts_a_change_of_checkers.py`: during `scale`, such an update could get 40001, "snapshot too old".
 
 The first test could hold by luck with ten updates, and now makes sixty. A further reader checked that change: each update has the same limit of time, so the test is stricter.
 

@@ -1,14 +1,7 @@
 """S2: under PostgreSQL's READ COMMITTED, a cursor FOR UPDATE that its LIMIT has filled gives the next row in place of one whose primary key a rival has moved far away. Rows that trade keys trade places too.
 
-Seen on 782cca0b and 8e534399. The rows that it gives are current and locked, and none comes twice.
-Cause: a commit stores a move as a deletion and an insertion, and marks only that some key of the table has changed. The first two cases
-leave the very same rows and mark, yet PostgreSQL answers them differently. So no rule over what is stored can get both right.
-To take any new key for the missing row, as a cursor without a LIMIT does, would mend the first and break the second, which holds now.
-Tried: a marker for each move's pair of keys, by which the cursor checked its guesses (6e13ecba). It passed this test, but was undone: it took
-whatever row had the new key by then for the moved one, and its search could fail on rows beyond the LIMIT.
-Fix: store each moved row's former key, which changes the format of a commit.
+Seen on 782cca0b and 8e534399. The first two cases leave the very same rows, yet PostgreSQL answers them differently. So a commit has to say which row went where.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 from _scenes import read_committed
 

@@ -1,9 +1,7 @@
 """S4: under PostgreSQL's READ COMMITTED, an `UPDATE … FROM` of six rows can take over ten seconds, or fail with 40001, while several clients keep changing those rows' primary keys.
 
 Seen on 782cca0b too. It ends by luck or when they stop, and has then changed each row once. A join with `FOR UPDATE` waits likewise.
-The same update ends within half a second without the join, with `IN`, or as a `MERGE`. The 40001 comes only now and then. The cause has not been looked for.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long, depends on a race.
 import threading
 from rig import *

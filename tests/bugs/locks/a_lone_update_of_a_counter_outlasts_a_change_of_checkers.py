@@ -1,8 +1,7 @@
 """S5: under PostgreSQL's READ COMMITTED, a lone update of a counter may fail with 40001, "snapshot too old", during `scale` with no fault.
 
-Seen on 782cca0b too, beside clients that change the rows' primary keys. The cause has not been looked for.
+Seen on 782cca0b too, beside clients that change the rows' primary keys.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long, depends on a race.
 import itertools
 import random

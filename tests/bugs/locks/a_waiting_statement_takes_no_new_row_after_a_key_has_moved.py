@@ -1,10 +1,7 @@
 """S2: under PostgreSQL's READ COMMITTED, a statement that has waited for a row may take rows that were inserted meanwhile, if a primary key of its table was changed too. It then also joins its rows anew, and with a LIMIT sorts them anew.
 
 Seen on 782cca0b. The result is a serial one, but PostgreSQL finds only the rows that were there when the statement began.
-What was tried: a move now tells the bucket of its new key, which keeps most new rows from a statement that looks again by itself. That does not help one that is run again whole,
-which must know which row went where. A move is stored as a delete and an insert, with nothing to link them, and a wrong guess would lose an update.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 from _scenes import read_committed, until
 

@@ -28,7 +28,8 @@ pub enum Operation<'a> {
     SharedTouch,
     /// Tells the key's subscribers that the attempt committed, and nothing else.
     Mark,
-    /// Something for the readers of the row log. It conflicts with nothing, and leaves no row.
+    /// Something for the readers of the row log. It conflicts with nothing, and leaves no row. At a key of one of SQL's
+    /// tables it is for checkers instead: see [`Change::moves_row_to`].
     Note(&'a [u8]),
 }
 
@@ -58,6 +59,13 @@ pub struct Change<'a> {
 }
 
 impl Change<'_> {
+    /// The new key of the row that has had this one, if it tells of that. It comes before the key's write.
+    pub fn moves_row_to(&self) -> Option<&[u8]> {
+        let Operation::Note(to) = self.operation else { return None };
+        let table = self.key.get(1..crate::Key::PREFIX_LENGTH);
+        (table >= Some(&crate::TableId::FIRST_FOR_SQL.0.to_be_bytes())).then_some(to)
+    }
+
     /// Whether it tells of a change of schema. Every such change has one of these in each bucket.
     pub fn alters_schema(&self) -> bool {
         let table = self.key.get(1..crate::Key::PREFIX_LENGTH);

@@ -8,10 +8,11 @@
 
 use crate::Config;
 use crate::keys::{Footprint, Keys, Prefix, Slot};
+use crate::moves::Moves;
 use crate::recent::Recent;
 use crate::traces::Traces;
 use bytes::Bytes;
-use protocol::message::check::{Access, Allowance, Counter, RangeRead, Refusal, Unchanged};
+use protocol::message::check::{Access, Allowance, Counter, Fate, RangeRead, Refusal, Unchanged};
 use protocol::row::Columns;
 use protocol::{Epoch, Key, KeyRange, Operation, RangeMap, limits};
 use smallvec::SmallVec;
@@ -40,6 +41,7 @@ pub struct History {
     /// behind, and must not make the snapshots of other tables too old.
     table_floors: BTreeMap<u32, Epoch>,
     pub recent: Recent,
+    moves: Moves,
     highest_floor: Epoch,
     traces: Traces,
     /// The epoch after which each key has been in the stream without a break. `None` if it is not now.
@@ -137,6 +139,7 @@ impl History {
             floors: BTreeMap::new(),
             table_floors: BTreeMap::new(),
             recent: Recent::default(),
+            moves: Moves::default(),
             highest_floor: start,
             traces: Traces::starting_after(start),
             followed_after: RangeMap::even(vec![None]),
@@ -199,6 +202,22 @@ impl History {
             Operation::Delete => (record.overwritten, record.deleted) = (epoch, epoch),
             _ => record.overwritten = epoch,
         }
+    }
+
+    /// Must come before the commit's write of `from` is recorded.
+    pub fn record_move(&mut self, epoch: Epoch, from: Key, to: Key, keys: &mut Keys) {
+        let [row, beside] = slots_of_row(&from, keys).map(|slot| slot.record.borrow().deleted);
+        self.moves.record(epoch, from, to, row.max(beside));
+    }
+
+    /// What first became of the row that was at `key` at `from`, by `to`.
+    pub fn fate(&self, key: &Key, from: Epoch, to: Epoch, keys: &mut Keys) -> Fate {
+        let slots = slots_of_row(key, keys);
+        if slots.iter().any(|slot| self.remembers_key(slot, from).is_err()) {
+            return Fate::Unknown;
+        }
+        let is_deleted = slots.iter().any(|slot| slot.record.borrow().was_last_deleted_between(from, to));
+        self.moves.fate(key, from, to).unwrap_or(if is_deleted { Fate::Deleted } else { Fate::Stays })
     }
 
     /// Everything up to `position` has been recorded.
@@ -360,6 +379,11 @@ impl History {
             && (self.floors.range(tables.clone()).any(above) || is_merged_above());
         if forgotten || snapshot < self.start { Err(Refusal::TooOld) } else { Ok(()) }
     }
+}
+
+/// Its own, and that of the key beside it. A commit that puts another row in its place deletes only the second.
+fn slots_of_row(key: &Key, keys: &mut Keys) -> [Rc<Slot>; 2] {
+    [keys.slot(key), keys.slot(&key.successor())]
 }
 
 #[cfg(test)]

@@ -12,6 +12,7 @@ mod huge;
 mod intents;
 mod keys;
 mod lock_transfer;
+mod moves;
 mod recent;
 mod traces;
 
@@ -181,6 +182,8 @@ impl Checker {
                     known.take(change.attempt, change.key).unwrap_or_else(|| self.keys.slot(change.key));
                 self.history.record(epoch, &slot, change.operation, start + offset as u64);
                 self.claims.stir(&slot);
+            } else if let Some(to) = change.moves_row_to() {
+                self.history.record_move(epoch, change.key.into(), to.into(), &mut self.keys);
             }
             if let Some(intent) = self.drop_intent(change.attempt) {
                 self.claims.release(intent.transaction, None);
@@ -447,10 +450,16 @@ impl Checker {
                 keys.retain(|key| self.keys.slot(key).record.borrow().was_last_deleted_between(since, to));
                 Reply::Deleted(keys)
             }
-            Question::Deleted { .. } if self.put_off.len() < self.config.max_pending => {
+            Question::Fates { keys, from: since, to } if self.history.position() >= to => {
+                let fate = |(key, since)| self.history.fate(key, since, to, &mut self.keys);
+                Reply::Fates(keys.iter().zip(since).map(fate).collect())
+            }
+            Question::Deleted { .. } | Question::Fates { .. }
+                if self.put_off.len() < self.config.max_pending =>
+            {
                 return self.put_off.push((from, id, question));
             }
-            Question::Deleted { .. } => Reply::Moved,
+            Question::Deleted { .. } | Question::Fates { .. } => Reply::Moved,
             Question::Ping => Reply::Pong { is_behind: self.backlog.is_standing(context) },
         };
         context.send(from, FromChecker::Reply { id, reply });

@@ -117,6 +117,7 @@ impl RowLog {
         let is_of_sql =
             change.key.get(1..Key::PREFIX_LENGTH) >= Some(&TableId::FIRST_FOR_SQL.0.to_be_bytes());
         writes
+            && change.moves_row_to().is_none()
             && (is_of_sql
                 || matches!(change.operation, Operation::Note(_))
                 || KeyRange::emptied_by(change.key).is_some())

@@ -34,6 +34,7 @@ pub use read::lookups::STORAGE_IS_SLOW;
 pub use slots::{Arrival, Gather, LogBatch, LogQuery, LogReader, RowChange};
 pub use state::buffer::Addition;
 pub use state::found_rows::{FirstRun, FoundRows};
+pub use state::moves::Departures;
 pub use state::nesting::Outer;
 pub use state::past::Past;
 pub use state::staged::KnownChanges;

@@ -23,7 +23,7 @@ use crate::locks::request::Inquiry;
 use crate::locks::waiting::Waited;
 use crate::{Error, Isolation, LockMode, Result, Transaction};
 use protocol::message::check::{ClaimMode, News, Patience, Question, Reply};
-use protocol::{Key, Node, Topology};
+use protocol::{Epoch, Key, Node, Topology};
 use std::time::Duration;
 
 pub(crate) use picking::Skipping;
@@ -82,6 +82,38 @@ impl Transaction {
         }
         self.await_keys(keys, mode.claim_mode(), mode == LockMode::Write, wait).await?;
         keys.iter().for_each(|key| self.note_locked(key, mode, Standing::Lock));
+        Ok(())
+    }
+
+    /// The same for rows that the statement wants under whatever keys they get.
+    pub async fn lock_found(&self, keys: &[Key], mode: LockMode, wait: Wait) -> Result<()> {
+        let found_at = {
+            let state = self.state();
+            state.snapshot.filter(|_| state.statements.has_met_move && wait != Wait::No)
+        };
+        let locked = self.lock(keys, mode, wait).await;
+        if let (Err(Error::Rerun), Some(found_at)) = (&locked, found_at) {
+            Box::pin(self.chase_rows(keys.to_vec(), found_at, mode, wait)).await?;
+        }
+        locked
+    }
+
+    /// Before a rerun: queues for the new keys of the rows that have moved since `found_at`, until they are held. A rival
+    /// that keeps moving a row would have it again before the rerun had come that far.
+    async fn chase_rows(
+        &self,
+        mut keys: Vec<Key>,
+        mut found_at: Epoch,
+        mode: LockMode,
+        wait: Wait,
+    ) -> Result<()> {
+        while let Some(moved) = self.keys_after_moves(&keys, found_at).await? {
+            (keys, found_at) = (moved, self.snapshot().await?);
+            match self.await_keys(&keys, mode.claim_mode(), mode == LockMode::Write, wait).await {
+                Err(Error::Rerun) => {}
+                awaited => return awaited,
+            }
+        }
         Ok(())
     }
 

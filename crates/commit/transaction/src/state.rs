@@ -7,6 +7,7 @@
 pub(crate) mod buffer;
 pub(crate) mod found_rows;
 mod long_holders;
+pub(crate) mod moves;
 pub(crate) mod nesting;
 pub(crate) mod past;
 pub(crate) mod precision;

@@ -65,6 +65,10 @@ impl Failure {
         }
     }
 
+    pub fn is_too_old(&self) -> bool {
+        matches!(self, Failure::Transaction(error) if **error == transaction::Error::SnapshotTooOld)
+    }
+
     pub fn is_lost_lock(&self) -> bool {
         matches!(self, Failure::Transaction(error) if matches!(**error, transaction::Error::LockLost(_)))
     }

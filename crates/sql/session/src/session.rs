@@ -70,6 +70,8 @@ pub struct Session {
     history: Option<History>,
     /// Under READ COMMITTED: when the present request's lone statement found the rows for its deltas.
     run_with_deltas: Option<transaction::FirstRun>,
+    /// That statement has left the level for their sake.
+    has_left_level: bool,
     prepared: HashMap<Text, Rc<Prepared>>,
     portals: Vec<Portal>,
     /// A Query message with several statements is being run. They count as a transaction block.
@@ -180,6 +182,7 @@ impl Session {
             open,
             history,
             run_with_deltas: None,
+            has_left_level: false,
             prepared,
             portals,
             is_in_script: false,
@@ -343,7 +346,7 @@ impl Session {
                     (statements, prepared, parameters) = Box::pin(self.read_script(text)).await?;
                 }
                 (Err(failure), &Some((first, position, ref beginning, ref held)))
-                    if (failure.is_conflict()
+                    if (self.has_lost(&failure, attempt)
                         || failure.is_timeout() && statement.can_wait() && attempt < TIMEOUTS)
                         && statements[first..=next]
                             .iter()
@@ -623,7 +626,7 @@ impl Session {
 
     fn conclude<T>(&mut self, done: Outcome<T>) -> Result<T> {
         self.engine.limit_cached_plans();
-        self.run_with_deltas = None;
+        (self.run_with_deltas, self.has_left_level) = (None, false);
         done.map_err(|failure: Failure| {
             let error = failure.into_error(&self.context);
             self.fail();

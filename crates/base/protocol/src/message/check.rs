@@ -356,6 +356,8 @@ pub enum Question {
     Holds { transaction: TransactionId, tenure: Tenure, keys: Vec<Key> },
     /// Which of these keys are known to have been last deleted after `from`, and by `to`? It is answered once the stream has reached `to`.
     Deleted { keys: Vec<Key>, from: Epoch, to: Epoch },
+    /// What first became of the row that was at each key at its epoch in `from`, by `to`? It is answered as late.
+    Fates { keys: Vec<Key>, from: Vec<Epoch>, to: Epoch },
 }
 
 impl Question {
@@ -363,7 +365,9 @@ impl Question {
     pub fn locked_keys(&self) -> &[Key] {
         match self {
             Question::Claim { claim, .. } | Question::Pick { claim, .. } => &claim.keys,
-            Question::Holds { keys, .. } | Question::Deleted { keys, .. } => keys,
+            Question::Holds { keys, .. } | Question::Deleted { keys, .. } | Question::Fates { keys, .. } => {
+                keys
+            }
             Question::Refresh { .. } | Question::Ping => &[],
         }
     }
@@ -440,6 +444,19 @@ pub enum Reply {
     /// A key's locks are another checker's or on their way, or there is no room for them. Ask its checker again soon.
     Moved,
     Deleted(Vec<Key>),
+    Fates(Vec<Fate>),
+}
+
+/// What has become of a row.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Fate {
+    /// It still has its key, unless the row there has been deleted after the epoch that was asked about.
+    Stays,
+    /// Or else it was moved by a commit that does not say where to.
+    Deleted,
+    Moved(Key, Epoch),
+    /// The checker does not remember that far back.
+    Unknown,
 }
 
 /// What a transaction needs to run its statement again without asking anyone.

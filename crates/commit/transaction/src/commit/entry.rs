@@ -25,7 +25,7 @@ impl State {
             .map_or(Vec::new(), |(key, _)| trail.pieces(key.bucket(), attempt, now, spare_bytes, piece_bytes))
     }
 
-    /// The write set, the trail, the receipt, and a mark for each checker that would not otherwise see it.
+    /// The write set, the trail, the moves, the receipt, and a mark for each checker that would not otherwise see it.
     pub(super) fn changes(
         &self,
         attempt: AttemptId,
@@ -50,13 +50,15 @@ impl State {
             attempt,
             operation: Operation::Note(piece),
         }));
+        let moves = self.writes.moves.iter();
+        marks.extend(moves.map(|(key, to)| Change { key, attempt, operation: Operation::Note(to) }));
         marks.sort_unstable_by_key(|mark| mark.key);
         let mut marks = marks.into_iter().peekable();
 
         let mut builder = ChangesBuilder::with_capacity(self.writes.bytes() + 64);
         let mut delta = Vec::new();
         for (key, write) in self.writes.iter() {
-            while let Some(mark) = marks.next_if(|mark| mark.key < &key[..]) {
+            while let Some(mark) = marks.next_if(|mark| mark.key <= &key[..]) {
                 builder.push(mark);
             }
             let operation = match write {

@@ -1,5 +1,6 @@
 //! What a transaction has read and written, until it commits.
 
+use super::moves::Moves;
 use super::past::{self, Past, Replaced};
 use super::precision::Selection;
 use super::trail::Recording;
@@ -102,6 +103,7 @@ pub struct Writes {
     /// Those that have been dropped are removed when the next is added.
     pasts: Vec<Weak<RefCell<Replaced>>>,
     pub trail: Recording,
+    pub(crate) moves: Moves,
 }
 
 impl Writes {
@@ -218,8 +220,8 @@ impl Writes {
                 replaced.writes.entry(key.clone()).or_insert_with(|| Some(write.clone()));
             }
         }
-        let (mark, Writes { rows, trail, pasts, .. }) = (self.mark(), std::mem::take(self));
-        (self.trail, self.pasts) = (trail, pasts);
+        let (mark, Writes { rows, trail, pasts, moves, .. }) = (self.mark(), std::mem::take(self));
+        (self.trail, self.pasts, self.moves) = (trail, pasts, moves);
         rows.into_iter().filter(|(key, _)| !is_forgotten(key)).for_each(|(key, write)| self.set(key, write));
         self.forgotten = mark - self.undo.len();
     }
@@ -240,6 +242,7 @@ impl Writes {
     /// Undoes all since `mark`. Returns the keys from which a delta was taken back.
     pub fn undo_to(&mut self, mark: usize) -> Vec<Key> {
         self.trail.undo_to(mark);
+        self.moves.undo_to(mark);
         for past in self.pasts.iter().filter_map(Weak::upgrade) {
             let Replaced { until, until_by_table, .. } = &mut *past.borrow_mut();
             until_by_table.values_mut().chain([until]).for_each(|until| *until = mark.min(*until));

@@ -1,8 +1,8 @@
 //! Which rows a write or a locking query is about, when it has had to wait and looks again at a newer snapshot.
 //!
 //! Under READ COMMITTED it keeps to those that it found first, as in PostgreSQL. A row that was deleted and inserted
-//! again is not one of them. But a row that was given another key meanwhile cannot be told from a new one. So whoever
-//! moves a row touches markers that tell roughly where to, and after that every row there counts.
+//! again is not one of them. One that was given another key is [followed](super::moves). Where that fails, it cannot be
+//! told from a new one. So whoever moves a row also touches markers that tell roughly where to, and every row there counts.
 //!
 //! Invariant: a statement does not go on finding new rows without end.
 
@@ -23,12 +23,15 @@ const MOST_GROWTHS: u32 = 32;
 /// The rows of a statement's last look.
 pub struct FoundRows {
     keys: BTreeSet<Key>,
+    /// That at which they had those keys.
     snapshot: Epoch,
     /// That of its first look.
     first_snapshot: Epoch,
     _in_use: InUse,
-    /// Those that have been deleted since are no longer among `keys`.
-    is_sifted: bool,
+    /// Those that had been deleted by then are no longer among `keys`.
+    sifted_at: Epoch,
+    /// The present keys of those that had moved by then, by their old ones. `None` once they could not be followed.
+    moved: Option<BTreeMap<Key, Key>>,
     /// The markers that the present look has asked about, and whether each has been touched.
     touched: BTreeMap<Key, bool>,
     /// The present look has taken other rows too.
@@ -46,6 +49,11 @@ pub struct FirstRun {
 impl FoundRows {
     pub fn first_snapshot(&self) -> Epoch {
         self.first_snapshot
+    }
+
+    /// The key that a row of the last look has in the present one.
+    pub fn key_now<'a>(&'a self, key: &'a Key) -> &'a Key {
+        self.moved.as_ref().and_then(|moved| moved.get(key)).unwrap_or(key)
     }
 
     /// Whether any look has taken rows that the first did not find.
@@ -92,7 +100,8 @@ impl Transaction {
             snapshot,
             first_snapshot,
             _in_use: self.database.use_snapshot(first_snapshot),
-            is_sifted: self.isolation() != Isolation::ReadCommitted,
+            sifted_at: snapshot,
+            moved: (self.isolation() == Isolation::ReadCommitted).then(BTreeMap::new),
             touched: BTreeMap::new(),
             has_newcomers: false,
             growths,
@@ -104,13 +113,15 @@ impl Transaction {
         std::mem::replace(&mut self.state().statements.found, found)
     }
 
-    /// Whether the statement is to change a row that it meets on looking again. To move a row there touches all `markers`.
+    /// Whether the statement is to change a row that it meets on looking again. To move a row there touches all `markers`,
+    /// of which the first is the table's own.
     pub async fn is_about(&self, found: &mut FoundRows, key: &Key, markers: &[Key]) -> Result<bool> {
-        if !std::mem::replace(&mut found.is_sifted, true) {
-            self.leave_out_deleted(&mut found.keys, found.snapshot).await?;
+        // The statement may be run again after it has locked its rows, and may have had to give them back meanwhile.
+        if self.isolation() == Isolation::ReadCommitted && found.sifted_at != self.snapshot().await? {
+            self.sift(found, &markers[..1]).await?;
         }
-        if found.keys.contains(key) {
-            return Ok(true);
+        if found.keys.contains(key) || found.moved.is_some() {
+            return Ok(found.keys.contains(key));
         }
         for marker in markers.iter().filter(|_| self.isolation() == Isolation::ReadCommitted) {
             if !found.touched.contains_key(marker) {
@@ -123,6 +134,23 @@ impl Transaction {
         }
         found.growths += u32::from(!std::mem::replace(&mut found.has_newcomers, true));
         if found.growths > MOST_GROWTHS { Err(Error::Conflict(key.clone())) } else { Ok(true) }
+    }
+
+    async fn sift(&self, found: &mut FoundRows, markers: &[Key]) -> Result<()> {
+        let (rows, now) = (Vec::from_iter(found.keys.iter().cloned()), self.snapshot().await?);
+        let followed = match found.moved {
+            Some(_) => self.follow_rows(&rows, found.snapshot, markers).await?,
+            None => None,
+        };
+        let Some(keys) = followed else {
+            self.leave_out_deleted(&mut found.keys, found.snapshot).await?;
+            (found.sifted_at, found.moved, found.touched) = (now, None, BTreeMap::new());
+            return Ok(());
+        };
+        (found.keys, found.snapshot, found.sifted_at) = (keys.iter().flatten().cloned().collect(), now, now);
+        let lasting = rows.into_iter().zip(keys).filter_map(|(row, now)| Some((row, now?)));
+        found.moved = Some(lasting.filter(|(row, now)| row != now).collect());
+        Ok(())
     }
 
     pub fn first_run_at(&self, snapshot: Epoch) -> FirstRun {

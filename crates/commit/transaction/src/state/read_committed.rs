@@ -46,6 +46,10 @@ pub(crate) struct Statements {
     last_confirmed: Option<Epoch>,
     pub(super) found: Option<FoundRows>,
     pub(super) first_run: Option<FirstRun>,
+    /// The latest snapshot whose rows could not be [followed](Transaction::follow_rows).
+    pub(super) lost_track_at: Option<Epoch>,
+    /// A row that the running statement had found has been given another key.
+    pub(crate) has_met_move: bool,
     /// See [`Transaction::pass_others_with_deltas`].
     pub(super) deltas_found_at: Option<Epoch>,
     /// How often the running statement has been started again by [`Transaction::catch_up_with_sharers_of_rows`].
@@ -91,6 +95,7 @@ impl Statements {
 
     pub(super) fn begin(&mut self) {
         (self.catch_ups, self.reruns, self.found, self.first_run) = (0, 0, None, None);
+        self.has_met_move = false;
     }
 
     /// All that was done at earlier snapshots is known to be unchanged at the present one.

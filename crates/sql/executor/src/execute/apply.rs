@@ -11,7 +11,7 @@ use planner::expression::Expr;
 use planner::plan::{Entry, Layout};
 use protocol::row::Columns;
 use protocol::{HashSet, Key, TableId};
-use transaction::{Addition, LockMode, Reading, Transaction, Wait, existence_key};
+use transaction::{Addition, Departures, LockMode, Reading, Transaction, Wait, existence_key};
 use types::{Error, Result, Value, code};
 
 use super::lock::lock_rows;
@@ -203,6 +203,7 @@ pub async fn write(
     let (mut probes, mut probed, mut puts) = (Vec::new(), Vec::new(), Vec::<(Key, Bytes)>::new());
     // The unique keys that rows give up, and the key locks of those rows.
     let (locks_keys, mut vacated) = (wait.is_some() && context.locks_keys(), Vec::new());
+    let mut departures = Departures::default();
     for (place, change) in changes.rows.iter().enumerate() {
         pace(1);
         let (old, new) = match change {
@@ -224,6 +225,11 @@ pub async fn write(
                     && old != new
                 {
                     transaction.note_move(&table_locks::markers_of_moves_to(layout.table.oid, new));
+                }
+                if let [Some(old), new] = &row_keys
+                    && new.as_ref() != Some(old)
+                {
+                    transaction.add_departure(&mut departures, old, new.as_ref().filter(|_| locks_keys));
                 }
                 if let (true, [None, Some(new)]) = (locks_keys, &row_keys) {
                     transaction.note_new_row(new)?;
@@ -292,8 +298,12 @@ pub async fn write(
     drop((probes, probed, vacated));
     for (key, stored) in puts {
         pace(1);
+        if departures.has_moves() && key.table() == Some(layout.indexes[0].storage) {
+            transaction.note_new_row(&key)?;
+        }
         transaction.put(key, stored)?;
     }
+    transaction.note_departures(departures, || table_locks::marker_of_moves(layout.table.oid));
     match &layout.table.successor {
         Some(successor) => Box::pin(mirror(context, transaction, changes, successor)).await,
         None => Ok(()),

@@ -25,10 +25,12 @@ use crate::table_locks::marker_of_moves;
 pub struct Renewal {
     found_at: Epoch,
     reading: Reading,
+    /// The table's, for moves.
+    marker: Key,
     changed: Changed,
 }
 
-/// The rows that have been found to differ by now, as they were at first.
+/// The rows that have been found to differ by now, as they were at first, by their present keys.
 type Changed = Rc<RefCell<HashMap<Key, Bytes>>>;
 
 /// What one run of a statement knows of the others.
@@ -92,10 +94,9 @@ impl Execution<'_> {
         self.runs.first.get().copied().flatten()
     }
 
-    /// Whether a row of a table that it locks or changes may have got another key after `snapshot`.
-    pub async fn may_have_moved_rows(&self, snapshot: Epoch) -> Outcome<bool> {
-        let now = self.transaction.snapshot().await?;
-        Ok(self.transaction.may_have_changed(&self.markers_of_moves(), snapshot, now).await?)
+    /// As [`Transaction::follow_rows`], for rows of the tables that it locks or changes.
+    pub async fn follow_rows(&self, rows: &[Key], found_at: Epoch) -> Outcome<Option<Vec<Option<Key>>>> {
+        Ok(self.transaction.follow_rows(rows, found_at, &self.markers_of_moves()).await?)
     }
 
     fn markers_of_moves(&self) -> Vec<Key> {
@@ -104,7 +105,7 @@ impl Execution<'_> {
     }
 
     async fn may_keep_to(&self, first_run: &FirstRun) -> Outcome<bool> {
-        Ok(self.transaction.may_keep_to(first_run, &self.markers_of_moves()).await?
+        Ok(self.transaction.may_follow_rows(first_run.snapshot, &self.markers_of_moves()).await?
             && Box::pin(self.had_same_tables_at(first_run.snapshot)).await?)
     }
 
@@ -159,9 +160,10 @@ impl Execution<'_> {
             reader.reading = Reading::Earlier(found_at);
             reader.renewal = is_target.then(|| {
                 let changed = self.runs.changed.get_or_init(Changed::default).clone();
-                Renewal { found_at, reading: scan.reading, changed }
+                let marker = marker_of_moves(scan.layout.table.oid);
+                Renewal { found_at, reading: scan.reading, marker, changed }
             });
-            if is_target && reader.indirect {
+            if is_target {
                 reader.bounds = reader.keys_to_read();
             }
         }
@@ -204,6 +206,7 @@ impl Execution<'_> {
 
 impl Renewal {
     /// Brings rows up to date, and leaves out those that have gone. So has one that was deleted and inserted again.
+    /// If they cannot be followed to their present keys, the client's statement starts afresh.
     pub(super) async fn renew(
         &self,
         transaction: &Transaction,
@@ -211,14 +214,22 @@ impl Renewal {
         batches: Vec<&mut Vec<(Key, Bytes)>>,
     ) -> Outcome<()> {
         let keys = Vec::from_iter(batches.iter().flat_map(|batch| batch.iter()).map(|row| row.0.clone()));
-        let mut rows = transaction.get_as_of(past, &keys, &[], self.reading).await?.into_iter();
-        let mut lasting = BTreeSet::from_iter(keys);
-        transaction.leave_out_deleted(&mut lasting, self.found_at).await?;
-        let mut changed = self.changed.borrow_mut();
+        let Some(keys) =
+            transaction.follow_rows(&keys, self.found_at, std::slice::from_ref(&self.marker)).await?
+        else {
+            return Err(transaction.restart_statement().into());
+        };
+        let lasting = Vec::from_iter(keys.iter().flatten().cloned());
+        let mut rows = transaction.get_as_of(past, &lasting, &[], self.reading).await?.into_iter();
+        let (mut keys, mut changed) = (keys.into_iter(), self.changed.borrow_mut());
         for batch in batches {
             batch.retain_mut(|(key, row)| {
-                let Some(now) = rows.next().flatten().filter(|_| lasting.contains(key)) else { return false };
-                if now != *row {
+                let Some(present) = keys.next().flatten() else { return false };
+                let Some(now) = rows.next().flatten() else { return false };
+                *key = present;
+                if now == *row {
+                    changed.remove(key);
+                } else {
                     changed.insert(key.clone(), std::mem::replace(row, now));
                 }
                 true

@@ -34,15 +34,15 @@ impl<'a> Finder<'a> {
     }
 }
 
-/// The places of `keys`, in the order that they had among the `earlier`. `None` if some were not among those.
-fn places_in_order_of(earlier: &[Key], keys: &[Key]) -> Option<Vec<usize>> {
+/// The places of `keys`, in the order that they had among the `earlier`, which were `found`. `None` if some were not among those.
+fn places_in_order_of(earlier: &[Key], found: &FoundRows, keys: &[Key]) -> Option<Vec<usize>> {
     if earlier.is_empty() {
         return None;
     }
     let mut ranks = HashMap::<&Key, VecDeque<usize>>::default();
     governor::paced(earlier)
         .enumerate()
-        .for_each(|(rank, key)| ranks.entry(key).or_default().push_back(rank));
+        .for_each(|(rank, key)| ranks.entry(found.key_now(key)).or_default().push_back(rank));
     // A join may give a row several times, and more often than before.
     let next = |own: &mut VecDeque<usize>| if own.len() > 1 { own.pop_front() } else { own.front().copied() };
     let ranked = governor::paced(keys).map(|key| next(ranks.get_mut(key)?)).collect::<Option<Vec<_>>>()?;
@@ -90,7 +90,8 @@ impl Execution<'_> {
         loop {
             let mut keys = self.find(finder, input, rows, found.as_mut()).await?;
             if matches!(finder, Finder::Lock(lock) if lock.is_ordered)
-                && let Some(places) = places_in_order_of(&earlier, &keys)
+                && let Some(found) = &found
+                && let Some(places) = places_in_order_of(&earlier, found, &keys)
             {
                 rows.retain(&places)?;
                 keys = places.iter().map(|&place| keys[place].clone()).collect();
@@ -119,7 +120,7 @@ impl Execution<'_> {
                 return locked.map(|()| keys);
             }
             if let Some(first) = self.snapshot_kept_to() {
-                // A row that has moved during this wait would seem to have been deleted.
+                // Rows may have moved during this wait, too many to be followed.
                 Box::pin(self.keep_to(&transaction.first_run_at(first))).await?;
             } else if let Some(found) = found.as_ref().filter(|_| makes_pairs(input)) {
                 Box::pin(self.keep_to_partners(found.first_snapshot())).await?;

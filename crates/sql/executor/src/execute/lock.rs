@@ -55,6 +55,16 @@ pub(super) async fn lock_rows(
     uncharged_if_many(keys, pin!(transaction.lock(keys, mode, wait))).await
 }
 
+/// As [`Transaction::lock_found`], for any number of rows.
+async fn lock_found_rows(
+    transaction: &Transaction,
+    keys: &[Key],
+    mode: LockMode,
+    wait: Wait,
+) -> transaction::Result<()> {
+    uncharged_if_many(keys, pin!(transaction.lock_found(keys, mode, wait))).await
+}
+
 /// The same for rows that are to be written. Where the transaction would hold more than `most` keys, it escalates.
 pub(crate) async fn lock_rows_to_write(
     transaction: &Transaction,
@@ -66,7 +76,7 @@ pub(crate) async fn lock_rows_to_write(
     if transaction.locks_held() + keys.len() > most {
         Box::pin(transaction.escalate(keys)).await?;
     }
-    lock_rows(transaction, keys, mode, wait).await
+    lock_found_rows(transaction, keys, mode, wait).await
 }
 
 /// The places in the queues of `keys` do not count against the statement's memory: its rows do, and bound them.
@@ -267,7 +277,7 @@ impl Execution<'_> {
             LockWait::Skip => self.transaction.lock_free_rows(rows, wanted, lock.mode).await?,
             wait => {
                 let wait = if wait == LockWait::Fail { Wait::No } else { self.context.lock_wait() };
-                lock_rows(self.transaction, &first.concat(), lock.mode, wait).await?;
+                lock_found_rows(self.transaction, &first.concat(), lock.mode, wait).await?;
                 (0..first.len()).collect()
             }
         };

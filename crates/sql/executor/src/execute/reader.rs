@@ -57,7 +57,7 @@ pub struct Reader {
     pub reading: Reading,
     /// Present if the rows that it finds are to be handed out as they are at a later snapshot.
     pub renewal: Option<Renewal>,
-    /// Then, if it is indirect: all that it was to read, in order. A row's entry may have moved out of that.
+    /// Then: all that it was to read, in order. A row or its entry may have moved out of that.
     pub bounds: Vec<KeyRange>,
     /// If present, the transaction's later writes are not seen.
     pub past: Option<Past>,

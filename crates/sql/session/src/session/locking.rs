@@ -1,8 +1,8 @@
 //! A cursor or a portal with `FOR UPDATE` or its kin. Its rows are made when it is opened, and each is locked when it is fetched.
 //!
 //! If one has changed by then, the snapshot moves on and the rows are made again. Under READ COMMITTED the cursor then
-//! keeps to those that it had found, in their order. But a row with a new key cannot be told from a new row, so it takes
-//! both kinds if it misses a row and a key has changed. At the other levels it becomes the query at the new snapshot.
+//! keeps to those that it had found, in their order. If it misses one and cannot learn where rows have moved to, it takes
+//! new rows too. At the other levels it becomes the query at the new snapshot.
 //!
 //! Invariant: at those levels, all that has been fetched is what that query gives, or else the fetch fails. Under READ
 //! COMMITTED it fails if a lock has been lost, since the newer rows could then show half of another's transaction.
@@ -100,7 +100,14 @@ impl Locking {
         self.growths = 0;
         loop {
             if is_outdated {
-                self.make_again(context, transaction).await?;
+                match self.make_again(context, transaction).await {
+                    // It has lost track of its rows, and will read in another way.
+                    Err(failure) if failure.is_rerun() && self.first_run.is_some() && !self.sorts_anew => {
+                        self.sorts_anew = true;
+                        continue;
+                    }
+                    made => made?,
+                }
                 may_be_in_own_way = false;
             }
             match self.try_fetch(most, context, transaction).await {
@@ -146,25 +153,26 @@ impl Locking {
     async fn make_again(&mut self, context: &Context, transaction: &Transaction) -> Outcome<()> {
         let mut execution = Execution::new(context, transaction, &self.program, &self.parameters);
         execution.past = Some(Overtaken::at(self.past.clone(), self.program.clone()).past(context)?);
-        if let Some(first_run) = &self.first_run
-            && !self.sorts_anew
-        {
-            self.sorts_anew = !execution.try_to_keep_to(first_run).await?;
+        let (mut ahead, mut is_followed) = (self.candidates.rows[self.passed..].to_vec(), true);
+        if let Some(first_run) = &self.first_run {
+            is_followed = Box::pin(follow(&mut ahead, self.snapshot, &execution)).await?;
+            self.sorts_anew = self.sorts_anew || !is_followed || !execution.try_to_keep_to(first_run).await?;
         }
+        let (passed, ahead) = (&self.candidates.rows[..self.passed], &ahead[..]);
         transaction.retract_reads(self.reads.clone());
         let spare = FEWEST_SPARE.max(self.candidates.rows.len());
         let query = query_of(&self.program).expect("it suits");
         // A row that was deleted and inserted again is another, and has no claim to its place.
         let mut lasting = BTreeSet::new();
-        if self.sorts_anew {
+        if !is_followed {
             lasting.extend(self.candidates.rows.iter().flat_map(|row| &row.keys).cloned());
             Box::pin(transaction.leave_out_deleted(&mut lasting, self.snapshot)).await?;
         }
-        let keeps_place =
-            |row: &Candidate| self.sorts_anew && row.keys.iter().all(|key| lasting.contains(key));
-        let found = Vec::from_iter(self.candidates.rows.iter().filter(|row| keeps_place(row)));
+        let keeps_place = |row: &Candidate| {
+            self.sorts_anew && (is_followed || row.keys.iter().all(|key| lasting.contains(key)))
+        };
+        let found = Vec::from_iter(passed.iter().chain(ahead).filter(|row| keeps_place(row)));
         let mut new = execution.candidates_including(query, spare, &found).await?;
-        let (passed, ahead) = self.candidates.rows.split_at(self.passed);
         let rest = match transaction.isolation() {
             Isolation::ReadCommitted => {
                 if !passed.is_empty() {
@@ -172,7 +180,7 @@ impl Locking {
                 }
                 let newcomers = if !self.candidates.are_all {
                     Newcomers::ComeLast
-                } else if self.sorts_anew && execution.may_have_moved_rows(self.snapshot).await? {
+                } else if !is_followed {
                     Newcomers::MayHaveMoved
                 } else {
                     Newcomers::AreLeftOut
@@ -191,6 +199,20 @@ impl Locking {
         self.candidates = new;
         Ok(())
     }
+}
+
+/// Gives `rows`, which were made at `snapshot`, their present keys, and leaves out those that have been deleted.
+/// False if that cannot be done.
+async fn follow(rows: &mut Vec<Candidate>, snapshot: Epoch, execution: &Execution<'_>) -> Outcome<bool> {
+    let keys = Vec::from_iter(rows.iter().flat_map(|row| &row.keys).cloned());
+    let Some(keys) = execution.follow_rows(&keys, snapshot).await? else { return Ok(false) };
+    let mut keys = keys.into_iter();
+    rows.retain_mut(|row| {
+        let count = row.keys.len();
+        row.keys = keys.by_ref().take(count).flatten().collect();
+        row.keys.len() == count
+    });
+    Ok(true)
 }
 
 /// How often each item occurs.

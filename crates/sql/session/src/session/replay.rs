@@ -188,7 +188,8 @@ impl Session {
                 Ok(()) => break (sink.digest, sink.start..sink.position()),
                 Err(failure) => failure,
             };
-            let may_replay = |it: &&mut History| failure.is_conflict() && it.may_be_replayed(sink.client);
+            let may_replay =
+                |it: &&mut History| self.has_lost(&failure, attempt) && it.may_be_replayed(sink.client);
             let Some(history) = history.as_mut().filter(may_replay).filter(|_| sink.retract()) else {
                 return Err(failure);
             };

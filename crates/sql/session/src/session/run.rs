@@ -210,6 +210,7 @@ impl Session {
                 self.run_with_deltas = Some(transaction.first_run_at(transaction.snapshot().await?));
             }
             transaction.pass_others_with_deltas(self.run_with_deltas.as_ref());
+            self.has_left_level = true;
         }
         if is_alone && !program.writes {
             // One snapshot is a point in the serial order, and all that it can write is its own id.
@@ -308,6 +309,13 @@ impl Session {
         let done = self.interruptible(work).await;
         transaction.end_statement();
         done
+    }
+
+    /// Whether a fresh transaction would likely get through. One that has left READ COMMITTED for its deltas is not spared
+    /// when its keys move to another checker, as that level promises, so it counts as having lost then too.
+    pub(super) fn has_lost(&self, failure: &Failure, attempt: u32) -> bool {
+        const MOST_TRIES: u32 = 4;
+        failure.is_conflict() || failure.is_too_old() && self.has_left_level && attempt < MOST_TRIES
     }
 
     /// Frees what a transaction that lost holds, and waits before it is tried again. False if it has

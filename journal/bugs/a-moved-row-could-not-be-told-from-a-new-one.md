@@ -1,0 +1,40 @@
+# A moved row could not be told from a new one
+
+## How it showed
+
+Under PostgreSQL's READ COMMITTED, once a rival had changed any primary key of the table:
+
+- A statement that had waited took rows that were inserted meanwhile, and joined and sorted its rows anew.
+- A cursor that its `LIMIT` had filled gave the next row in place of the moved one, and rows that traded keys traded places.
+
+## Cause
+
+A move is stored as a deletion and an insertion, and nothing linked the two. So a statement had to start afresh, or it would have missed the row.
+
+## Fix
+
+- A commit has a note at the key that a row had before the transaction, which names the key that it has after. Moves that were rolled back, and rows that were then deleted, leave none. Storage and the row log ignore the notes.
+- A checker remembers each with its epoch, and with the time of the last deletion at that key. So it can say what *first* became of the row that was at a key at some epoch: it stays, was deleted, or went to another key.
+  That names rows and not only keys, which [an earlier attempt](a-locking-cursor-lost-a-moved-row.md#attempts-to-break-it) did not.
+- A second look, a second run and a cursor follow their rows from answer to answer. A moved row is then a changed row like any other, and must still lie within the keys that the query reads.
+- A row that moves to a key which its transaction has vacated hides that deletion no more than an insert does.
+
+A checker that does not remember says so, and a transaction with too many moves touches a marker. In both cases the statement starts afresh, as before.
+
+## Tests
+
+In `tests/bugs/locks`: `a_waiting_statement_takes_no_new_row_after_a_key_has_moved.py`, `a_cursor_that_its_limit_has_filled_follows_a_moved_row.py` and
+`a_waiting_statement_follows_each_row_through_any_changes_of_keys.py`. Two more guard against a lost update: `a_waiting_write_misses_no_row_of_very_many_that_have_moved.py`
+and `each_write_changes_each_row_once_while_keys_keep_moving.py`. The checker's part has its own in `crates/commit/checker/src/moves.rs`.
+
+`a_waiting_statement_takes_no_new_row_after_very_many_keys_have_moved.py` shows what is still open.
+
+## Attempts to break it
+
+None yet.
+
+## Cost
+
+A commit carries the two keys of each move, up to 512 KiB, which is about 8,000 moves of an integer. A checker keeps up to 16 MiB of them, or about 50,000.
+It has none from before [the history that it remembers](../../docs/isolation.md#slow-transactions), which after a change of checkers is one second.
+There is a new question to checkers. It takes a round trip for each commit that has moved a row, and one more if a row has been deleted. A transaction that neither moves a row nor waits pays nothing.

@@ -1,0 +1,19 @@
+"""S2: under PostgreSQL's READ COMMITTED, a statement that has waited may still take rows that were inserted meanwhile, if one transaction has changed more than about 8,000 primary keys, or the checkers have forgotten a change of one.
+
+It then starts afresh, so the result is a serial one, and no row is missed or changed twice.
+What was tried: a commit tells where its rows have gone, which mends all smaller cases. But it has room for 512 KiB of that, and a checker for 16 MiB.
+To do without a bound, storage would have to keep each row's former keys for as long as any snapshot is in use.
+"""
+# Expected to fail until its bug is fixed.
+from rig import *
+from _scenes import read_committed, until
+
+with server() as s:
+    a, b, watcher = read_committed(s, 3)
+    a.must("CREATE TABLE carts (id int, padding text, n int, PRIMARY KEY (id, padding))",
+           "INSERT INTO carts SELECT n, repeat('x', 4000), 0 FROM generate_series(1, 100) n",
+           "BEGIN; UPDATE carts SET id = id + 1000; INSERT INTO carts VALUES (0, '', 0)")
+    waiting = meanwhile(b, "UPDATE carts SET n = 1 WHERE random() < 2")
+    until(lambda: waiting.done() or watcher("SELECT count(*) > 0 FROM pg_locks WHERE NOT granted"), True, 20)
+    a.must("COMMIT")
+    expect(waiting.result(30), 100)
