@@ -3,19 +3,22 @@
 //! A statement that has read much, or has gone to storage many times, is a long one. It is making progress, and must
 //! not fail for a few stalls that have nothing to do with each other. So each of its lookups has the limit to itself.
 //!
-//! A page may also end for its bytes. That makes no statement long, but the time that those bytes may need is no stall.
+//! A page may also end for its bytes. That makes no statement long, but the time that those bytes need is no stall.
+//! How much they need depends on the link and the disk, so the statement's own other pages are the measure.
 
 use crate::state::State;
-use protocol::Time;
 use protocol::message::read::{Answer, Page};
+use protocol::{Time, limits};
 use std::ops::Range;
 use std::time::Duration;
 
 /// Past either of these, a statement is long.
 const MOST_EXCHANGES: usize = 32;
 const MOST_ROWS: usize = 1000;
-/// Even a crowded link or disk gives one reader this much.
-const SLOWEST_BYTES_PER_SECOND: f64 = (2 << 20) as f64;
+/// An exchange for this many bytes is a transfer…
+const TRANSFER_BYTES: usize = limits::FULL_BUFFER_BYTES;
+/// …and has stalled once it has taken this many times as long, for each byte, as is usual.
+const TRANSFER_SLACK: f64 = 4.0;
 
 /// What a statement has had from storage so far.
 pub(crate) struct ShortRead {
@@ -23,13 +26,33 @@ pub(crate) struct ShortRead {
     rows: usize,
     /// For how long some lookup has gone unanswered.
     unanswered: Duration,
+    /// How long each took, and its bytes. There are no more than [`MOST_EXCHANGES`].
+    transfers: Vec<(Duration, usize)>,
     /// Lookups that are under way together count once.
     counted_until: Time,
 }
 
 impl ShortRead {
     pub fn begin(now: Time) -> ShortRead {
-        ShortRead { exchanges: 0, rows: 0, unanswered: Duration::ZERO, counted_until: now }
+        ShortRead {
+            exchanges: 0,
+            rows: 0,
+            unanswered: Duration::ZERO,
+            transfers: Vec::new(),
+            counted_until: now,
+        }
+    }
+
+    /// For how long it has waited, but for the time that its transfers needed.
+    fn stalled(&self) -> Duration {
+        let pace = |&(time, bytes): &(Duration, usize)| time.as_secs_f64() / bytes as f64;
+        let mut paces = Vec::from_iter(self.transfers.iter().map(pace));
+        paces.sort_unstable_by(f64::total_cmp);
+        let Some(usual) = paces.get(paces.len().saturating_sub(1) / 2) else { return self.unanswered };
+        let needed = |&(time, bytes): &(Duration, usize)| {
+            time.min(Duration::from_secs_f64(TRANSFER_SLACK * usual * bytes as f64))
+        };
+        self.unanswered - self.transfers.iter().map(needed).sum::<Duration>()
     }
 }
 
@@ -53,15 +76,15 @@ impl State {
             };
         }
         let is_long = read.exchanges > MOST_EXCHANGES || read.rows > MOST_ROWS;
+        self.waited = self.waited.saturating_sub(read.stalled());
         if is_long || self.statement_is_writing || self.reads_patiently {
-            self.waited = self.waited.saturating_sub(read.unanswered);
             self.short_read = None;
             return;
         }
-        let transfer = Duration::from_secs_f64(bytes as f64 / SLOWEST_BYTES_PER_SECOND);
-        let time = (wait.end - wait.start.max(read.counted_until)).saturating_sub(transfer);
+        let time = wait.end - wait.start.max(read.counted_until);
         (read.unanswered, read.counted_until) = (read.unanswered + time, wait.end);
-        self.waited += time;
+        read.transfers.extend((bytes >= TRANSFER_BYTES).then_some((time, bytes)));
+        self.waited += read.stalled();
     }
 }
 
