@@ -10,7 +10,7 @@ This is how each stands on 60753cf3. Runs are those of [the promise check](../te
 | 1 | Gaps of 1.67, 2.68 and 3.68 s on a shared disk, the last with no fault | **Not seen again, and not proved.** A stall of that disk is the likely cause. Runs 26, 38 and 54 had their data in memory, and no gap of a second after a kill or a freeze. Nor had runs 73, 76 and 81, whose longest gaps were 0.53, 0.84 and 0.56 s |
 | 2 | With 300 subscribers, commits stop every ten seconds beside an old snapshot | **Fixed:** [all storage saved it at once](bugs/all-storage-saved-a-snapshot-at-once.md). Run 43, which still had such gaps, was before the fix. After it, `wide` passed in runs 57 and 68, with `--slowness 4`. The longest gap of run 68 was 0.34 s |
 | 3 | A gap of 4.4 s when the leader's machine lost power | **Not seen again, and not proved.** In that run the recorder itself stood still three times, for 2.7 to 5.9 s. It now [notes such stalls, and fails on a gap without one](bugs/the-fault-test-passed-with-gaps.md). The gaps of 4 s at the leader's switch were [a bug, and are fixed](bugs/a-switch-stopped-all-commits.md) |
-| 4 | "Snapshot too old" in 12 of 20 large transactions, and 23 of 64 rewrites acknowledged | **Fixed** where there is no rival: [a checker's short past](bugs/long-work-failed-without-a-rival.md), and [its lost locks](bugs/a-backfill-failed-with-its-checker.md). A reproduction takes ten transactions of 290 MB through kills and `scale`. So is [a load at PostgreSQL's READ COMMITTED](bugs/a-load-lost-its-tables-lock.md), also [beside an unrelated change of schema](bugs/a-strangers-migration-failed-one-without-checkers.md), where one rare case has a marked test. The share of rewrites has not been measured again |
+| 4 | "Snapshot too old" in 12 of 20 large transactions, and 23 of 64 rewrites acknowledged | **Fixed** where there is no rival: [a checker's short past](bugs/long-work-failed-without-a-rival.md), and [its lost locks](bugs/a-backfill-failed-with-its-checker.md). A reproduction takes ten transactions of 290 MB through kills and `scale`. So is [a load at PostgreSQL's READ COMMITTED](bugs/a-load-lost-its-tables-lock.md), also [beside an unrelated change of schema](bugs/a-strangers-migration-failed-one-without-checkers.md). The share of rewrites has not been measured again |
 | 5 | Three hours of `scripts/hostile-statements` failed on time | **Fixed.** [Two loops had no checkpoint](bugs/two-loops-had-no-checkpoint.md). The script also [counted its own waits](bugs/hostile-statements-timed-its-own-threads.md). [An hour has passed since](../docs/limits.md#how-it-is-tested) |
 | 6 | 4% of the regression statements neither agree nor are refused | **Read, and five bugs fixed:** [the rest of the regression scripts](the-rest-of-the-regression-scripts.md) gives the cause of each. Later fixes mended [two forms of later syntax](bugs/later-syntax-was-accepted.md) and [doubtful names and locks](bugs/doubtful-names-and-locks-were-misjudged.md), but the scripts were not run again. Forgotten options and grouping by a cast have marked tests. Most of the 61 errors for rare forms have none, and those where both sides fail with different codes were not sorted |
 | 7 | The lists of what differs, and what the journal calls unmended | **Gone through, and fixed in part.** [Seven admitted differences](bugs/small-differences-were-admitted.md) are fixed, and others went with the fixes of locks, stored SQL and replication. [Below](#lead-7-entry-by-entry) is what the documents still list. Some of it is no choice of design, and has no test |
@@ -43,7 +43,6 @@ Each entry under "What differs" and "Known shortfalls" in `docs`, and each diffe
 | The options that do nothing are forgotten | `queries/the_catalogs_remember_options_that_have_no_effect` |
 | A waiting statement takes new rows once thousands of keys have changed | `locks/a_waiting_statement_takes_no_new_row_after_very_many_keys_have_moved` |
 | The limit on writes beside `test_decoding` | `feed/a_transaction_of_any_size_commits_beside_a_slot_of_test_decoding` |
-| A load of narrow rows replaces its table | `schema/a_load_of_narrow_rows_commits_beside_a_writer` |
 | After a wait, `NOT EXISTS` and `IN` are tested again, `FOR KEY SHARE` returns the row as it is now, [a volatile function is called less often](bugs/a-changed-row-got-new-partners.md), and a `MERGE` updates a row that a rival has just inserted | `locks/a_changed_row_is_tested_again_only_as_far_as_in_postgresql` |
 | `pg_blocking_pids` names only holders, and a deadlock that PostgreSQL ends by reordering a queue gives 40P01 | `locks/a_wait_behind_another_waiter_is_shown_and_reordered` |
 | [A lock outside a sorted subquery](bugs/a-sort-by-key-locked-too-few-rows.md) takes fewer rows than PostgreSQL's | `locks/a_lock_outside_a_sorted_subquery_takes_all_its_rows` |

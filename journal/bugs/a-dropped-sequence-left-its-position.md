@@ -14,7 +14,7 @@ The commit that ends an incarnation of a sequence lists its position, and that i
 delete it itself without conflicting with its own `nextval`. A missing position looks like one that has never been used. So whoever finds none asks the newest catalog
 whether the incarnation has ended, and an older transaction does not count from the start again.
 
-A sequence whose creation is rolled back still leaves its row, and so do roles, databases and rights: tests/bugs/schema/what_is_undone_or_forgotten_leaves_no_rows_behind.py.
+The rows of roles, databases, rights and sequences that are rolled back [came later](dropped-roles-and-rights-left-rows.md).
 
 ## Tests
 

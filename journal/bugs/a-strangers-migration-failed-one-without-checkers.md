@@ -34,8 +34,7 @@ foreign key onto what is dropped, a dropped type, role or schema, and a temporar
 savepoints, a temporary table, and a second change of schema. All 70 got 40001. A `CREATE TABLE` can still commit after a later `REVOKE` on its schema, as in PostgreSQL.
 Migrations that rolled their conflict back saw the rival's table and kept its new index.
 
-One harmless migration still gets 40001: it commits straight after a `ROLLBACK TO`, and a role was created or dropped meanwhile.
-`a_migration_that_ends_at_a_savepoint_outlasts_its_checkers_beside_a_new_role.py` shows that, and is expected to fail.
+One harmless migration still got 40001, [straight after a `ROLLBACK TO`](a-strangers-role-failed-a-migration.md).
 
 ## Cost
 

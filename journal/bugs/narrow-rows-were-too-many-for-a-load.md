@@ -24,4 +24,4 @@ and by `INSERT … SELECT` and `CREATE TABLE AS`. All arrived.
 ## Cost
 
 A load of just over 2.8 million keys, which may have fitted, now replaces its table, and so conflicts with other writers.
-The documents of 0.3 promised an ordinary write up to 200 MiB, so that is open: `tests/bugs/schema/a_load_of_narrow_rows_commits_beside_a_writer.py`.
+The documents of 0.3 promised an ordinary write up to 200 MiB, which [a later fix](a-load-of-narrow-rows-lost-to-a-writer.md) brought back for most tables.

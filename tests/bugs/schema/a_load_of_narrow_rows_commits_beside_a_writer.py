@@ -3,7 +3,6 @@
 Seen on 18dfe327. The documents of 95cb781 promised that such a load is an ordinary write, though it then ran out of memory.
 Here both the rows and the memory are a quarter of the real ones. Fix: keep less for each key of an ordinary write.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 from rig import *
 

@@ -5,7 +5,6 @@ Cause: `may_catch_up`, in crates/sql/executor/src/load/commit.rs, compares the r
 of the transaction's own. That is the savepoint's again, so the stranger's role looks like a change by the transaction.
 Fix: take up the newer catalog before that comparison, as a statement would. It has not been tried.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 from rig import *
 

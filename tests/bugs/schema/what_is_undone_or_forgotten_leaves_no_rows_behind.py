@@ -4,7 +4,6 @@ The rows of roles and databases keep their oids from meaning others to a session
 dropped table at an old snapshot. A sequence's position is written outside the transaction that is rolled back.
 Fix: delete the first two once no session and no snapshot is as old as they are, and take a lease on the third.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 from rig import *
 import re

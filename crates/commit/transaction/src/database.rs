@@ -377,6 +377,11 @@ impl Database {
         self.parts().holds.track(snapshot)
     }
 
+    /// Of those that this thread's transactions use.
+    pub fn oldest_snapshot(&self) -> Option<Epoch> {
+        self.parts().holds.oldest().next()
+    }
+
     pub(crate) fn checkers<T>(&self, change: impl FnOnce(&mut Checkers) -> T) -> T {
         change(&mut self.parts_to_send().checkers)
     }

@@ -145,6 +145,8 @@ pub(crate) struct State {
     statement_writes: usize,
     /// What the write set took when the last statement ended.
     earlier_bytes: usize,
+    /// The writes between these marks may [stand for reads](Transaction::fold_reads_into_writes).
+    folded: std::ops::Range<usize>,
 }
 
 impl State {
@@ -206,6 +208,17 @@ impl State {
         self.undo_unseen(Savepoint { writes, reads, ..Savepoint::default() });
         self.places.undo_statement();
         self.statements.reruns += 1;
+    }
+
+    /// Makes reads again of those for which the writes since `mark` stand.
+    fn unfold_reads_since(&mut self, mark: usize) {
+        let undone = self.folded.start.max(mark)..self.folded.end;
+        if !undone.is_empty() {
+            self.folded.end = undone.start;
+            for (key, _) in self.writes.accesses_between(undone) {
+                self.reads.push(Read::new(Target::Key(key), Columns::NONE, false));
+            }
+        }
     }
 
     fn undo_unseen(&mut self, start: Savepoint) {
@@ -407,6 +420,29 @@ impl Transaction {
         state.statement_reads..state.reads.mark()
     }
 
+    /// Runs `insert`, and forgets its reads if they only saw whether the keys that it then put were free. A write is
+    /// checked more strictly than that, so it stands for the read until it is rolled back.
+    pub async fn fold_reads_into_writes<T>(&self, insert: impl Future<Output = T>) -> T {
+        let (first_read, first_write) = {
+            let state = self.state();
+            (state.reads.mark(), state.writes.mark())
+        };
+        let done = insert.await;
+        let state = &mut *self.state();
+        let is_folded = |read: &Read| {
+            !read.required
+                && read.columns == Columns::NONE
+                && matches!(&read.target, Target::Key(key) if matches!(state.writes.get(key), Some(Write::Put(_))))
+        };
+        if state.reads.mark() > first_read && state.reads.iter().skip(first_read).all(is_folded) {
+            state.reads.forget_since(first_read);
+            let start =
+                if state.folded.is_empty() { first_write } else { state.folded.start.min(first_write) };
+            state.folded = start..state.writes.mark();
+        }
+        done
+    }
+
     /// Those reads no longer count. The caller must make them again, and see that all it has told its client still holds.
     pub fn retract_reads(&self, places: std::ops::Range<usize>) {
         self.state().reads.retract(places);
@@ -453,6 +489,7 @@ impl Transaction {
     /// Undoes writes. Reads still count, since the client may have seen them, except under READ COMMITTED.
     pub fn rollback_to(&self, savepoint: Savepoint) {
         let mut state = self.state();
+        state.unfold_reads_since(savepoint.writes);
         for key in state.writes.undo_to(savepoint.writes) {
             // That the delta was allowed told the client something about the counter.
             state.note(Reading::Columns(Columns::ALL), || Target::Key(key));

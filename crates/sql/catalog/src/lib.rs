@@ -32,10 +32,10 @@ pub use password::Verifier;
 pub const CATALOG: TableId = TableId::FIRST_FOR_SQL;
 /// The positions of sequences.
 pub const SEQUENCES: TableId = TableId(CATALOG.0 + 1);
-/// The storage of dropped tables and indexes that has yet to be emptied, and the positions that have yet to be deleted.
+/// The storage of dropped tables and indexes that has yet to be emptied, and the positions and rights that have yet to be deleted.
 pub const RETIRED: TableId = TableId(CATALOG.0 + 2);
 pub const ADVISORY_LOCKS: TableId = TableId(CATALOG.0 + 3);
-/// The one row that holds the first oid that nobody has reserved in the present [`Lap`].
+/// The first oid that nobody has reserved in the present [`Lap`], and the first of the [`LATE_SHARED_OIDS`].
 pub const OID_COUNTER: TableId = TableId(CATALOG.0 + 4);
 /// Keys that stand for the names of objects. Nothing is stored under them.
 pub const NAMES: TableId = TableId(CATALOG.0 + 5);
@@ -43,6 +43,8 @@ pub const NAMES: TableId = TableId(CATALOG.0 + 5);
 pub const LEASES: TableId = TableId(CATALOG.0 + 6);
 /// Keys that stand for locks on whole tables. Nothing is stored under them.
 pub const TABLE_LOCKS: TableId = TableId::TABLE_LOCKS;
+/// When `LOCK TABLE` has last kept writers out, in a bounded number of rows that all tables share.
+pub const LOCK_TRACES: TableId = TableId(CATALOG.0 + 8);
 
 /// Stands in for the schema of databases' names.
 pub(crate) const DATABASES: Oid = 2;
@@ -336,7 +338,12 @@ impl Catalog {
     }
 
     pub fn allocate_oid(&mut self) -> Oid {
-        self.oids.draw()
+        let oid = self.oids.draw();
+        if self.lap > 0 {
+            // The rights to a former object with this oid may have been deleted only since this catalog was read.
+            self.forget_rights(oid);
+        }
+        oid
     }
 
     /// Adds or replaces. The caller has made sure that the names are free.

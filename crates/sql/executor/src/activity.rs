@@ -191,6 +191,7 @@ impl Sessions {
             Question::Statements
             | Question::ResetStatements
             | Question::Lease(_)
+            | Question::OldestSnapshot
             | Question::Lockers { .. }
             | Question::Unread(_)
             | Question::RecallBlocks { .. } => Answer::Done,

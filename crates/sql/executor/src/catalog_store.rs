@@ -21,6 +21,8 @@ use crate::services::oids::counter_in;
 
 /// Follows the oid in the key of a row of rights.
 const RIGHTS_SUFFIX: u8 = b'r';
+/// What the listings of retired rights start with. They may stay for long, so they come after all others.
+pub(crate) const RETIRED_RIGHTS: [u8; 9] = [u8::MAX; 9];
 /// The second cell of a row, which says how the first is encoded. Those of release 0.3 have none.
 const FORM: i64 = 1;
 
@@ -56,8 +58,18 @@ pub(crate) async fn scan_first_rows(
     enough: u32,
     reading: Reading,
 ) -> Outcome<BTreeMap<Key, Bytes>> {
+    scan_first_under(transaction, Key::new(0, table, &[]), enough, reading).await
+}
+
+/// The same, for the keys that start with `prefix`.
+pub(crate) async fn scan_first_under(
+    transaction: &Transaction,
+    prefix: Key,
+    enough: u32,
+    reading: Reading,
+) -> Outcome<BTreeMap<Key, Bytes>> {
     let mut rows = BTreeMap::new();
-    let mut rest = Some(KeyRange::with_prefix(Key::new(0, table, &[])));
+    let mut rest = Some(KeyRange::with_prefix(prefix));
     while let Some(range) = rest.take().filter(|_| rows.len() < enough as usize) {
         let scan = Scan { limit: enough.min(4096), ..Scan::whole(range) };
         for page in transaction.scan(&[scan], reading).await? {
@@ -179,8 +191,8 @@ pub(crate) fn lap_key() -> Key {
     Key::new(0, CATALOG, b"lap")
 }
 
-/// A row that stands for no object. It hides one of a new cluster's, or keeps an oid from being used again.
-pub(crate) fn tombstone() -> Bytes {
+/// A row that stands for no object. It hides one of a new cluster's.
+fn tombstone() -> Bytes {
     row::from_cells([Cell::Null])
 }
 
@@ -218,4 +230,10 @@ pub(crate) fn retire_position(transaction: &Transaction, incarnation: u64) -> Ou
     let listing = Key::new(0, RETIRED, &incarnation.to_be_bytes());
     let position = crate::execute::position_key(incarnation);
     Ok(transaction.put(listing, row::from_cells([Cell::Bytes(&position)]))?)
+}
+
+/// Likewise for the rights to a dropped `object`, once no snapshot has that any more.
+pub(crate) fn retire_rights(transaction: &Transaction, object: Oid) -> Outcome<()> {
+    let listing = Key::new(0, RETIRED, &[&RETIRED_RIGHTS[..], &object.to_be_bytes()].concat());
+    Ok(transaction.put(listing, row::from_cells([Cell::Null]))?)
 }

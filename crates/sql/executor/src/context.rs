@@ -75,6 +75,8 @@ pub struct Context {
 
     /// For `currval`, with the most recently used sequence last.
     pub sequence_values: RefCell<Rc<Vec<(Oid, i64)>>>,
+    /// The incarnations of sequences that the transaction has made and used. No rollback undoes their positions.
+    pub own_positions: RefCell<BTreeSet<u64>>,
     pub(crate) deeds: RefCell<rerun::Deeds>,
     pub(crate) serials: RefCell<crate::services::serials::Serials>,
     pub locks: Rc<Locks>,
@@ -227,6 +229,7 @@ impl Context {
             is_ahead_of_client: Cell::new(false),
             volatile_reads: Cell::new(0),
             sequence_values,
+            own_positions: RefCell::default(),
             deeds: RefCell::default(),
             serials: RefCell::default(),
             notices,
@@ -423,6 +426,7 @@ impl Context {
 
 impl Drop for Context {
     fn drop(&mut self) {
+        self.abandon_positions(None);
         self.locks.abandon();
         if !self.activity.slots.get_mut().is_empty() {
             self.services.slot_released.raise();

@@ -181,7 +181,7 @@ pub async fn run(
         Syntax::CreatedbStmt(create) => Box::pin(editor.create_database(create, is_alone)).await?,
         Syntax::DropdbStmt(drop) => Box::pin(editor.drop_database(drop, is_alone)).await?,
         Syntax::CreateExtensionStmt(create) => editor.create_extension(create)?,
-        Syntax::CreateRoleStmt(create) => editor.create_role(create)?,
+        Syntax::CreateRoleStmt(create) => Box::pin(editor.create_role(create)).await?,
         Syntax::AlterRoleStmt(alter) => editor.alter_role(alter)?,
         Syntax::AlterRoleSetStmt(alter) => editor.set_role_default(alter)?,
         Syntax::AlterDatabaseSetStmt(alter) => editor.set_database_default(alter)?,
@@ -306,6 +306,14 @@ impl<'a> Editor<'a> {
             unchecked_routine: None,
             on_commit: None,
             new_label: None,
+        }
+    }
+
+    /// The oid for a role or a database, which none of either has ever had.
+    async fn allocate_shared_oid(&mut self) -> Outcome<Oid> {
+        match self.catalog.lap {
+            0 => Ok(self.catalog.allocate_oid()),
+            _ => self.context.services.draw_late_shared_oid().await,
         }
     }
 
@@ -551,6 +559,7 @@ impl<'a> Editor<'a> {
             if mode == Mode::AccessExclusiveLock {
                 lock_name(LockMode::Write).await?;
             }
+            table_locks::leave_trace(self.context, object.oid(), mode).await?;
             self.transaction.note_lock_is_asked_for();
         }
         Ok("LOCK TABLE")

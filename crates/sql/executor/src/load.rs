@@ -35,8 +35,10 @@ use crate::stage::Stage;
 const BATCH_ROWS: usize = 8192;
 /// The rows that are held back may take one part in this many of the memory that the statement has left.
 const HELD_SHARE_OF_MEMORY: usize = 3;
-/// The memory that an ordinary write takes for each key, however narrow its row is.
+/// The memory that an ordinary write may take for each key, however narrow its row is.
 const MEMORY_PER_KEY: usize = 384;
+/// What a [plain](Load::is_plain) one takes beside its write set: one batch, and the beginning of a trail.
+const MEMORY_BESIDE_WRITES: usize = 24 << 20;
 
 /// When a load that is not staged makes its writes.
 #[derive(Clone, Copy)]
@@ -59,6 +61,8 @@ pub struct Load<'a> {
     route: Route<'a>,
     /// How many it has been given.
     count: u64,
+    /// It will be given no more.
+    is_read_whole: bool,
 }
 
 enum Route<'a> {
@@ -75,8 +79,9 @@ struct Replacement<'a> {
     catalog: Catalog,
     /// The stage holds back its rows until they take this much.
     held_bytes: usize,
-    /// Or until they are so many.
+    /// Or until they are so many, and their write set would take this much.
     held_rows: u64,
+    held_memory: usize,
     /// `None` while it holds them back.
     old_rows: Option<OldRows>,
 }
@@ -103,6 +108,7 @@ impl<'a> Load<'a> {
             memory,
             route: Route::Undecided,
             count: 0,
+            is_read_whole: false,
         }
     }
 
@@ -111,8 +117,9 @@ impl<'a> Load<'a> {
         self.count += 1;
         if let Route::Replacing(replacement) = &mut self.route {
             replacement.stage.push(&row).await?;
-            let Replacement { stage, held_bytes, held_rows, old_rows, .. } = &**replacement;
-            if old_rows.is_none() && (stage.unsent_bytes() >= *held_bytes || self.count >= *held_rows) {
+            let Replacement { stage, held_bytes, held_rows, held_memory, old_rows, .. } = &**replacement;
+            let are_too_many = self.count >= *held_rows && stage.memory_as_writes() >= *held_memory;
+            if old_rows.is_none() && (stage.unsent_bytes() >= *held_bytes || are_too_many) {
                 Box::pin(self.stop_holding_back()).await?;
             }
             return Ok(());
@@ -139,6 +146,7 @@ impl<'a> Load<'a> {
             if replacement.old_rows.is_some() {
                 return Box::pin(self.replace_storage(*replacement)).await;
             }
+            self.is_read_whole = true;
             Box::pin(self.take_back(replacement.stage)).await?;
         }
         self.write().await
@@ -194,9 +202,18 @@ impl<'a> Load<'a> {
         let table = &self.layout.table;
         // A row may refer to a later one, so a table that refers to itself is checked at the end.
         let is_due = self.rows.len() >= BATCH_ROWS
-            && matches!(self.writing, Writing::InBatches)
+            && (matches!(self.writing, Writing::InBatches) || self.is_read_whole && self.is_plain())
             && table.foreign_keys.iter().all(|key| key.parent != table.oid);
         if is_due { self.write().await } else { Ok(()) }
+    }
+
+    /// Whether its ordinary writes leave nothing behind for each row but the write set: no lock, parent or step.
+    fn is_plain(&self) -> bool {
+        let table = &self.layout.table;
+        table.foreign_keys.is_empty()
+            && table.successor.is_none()
+            && (matches!(self.writing, Writing::InBatches) || !self.context.locks_keys())
+            && trail::is_cheap(self.context, self.transaction, table)
     }
 
     async fn write(&mut self) -> Outcome<()> {
@@ -204,7 +221,7 @@ impl<'a> Load<'a> {
         if !rows.is_empty() {
             let wait = if let Writing::AtTheEnd(wait) = self.writing { Some(wait) } else { None };
             let changes = vec![Changes { layout: self.layout.clone(), rows }];
-            Box::pin(apply(self.statement, changes, wait)).await?;
+            Box::pin(self.transaction.fold_reads_into_writes(apply(self.statement, changes, wait))).await?;
         }
         self.memory.clear();
         Ok(())
@@ -226,6 +243,8 @@ impl<'a> Load<'a> {
             context.services.bulk.shared_table_bytes.min(governor::memory_left() / HELD_SHARE_OF_MEMORY)
         };
         let held_rows = (governor::memory_left() / MEMORY_PER_KEY / layout.indexes.len()) as u64;
+        let held_memory =
+            if self.is_plain() { governor::memory_left().saturating_sub(MEMORY_BESIDE_WRITES) } else { 0 };
         let indexes = 0..layout.indexes.len();
         let mut stage = Stage::new(context, transaction, layout, indexes);
         stage.is_holding_back = true;
@@ -234,7 +253,14 @@ impl<'a> Load<'a> {
         }
         self.memory.clear();
         let held_bytes = held_bytes.max(context.services.bulk.stride.batch_bytes);
-        Ok(Route::Replacing(Box::new(Replacement { stage, catalog, held_bytes, held_rows, old_rows: None })))
+        Ok(Route::Replacing(Box::new(Replacement {
+            stage,
+            catalog,
+            held_bytes,
+            held_rows,
+            held_memory,
+            old_rows: None,
+        })))
     }
 
     async fn replace_storage(&self, replacement: Replacement<'_>) -> Outcome<()> {

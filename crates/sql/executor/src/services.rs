@@ -52,6 +52,10 @@ pub struct Services {
     pub(crate) unused_oids: Cell<catalog::Oids>,
     /// Raised after a change of schema, for [`Self::empty_retired`].
     pub untidy: Signal,
+    /// Raised when that finds some, for [`Self::delete_retired_rights`].
+    pub(crate) has_retired_rights: Signal,
+    /// By database, the incarnations of sequences that were used and then rolled back.
+    pub(crate) undone_positions: RefCell<std::collections::BTreeMap<Oid, Vec<u64>>>,
     /// Raised when a session stops using a replication slot, for [`Self::reap_slots`].
     pub(crate) slot_released: Signal,
     /// The advisory locks of each session that may have any.
@@ -84,6 +88,8 @@ impl Services {
             cached_bytes: Cell::new(0),
             unused_oids: Cell::default(),
             untidy: Signal::default(),
+            has_retired_rights: Signal::default(),
+            undone_positions: RefCell::default(),
             slot_released: Signal::default(),
             lock_holders: RefCell::default(),
             has_lock_holders: Signal::default(),

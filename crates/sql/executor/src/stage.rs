@@ -86,6 +86,11 @@ impl<'a> Stage<'a> {
         self.buffer.bytes()
     }
 
+    /// The memory that the rows so far would take in a transaction's write set.
+    pub fn memory_as_writes(&self) -> usize {
+        self.buffer.memory_as_writes
+    }
+
     /// Whether the rows so far are too many to become ordinary writes.
     fn is_large(&self) -> bool {
         self.pipeline.is_some() || self.buffer.bytes() >= self.context.services.bulk.stride.batch_bytes

@@ -52,6 +52,8 @@ pub enum Question {
     },
     /// How full the fullest queue of a listener is, with what was sent up to this epoch.
     Unread(Epoch),
+    /// The oldest snapshot that is in use.
+    OldestSnapshot,
 }
 
 /// What one engine says about its own sessions.
@@ -81,6 +83,7 @@ pub enum Answer {
         share: f64,
         is_complete: bool,
     },
+    OldestSnapshot(Option<Epoch>),
 }
 
 /// The outcome of asking every engine.
@@ -256,6 +259,7 @@ impl Question {
             | Question::Unread(_)
             | Question::Lockers { .. }
             | Question::Lease(_)
+            | Question::OldestSnapshot
             | Question::RecallBlocks { .. }
             | Question::Count { .. }
             | Question::Close { .. }

@@ -11,17 +11,24 @@
 //!
 //! PostgreSQL's modes are made of ordinary locks on three kinds of key, one for each group of users that a mode
 //! may keep out. The two busy kinds are striped, so that a table's writers do not all meet at one checker.
+//!
+//! A `LOCK TABLE` that keeps writers out also leaves a *trace* in storage, before its client is answered. So a load
+//! whose lock went with a checker can tell that nobody has passed it, even if a gateway has died too.
 
-use catalog::{Generated, KeySource, Object, Oid, TABLE_LOCKS};
+use catalog::{Generated, KeySource, LOCK_TRACES, Object, Oid, TABLE_LOCKS};
 pub use pg_query::LockMode as Mode;
 use planner::plan::{Program, RowUse};
-use protocol::Key;
-use transaction::{LockMode, Transaction, Wait};
+use protocol::row::{self, Cell};
+use protocol::{Epoch, Key, TableId};
+use transaction::{LockMode, Reading, Transaction, Wait};
 
 use crate::context::Context;
 use crate::failure::Outcome;
+use crate::services::Services;
 
 const STRIPES: u8 = 8;
+/// Tables share this many rows for their traces, so none has to be deleted.
+const TRACES: Oid = 4096;
 
 /// Who shares a key, until a stronger mode takes it.
 #[derive(Clone, Copy)]
@@ -145,4 +152,42 @@ pub(crate) async fn lock(
         return Err(transaction.catch_up_with_sharers().await.into());
     }
     Ok(())
+}
+
+/// Must come between the grant of a lock that the client has asked for, and the answer.
+pub(crate) async fn leave_trace(context: &Context, table: Oid, mode: Mode) -> Outcome<()> {
+    if mode < Mode::ShareLock || context.state.borrow().staged.own_objects.contains(&table) {
+        return Ok(());
+    }
+    let mut first_try = None;
+    let leave = async |errand: &Transaction| {
+        let now = errand.snapshot().await?;
+        // Another holder's trace serves too, if it is no older than this lock.
+        if !has_trace(errand, &[TableId(table)], *first_try.get_or_insert(now)).await? {
+            errand.put(trace_key(table), row::from_cells([Cell::integer(now.0 as i64)]))?;
+        }
+        Ok(())
+    };
+    context.services.aside(leave).await
+}
+
+/// False only if no client has been told, since that snapshot, that it keeps the writers out of one of these tables.
+pub(crate) async fn may_have_been_locked(
+    services: &Services,
+    tables: &[TableId],
+    since: Epoch,
+) -> Outcome<bool> {
+    services.aside(async |errand| has_trace(errand, tables, since).await).await
+}
+
+async fn has_trace(errand: &Transaction, tables: &[TableId], since: Epoch) -> Outcome<bool> {
+    // One from the future has come with the backup of another cluster.
+    let epochs = i128::from(since.0)..=i128::from(errand.snapshot().await?.0);
+    let keys = Vec::from_iter(tables.iter().map(|table| trace_key(table.0)));
+    let is_within = |mut row: &[u8]| matches!(Cell::take(&mut row), Ok(Cell::Number { mantissa, .. }) if epochs.contains(&mantissa));
+    Ok(errand.get(&keys, Reading::Untracked).await?.iter().flatten().any(|row| is_within(row)))
+}
+
+fn trace_key(table: Oid) -> Key {
+    Key::new(table as u8, LOCK_TRACES, &(table % TRACES).to_be_bytes())
 }

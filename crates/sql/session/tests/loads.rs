@@ -818,3 +818,56 @@ fn an_update_whose_new_rows_are_too_large_rewrites_its_table() {
     assert!(count_keys(&mut world) >= before + 20, "the rows are staged");
     check(&mut world, &mut loader, &[("COMMIT", "COMMIT"), ("SELECT sum(length(body)) FROM w", "40000")]);
 }
+
+#[test]
+fn the_rights_to_a_dropped_table_stay_for_as_long_as_an_older_snapshot() {
+    for (change, answer) in [("SELECT 1", "0"), ("REVOKE SELECT ON t FROM clerk", "ERROR 42501")] {
+        let (mut world, mut owner, _) = start();
+        world.ask(&mut owner, "CREATE USER clerk; GRANT SELECT ON t TO clerk");
+        let mut clerk = world.connect_as("clerk");
+        world.ask(&mut clerk, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM t");
+        world.ask(&mut owner, change);
+        world.ask(&mut owner, "DROP TABLE t");
+        world.tidy(&[&owner], 10);
+        assert_eq!(world.ask(&mut clerk, "SELECT count(*) FROM t"), answer);
+    }
+}
+
+#[test]
+fn rights_are_deleted_only_on_the_word_of_every_gateway() {
+    let (mut world, mut owner, _) = start();
+    let before = world.cluster.block_on(stored_keys(&owner.database));
+    for (left, silent) in [(2, vec![NodeId(1)]), (0, Vec::new())] {
+        world.silent_gateways.replace(silent);
+        world.ask(&mut owner, "CREATE TABLE basket (); GRANT SELECT ON basket TO PUBLIC; DROP TABLE basket");
+        world.tidy(&[&owner], 10);
+        assert_eq!(world.cluster.block_on(stored_keys(&owner.database)), before + left);
+    }
+}
+
+#[test]
+fn only_the_positions_of_sequences_that_were_rolled_back_are_deleted() {
+    let (mut world, mut owner, _) = start();
+    let made = |name| format!("CREATE SEQUENCE {name}; SELECT nextval('{name}')");
+    world.ask(&mut owner, &format!("BEGIN; {}; SAVEPOINT s; {}", made("kept"), made("undone")));
+    world.ask(&mut owner, "ALTER SEQUENCE kept INCREMENT 5; DROP SEQUENCE kept; ROLLBACK TO s; COMMIT");
+    let before = world.cluster.block_on(stored_keys(&owner.database));
+    world.ask(&mut owner, &format!("BEGIN; {}; ROLLBACK", made("undone")));
+    let mut leaver = owner.neighbour();
+    world.ask(&mut leaver, &format!("BEGIN; {}", made("left")));
+    drop(leaver);
+    world.tidy(&[&owner], 2);
+    assert_eq!(world.cluster.block_on(stored_keys(&owner.database)), before - 2);
+    assert_eq!(world.ask(&mut owner, "SELECT nextval('kept')"), "2");
+}
+
+#[test]
+fn a_load_that_is_rolled_back_to_a_savepoint_has_still_seen_that_its_keys_were_free() {
+    let (mut world, mut loader, mut other) = start();
+    world.set_up("CREATE TABLE seen (id int)");
+    let load = "INSERT INTO t SELECT n, n FROM generate_series(1, 5) n";
+    world
+        .ask(&mut loader, &format!("BEGIN ISOLATION LEVEL SERIALIZABLE; SAVEPOINT s; {load}; ROLLBACK TO s"));
+    world.ask(&mut other, "INSERT INTO t VALUES (3, -3)");
+    assert!(world.ask(&mut loader, "INSERT INTO seen VALUES (1); COMMIT").ends_with("ERROR 40001"));
+}

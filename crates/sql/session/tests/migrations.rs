@@ -507,6 +507,39 @@ fn a_load_at_read_committed_regains_its_table_unless_another_has_locked_that() {
 }
 
 #[test]
+fn a_load_at_read_committed_regains_its_table_without_the_word_of_a_dead_gateway() {
+    for (own, deed, outcome) in [
+        ("SELECT 1", "BEGIN; LOCK fans; COMMIT", "COMMIT"),
+        ("SELECT 1", "BEGIN; LOCK notes IN ROW EXCLUSIVE MODE; COMMIT", "COMMIT"),
+        ("SELECT 1", "BEGIN; LOCK notes IN SHARE MODE; COMMIT", "ERROR 40001"),
+        ("SELECT 1", "BEGIN; LOCK notes", "ERROR 40001"),
+        ("SELECT 1", "ALTER TABLE notes ADD n int", "ERROR 40001"),
+        ("UPDATE fans SET id = id", "SELECT 1", "ERROR 40001"),
+    ] {
+        for is_restarted in [false, true] {
+            let mut world = World::new();
+            let stride = session::Stride { batch_bytes: 16 << 10, batches_in_flight: 4 };
+            world.bulk_sizes = BulkSizes { stride, shared_table_bytes: 32 << 10, ..BulkSizes::default() };
+            world.set_up("CREATE TABLE notes (id int PRIMARY KEY, note text)");
+            world.set_up(&format!(
+                "{SHOP}; ALTER DATABASE ledgerline SET ledgerline.read_committed = 'postgresql'"
+            ));
+            let (mut loader, mut other) = (world.connect(), world.set_up("BEGIN; LOCK notes; COMMIT"));
+            world.cluster.block_on(other.wait(500));
+            let load = "INSERT INTO notes SELECT n, repeat('x', 1000) FROM generate_series(1, 300) n";
+            assert!(!world.ask(&mut loader, &format!("BEGIN; {own}; {load}")).contains("ERROR"));
+            lose_checkers(&mut world);
+            assert!(!world.ask(&mut other, deed).contains("ERROR"), "{deed}");
+            drop(other);
+            lose_checkers(&mut world);
+            let _restarted = is_restarted.then(|| world.connect());
+            world.silent_gateways.borrow_mut().extend((!is_restarted).then_some(protocol::NodeId(1)));
+            assert_eq!(world.ask(&mut loader, "COMMIT"), outcome, "{own}, beside {deed}");
+        }
+    }
+}
+
+#[test]
 fn a_change_of_a_table_at_read_committed_does_not_regain_it_past_a_writer() {
     let change = "ALTER TABLE notes ADD n int";
     for (deed, outcome) in

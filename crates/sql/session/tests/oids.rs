@@ -69,6 +69,26 @@ fn the_oid_of_a_dropped_role_is_never_given_again() {
 }
 
 #[test]
+fn roles_and_databases_of_later_laps_have_oids_of_their_own() {
+    let mut world = World::new();
+    let (mut founder, mut oids) = (world.connect(), std::collections::BTreeSet::new());
+    for _ in 0..3 {
+        assert_eq!(world.ask(&mut founder, "CREATE USER eve"), "CREATE ROLE");
+        assert_eq!(world.ask(&mut founder, "CREATE DATABASE shop OWNER eve"), "CREATE DATABASE");
+        let mut eve = world.connect_to("shop", "eve").unwrap();
+        assert_eq!(world.ask(&mut eve, "CREATE TABLE t (id serial)"), "CREATE TABLE");
+        assert!(oids.insert(world.ask(&mut eve, "SELECT 'eve'::regrole::oid")));
+        assert!(oids.insert(world.ask(&mut eve, "SELECT oid FROM pg_database WHERE datname = 'shop'")));
+        drop(eve);
+        assert_eq!(world.ask(&mut founder, "DROP DATABASE shop"), "DROP DATABASE");
+        assert_eq!(world.ask(&mut founder, "DROP USER eve"), "DROP ROLE");
+        world.tidy(&[&founder], 5);
+        use_up_oids(&mut world, &founder);
+        world.set_up("CREATE TABLE passing (); DROP TABLE passing");
+    }
+}
+
+#[test]
 fn an_object_that_cannot_be_read_takes_with_it_only_what_rests_on_it() {
     let mut world = World::new();
     let mut founder = world.set_up(

@@ -2,6 +2,7 @@
 //!
 //! Invariant: if a transaction of this thread, or of an earlier life of it, was told of a lock in a table and ended
 //! after some snapshot had been given out, the table is not called [free](Lockers::are_free_from) from that snapshot.
+//! Of those who [keep writers out](keeping_out), it speaks only for the ones that it remembers.
 //!
 //! A commit has an epoch. Any other end is *dated* by a snapshot that is asked for afterwards, so no clock is involved.
 
@@ -14,6 +15,16 @@ const MOST_TABLES: usize = limits::BACKLOG;
 const BETWEEN_DATINGS: Duration = timing::STALL;
 /// A gateway that has left the topology is no longer asked, and may let its lock holders commit for this long.
 const LAST_COMMITS: Duration = Duration::from_secs(5);
+
+/// The id under which those count who keep the writers out of `table`. No table has it.
+pub fn keeping_out(table: TableId) -> TableId {
+    TableId(!table.0)
+}
+
+/// The inverse of [`keeping_out`], if `id` is such a one.
+pub fn table_kept(id: TableId) -> Option<TableId> {
+    Some(TableId(!id.0)).filter(|table| *table < id)
+}
 
 #[derive(Default)]
 pub struct Lockers {
@@ -80,13 +91,16 @@ impl Lockers {
 
     /// Whether all that have ended, and had locks in these tables, did so before `snapshot` was given out.
     pub fn are_free_from(&self, tables: &[TableId], snapshot: Epoch) -> bool {
+        let must_know_all = tables.iter().any(|&table| table_kept(table).is_none());
         let matters = |ending: &Ending| match ending {
             Ending::Transaction(table) => tables.contains(table),
-            Ending::EarlierLife | Ending::Gateway => true,
+            Ending::EarlierLife | Ending::Gateway => must_know_all,
         };
         let mut undated = self.being_dated.iter().flat_map(|(_, endings)| endings).chain(&self.undated);
         let mut epochs = tables.iter().filter_map(|table| self.free_from.get(table));
-        !undated.any(matters) && self.unknown_before <= snapshot && epochs.all(|from| *from <= snapshot)
+        !undated.any(matters)
+            && (!must_know_all || self.unknown_before <= snapshot)
+            && epochs.all(|from| *from <= snapshot)
     }
 
     /// Versions may have been skipped, so any node that has come and gone unseen is taken for a gateway.

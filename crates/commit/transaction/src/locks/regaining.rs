@@ -6,8 +6,11 @@
 //! Invariant: a loss is forgiven only if, from the transaction's first snapshot until it held all of its rows again, no
 //! other was told of a lock in any of their tables. One that is told later has lost it, and cannot be forgiven in turn.
 //! Only those who share the lock on a table itself, as its writers do, do not count against each other.
+//!
+//! One that has [nothing but such shares](Regained::tables_only_shared) does without the word of a gateway that is gone.
+//! Its caller must learn elsewhere whether a client of that gateway has asked to keep writers out.
 
-use crate::locks::lockers::Lockers;
+use crate::locks::lockers::{Lockers, keeping_out, table_kept};
 use crate::locks::positions::MOST_KEYS_AT_ONCE;
 use crate::stream::Stream;
 use crate::{Database, Error, Result, Transaction};
@@ -32,6 +35,13 @@ pub struct Regained {
     batches: Vec<(Batch, Tenure)>,
 }
 
+impl Regained {
+    /// The transaction's tables, if it has no lock on a row and keeps no writer out.
+    pub fn tables_only_shared(&self) -> Option<Vec<TableId>> {
+        self.tables.iter().copied().map(table_kept).collect()
+    }
+}
+
 impl Database {
     /// How many of this thread's open transactions have had locks in these tables, each once for each table. `None` if
     /// one that has ended may have had any since that snapshot.
@@ -52,7 +62,7 @@ impl Transaction {
     pub(super) fn count_as_locker(&self, key: &Key, mode: ClaimMode) {
         let Some(table) = table_of_user(key) else { return };
         // A table's writers share its lock, and are no rivals. Those who keep them out count under a second id too.
-        let keeping_out = TableId(!table.0);
+        let keeping_out = keeping_out(table);
         let (own, rivals): (&[TableId], &[TableId]) = match (key.table(), mode) {
             (Some(TableId::TABLE_LOCKS), ClaimMode::Share) => (&[table], &[keeping_out]),
             (Some(TableId::TABLE_LOCKS), _) => (&[table, keeping_out], &[table]),
@@ -70,6 +80,15 @@ impl Transaction {
                 places.tables_of_rivals.push(table);
             }
         }
+    }
+
+    /// Runs `lock`, which the client never hears of and on which no answer depends. So should that lock be lost, it does
+    /// not matter who has passed it.
+    pub async fn lock_unseen<T>(&self, lock: impl Future<Output = T>) -> T {
+        let known = self.state().places.tables_of_rivals.len();
+        let done = lock.await;
+        self.state().places.tables_of_rivals.truncate(known);
+        done
     }
 
     /// Fails if the transaction has locked rows, and its gateway left the topology so long ago that others do not ask it.

@@ -87,9 +87,17 @@ fn add(row: &[u8], amounts: impl Iterator<Item = (u16, i128)> + Clone) -> Bytes 
 /// One write, and what it replaced.
 struct Undo {
     key: Key,
+    /// `None` for the exclusive write of a new key, of which a load makes millions.
+    details: Option<Box<Details>>,
+}
+
+struct Details {
     is_shared: bool,
     previous: Option<Write>,
 }
+
+/// From this many writes on, the room for more grows by a sixteenth, and does not double.
+const MANY_WRITES: usize = 1 << 16;
 
 #[derive(Default)]
 pub struct Writes {
@@ -144,7 +152,11 @@ impl Writes {
     pub fn set(&mut self, key: Key, write: Write) {
         let is_shared = matches!(write, Write::SharedTouch);
         let previous = self.replace(key.clone(), Some(write));
-        self.undo.push(Undo { key, is_shared, previous });
+        let details = (is_shared || previous.is_some()).then(|| Box::new(Details { is_shared, previous }));
+        if self.undo.len() == self.undo.capacity() && self.undo.len() >= MANY_WRITES {
+            self.undo.reserve_exact(self.undo.len() / 16);
+        }
+        self.undo.push(Undo { key, details });
     }
 
     pub fn touch(&mut self, key: &Key) {
@@ -233,7 +245,9 @@ impl Writes {
 
     /// The writes that were made between two marks, as they were then: a shared lock may have been upgraded since.
     pub fn accesses_between(&self, marks: Range<usize>) -> impl Iterator<Item = (Key, Access)> {
-        let access = |undo: &Undo| if undo.is_shared { SHARED } else { Access::EXCLUSIVE };
+        let access = |undo: &Undo| {
+            if undo.details.as_ref().is_some_and(|it| it.is_shared) { SHARED } else { Access::EXCLUSIVE }
+        };
         self.undo[self.place_of(marks.start)..self.place_of(marks.end)]
             .iter()
             .map(move |undo| (undo.key.clone(), access(undo)))
@@ -248,8 +262,8 @@ impl Writes {
             until_by_table.values_mut().chain([until]).for_each(|until| *until = mark.min(*until));
         }
         let mut counted = Vec::new();
-        for Undo { key, previous, .. } in self.undo.split_off(self.place_of(mark)).into_iter().rev() {
-            if let Some(Write::Add { .. }) = self.replace(key.clone(), previous) {
+        for Undo { key, details } in self.undo.split_off(self.place_of(mark)).into_iter().rev() {
+            if let Some(Write::Add { .. }) = self.replace(key.clone(), details.and_then(|it| it.previous)) {
                 counted.push(key);
             }
         }
@@ -291,10 +305,8 @@ impl Writes {
     }
 
     fn note_replaced(&self, from: usize, is_meant: impl Fn(&Key) -> bool, replaced: &mut Replaced) {
-        for Undo { key, previous, .. } in
-            self.undo[self.place_of(from)..].iter().filter(|it| is_meant(&it.key))
-        {
-            replaced.writes.entry(key.clone()).or_insert_with(|| previous.clone());
+        for Undo { key, details } in self.undo[self.place_of(from)..].iter().filter(|it| is_meant(&it.key)) {
+            replaced.writes.entry(key.clone()).or_insert_with(|| details.as_ref()?.previous.clone());
         }
     }
 }

@@ -122,6 +122,7 @@ impl Context {
             activity: _,
             volatile_reads: _,
             serials: _,
+            own_positions: _,
         } = self;
         Mark {
             state: state.borrow().clone(),

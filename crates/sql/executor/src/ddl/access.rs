@@ -17,6 +17,7 @@ use super::database::parse_connection_limit;
 use super::drop::{missing, object_name};
 use super::routine::{alter_tag, is_of_kind, is_routine_kind};
 use super::{EDIT_COST, Editor};
+use crate::failure::Outcome;
 
 impl Editor<'_> {
     /// The session's role, with the rights that it had when the statement began.
@@ -209,18 +210,23 @@ impl Editor<'_> {
         Ok(if alter.object_type() == ast::ObjectType::ObjectSchema { "ALTER SCHEMA" } else { "ALTER TYPE" })
     }
 
-    pub(super) fn create_role(&mut self, create: &ast::CreateRoleStmt) -> Result<&'static str> {
+    pub(super) async fn create_role(&mut self, create: &ast::CreateRoleStmt) -> Outcome<&'static str> {
         self.require_superuser("create a role")?;
         check_not_reserved(&create.role)?;
         if self.catalog.role_named(&create.role).is_some() {
             return Err(Error::new(
                 code::DUPLICATE_OBJECT,
                 format!("role \"{}\" already exists", create.role),
-            ));
+            )
+            .into());
         }
         let login = create.stmt_type() == ast::RoleStmtType::RolestmtUser;
-        let role =
-            Role { oid: self.catalog.allocate_oid(), name: create.role.clone(), login, ..Role::default() };
+        let role = Role {
+            oid: self.allocate_shared_oid().await?,
+            name: create.role.clone(),
+            login,
+            ..Role::default()
+        };
         self.configure_role(role, &create.options)?;
         Ok("CREATE ROLE")
     }

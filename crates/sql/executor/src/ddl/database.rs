@@ -51,7 +51,7 @@ impl Editor<'_> {
                 Error::new(code::DUPLICATE_DATABASE, format!("database \"{name}\" already exists")).into()
             );
         }
-        let oid = self.catalog.allocate_oid();
+        let oid = self.allocate_shared_oid().await?;
         self.catalog.put(Database { oid, name, ..database });
         self.give(oid, owner)?;
         self.edit_role(EVERYONE, |role| _ = role.grants.insert(oid, Privileges::OPEN_DATABASE));

@@ -20,14 +20,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use bytes::Bytes;
-use catalog::{Catalog, Column, NAMES, Object, Oid, Rights, Sql, Table};
+use catalog::{Catalog, Column, FIRST_OID, NAMES, Object, Oid, Rights, Sql, Table};
 use parser::Name;
 use protocol::row::Columns;
 use protocol::{HashSet, Key, KeyRange, TableId};
 use transaction::{LockMode, Transaction, Wait};
 use types::{Extension, Volatility};
 
-use crate::catalog_store::{self, encode, object_key, retire, retire_position, rights_key};
+use crate::catalog_store::{self, encode, object_key, retire, retire_position, retire_rights, rights_key};
 use crate::failure::Outcome;
 use crate::system::mentions;
 
@@ -52,6 +52,8 @@ pub struct Difference {
     retired: Vec<Oid>,
     /// The incarnations of sequences that have been dropped or replaced.
     ended: Vec<u64>,
+    /// The dropped objects whose rights stay for now, since older snapshots are judged by them.
+    outlived: Vec<Oid>,
 }
 
 impl Difference {
@@ -62,9 +64,7 @@ impl Difference {
             let [old, new] = [before, after].map(|catalog| catalog.get(oid).map(encode));
             // A role may differ only in its rights, which have rows of their own.
             if old != new {
-                // Sessions and slots outlast their roles and databases, so those oids must never mean others.
-                let is_shared = before.get(oid).is_some_and(Object::is_shared);
-                self.rows.insert(object_key(oid), new.or_else(|| is_shared.then(catalog_store::tombstone)));
+                self.rows.insert(object_key(oid), new);
                 self.note_alterations(oid, before, after);
                 if let Some(object) = after.get(oid) {
                     self.note_reliance(object, before, after);
@@ -236,8 +236,18 @@ impl Difference {
     fn add_rights(&mut self, before: &Catalog, after: &Catalog) {
         let (old, new) = (before.rights(), after.rights());
         let is_due = |oid: Oid| !before.is_owner_stored(oid) && before.get(oid) != after.get(oid);
+        let is_dropped =
+            |&oid: &Oid| oid >= FIRST_OID && before.get(oid).is_some() && after.get(oid).is_none();
+        self.outlived.extend(new.keys().copied().filter(is_dropped));
+        // Such a row is deleted in the background, and gives nothing to a role that is dropped meanwhile.
+        let drops_role = before.roles().any(|role| after.role(role.oid).is_none());
+        let is_left_over =
+            |oid: Oid| drops_role && oid >= FIRST_OID && !before.exists(oid) && !after.exists(oid);
         for &oid in old.keys().chain(new.keys()).filter(|&&oid| old.get(&oid) != new.get(&oid) || is_due(oid))
         {
+            if is_left_over(oid) {
+                continue;
+            }
             self.rows.insert(rights_key(oid), new.get(&oid).map(encode));
             self.contested_rows.extend(before.exists(oid).then(|| rights_key(oid)));
             if let Some(Rights { owner, grants }) = new.get(&oid) {
@@ -315,6 +325,7 @@ impl Difference {
         }
         self.retired.into_iter().try_for_each(|storage| retire(transaction, storage))?;
         self.ended.into_iter().try_for_each(|incarnation| retire_position(transaction, incarnation))?;
+        self.outlived.into_iter().try_for_each(|oid| retire_rights(transaction, oid))?;
         catalog_store::write(transaction, self.rows)
     }
 }

@@ -256,7 +256,8 @@ pub async fn write(
             } else if moves || row_keys[0] != row_keys[1] {
                 // A duplicate waits to see what becomes of a row that is getting another key.
                 vacated.extend((locks_keys && !moves && after.unique).then(|| after.key.clone()));
-                puts.push((after.key, Layout::encode_entry(row_key)));
+                Layout::write_entry(row_key, &mut scratch);
+                puts.push((after.key, Bytes::copy_from_slice(&scratch)));
             }
         }
     }

@@ -160,7 +160,11 @@ async fn if_open(
     if let Some(successor) = position.successor {
         return Ok(Visit::Closed(successor));
     }
-    if position.turn > 0 || context.state.borrow().staged.own_incarnations.contains(&sequence.incarnation) {
+    if context.state.borrow().staged.own_incarnations.contains(&sequence.incarnation) {
+        context.note_own_position(sequence);
+        return Ok(Visit::Done(position));
+    }
+    if position.turn > 0 {
         return Ok(Visit::Done(position));
     }
     Ok(match context.services.catalog(errand, context.database).await?.get(sequence.oid) {

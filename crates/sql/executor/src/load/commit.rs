@@ -14,13 +14,14 @@ use protocol::{HashSet, Key, TableId, timing};
 use transaction::{Error, KnownChanges, Reading, Regained, STORAGE_IS_SLOW, Transaction, Wait};
 
 use super::{Spill, first_key};
-use crate::catalog_store::{encode, retire};
+use crate::catalog_store::{object_key, retire};
 use crate::context::Context;
 use crate::ddl;
 use crate::execute::overruled_sequences;
 use crate::failure::{Failure, Outcome};
 use crate::services::TIMEOUTS;
 use crate::survey::{Answer, Question};
+use crate::table_locks;
 
 const PAUSE_BETWEEN_TRIES: Duration = Duration::from_millis(100);
 /// A commit waits for storage for this long, or for as long as its transaction has taken.
@@ -58,11 +59,15 @@ pub fn may_catch_up(
 ) -> bool {
     // What goes on in other databases does not show in this one's catalog. A role's rights are stored with their
     // objects, so it has not changed by coming to own a table.
-    let shared =
-        |catalog: &Catalog| Vec::from_iter(catalog.objects().filter(|it| it.is_shared()).map(encode));
+    // The two catalogs cannot be compared, since a savepoint may have brought back an older one.
+    let has_changed_shared = || {
+        let (own, written) = (context.catalog(), transaction.changed_keys(&[CATALOG]));
+        let mut shared = before.objects().chain(own.objects()).filter(|it| it.is_shared());
+        shared.any(|it| written.binary_search(&object_key(it.oid())).is_ok())
+    };
     matches!(failure, Failure::Transaction(error) if matches!(**error, Error::SnapshotTooOld | Error::LockLost(_)))
         && (transaction.has_changed_schema() || Spill::may_rescue(context, transaction))
-        && shared(before) == shared(&context.catalog())
+        && !has_changed_shared()
 }
 
 /// Must come before `newer` takes the place of `before`, since [`commit`] looks only for later changes.
@@ -139,13 +144,18 @@ async fn try_commit(context: &Context, transaction: &Transaction, before: &Catal
     }
 }
 
-/// Fails unless every gateway says that nobody else has had a lock in the same tables as the transaction.
+/// Fails unless every gateway says that nobody else has had a lock in the same tables as the transaction. If it has
+/// only its tables' locks for writers, storage speaks for the gateways that cannot.
 async fn regain_locks(context: &Context, transaction: &Transaction, lost: Key) -> Outcome<()> {
     let regained = transaction.regain_locks(&lost).await?;
     let Regained { since, topology_version, .. } = regained;
     let question = Question::Lockers { tables: regained.tables.clone(), since, topology_version };
     let survey = context.services.host.survey(&question).await;
-    if !survey.silent.is_empty() {
+    if let Some(tables) = regained.tables_only_shared() {
+        if table_locks::may_have_been_locked(&context.services, &tables, since).await? {
+            return Err(Error::LockLost(lost).into());
+        }
+    } else if !survey.silent.is_empty() {
         return Err(Error::Unavailable("a gateway").into());
     }
     let count = |answer: &Answer| if let Answer::Lockers(open) = answer { *open } else { None };

@@ -78,8 +78,18 @@ impl Spill {
         let copies = self.choose_copies(context, transaction, &spilled).await?;
         if !leases.is_empty() || !copies.is_empty() {
             for Copied { table, .. } in copies.iter().filter(|_| context.locks_keys()) {
-                table_locks::lock(context, transaction, table.oid, Mode::ExclusiveLock, context.lock_wait())
-                    .await?;
+                let lock = table_locks::lock(
+                    context,
+                    transaction,
+                    table.oid,
+                    Mode::ExclusiveLock,
+                    context.lock_wait(),
+                );
+                match self {
+                    // No statement follows, and the commit fails if the table has been written.
+                    Spill::FailedCommit => transaction.lock_unseen(lock).await?,
+                    _ => lock.await?,
+                }
             }
             match transaction.confirm_earlier_statements().await {
                 // The commit of a load may do without the checkers' past.

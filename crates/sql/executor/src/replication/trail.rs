@@ -118,6 +118,12 @@ fn decide(context: &Context, table: &Table) -> Following {
     }
 }
 
+/// Whether the steps of `table` are given up before they take much memory.
+pub(crate) fn is_cheap(context: &Context, transaction: &Transaction, table: &Table) -> bool {
+    let following = transaction.following(TableId(table.oid)).unwrap_or_else(|| decide(context, table));
+    !matches!(following, Following::Always | Following::WhileItFits)
+}
+
 /// Whether a consumer is owed each change of `table`. A write must then not mix its own rows with copies in new storage.
 pub(crate) fn is_watched(context: &Context, transaction: &Transaction, table: &Table) -> bool {
     match transaction.following(TableId(table.oid)) {

@@ -8,7 +8,9 @@
 
 use std::ops::Range;
 
-use catalog::{CATALOG, END_OF_OIDS, FIRST_OID, LEASES, Lap, OID_COUNTER, Oid, Oids, RETIRED, corrupt};
+use catalog::{
+    CATALOG, END_OF_OIDS, FIRST_OID, LATE_SHARED_OIDS, LEASES, Lap, OID_COUNTER, Oid, Oids, RETIRED, corrupt,
+};
 use protocol::row::{self, Cell, Columns};
 use protocol::{Key, codec};
 use transaction::{LockMode, Reading, Transaction, Wait};
@@ -72,8 +74,7 @@ impl Services {
             let block = free_block(next, count, &taken);
             if block.is_none() {
                 if next == FIRST_OID {
-                    let message = "the cluster has run out of oids";
-                    return Err(Error::new(code::PROGRAM_LIMIT_EXCEEDED, message).into());
+                    return Err(used_up().into());
                 }
                 transaction.put(lap_key(), row::from_cells([Cell::integer((lap + 1).into())]))?;
                 transaction.change_schema(CATALOG);
@@ -86,6 +87,25 @@ impl Services {
         self.return_oids(Oids::new(lap, block));
         Ok(())
     }
+
+    /// The next of the [`LATE_SHARED_OIDS`].
+    pub(crate) async fn draw_late_shared_oid(&self) -> Outcome<Oid> {
+        let key = [Key::new(0, OID_COUNTER, b"shared")];
+        self.patiently(async |transaction| {
+            let stored = transaction.get(&key, Columns::ALL).await?.remove(0);
+            let next = stored.map_or(Ok(LATE_SHARED_OIDS.start), |row| counter_in(&row))?;
+            if !LATE_SHARED_OIDS.contains(&next) {
+                return Err(used_up().into());
+            }
+            transaction.put(key[0].clone(), row::from_cells([Cell::integer((next + 1).into())]))?;
+            Ok(next)
+        })
+        .await
+    }
+}
+
+fn used_up() -> Error {
+    Error::new(code::PROGRAM_LIMIT_EXCEEDED, "the cluster has run out of oids")
 }
 
 /// `transaction` cannot commit once the answer has changed.

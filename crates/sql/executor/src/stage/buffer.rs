@@ -8,6 +8,10 @@ use protocol::{AttemptId, BUCKETS, Change, Changes, ChangesBuilder, Key, Operati
 
 /// What a transaction counts for a write, beside its key and its value.
 const RECORD_OVERHEAD_BYTES: usize = 32;
+/// The memory that a transaction takes for a write of a new key, beside its value.
+const MEMORY_PER_WRITE: usize = 192;
+/// A longer key takes memory of its own, in each of its copies.
+const INLINE_KEY_BYTES: usize = 24;
 
 /// A row or an index entry.
 #[derive(Clone, Copy)]
@@ -20,6 +24,11 @@ pub struct Record<'a> {
 impl<'a> Record<'a> {
     fn bytes(&self) -> usize {
         RECORD_OVERHEAD_BYTES + self.key.len() + self.value.len()
+    }
+
+    fn memory(&self) -> usize {
+        let of_key = if self.key.len() > INLINE_KEY_BYTES { 3 * self.key.len() } else { 0 };
+        MEMORY_PER_WRITE + of_key + self.value.len()
     }
 
     fn write(&self, out: &mut Vec<u8>) {
@@ -124,11 +133,18 @@ pub struct Buffer {
     /// The bucket from which the next batch starts. It goes round.
     hand: usize,
     bytes: usize,
+    /// What all the records so far would take as ordinary writes.
+    pub memory_as_writes: usize,
 }
 
 impl Default for Buffer {
     fn default() -> Buffer {
-        Buffer { buckets: (0..BUCKETS).map(|_| Bucket::default()).collect(), hand: 0, bytes: 0 }
+        Buffer {
+            buckets: (0..BUCKETS).map(|_| Bucket::default()).collect(),
+            hand: 0,
+            bytes: 0,
+            memory_as_writes: 0,
+        }
     }
 }
 
@@ -140,6 +156,7 @@ impl Buffer {
 
     pub fn push(&mut self, record: Record) {
         self.bytes += record.bytes();
+        self.memory_as_writes += record.memory();
         record.write(&mut self.buckets[usize::from(record.key[0])].packed);
     }
 

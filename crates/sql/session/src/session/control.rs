@@ -131,7 +131,10 @@ impl Session {
             }
             Ok(())
         };
-        let committed = match checked.await {
+        let checked = checked.await;
+        // They must not be deleted while the transaction may commit, even if the session ends meanwhile.
+        let own_positions = self.context.own_positions.take();
+        let committed = match checked {
             Err(failure) => Err(failure),
             Ok(()) if self.context.state.borrow().staged.has_rows() => {
                 Box::pin(load::commit(&self.context, &open.transaction, &open.before.catalog))
@@ -147,8 +150,11 @@ impl Session {
         };
         if committed.as_ref().is_err_and(Failure::is_in_doubt) {
             self.is_in_doubt |= self.has_changed_itself();
+        } else {
+            self.context.own_positions.replace(own_positions);
         }
         let epoch = committed.inspect_err(|_| self.rollback())?;
+        self.context.abandon_positions(Some(&self.context.state.borrow().catalog));
         let open = self.open.as_ref().expect("it has not been rolled back");
         let seen = epoch.or_else(|| self.is_listening().then(|| open.transaction.id().began));
         if !Rc::ptr_eq(&open.before.catalog, &self.context.state.borrow().catalog) {
@@ -200,6 +206,7 @@ impl Session {
         if let Some(open) = self.open.take() {
             *self.context.state.borrow_mut() = open.before;
             self.context.isolation.set(open.first_isolation);
+            self.context.abandon_positions(None);
         }
         self.portals.retain(|portal| portal.committed);
         self.end();

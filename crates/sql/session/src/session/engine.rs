@@ -81,6 +81,7 @@ impl Engine {
                 let (share, is_complete) = self.services.database.fullest_queue(epoch);
                 Answer::Unread { share, is_complete }
             }
+            Question::OldestSnapshot => Answer::OldestSnapshot(self.services.database.oldest_snapshot()),
             _ => self.sessions.answer(question),
         }
     }
@@ -91,7 +92,8 @@ impl Engine {
         let leases = join3(services.renew_leases(), services.reclaim_leases(), services.reap_slots());
         let locks = join(services.tend_locks(), self.sessions.confirm_long_holders(&services.database));
         let sequences = join(services.restock_sequences(), services.watch_for_recalls());
-        join4(services.empty_retired(), locks, leases, sequences).await;
+        let retired = join(services.empty_retired(), services.delete_retired_rights());
+        join4(retired, locks, leases, sequences).await;
     }
 
     pub(crate) fn parse(&self, text: &str) -> Result<Script> {

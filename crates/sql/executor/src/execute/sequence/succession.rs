@@ -65,6 +65,7 @@ pub async fn hand_over(
             Position { successor: Some(new.incarnation), ..position }.write(errand, old)?;
         }
         if goes_on {
+            context.note_own_position(new);
             Position { successor: None, ..position }.write(errand, new)?;
         }
         Ok((position, is_shared))

@@ -1,0 +1,35 @@
+# Dropped roles and rights left rows
+
+## How it showed
+
+A row stayed in storage for ever for each dropped role or database, each dropped object that had grants or an ordinary owner, and each sequence that was used and then rolled back.
+
+## Cause
+
+- A session may outlast its role or database, so a row kept that oid from being given out again when the counter of oids begins another lap.
+- A statement needs its rights in the newest catalog too. So those to a dropped table stayed, for the transactions that still saw it.
+- A sequence's position is written outside the transaction that is rolled back.
+
+## Fix
+
+- After the first lap, roles and databases take their oids from a range of their own, each only once. So no row is needed.
+- The drop lists the rights as retired. They are deleted once every gateway has said that it has no older snapshot. While one is silent, they stay.
+  `DROP ROLE` no longer rewrites such rows, so it does not conflict with that.
+- When a transaction ends, its engine deletes the positions of the sequences that it made and did not commit. It looks at the newest catalog first, and leaves them if the commit is in doubt.
+
+A position therefore still stays if its gateway dies during the transaction. So does the row that records the rollback of an `ALTER SEQUENCE`, and whatever earlier versions have left.
+
+## Tests
+
+- `tests/bugs/schema/what_is_undone_or_forgotten_leaves_no_rows_behind.py`
+- `the_rights_to_a_dropped_table_stay_for_as_long_as_an_older_snapshot` and the two tests after it, in `crates/sql/session/tests/loads.rs`
+- `roles_and_databases_of_later_laps_have_oids_of_their_own`, in `crates/sql/session/tests/oids.rs`
+
+## Attempts to break it
+
+None yet.
+
+## Cost
+
+Gateways have a new question, `OldestSnapshot`, and the list of retired storage has a third kind of row. Deleting rights or positions takes a commit in the background.
+After its first 536 million oids, a cluster can create 268 million more roles and databases, and each takes one more commit.
