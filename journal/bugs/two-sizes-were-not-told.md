@@ -14,9 +14,12 @@ The first two measured nothing. The third was not among the built-in functions t
 - Each listener has a queue of its own, so the usage is that of the fullest on any gateway. A new question asks every thread, and is repeated for up to 1.4 s while one has yet to receive what the caller can see.
 - Both functions for sizes are declared like other built-in ones.
 
+A new check may not call the first two, since they now have to wait. In one that is stored, or in a dump, they give 0 and NULL as before.
+
 ## Tests
 
 `tests/bugs/queries/the_sizes_of_a_tablespace_and_of_the_notification_queue_are_told.py` and `tests/bugs/access/no_function_captures_a_call_for_a_size.py`.
+`tests/bugs/stored/a_dump_restores_a_check_that_asks_for_a_size.py` covers such checks.
 
 ## Attempts to break it
 

@@ -13,7 +13,7 @@ use types::{Error, Result, Type, Volatility, code};
 use super::scope::{Home, Relation};
 use super::typing::check_comparable;
 use super::{Binder, Output};
-use crate::plan::expression::{Effect, Expr, Op};
+use crate::plan::expression::{Effect, Expr, Op, SizeOf};
 use crate::plan::{IndexLayout, Layout, Pinned, PinnedSettings};
 
 impl Binder<'_> {
@@ -393,7 +393,15 @@ impl Binder<'_> {
 
     /// An expression that needs nothing but a row.
     pub fn row_expression(&mut self, clause: &'static str, node: &ast::Node) -> Result<Expr> {
-        let value = self.scalar(clause, node).map_err(without_position)?;
+        let mut value = self.scalar(clause, node).map_err(without_position)?;
+        if self.was_accepted_before() {
+            // In earlier releases these measured nothing, and so a check could call them.
+            value.rewrite(&mut |part| match part.op {
+                Op::Effect(Effect::QueueUsage) => *part = Expr::constant(0.0, part.ty),
+                Op::Effect(Effect::Size(SizeOf::Tablespace)) => *part = Expr::null(part.ty),
+                _ => {}
+            });
+        }
         if value.any(&mut |part| matches!(part.op, Op::Routine(_))) {
             let error = Error::unsupported(format_args!("this function of a user's in any {clause}"));
             return Err(error.with_hint("It must be IMMUTABLE, in SQL, and a single expression."));
