@@ -35,6 +35,6 @@ None yet.
 
 ## Cost
 
-A commit carries the two keys of each move, up to 512 KiB, which is about 8,000 moves of an integer. A checker keeps up to 16 MiB of them, or about 50,000.
+A commit carries the two keys of each move, up to 512 KiB, which is about 10,000 moves of an integer. A checker keeps up to 16 MiB of them, or about 50,000.
 It has none from before [the history that it remembers](../../docs/isolation.md#slow-transactions), which after a change of checkers is one second.
 There is a new question to checkers. It takes a round trip for each commit that has moved a row, and one more if a row has been deleted. A transaction that neither moves a row nor waits pays nothing.

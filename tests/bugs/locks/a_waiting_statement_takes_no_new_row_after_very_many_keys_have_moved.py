@@ -1,4 +1,4 @@
-"""S2: under PostgreSQL's READ COMMITTED, a statement that has waited may still take rows that were inserted meanwhile, if one transaction has changed more than about 8,000 primary keys, or the checkers have forgotten a change of one.
+"""S2: under PostgreSQL's READ COMMITTED, a statement that has waited may still take rows that were inserted meanwhile, if one transaction has changed more than about 10,000 primary keys, or the checkers have forgotten a change of one.
 
 It then starts afresh, so the result is a serial one, and no row is missed or changed twice.
 What was tried: a commit tells where its rows have gone, which mends all smaller cases. But it has room for 512 KiB of that, and a checker for 16 MiB.
