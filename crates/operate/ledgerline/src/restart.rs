@@ -137,12 +137,7 @@ fn ensure_nothing_is_ahead(replica: &Process, processes: &[Process], cuts: &[Arc
             let others = processes.iter().filter(|process| process.role != Role::Sequencer);
             others.filter_map(|process| process.epoch).any(|epoch| epoch.0 > best("sequencer_synced_epoch"))
         }
-        _ => {
-            let mut covered = cuts.iter().flat_map(|cut| &cut.positions);
-            covered.any(|(journal, position)| {
-                journal.to_string() == *group && position.index > best("raft_last_index")
-            })
-        }
+        _ => most_covered(cuts, group) > best("raft_last_index"),
     };
     ensure!(
         !is_behind,
@@ -150,4 +145,38 @@ fn ensure_nothing_is_ahead(replica: &Process, processes: &[Process], cuts: &[Arc
          Bring the missing one back, or restore a backup. Nothing was changed"
     );
     Ok(())
+}
+
+/// The highest index of the journal with this name that any of the cuts covers.
+fn most_covered(cuts: &[Arc<Cut>], name: &str) -> u64 {
+    let positions = cuts.iter().flat_map(|cut| &cut.positions);
+    positions.filter(|(journal, _)| journal.to_string() == name).map(|(_, it)| it.index).max().unwrap_or(0)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use protocol::{JournalId, Position};
+
+    fn cut(epoch: u64, indexes: [u64; 2]) -> Arc<Cut> {
+        Arc::new(Cut {
+            previous: Epoch(0),
+            epoch: Epoch(epoch),
+            era: Default::default(),
+            generation: Default::default(),
+            positions: (0..).map(JournalId).zip(indexes.map(|index| Position { index, term: 1 })).collect(),
+            schema_changed: Epoch(0),
+            topology: None,
+            throttled: Default::default(),
+            unwanted: Epoch(0),
+        })
+    }
+
+    #[test]
+    fn a_deposed_leaders_later_cut_does_not_hide_what_its_successor_has_ordered() {
+        let (deposed, successor) = (cut(500, [7, 4]), cut(120, [9, 3]));
+        for cuts in [[deposed.clone(), successor.clone()], [successor, deposed]] {
+            assert_eq!(["j0", "j1", "j2"].map(|name| most_covered(&cuts, name)), [9, 4, 0]);
+        }
+    }
 }
