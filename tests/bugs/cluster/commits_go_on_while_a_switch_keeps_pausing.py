@@ -4,7 +4,6 @@ Seen on 60753cf3. It breaks D6: for 1.13 s in the promise check (seed 948171783)
 The cause has not been found. Each pause is about as long as the silence after which a switch is gone around (crates/base/runtime/src/silence.rs).
 In the check, that machine's nodes gave up their switch twice within a second, and each such change loses the messages that are on their way.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long, judges a time, depends on a race.
 from concurrent.futures import ThreadPoolExecutor
 

@@ -88,6 +88,7 @@ pub struct Scout {
     /// Those that have not answered since we asked them something, and for how many rounds of pings.
     silent: HashMap<NodeId, u32>,
     next_round: Time,
+    has_just_rerouted: bool,
     pub detours_taken: u64,
 }
 
@@ -97,12 +98,17 @@ impl Scout {
         if is_answer(&message) {
             self.silent.remove(&from);
         }
+        self.has_just_rerouted = false;
         match message {
-            Message::Detour(Detour::Pong) => self.detours.leave(from),
+            Message::Detour(Detour::Pong) => {
+                self.has_just_rerouted = self.goes_around(from);
+                self.detours.leave(from);
+            }
             Message::Detour(Detour::Passed { from: peer, letter }) => {
                 let (message, relay) = (Detour::open(peer, &letter)?, self.detours.relay(peer));
                 let was_silent = is_answer(&message) && self.silent.remove(&peer).is_some();
                 let is_found = was_silent && matches!(message, Message::Detour(Detour::Pong));
+                self.has_just_rerouted = is_found;
                 if is_found || relay == Some(from) {
                     self.detours_taken += u64::from(relay != Some(from));
                     self.detours.take(peer, from, now);
@@ -112,6 +118,11 @@ impl Scout {
             _ => {}
         }
         Some((from, message))
+    }
+
+    /// Whether the last message has shown a new way to its sender. What went the old way may be lost.
+    pub fn has_just_rerouted(&self) -> bool {
+        self.has_just_rerouted
     }
 
     pub fn goes_around(&self, peer: NodeId) -> bool {

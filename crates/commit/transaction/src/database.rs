@@ -483,6 +483,9 @@ impl Node for Database {
     fn receive(&mut self, from: NodeId, message: Message, context: &mut Context) {
         let parts = &mut *self.parts();
         let Some((from, message)) = parts.scout.receive(from, message, context.now) else { return };
+        if parts.scout.has_just_rerouted() {
+            parts.attempts.note_cut_off(from);
+        }
         match message {
             Message::FromRouter(message) => parts.stream.subscriber.receive(from, message, context),
             Message::ReadReply(reply) => parts.reads.receive(from, reply, context.now),
@@ -561,7 +564,8 @@ impl Node for Database {
         parts.reads.disconnected(peer, context.now);
         parts.questions.disconnected(peer);
         if !parts.scout.goes_around(peer) {
-            parts.journals.disconnected(peer, parts.stream.topology());
+            parts.journals.disconnected(peer, parts.stream.topology(), context.now);
+            parts.attempts.note_cut_off(peer);
         }
     }
 

@@ -67,7 +67,11 @@ pub struct Attempts {
     /// Only a commit shows the latency, so if it outgrows every deadline nothing would ever tell us.
     /// While nothing commits, new transactions therefore inherit the doubling of those before them.
     doublings: u32,
+    ordering_time: OrderingTime,
     next_review: Time,
+    /// Some checks may be lost. They are repeated at a pace, since their checker may be dead.
+    has_lost_checks: bool,
+    next_repetition: Time,
     /// Counted in reviews, so that our own pauses make no outcome unknown.
     time_awake: Duration,
     commits: u64,
@@ -84,6 +88,38 @@ pub struct Attempts {
     pub ordering: Stopwatch,
 }
 
+/// How long a small entry is given from its append. That cannot be repeated, so one that is lost costs all the time
+/// until its deadline, and slow checks may have stretched that to seconds.
+#[derive(Default)]
+struct OrderingTime {
+    latency: Latency,
+    /// How many entries in a row have not made it, with no commit between. One may have been lost, so it doubles nothing.
+    misses: u32,
+}
+
+impl OrderingTime {
+    const LEAST: Duration = timing::FAILURE_TIMEOUT;
+    /// After so many, a transaction is given all its time, however quickly others commit.
+    const MOST_VOIDS: u32 = 8;
+
+    fn allowed(&self) -> Duration {
+        let first = Self::LEAST.max(3 * self.latency.mean());
+        Backoff { first, longest: LONGEST_DEADLINE }.after_tries(self.misses.saturating_sub(1))
+    }
+
+    fn note_commit(&mut self, taken: Duration) {
+        self.latency.observe(taken);
+        self.misses = 0;
+    }
+
+    /// An entry was given so long, after so many `earlier` misses.
+    fn note_miss(&mut self, given: Duration, earlier: u32) {
+        if given >= Self::LEAST {
+            self.misses = self.misses.max(earlier + 1);
+        }
+    }
+}
+
 struct Live {
     /// The epoch at which it began, plus the time allowed for its size.
     due: Epoch,
@@ -97,6 +133,10 @@ struct Live {
     transaction: TransactionId,
     changes: Changes,
     is_sent: bool,
+    /// Whether [`OrderingTime`] applies to it.
+    is_hurried: bool,
+    /// If so: the epoch at which it was sent, and [`OrderingTime::misses`] then.
+    sent_at: Option<(Epoch, u32)>,
     sender: Sender<Fate>,
     trace: Trace,
 }
@@ -170,11 +210,37 @@ impl Attempts {
         }
     }
 
+    /// What was on its way to or from `peer` may be lost. To wait for the deadline would take up to two seconds.
+    pub fn note_cut_off(&mut self, peer: NodeId) {
+        let early = self.early.values_mut().map(|(grants, _)| grants);
+        early.chain(self.live.values_mut().map(|live| &mut live.grants)).for_each(|it| it.note_cut_off(peer));
+        self.has_lost_checks = true;
+    }
+
+    /// Returns when to call again.
+    fn repeat_lost_checks(&mut self, context: &mut Context) -> Time {
+        if self.has_lost_checks && context.now >= self.next_repetition {
+            (self.has_lost_checks, self.next_repetition) = (false, context.now + timing::RETRY_INTERVAL);
+            for live in self.live.values_mut() {
+                while let Some((checker, check, was_early)) = live.grants.repeat_lost(live.deadline) {
+                    assert!(!live.is_sent, "{:?} was sent without the grant of {checker}", check.attempt);
+                    live.trace.note(format_args!("asks checker {checker} again"));
+                    self.checks_sent_early -= u64::from(was_early);
+                    context.send(checker, ToChecker::Check(check));
+                }
+            }
+        }
+        if self.has_lost_checks { self.next_repetition } else { Time::NEVER }
+    }
+
     pub fn committed(&mut self, id: AttemptId, epoch: Epoch, now: Time) {
         if let Some(live) = self.live.remove(&id) {
             live.trace.note(format_args!("committed at {epoch}"));
             self.ordering.add(now - live.stage_began);
             self.latency.observe(epoch.since(live.due));
+            if let Some((sent_at, _)) = live.sent_at {
+                self.ordering_time.note_commit(epoch.since(sent_at));
+            }
             (self.commits, self.doublings) = (self.commits + 1, 0);
             live.sender.send(Fate::Committed(epoch));
         }
@@ -228,6 +294,12 @@ impl Attempts {
 
     /// Every receipt up to `position` has been seen, and `generation` is the newest known.
     pub fn expire(&mut self, position: Epoch, generation: Generation, context: &mut Context) {
+        for live in
+            self.live.values().filter(|it| position >= it.deadline && it.commits_before == self.commits)
+        {
+            live.sent_at
+                .inspect(|&(at, misses)| self.ordering_time.note_miss(live.deadline.since(at), misses));
+        }
         let superseded = |live: &Live| live.generation < generation && generation.first_epoch() <= position;
         self.end_where(|live| live.deadline <= position || superseded(live), |_| Fate::Void, context);
     }
@@ -315,7 +387,8 @@ impl Attempts {
             self.next_review = now + REVIEW_INTERVAL;
         }
         self.append_granted(journals, stream, config, context);
-        self.next_review.min(journals.survey(stream.topology(), config, context))
+        let next_repetition = self.repeat_lost_checks(context);
+        self.next_review.min(next_repetition).min(journals.survey(stream.topology(), config, context))
     }
 
     fn hold_back(&mut self, now: Time, config: &Config) {
@@ -383,6 +456,8 @@ impl Attempts {
                 transaction,
                 changes,
                 is_sent: false,
+                is_hurried: for_size < timing::JITTER && voids < OrderingTime::MOST_VOIDS,
+                sent_at: None,
                 sender,
                 trace,
             },
@@ -401,6 +476,10 @@ impl Attempts {
                 let Some(journal) = journals.choose(stream.topology(), config, context) else { return };
                 assert!(!live.is_sent, "{id:?} would be sent twice");
                 live.is_sent = true;
+                if let Some(present) = stream.present(context.now).filter(|_| live.is_hurried) {
+                    live.deadline = live.deadline.min(present.after(self.ordering_time.allowed()));
+                    live.sent_at = Some((present, self.ordering_time.misses));
+                }
                 let changes = live.changes.clone();
                 let entry = Entry { deadline: live.deadline, generation: live.generation, changes };
                 live.trace

@@ -2,15 +2,19 @@
 //!
 //! A checker may be asked before COMMIT, about a footprint that is only expected. If the real one turns out to
 //! lie within it, the grant is used as it is. Otherwise the checker is asked again, under a higher revision.
+//! So it is if the question or its answer may have been lost.
 //!
 //! Invariant: only the latest revision that was sent to a checker is relied on, since it replaces the others.
 
 use protocol::message::check::{Check, Footprint, Grant, Refusal, Tenure};
-use protocol::{AttemptId, Epoch, Generation, Key, NodeId, TransactionId};
+use protocol::{AttemptId, Epoch, Generation, Key, NodeId, TransactionId, limits};
 use smallvec::SmallVec;
 
 /// Those under which a transaction holds its locks, each with the checker that has the keys now.
 pub type Tenures = SmallVec<[(NodeId, Tenure); 2]>;
+
+/// No copy is kept of a larger footprint, so its check is not repeated. Its attempt goes void instead.
+const MOST_KEYS_KEPT: usize = limits::KEYS_PER_TURN;
 
 pub struct Grants {
     attempt: AttemptId,
@@ -27,9 +31,11 @@ struct Part {
     revision: u32,
     /// What was asked, if that was before COMMIT.
     expected: Option<Footprint>,
-    /// The real footprint, for as long as it waits for the answer about the expected one.
+    /// The real footprint, for as long as it waits for an answer, which may be about the expected one.
     needed: Option<Footprint>,
     answer: Answer,
+    /// The way to the checker has broken or changed since it was asked.
+    was_cut_off: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -131,6 +137,18 @@ impl Grants {
         self.parts.iter().all(|part| matches!(part.answer, Answer::Granted(_)))
     }
 
+    /// What was on its way to or from `checker` may be lost.
+    pub fn note_cut_off(&mut self, checker: NodeId) {
+        self.parts.iter_mut().filter(|part| part.checker == checker).for_each(|part| part.was_cut_off = true);
+    }
+
+    /// After COMMIT: a check to send in the place of one that may be lost, and whether that one was early.
+    pub fn repeat_lost(&mut self, deadline: Epoch) -> Option<(NodeId, Check, bool)> {
+        let part = self.parts.iter_mut().find(|part| part.may_be_lost() && part.needed.is_some())?;
+        let (checker, needed, was_early) = (part.checker, part.needed.take()?, part.expected.is_some());
+        Some((checker, self.revise(checker, None, needed, deadline), was_early))
+    }
+
     /// Takes an answer before COMMIT.
     pub fn hear_early(&mut self, checker: NodeId, revision: u32, result: Result<Grant, Refusal>) {
         if let Some(part) = self.open_part(checker, revision) {
@@ -149,7 +167,7 @@ impl Grants {
         let keeps_locks = result.as_ref().is_ok_and(|grant| self.keeps_locks(checker, *grant));
         let result = result.and_then(|grant| keeps_locks.then_some(grant).ok_or(Refusal::OtherTenure));
         let Some(part) = self.open_part(checker, revision) else { return Progress::Nothing };
-        match (result, part.needed.take()) {
+        match (result, part.needed.take().filter(|_| part.expected.is_some())) {
             (Ok(grant), None) => part.answer = Answer::Granted(grant),
             (Ok(grant), Some(needed)) if serves(grant, &needed, deadline) => {
                 part.answer = Answer::Granted(grant)
@@ -189,7 +207,9 @@ impl Grants {
         self.last_revision += 1;
         let (revision, is_early) = (self.last_revision, expected.is_some());
         self.parts.retain(|part| part.checker != checker);
-        self.parts.push(Part { checker, revision, expected, needed: None, answer: Answer::Awaited });
+        let needed = (!is_early && footprint.size() <= MOST_KEYS_KEPT).then(|| footprint.clone());
+        let answer = Answer::Awaited;
+        self.parts.push(Part { checker, revision, expected, needed, answer, was_cut_off: false });
         Check {
             attempt: self.attempt,
             revision,
@@ -202,8 +222,13 @@ impl Grants {
 }
 
 impl Part {
+    fn may_be_lost(&self) -> bool {
+        self.was_cut_off && self.answer == Answer::Awaited
+    }
+
     fn may_serve(&self, needed: &Footprint) -> bool {
         self.answer != Answer::Refused
+            && !self.may_be_lost()
             && self.expected.as_ref().is_some_and(|expected| expected.covers(needed))
     }
 

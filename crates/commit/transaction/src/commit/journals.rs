@@ -5,6 +5,9 @@
 //! append would walk into every pause in the cluster, and would send more, smaller messages.
 //!
 //! It prefers a journal whose leader is on the gateway's own machine, unless that is clearly slower than another.
+//!
+//! A machine that loses packets answers promptly most of the time. So a leader elsewhere that has fallen silent, or
+//! whose connection has broken, is *shunned* for a while, however it answers then.
 
 use crate::Config;
 use crate::stopwatch::Stopwatch;
@@ -28,12 +31,15 @@ const LONGEST_STAY: Duration = timing::FAILURE_TIMEOUT;
 const PROBES_PER_APPEND: u32 = 2;
 /// A journal with this many unanswered appends gets no more.
 const MAX_UNANSWERED: usize = limits::BACKLOG;
+const SHUNNING_TIME: Duration = timing::STEP_TIMEOUT;
 
 pub struct Journals {
     journals: BTreeMap<JournalId, Journal>,
     selector: ReplicaSelector<JournalId>,
     /// The one in use, and since when.
     current: Option<(JournalId, Time)>,
+    /// Replicas of journals, each with the end of its time.
+    shunned: BTreeMap<NodeId, Time>,
     surveyed: Time,
     last_number: u64,
     pub stopwatch: Stopwatch,
@@ -58,9 +64,9 @@ struct Unanswered {
 
 impl Default for Journals {
     fn default() -> Journals {
-        let (journals, current, surveyed, last_number, stopwatch) = Default::default();
+        let (journals, current, shunned, surveyed, last_number, stopwatch) = Default::default();
         let selector = ReplicaSelector::with_probe_weight(PROBES_PER_APPEND);
-        Journals { journals, selector, current, surveyed, last_number, stopwatch }
+        Journals { journals, selector, current, shunned, surveyed, last_number, stopwatch }
     }
 }
 
@@ -76,14 +82,22 @@ impl Journals {
         let is_usable = |id: &JournalId| {
             self.is_awake(*id, now) && topology.journals.get(id).is_some_and(|spec| spec.open)
         };
+        let is_shunned = |id: &JournalId| {
+            self.shunned.get(&self.journals[id].leader).is_some_and(|until| now < *until)
+                && !is_local(&topology.journals[id], topology, config)
+        };
         if let Some((id, since)) = self.current
             && is_usable(&id)
+            && !is_shunned(&id)
             && !self.selector.is_overdue(id, now)
             && now - since < LONGEST_STAY
         {
             return Some(id);
         }
         let mut candidates: Vec<JournalId> = self.journals.keys().copied().filter(is_usable).collect();
+        if !candidates.iter().all(is_shunned) {
+            candidates.retain(|id| !is_shunned(id));
+        }
         candidates.shuffle(&mut context.random);
         candidates.sort_by_key(|id| !is_local(&topology.journals[id], topology, config));
         let chosen = self.selector.choose(&candidates, now)?;
@@ -121,6 +135,7 @@ impl Journals {
         if now >= self.surveyed + interval {
             self.surveyed = now;
             self.journals.retain(|id, _| topology.journals.contains_key(id));
+            self.shunned.retain(|_, until| now < *until);
             let open = topology.journals.iter().filter(|(_, spec)| spec.open);
             let local = open.clone().filter(|(_, spec)| is_local(spec, topology, config));
             let local = local.choose(&mut context.random);
@@ -129,6 +144,9 @@ impl Journals {
             {
                 let leader = self.journals.entry(id).or_default().leader;
                 let is_silent = self.selector.silence(id, now) >= config.ask_again_after;
+                if is_silent {
+                    self.shunned.insert(leader, now + SHUNNING_TIME);
+                }
                 if is_silent || !spec.replicas.contains(&leader) {
                     self.turn_to(id, successor(topology, id, leader));
                 }
@@ -208,8 +226,9 @@ impl Journals {
         }
     }
 
-    pub fn disconnected(&mut self, peer: NodeId, topology: &Topology) {
+    pub fn disconnected(&mut self, peer: NodeId, topology: &Topology, now: Time) {
         if let Some((&id, _)) = self.journals.iter().find(|(_, journal)| journal.leader == peer) {
+            self.shunned.insert(peer, now + SHUNNING_TIME);
             self.turn_to(id, successor(topology, id, peer));
         }
     }

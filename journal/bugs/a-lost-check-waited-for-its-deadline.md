@@ -1,0 +1,33 @@
+# A lost check waited for its deadline
+
+## How it showed
+
+In the promise check of 60753cf3 (seed 948171783), a healthy gateway committed nothing for 1.13 s while the switch of a checker's machine kept pausing for about 250 ms. D6 promises under a second.
+The reproduction showed 2.73 s.
+
+## Cause
+
+A link that goes around a switch loses what is on its way. A check was never sent again, so its attempt waited for its deadline. The pauses before had doubled that, up to two seconds.
+Traces showed one attempt that went void after 0.3 s, and a second that waited 0.9 s for a check that was lost.
+
+An append that was lost waited for the same stretched deadline.
+
+## Fix
+
+- When the connection to a checker breaks, or a detour to it is taken or left, the checks that it has not answered are sent again. They go under a higher revision, which replaces the earlier one if that did arrive.
+  An early check that may be lost no longer serves at `COMMIT`. No copy is kept of a check of over 2,048 keys, so that one still waits for its deadline.
+- An append cannot be repeated. So an entry of up to 80 KiB gets a deadline of its own when it is sent: 250 ms, or three times what ordering usually takes. That is never later than its grants allow.
+  It doubles while nothing is ordered, and does not apply after eight void attempts.
+- For a second, a gateway shuns a journal's leader on another machine that has been silent for 100 ms or has lost its connection, if there is another journal.
+
+## Tests
+
+The four in `crates/commit/transaction/tests/losses.rs`, and `tests/bugs/cluster/commits_go_on_while_a_switch_keeps_pausing.py`.
+
+## Attempts to break it
+
+None yet.
+
+## Cost
+
+A gateway copies the footprint of each check that it makes at `COMMIT`. An entry that takes over 250 ms, and three times as long as usual, now goes void where it might have committed. No message has changed.
