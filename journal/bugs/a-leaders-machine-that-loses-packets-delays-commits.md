@@ -7,25 +7,41 @@ Another machine was losing a fifth of its packets, in both directions. It held a
 
 ## Cause
 
-Not found. The check's logs show both leaders stepping down, as [the earlier fix](a-machine-that-lost-packets-stopped-commits.md) has them do.
-Noticing the loss, electing new leaders and moving the checker's seats may together take over a second, but these steps have not been timed.
+Several waits added up.
+
+- The leader could not judge the checker beside it. That kept its seats until the leader had stepped down, after 0.4 to 0.9 s, and its successor had seen a lapse, which took up to a second more.
+- The pings seldom lapsed. They shared the switches' connection with other traffic, and were repeated after 100 ms. A later packet shows TCP the loss of an earlier one, so both hid it.
+- Meanwhile [checks and appends were lost](a-lost-check-waited-for-its-deadline.md) with their connections, and gateways kept going back to the journals that were led from that machine.
 
 ## Fix
 
-None. The bug is open.
+The gaps are much rarer, but **the bug is still open.**
+
+- The leader pings checkers directly, and repeats a ping only once it has lapsed.
+- If most of the peers that it pings elsewhere have lapsed within a second, on at least two machines, its own network is at fault. It then blames the checkers beside it, and no others.
+  A peer that has been silent for a second does not count. At a second lapse it hands over to the follower that answered last.
+- A new leader goes on blaming the checkers that the last generation names as hard to reach. Blame also outlasts a gap in a checker's reports.
+- The gateway's part is on the other page.
+
+We also tried to shorten TCP's wait to 20 and 50 ms, which recent kernels allow. Nobody noticed the loss then, so commits stayed at about 15 a second, and a gap still reached 0.95 s.
 
 ## Tests
 
-`tests/bugs/cluster/commits_go_around_a_leaders_machine_that_loses_packets.py` is marked as expected to fail. It aims the same loss at the machine of the sequencer's leader, in rounds of 2 s, and ends at the first gap of a second.
-Its six runs ended in rounds 3, 30, 6, 4, 7 and 31, with gaps of 1.01 to 1.11 s. A trial with rounds of 3.5 s ended in round 25, with 1.02 s, after gaps of 0.30 to 0.92 s.
-All ran on four cores, with three clients. As it ends at the first breach, it does not tell how long a gap can get.
+Those in `crates/commit/sequencer/src/paths.rs`, `a_new_leader_gives_no_seat_to_a_checker_that_the_last_has_just_found_hard_to_reach`,
+and `tests/bugs/cluster/commits_go_around_a_leaders_machine_that_loses_packets.py`, which is still marked as expected to fail.
+Before the fix, six runs of that ended in rounds 3, 30, 6, 4, 7 and 31 of 200. After it, one run ended in round 54, with 1.06 s.
 
-`tests/bugs/cluster/commits_go_around_a_machine_that_loses_packets.py` holds. Its lossy machine has a checker and no leader.
+In 240 more rounds with traces, on a busy machine, the longest gaps were 0.99, 0.79 and 0.73 s, and the median 0.34 s.
+In the longest, all four journals were led from the lossy machine. Their leaders took 0.8 to 1.4 s to step down, and the gateway lost one append after another.
+What is left to try: a journal's leader could hand over as soon as the topology calls a checker on its machine hard to reach.
+
+With an earlier form of the fix, one statement got 40001 after 2.5 s, which did not recur in 790 rounds. Its message was not kept, and its cause is not known.
 
 ## Attempts to break it
 
-There is no fix to break.
+None yet.
 
 ## Cost
 
-None.
+The leader has a connection to each checker, and its 40 pings a second to each are packets of their own. No message has changed.
+If most other machines stall for 150 ms at once and the leader's does not, the checker beside it hands its seats and locks to another. A checker no longer loses its seats for stalls of its switch.

@@ -11,7 +11,7 @@ A subscriber gave up its second stream as soon as the first drew level, so a rou
 
 ## Fix
 
-- The sequencer's leader pings each checker through the switches, one ping at a time. An answer that takes 150 ms is a lapse, and so is each further 250 ms.
+- The sequencer's leader pings each checker, one ping at a time, and [now directly](a-leaders-machine-that-loses-packets-delays-commits.md). An answer that takes 150 ms is a lapse, and so is each further 250 ms.
   After two lapses within a second the checker loses its seats, provided that some third machine has had none and that another checker can take them.
   One that says that it is behind with its work is excused.
 - A Raft leader steps down if each follower has been silent for three quarters of an election's timeout within the last five, and one of them twice. It used to stay until both were silent at once.

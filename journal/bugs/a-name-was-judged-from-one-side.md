@@ -25,6 +25,8 @@ In that test the old machine received no IP packet in 80 s, so no message of our
 sides about every 30 s. In three minutes of that, three gateways always showed all of 25,957 commits, none took over 0.13 s, and `verify` passed.
 A neighbour could notice that a life comes back after another, and have that machine stop. We did not build it: the stopped machine's kernel would still take the address
 half of the time, and then refuse what is now answered. Only switching it off mends that.
+The old machine can still send, so it could ask by a datagram and be answered by a broadcast. We did not build that either. Many networks carry no broadcasts,
+and a message that stops a machine would come from outside TLS.
 
 ## Tests
 

@@ -1,7 +1,10 @@
-"""S5: while a machine with a checker, a journal's leader and the sequencer's leader loses a fifth of its packets, another machine's gateway may now and then commit nothing for over a second. Under a second is promised.
+"""S5: while a machine with a checker, a journal's leader and the sequencer's leader loses a fifth of its packets, another machine's gateway may on rare occasions commit nothing for over a second. Under a second is promised.
 
-Seen on eaac8eb4. It breaks D8: for 1.53 s in the promise check (seed 567406040), and for just over a second here. The cause has not been found.
+Seen on eaac8eb4. It breaks D8: for 1.53 s in the promise check (seed 567406040), and for just over a second here.
 Each round strikes the machine of the sequencer's leader, which as a rule also leads a journal and has a seated checker. It has shown within 31 rounds, and is given 200.
+
+Several causes have since been mended, and it is now about twenty times rarer: one round in 294, with 1.06 s. So a run may well hold by luck.
+journal/bugs/a-leaders-machine-that-loses-packets-delays-commits.md says what was tried, and what is left.
 """
 # Expected to fail until its bug is fixed.
 # Slow set: takes long, judges a time, depends on a race.

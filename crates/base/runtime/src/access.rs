@@ -62,7 +62,7 @@ pub fn direct_peers(role: Role) -> &'static [Role] {
     match role {
         Role::Gateway => &[Role::Sequencer],
         Role::Journal => &[Role::Journal],
-        Role::Sequencer => &[Role::Sequencer, Role::Router, Role::Gateway],
+        Role::Sequencer => &[Role::Sequencer, Role::Router, Role::Gateway, Role::Checker],
         Role::Router => &[Role::Sequencer, Role::Checker],
         Role::Checker => &[Role::Router],
         Role::Storage => &[],

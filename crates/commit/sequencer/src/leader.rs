@@ -192,6 +192,12 @@ impl Leader {
         let now = self.clock.now;
         if now >= self.review_at {
             self.review(context);
+            // The heir is to find any new seats in the log.
+            if self.next_topology.is_none()
+                && let Some(heir) = self.seating.paths.heir(&self.proposed.topology, now)
+            {
+                group.hand_over_to(heir);
+            }
         }
         if now >= self.notify_at {
             self.notify_journals(group, history, context)?;

@@ -9,7 +9,7 @@
 //! a fault begins a generation right after the last.
 
 use crate::Config;
-use crate::paths::Paths;
+use crate::paths::{Paths, blame_time};
 use protocol::message::cut::Cut;
 use protocol::{CheckerSeat, Context, Epoch, NodeId, RangeMap, Role, Succession, Time, Topology, timing};
 use std::collections::BTreeMap;
@@ -77,11 +77,14 @@ impl Seating {
             grace: Duration::ZERO,
             trusted_at: Time::ZERO,
         };
+        let mut paths = Paths::new(topology.nodes_in(Role::Checker).filter(is_beside));
+        let left = blame_time(config).saturating_sub(first_epoch.since(topology.generation.first_epoch()));
+        topology.succession.hard_to_reach.iter().for_each(|seat| paths.go_on_blaming(seat.node, left));
         Seating {
             checkers: topology.checkers.values().flatten().map(|seat| (seat.node, checker(seat))).collect(),
             first_epoch,
             moved_at: topology.generation.first_epoch(),
-            paths: Paths::new(topology.nodes_in(Role::Checker).filter(is_beside)),
+            paths,
         }
     }
 
@@ -268,6 +271,26 @@ mod tests {
         assert_eq!(millis_seated("a", 200, None), 60);
         assert_eq!(millis_seated("a", 5, None), 125, "the leader has handed over");
         assert_eq!(millis_seated("b", 200, None), 125);
+    }
+
+    #[test]
+    fn a_new_leader_gives_no_seat_to_a_checker_that_the_last_has_just_found_hard_to_reach() {
+        let (mut topology, config) = (Topology::empty(1), Config::default());
+        let [seat, lossy] = ["a", "b"].map(|it| CheckerSeat {
+            node: topology.add_node(NodeSpec::new(Role::Checker, "", it)),
+            incarnation: 1,
+        });
+        topology.checkers = RangeMap::even(vec![Some(seat); 2]);
+        topology.succession.hard_to_reach = vec![lossy];
+        let mut seating = Seating::new(&topology, FIRST_EPOCH, None, &config);
+        let moves_a_seat = |millis: &u64| {
+            let now = Time::ZERO + Duration::from_millis(*millis);
+            [seat, lossy]
+                .into_iter()
+                .for_each(|it| seating.hear(it, Some(FIRST_EPOCH), 0, Epoch(0), &config, now));
+            seating.review(&topology, now).is_some()
+        };
+        assert_eq!((0..5_000).find(moves_a_seat), Some(1_000));
     }
 
     #[test]
