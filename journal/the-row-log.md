@@ -37,7 +37,7 @@ Three pauses or cuts in a row could then lose the slot of a consumer that was be
 | Copy the log with the range | Not built. The log is in the order of epochs, so each move would read all of a peer's log, up to 16 GB, and merge it into entries that are already written |
 | **Keep a node that seems dead until every slot has passed the end of its log** | One more condition in placement. It notes when the node last had a range, and after a change of leader starts from the present |
 
-So only the loss of three disks lost a slot. That was weaker than for rows, and a crash after a move lost one too, so we later [built the first as well](bugs/a-slot-is-lost-with-moves-and-repairs.md). A dead node stays listed as long as a consumer is behind, and `scale` waits for it.
+So only the loss of three disks lost a slot. That was weaker than for rows, and a crash after a move lost one too, so we later [built the first as well](bugs/a-slot-is-lost-with-moves-and-repairs.md). A dead node stays listed as long as a consumer is behind, and `scale` waits for it. One that answers [leaves once its log is copied](bugs/a-load-beside-a-slot-kept-a-drained-node.md).
 
 ## On a whole machine
 

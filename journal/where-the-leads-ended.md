@@ -42,7 +42,6 @@ Each entry under "What differs" and "Known shortfalls" in `docs`, and each diffe
 | Uniqueness among the writes of a `WITH` | `queries/the_writes_of_a_with_come_in_postgresqls_order` |
 | The options that do nothing are forgotten | `queries/the_catalogs_remember_options_that_have_no_effect` |
 | A waiting statement takes new rows once thousands of keys have changed | `locks/a_waiting_statement_takes_no_new_row_after_very_many_keys_have_moved` |
-| The limit on writes beside `test_decoding` | `feed/a_transaction_of_any_size_commits_beside_a_slot_of_test_decoding` |
 | After a wait, `NOT EXISTS` and `IN` are tested again, `FOR KEY SHARE` returns the row as it is now, [a volatile function is called less often](bugs/a-changed-row-got-new-partners.md), and a `MERGE` updates a row that a rival has just inserted | `locks/a_changed_row_is_tested_again_only_as_far_as_in_postgresql` |
 | `pg_blocking_pids` names only holders, and a deadlock that PostgreSQL ends by reordering a queue gives 40P01 | `locks/a_wait_behind_another_waiter_is_shown_and_reordered` |
 | [A lock outside a sorted subquery](bugs/a-sort-by-key-locked-too-few-rows.md) takes fewer rows than PostgreSQL's | `locks/a_lock_outside_a_sorted_subquery_takes_all_its_rows` |
@@ -54,7 +53,6 @@ Each entry under "What differs" and "Known shortfalls" in `docs`, and each diffe
 - Access lists have the type `text[]`, an empty `"char"` is padded by a cast, and an aggregate of a domain gives the base type.
 - `ALTER SEQUENCE` does not wait for a transaction that has called `nextval`, and `lock_timeout` has another message.
 - A locking cursor locks all its rows at once if its query is volatile, locks in a subquery, or follows a load. A loop with no `EXIT` may take the rest of its rows at once. At 95cb781 every cursor and loop did.
-- A bulk load beside a replication slot keeps drained storage nodes from leaving.
 
 The second group was written down later, as the price of a fix:
 

@@ -13,7 +13,7 @@ Such a load stages its rows in new storage, and copies the old ones there. A str
 The load waits until all its new rows are staged, notes the epoch in its trail, and only then copies the old rows. A stream reads that storage's log up to this epoch.
 A batch that is repeated afterwards changes nothing, so no new row is first seen later. A published table is still never copied.
 
-Other writes of that size are still refused, since their staged rows are only a net effect. `a_transaction_of_any_size_commits_beside_a_slot_of_test_decoding` is open.
+Other writes of that size took [a fix of their own](a-huge-transaction-failed-beside-test-decoding.md).
 
 ## Tests
 
@@ -24,7 +24,7 @@ In the session's `replication`: `a_load_that_copies_old_rows_is_sent_to_test_dec
 
 A second reader compared random transactions with PostgreSQL: several loads among updates, deletes, truncations, savepoints and changes of schema, also while processes were killed,
 with a slot of `pgoutput` beside them, and with a publication that was made later. They also tried slots that were made before, during and after a load, a consumer that confirmed during it,
-a rival writer, a duplicate of an old row, moved ranges, a killed loader, and a restore. No row was missing or extra. As in any huge load, the rows of one statement come [in no particular order](a-loads-rows-are-sent-out-of-order.md).
+a rival writer, a duplicate of an old row, moved ranges, a killed loader, and a restore. No row was missing or extra. The rows of one statement came in no particular order, which [has since been fixed](a-loads-rows-are-sent-out-of-order.md).
 
 ## Cost
 

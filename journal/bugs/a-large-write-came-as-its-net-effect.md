@@ -25,7 +25,7 @@ In tests/bugs/feed: the two named `test_decoding_…`, and `a_large_transaction_
 ## Attempts to break it
 
 A second reader made slots and publications at each point of a commit, and found [five faults](a-watcher-overtook-a-commit.md). One refusal was wider than it had to be.
-The limit beside `test_decoding` has since been [lifted for loads](a-huge-load-failed-beside-test-decoding.md). For other writes it stays, since a trail travels in one entry. `a_transaction_of_any_size_commits_beside_a_slot_of_test_decoding` is open.
+The limit beside `test_decoding` has since been [lifted for loads](a-huge-load-failed-beside-test-decoding.md), and [for other writes](a-huge-transaction-failed-beside-test-decoding.md).
 
 That reader also checked the two tests of the session's `replication` that had expected a `TRUNCATE`. They now count each kind of change, and expect what PostgreSQL sends.
 But nothing tested the net effect of a load any more, so a test was added. It now expects that [the stream stops there](a-write-from-before-its-publication-came-as-its-net-effect.md).
@@ -33,5 +33,5 @@ The two randomised tests gained statements and faults, and lost no comparison. `
 
 ## Cost
 
-Beside a slot of `test_decoding`, every table has the limits of a published one: a write of over 255 MiB fails with 54000, unless it is a load.
+Until those later fixes, every table had the limits of a published one beside a slot of `test_decoding`.
 A transaction looks through its gateway's list of slots at its first change of each unpublished table. A commit that has given up a table takes two more reads.

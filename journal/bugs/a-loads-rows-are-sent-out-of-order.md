@@ -1,20 +1,30 @@
-# A load's rows are sent out of order
-
-**This bug is open.**
+# A load's rows were sent out of order
 
 ## How it showed
 
 One transaction truncated a table and inserted 30,000 rows of 100 bytes. A consumer of logical replication got them all, but not in the order in which the statement had made them.
-The same goes for any load that [replaces its table](../../docs/sql.md#bulk-loads). The statements of a transaction keep their order.
+The same went for any `COPY` or `INSERT … SELECT` of over 8,192 rows, and for any `CREATE TABLE AS`.
 
 ## Cause
 
-Such a load is committed in pieces that leave no trail, and the row log has each piece by key.
+A load gathers its rows by bucket. If it is [huge](../../docs/sql.md#bulk-loads), it commits them in batches that leave no trail, and the row log has each batch by key.
+Otherwise it made ordinary writes of them, bucket by bucket.
 
 ## Fix
 
-None has been tried. It would have to store each row's place in its load, and sort the whole load before sending any of it.
+Each new row keeps its *place* in the load. A batch carries a note of its rows' places, which only the row log keeps, and a stream sorts the load by them before it sends any row.
+A load that becomes an ordinary write merges its buckets by place, and so leaves its steps in order. A load in an older log has no notes, and comes as before.
 
 ## Tests
 
-`tests/bugs/feed/a_huge_loads_rows_are_sent_in_their_order.py`, which is expected to fail.
+In tests/bugs/feed: `a_huge_loads_rows_are_sent_in_their_order` and `an_ordinary_loads_rows_are_sent_in_their_order`.
+In the session's `replication`: `the_rows_of_a_load_are_sent_in_their_order_whatever_its_size`.
+
+## Attempts to break it
+
+None yet.
+
+## Cost
+
+A batch grows by two to five bytes a row, with or without a slot. A stream reads all of a load before it sends the first row. Beyond 32 MB the rows wait where the gateway's statements spill,
+[like those of a large epoch](many-keys-stopped-a-stream.md), so that disk needs room for the load. The row log has a new kind of note.

@@ -3,7 +3,6 @@
 This describes commit 9dae398. A load is committed in pieces that leave no trail, and the row log has each piece by key.
 A fix would have to store each row's place in its load, and sort the whole load before sending any of it.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 from _stream import changes
 

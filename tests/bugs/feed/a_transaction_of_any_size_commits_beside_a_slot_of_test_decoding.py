@@ -5,7 +5,6 @@ A load is sent from where its rows were staged. That does not carry over to othe
 To commit them and stop the stream would trade a refusal, after which no consumer lacks anything, for a slot that has lost changes.
 Fix: stage the trail in pieces too. That needs a new form of the row log, and has not been tried.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long, takes gigabytes.
 from rig import *
 

@@ -36,6 +36,8 @@ impl TableId {
     pub const NOTIFICATIONS: TableId = TableId(12);
     /// What transactions did step by step, which they note under keys of their own. Only the row log keeps it.
     pub const TRAILS: TableId = TableId(13);
+    /// Each batch of a load notes here which places its rows have in the load. Only the row log keeps it.
+    pub const PLACES: TableId = TableId(14);
     /// One row in each bucket while a backup is being restored, which says how far that has got.
     pub const RESTORE_CURSORS: TableId = TableId(15);
     /// SQL may use the ids from here up to, but not including, `u32::MAX`.

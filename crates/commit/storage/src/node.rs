@@ -450,7 +450,7 @@ impl<E: Engine> Storage<E> {
             reads,
             room_bytes: self.room_bytes(),
             lacks_log: self.flusher.durable.whole.without(&self.flusher.durable.logged),
-            holds_history: self.store.holds.count() > 0 || self.store.row_log.is_needed(),
+            holds_history: self.store.holds.count() > 0,
             row_log_overrun: self.store.row_log.overrun_through,
         }
     }

@@ -61,12 +61,6 @@ impl RowLog {
         self.wanted_after.is_some()
     }
 
-    /// Whether it has anything that a slot has yet to pass.
-    pub fn is_needed(&self) -> bool {
-        let Some(wanted_after) = self.wanted_after else { return false };
-        self.spans.iter().any(|span| span.through.is_none_or(|through| through > wanted_after))
-    }
-
     /// Notes the position of the oldest slot. With none, the whole log goes.
     pub fn want_after(&mut self, oldest_slot: Option<Epoch>, applied: Epoch, engine: &mut impl Engine) {
         let was_wanted = std::mem::replace(&mut self.wanted_after, oldest_slot).is_some();

@@ -162,6 +162,7 @@ impl Survey {
     /// Whether a storage node has a past that some reader needs. A silent one is taken to, until it is dead.
     /// Even then it may only be paused or cut off, and may have the last copy of some row log. So it counts until every
     /// slot has passed the end of that, or has fallen out of the log's bounds, where nothing is promised.
+    /// One that answers may leave sooner, once the replicas have all of the log.
     pub fn may_hold_history(&self, node: NodeId, topology: &Topology) -> bool {
         let relieved_by = self.contacts.get(&node).and_then(|contact| contact.relieved_by);
         let is_behind = |slot: &Slot| {
@@ -169,10 +170,23 @@ impl Survey {
         };
         match self.word(node) {
             Some(Word::Load(load)) => {
-                load.holds_history || self.contacts[&node].relieved_rounds <= ROUNDS_FOR_READERS
+                let has_log = topology.slots.values().any(is_behind) && !self.is_row_log_whole(topology);
+                has_log || load.holds_history || self.contacts[&node].relieved_rounds <= ROUNDS_FOR_READERS
             }
             _ => !self.is_dead(node) || topology.slots.values().any(is_behind),
         }
+    }
+
+    /// Whether each replica of each range has just said that it has all that the slots need of it, and would after a crash.
+    fn is_row_log_whole(&self, topology: &Topology) -> bool {
+        topology.ranges.pieces().iter().all(|(keys, range)| {
+            let has_log = |load: &Load| {
+                load.applied >= topology.ranges_since
+                    && load.ranges.iter().any(|kept| kept.keys == *keys)
+                    && !load.lacks_log.overlaps(keys)
+            };
+            range.replicas.iter().all(|node| self.load(*node).is_some_and(has_log))
+        })
     }
 
     pub fn draining_rounds(&self, node: NodeId) -> u32 {

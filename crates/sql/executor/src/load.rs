@@ -248,6 +248,7 @@ impl<'a> Load<'a> {
         let indexes = 0..layout.indexes.len();
         let mut stage = Stage::new(context, transaction, layout, indexes);
         stage.is_holding_back = true;
+        stage.are_rows_new = true;
         for row in std::mem::take(&mut self.rows) {
             stage.push(&row).await?;
         }
@@ -273,6 +274,7 @@ impl<'a> Load<'a> {
             if trail::is_watched(context, transaction, &layout.table) {
                 copied_after = Some(stage.settle().await?);
             }
+            stage.are_rows_new = false;
             transaction.require_table(old_storage);
             transaction.note_copy(TableId(catalog.table(layout.table.oid).indexes[0].storage), old_storage);
             copy_into(&mut stage, transaction, layout, Reading::Untracked).await?;

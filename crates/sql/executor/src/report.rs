@@ -42,7 +42,7 @@ impl Failure {
         if cause == Cause::TOO_MANY_WRITES {
             error = error.with_hint(
                 "Divide it into several transactions. A transaction may be of any size if the tables that it writes \
-                 most are under 16 GB, sent to no replication slot, and written by nobody else. Each of its statements must then \
+                 most are under 16 GB, in no publication, and written by nobody else. Each of its statements must then \
                  write less than 255 MiB, or be a plain COPY, INSERT ... SELECT, UPDATE or DELETE.",
             );
         }

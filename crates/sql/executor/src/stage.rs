@@ -10,6 +10,7 @@
 mod buffer;
 mod pipeline;
 mod seen;
+mod steps;
 
 use std::future::poll_fn;
 use std::ops::Range;
@@ -26,10 +27,12 @@ use types::Value;
 use self::buffer::Batch;
 pub use self::buffer::{Buffer, Record};
 use self::pipeline::{Fault, Pipeline};
+pub(crate) use self::steps::StagedSteps;
 use crate::context::Context;
 use crate::execute::{duplicate_in_new_index, duplicate_key, pace};
 use crate::failure::{Failure, Outcome};
 use crate::load::explain_loss;
+use crate::replication::trail;
 use crate::services::leases::{Lease, Purpose};
 
 /// Takes the rows for some indexes of one table, whose storage must be new and empty.
@@ -40,6 +43,10 @@ pub struct Stage<'a> {
     indexes: Range<usize>,
     /// Nothing is staged while this is set, however many rows are pushed.
     pub is_holding_back: bool,
+    /// While this is set the rows are no copies, so consumers are sent them, in the order in which they are pushed.
+    pub are_rows_new: bool,
+    /// How many have been pushed.
+    rows: u64,
     buffer: Buffer,
     /// Storage that the rows come from, and that others may write. That fails the commit, so it is watched.
     source: Option<TableId>,
@@ -66,6 +73,8 @@ impl<'a> Stage<'a> {
             layout,
             indexes,
             is_holding_back: false,
+            are_rows_new: false,
+            rows: 0,
             buffer: Buffer::default(),
             source: None,
             unwatched_bytes: 0,
@@ -107,8 +116,10 @@ impl<'a> Stage<'a> {
             let Some(entry) = layout.entry(index, row, self.context, &mut self.scratch)? else { continue };
             let value = if index == 0 { Layout::write_row(row, &mut self.scratch) } else { &self.pointer };
             let is_unique = entry.unique && layout.table.indexes[index].kind != IndexKind::RowId;
-            self.buffer.push(Record { key: &entry.key, value, is_unique });
+            let place = (index == 0 && self.are_rows_new).then_some(self.rows);
+            self.buffer.push(Record { key: &entry.key, value, is_unique, place });
         }
+        self.rows += 1;
         let room = self.context.services.bulk.buffer_bytes;
         if self.buffer.bytes() > room && self.is_large() && !self.is_holding_back {
             Box::pin(self.send_all_but(room)).await?;
@@ -137,6 +148,14 @@ impl<'a> Stage<'a> {
     pub async fn finish(mut self) -> Outcome<()> {
         if !self.is_large() {
             let batch = self.buffer.take_batch(usize::MAX).map_err(|key| self.duplicate(&key))?;
+            if self.are_rows_new {
+                trail::note_inserts(
+                    self.context,
+                    self.transaction,
+                    &self.layout.table,
+                    batch.keys_in_order(),
+                );
+            }
             return Ok(batch.put_into(self.transaction)?);
         }
         self.finish_staged().await
@@ -151,11 +170,10 @@ impl<'a> Stage<'a> {
         Ok(())
     }
 
-    /// Gives back the encoded rows, of which none may have been staged.
+    /// Gives back the encoded new rows in their order. None may have been staged.
     pub fn into_rows(self) -> impl Iterator<Item = Vec<u8>> + use<> {
         assert!(self.pipeline.is_none(), "rows of {} have been staged already", self.layout.table.name);
-        let storage = self.layout.indexes[0].storage;
-        self.buffer.into_values(move |key| Key::from(key).table() == Some(storage))
+        self.buffer.into_rows()
     }
 
     /// Starts to commit batches, until no more than `kept_bytes` are left in the buffer.
@@ -226,20 +244,14 @@ pub(crate) async fn store_writes(
     }
     // A batch whose outcome was unknown may still be on its way, and would put an older row back.
     services.patiently(async |fence| lease.fence(fence).await).await?;
-    let mut pipeline = Pipeline::new(services, lease);
-    let explain = |fault| match fault {
-        Fault::Duplicate(key) => {
-            unreachable!("{key:?} is taken for a duplicate in a batch without unique keys")
-        }
-        Fault::Other(failure) => failure,
-    };
+    let mut pipeline = Pipeline::of_writes(services, lease);
     for keys in keys.chunks(limits::KEYS_PER_TURN) {
         let rows = transaction.get(keys, Reading::Schema).await?;
         let mut writes = keys.iter().zip(rows.iter().map(Option::as_deref)).peekable();
         while writes.peek().is_some() {
             let batch = Batch::of_writes(&mut writes, services.stride().batch_bytes);
-            pipeline.send(batch).await.map_err(explain)?;
+            pipeline.send(batch).await.map_err(Fault::of_writes)?;
         }
     }
-    pipeline.finish(transaction).await.map(drop).map_err(explain)
+    pipeline.finish(transaction).await.map(drop).map_err(Fault::of_writes)
 }

@@ -78,7 +78,7 @@ impl Commit {
 pub enum Event {
     /// A table may be there several times, under different publications.
     Truncate(Vec<Rc<Table>>),
-    /// Up to so many rows were loaded in bulk. The log has them after the epoch `began`, and any copies of old rows after `copied_after`.
+    /// Up to so many rows were loaded in bulk. The log has them after the epoch `began`, and anything else in their storage after `copied_after`.
     Load {
         table: Rc<Table>,
         began: Epoch,
@@ -170,7 +170,7 @@ impl<'a> Decoder<'a> {
 
     /// The transactions of the next epoch that has any changes, in order, and what they did.
     pub fn decode<'b>(&mut self, epoch: Epoch, gathered: Gathered<'b>) -> Result<(Vec<Commit>, Events<'b>)> {
-        let Gathered { overflow, schema, trails, mut facts, order, had_rows, .. } = gathered;
+        let Gathered { overflow, schema, trails, staged, mut facts, order, had_rows, .. } = gathered;
         let before = self.context.catalog();
         governor::paced(&schema).for_each(|change| self.past.apply(change));
         if schema.iter().any(|change| change.key.table() == Some(CATALOG)) {
@@ -179,13 +179,16 @@ impl<'a> Decoder<'a> {
         let ranked = |(rank, attempt)| (attempt, Deeds { rank, ..Deeds::default() });
         let mut deeds: BTreeMap<_, _> = order.finish().into_iter().enumerate().map(ranked).collect();
         for (attempt, pieces) in trails {
-            let trail = Retracing::new(attempt, pieces, &self.context.catalog(), &overflow, &mut facts)?;
+            let trail =
+                Retracing::new(attempt, pieces, &staged, &self.context.catalog(), &overflow, &mut facts)?;
             deeds.get_mut(&attempt).expect("each is in the order").trail = Some(trail);
         }
         for change in schema.iter().filter(|change| change.key.bucket() == 0) {
             let own = deeds.get_mut(&change.attempt).expect("each is in the order");
             own.replaced.extend(self.replaced_by(change, &before, &had_rows));
-            own.staged.extend(self.loads_ended_by(change)?);
+            if let Some(OpenLoad { began, storages, .. }) = load_ended_by(change, self.context.database)? {
+                own.staged.extend(storages.into_iter().map(|storage| (storage, began)));
+            }
         }
         let mut events = Arranging::new(&overflow, deeds.len());
         for own in deeds.values() {
@@ -275,16 +278,13 @@ impl<'a> Decoder<'a> {
         (storage != new.indexes[0].storage && !after.is_temporary(new.schema) && had_rows)
             .then(|| new.clone())
     }
+}
 
-    /// The commit that removes a load's lease has either put its storage into the catalog, or abandoned it.
-    fn loads_ended_by(&self, change: &RowChange) -> Result<Vec<(Oid, Epoch)>> {
-        let (Some(LEASES), Some(lease), None) = (change.key.table(), &change.before, &change.after) else {
-            return Ok(Vec::new());
-        };
-        let Some(OpenLoad { began, storages }) = OpenLoad::from_lease(lease, self.context.database)? else {
-            return Ok(Vec::new());
-        };
-        Ok(storages.into_iter().map(|storage| (storage, began)).collect())
+/// The commit that removes a load's lease has either put its storage into the catalog, or abandoned it.
+fn load_ended_by(change: &RowChange, database: Oid) -> Result<Option<OpenLoad>> {
+    match (change.key.bucket(), change.key.table(), &change.before, &change.after) {
+        (0, Some(LEASES), Some(lease), None) => OpenLoad::from_lease(lease, database),
+        _ => Ok(None),
     }
 }
 

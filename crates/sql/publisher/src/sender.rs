@@ -4,11 +4,12 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use catalog::{Catalog, ColumnState, PublishedAction, Table};
 use executor::context::Context;
 use executor::failure::{Failure, Outcome};
-use executor::replication::{HeldSlot, Past, epoch_before, lsn_after};
-use protocol::{Epoch, HashSet, KeyRange, TableId, Time};
+use executor::replication::{HeldSlot, OpenLoad, Past, epoch_before, lsn_after};
+use protocol::{Epoch, HashMap, HashSet, KeyRange, TableId, Time, codec};
 use transaction::{Database, LogQuery, RowChange, Tables};
 use types::{Lsn, Result, Value, calendar};
 
@@ -18,6 +19,7 @@ use crate::lens::Lens;
 use crate::link::{Duplex, Link, Stop};
 use crate::output::{self, Output, Row, has_full_identity};
 use crate::overflow::{Image, Overflow};
+use crate::sorter::Sorter;
 
 /// The pause of a stream that has caught up. Each look costs a snapshot, and a question to some storage nodes.
 const POLL: Duration = Duration::from_millis(20);
@@ -111,7 +113,8 @@ impl<'a> Sender<'a> {
                 let begin = |_| Gathered::new(&*context.services.host);
                 let next = async || Ok(reader.next_into(present, begin).await?);
                 let batch = self.persist(next).await?;
-                for (epoch, changes) in batch.epochs {
+                for (epoch, mut changes) in batch.epochs {
+                    Box::pin(self.fetch_staged_steps(epoch, &mut changes)).await?;
                     self.note_loads(&decoder, epoch)?;
                     let catalog = context.catalog();
                     let (commits, mut events) = decoder.decode(epoch, changes)?;
@@ -188,7 +191,7 @@ impl<'a> Sender<'a> {
                 Event::Load { table, began, copied_after, .. } => {
                     let through = copied_after.unwrap_or(Epoch(commit.epoch.0 - 1));
                     assert!(through < commit.epoch, "a load's rows are staged before its commit");
-                    self.send_load(table, [*began, through], lsns, events.overflow()).await?
+                    self.send_load(table, [*began, through], lsns).await?
                 }
                 Event::Row(change) => self.send_row(change, Lsn(lsns.start), events.overflow())?,
             }
@@ -201,36 +204,74 @@ impl<'a> Sender<'a> {
         Ok(())
     }
 
-    /// A load's rows were passed over when they were committed, since no catalog named their storage. So that part of
-    /// the log is read a second time, and nothing has to be held in between.
-    async fn send_load(
+    /// What a transaction has staged was passed over when it was committed, since no catalog named its storage. So that part of
+    /// the log is read a second time, and nothing has to be held in between. `take` gets the changes of each epoch.
+    async fn read_again(
         &mut self,
-        table: &Rc<Table>,
+        tables: Vec<TableId>,
         [began, through]: [Epoch; 2],
-        mut lsns: Range<u64>,
-        overflow: &Overflow<'_>,
+        mut take: impl FnMut(Vec<RowChange>),
     ) -> Result<(), Stop> {
         // The slot may have passed `began` before the load's lease was committed, and so before any of its rows were.
         let slot = self.slot.slot.clone();
         let context = self.context;
         let kept_after = self.persist(async || context.services.log_kept_after(&slot).await).await?;
-        let tables = Tables::Only(vec![TableId(table.indexes[0].storage)]);
-        let query = LogQuery { keys: KeyRange::all(), tables };
+        let query = LogQuery { keys: KeyRange::all(), tables: Tables::Only(tables) };
         let mut reader = self.database().read_log(query, began.max(kept_after));
         while reader.position() < through {
             let batch = self.persist(async || Ok(reader.next(through).await?)).await?;
-            let changes = batch.epochs.into_iter().flat_map(|(_, changes)| changes);
-            // A batch whose outcome was unknown has been committed a second time.
-            for RowChange { before, after, .. } in changes.filter(|change| change.before != change.after) {
-                let (before, after) = (before.map(Image::Held), after.map(Image::Held));
-                let lsn = Lsn(lsns.next().unwrap_or(lsns.end - 1));
-                self.send_row(
-                    &Change { table: table.clone(), before, after, is_moved: false },
-                    lsn,
-                    overflow,
-                )?;
-                self.link.make_room().await?;
+            batch.epochs.into_iter().for_each(|(_, changes)| take(changes));
+        }
+        Ok(())
+    }
+
+    async fn fetch_staged_steps(&mut self, epoch: Epoch, gathered: &mut Gathered<'_>) -> Result<(), Stop> {
+        for OpenLoad { began, storages, .. } in gathered.staged_trails(self.context.database)? {
+            let add = |changes: Vec<RowChange>| {
+                for (key, row) in changes.into_iter().filter_map(|it| Some((it.key, it.after?))) {
+                    gathered.add_staged(&key, Bytes::copy_from_slice(&row));
+                }
+            };
+            let storages = storages.into_iter().map(TableId).collect();
+            self.read_again(storages, [began, Epoch(epoch.0 - 1)], add).await?;
+        }
+        Ok(())
+    }
+
+    /// The log has each batch of a load by key, after a note of its rows' places. A row without one comes last.
+    async fn send_load(
+        &mut self,
+        table: &Rc<Table>,
+        epochs: [Epoch; 2],
+        mut lsns: Range<u64>,
+    ) -> Result<(), Stop> {
+        let (storage, overflow) =
+            (table.indexes[0].storage, Rc::new(Overflow::new(&*self.context.services.host)));
+        let (mut rows, mut arrival) = (Sorter::new(&overflow), 0u64);
+        let sort = |changes: Vec<RowChange>| {
+            let (notes, changes): (Vec<_>, Vec<_>) =
+                changes.into_iter().partition(|it| it.key.table() == Some(TableId::PLACES));
+            let mut places: HashMap<_, _> =
+                notes.iter().filter_map(|it| Some((it.attempt, it.after.as_deref()?))).collect();
+            for RowChange { attempt, before, after, .. } in governor::paced(changes) {
+                let place = places.get_mut(&attempt).and_then(|it| codec::take_varint(it).ok());
+                // A batch whose outcome was unknown has been committed a second time.
+                if before != after {
+                    // A slice would keep a whole page in memory.
+                    let keep = |row: Bytes| overflow.take(Bytes::copy_from_slice(&row));
+                    let sides = [before, after].map(|row| row.map(keep));
+                    let bytes = sides.iter().flatten().map(Image::held_bytes).sum();
+                    arrival += 1;
+                    rows.push((place.unwrap_or(u64::MAX), arrival), sides, bytes);
+                }
             }
+        };
+        self.read_again(vec![TableId(storage), TableId::PLACES], epochs, sort).await?;
+        let mut rows = rows.finish()?;
+        while let Some((_, [before, after])) = rows.next_if(|_| true)? {
+            let lsn = Lsn(lsns.next().unwrap_or(lsns.end - 1));
+            self.send_row(&Change { table: table.clone(), before, after, is_moved: false }, lsn, &overflow)?;
+            self.link.make_room().await?;
         }
         Ok(())
     }

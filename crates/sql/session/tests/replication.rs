@@ -801,3 +801,76 @@ fn changes_beyond_a_streams_budget_are_sorted_in_a_file_and_come_out_the_same() 
     assert_eq!(held.len(), 2 + 200 + 200 + 1 + 50 + 1 + 100);
     assert_eq!(stream(5_000), held);
 }
+
+/// What the slot is sent of `statements`, with the usual sizes or with ones at which nearly every write is staged.
+fn sent_of(statements: &[String], is_staged: bool) -> Vec<String> {
+    let mut world = if is_staged { loading_world().0 } else { World::new() };
+    let tables = "CREATE TABLE a (id int PRIMARY KEY, n int DEFAULT 0, code int UNIQUE);
+                  CREATE TABLE b (LIKE a INCLUDING ALL); ALTER TABLE b REPLICA IDENTITY FULL;
+                  CREATE TABLE log (n int); CREATE PUBLICATION p FOR TABLE log; CREATE DATABASE other";
+    let mut writer = world.connect();
+    run_all(&mut world, &mut writer, &tables.split(';').chain([CREATE_SLOT]).collect::<Vec<_>>());
+    let mut sent = Vec::new();
+    for statement in statements {
+        match statement.as_str() {
+            "consume" => sent.extend(consume(&mut world).unwrap()),
+            _ => run_all(&mut world, &mut writer, &[statement]),
+        }
+    }
+    sent.extend(consume(&mut world).unwrap());
+    sent
+}
+
+#[test]
+fn the_rows_of_a_load_are_sent_in_their_order_whatever_its_size() {
+    for rows in [3, 30, 300] {
+        let query = format!("SELECT i AS id FROM generate_series(1, {rows}) i");
+        let (insert, create) = (format!("INSERT INTO a {query}"), format!("CREATE TABLE c AS {query}"));
+        let beside_old = vec!["INSERT INTO a VALUES (0)".into(), insert.clone()];
+        for statements in
+            [vec![insert.clone()], vec![format!("TRUNCATE a; {insert}")], vec![create], beside_old]
+        {
+            let id = |line: &String| line.split_once("INSERT: id:")?.1.split(' ').next()?.parse::<i32>().ok();
+            let ids: Vec<_> = sent_of(&statements, true).iter().filter_map(id).filter(|id| *id > 0).collect();
+            assert_eq!(ids, Vec::from_iter(1..=rows), "{statements:?}");
+        }
+    }
+}
+
+#[test]
+fn a_transaction_that_is_staged_is_sent_as_an_ordinary_one_is() {
+    for seed in 1..=12u64 {
+        let mut state = seed;
+        let mut roll = |sides: usize| {
+            state = state.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1_442_695_040_888_963_407);
+            (state >> 33) as usize % sides
+        };
+        let mut statements = vec!["BEGIN".to_string()];
+        for new in (1..=40).map(|turn| turn * 1000) {
+            let (t, some) = (["a", "b"][roll(2)], format!("id % {} = 0", 1 + roll(5)));
+            let one = format!("id = (SELECT max(id) FROM {t})");
+            let values = Vec::from_iter((new..new + 30).map(|id| format!("({id}, 0, {id})"))).join(", ");
+            let choices = [
+                format!("INSERT INTO {t} VALUES {values}"),
+                format!("INSERT INTO {t} VALUES {values}"),
+                format!("INSERT INTO {t} SELECT i, 0, i FROM generate_series({new}, {new} + 60) i"),
+                format!("UPDATE {t} SET n = n + 1 WHERE {some}"),
+                format!("UPDATE {t} SET n = n + 1 WHERE id = {new} - 1000"),
+                format!("UPDATE {t} SET n = {new} WHERE {some}"),
+                format!("UPDATE {t} SET id = -id WHERE {some}"),
+                format!("UPDATE {t} SET code = {new} WHERE {one}"),
+                format!("DELETE FROM {t} WHERE {some}"),
+                format!("DELETE FROM {t} WHERE {one}"),
+                format!("INSERT INTO log VALUES ({new})"),
+                format!("SAVEPOINT s|UPDATE {t} SET n = -1|ROLLBACK TO s|RELEASE s"),
+                [format!("TRUNCATE {t}"), format!("ALTER TABLE {t} ALTER n TYPE bigint")][roll(2)].clone(),
+                ["consume", "COMMIT|BEGIN"][roll(2)].to_string(),
+            ];
+            statements.extend(choices[roll(choices.len())].split('|').map(String::from));
+        }
+        statements.push("COMMIT".into());
+        let (staged, ordinary) = (sent_of(&statements, true), sent_of(&statements, false));
+        let difference = staged.iter().zip(&ordinary).enumerate().find(|(_, (left, right))| left != right);
+        assert_eq!((difference, staged.len()), (None, ordinary.len()), "seed {seed}");
+    }
+}

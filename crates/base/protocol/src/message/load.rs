@@ -25,7 +25,7 @@ pub struct Load {
     pub room_bytes: Option<u64>,
     /// The keys of `ranges` of which a slot needs older changes than it would have after a crash.
     pub lacks_log: KeySet,
-    /// A long snapshot or a slot depends on it, perhaps for ranges that have since moved away.
+    /// A long snapshot depends on it, perhaps for ranges that have since moved away.
     pub holds_history: bool,
     /// Its row log has outgrown its bounds, and was trimmed through this epoch although a slot wanted it.
     pub row_log_overrun: Epoch,

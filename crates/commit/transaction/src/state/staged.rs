@@ -103,14 +103,16 @@ impl KnownChanges {
 }
 
 impl Transaction {
-    /// Has the commit store `rows`, each an [`Operation::Load`], of which checkers learn nothing. Nor do the
+    /// Has the commit store `rows`, each an [`Operation::Load`] or a note, of which checkers learn nothing. Nor do the
     /// transaction's own reads, or its savepoints.
     ///
     /// The caller must [require](Self::require_existence) something that keeps rivals away from these keys: a lease
     /// on their storage, or that the rows from which they are derived do not change.
     pub fn load(&self, rows: &Changes) -> Result<()> {
         let piece_bytes = self.database.config().row_piece_bytes;
-        for Change { key, operation, .. } in rows.iter() {
+        for Change { key, operation, .. } in
+            rows.iter().filter(|it| !matches!(it.operation, Operation::Note(_)))
+        {
             let Operation::Load(row) = operation else { panic!("{operation:?} among the rows of a load") };
             // Only a put can travel in pieces.
             if row.len() > piece_bytes {
@@ -130,6 +132,17 @@ impl Transaction {
     pub fn adopt(&self, table: TableId, epoch: Epoch) {
         let adoption = Adoption { epoch, _reader: self.database.begin_reading_at(epoch) };
         self.state().staged.adopted.insert(table, adoption);
+    }
+
+    /// The epoch at which `table` was last adopted, if it is staged.
+    pub fn adopted_at(&self, table: TableId) -> Option<Epoch> {
+        self.state().staged.adopted.get(&table).map(|adoption| adoption.epoch)
+    }
+
+    /// A reader of what the write set lies over in `table`.
+    pub fn beneath_writes_to(&self, table: TableId) -> Transaction {
+        self.adopted_at(table)
+            .map_or_else(|| self.without_own_writes(), |it| self.database.begin_reading_at(it))
     }
 
     /// Says that `copy` takes the place of `original`. From now on, to lock a row of the one is to lock it in the other.

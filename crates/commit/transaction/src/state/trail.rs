@@ -6,6 +6,8 @@
 //! A step carries no row that the log has anyway. It says what it found, and what it left is what the next step
 //! at that key found, or else what the transaction committed.
 //!
+//! A trail that outgrows the entry is [staged](Step::Staged): it is committed ahead, in pieces, as the rows of hidden storage.
+//!
 //! Invariant: a table is *followed* from the transaction's first change of it, or not at all. So the trail is recorded
 //! even while nobody reads it, since a slot may be made before the commit.
 
@@ -30,6 +32,28 @@ pub enum Step {
     Delete(Key, Found),
     /// Something that the caller has to say about a table.
     Remark(TableId, Bytes),
+    /// Stands for the steps in so many rows of this hidden storage, by their numbers.
+    Staged(TableId, u32),
+    /// The writes to this key have left the transaction here, so its entry will not tell what the earlier steps found and left.
+    Settled {
+        key: Key,
+        found: Option<Bytes>,
+        left: Option<Bytes>,
+    },
+    /// An update or a delete that was made in a copy of the table, and never was in the write set.
+    Copied {
+        key: Key,
+        found: Bytes,
+        left: Option<Bytes>,
+        is_moved: bool,
+    },
+}
+
+impl Step {
+    /// Appends it to a trail.
+    pub fn write(&self, out: &mut Vec<u8>) {
+        put_frame(out, self);
+    }
 }
 
 /// The row that a step changed.
@@ -59,9 +83,20 @@ pub struct TrailReader {
     /// How much of the buffer has been read.
     offset: usize,
     head: Option<Trail>,
+    is_headless: bool,
 }
 
 impl TrailReader {
+    /// For [staged](Step::Staged) steps.
+    pub fn headless() -> TrailReader {
+        TrailReader { is_headless: true, ..TrailReader::default() }
+    }
+
+    /// Whether the pieces so far end with a whole step, which has been read.
+    pub fn is_exhausted(&self) -> bool {
+        self.offset == self.buffer.len()
+    }
+
     /// Adds the row of the attempt's next key in [`TableId::TRAILS`].
     pub fn extend(&mut self, piece: &[u8]) {
         self.buffer.drain(..std::mem::take(&mut self.offset));
@@ -70,7 +105,7 @@ impl TrailReader {
 
     /// `None` if the pieces so far have no further whole step.
     pub fn next_step(&mut self) -> Result<Option<Step>, Malformed> {
-        if self.head.is_none() {
+        if self.head.is_none() && !self.is_headless {
             self.head = self.next_frame().map(codec::decode).transpose()?;
         }
         self.next_frame().map(codec::decode).transpose()
@@ -78,7 +113,7 @@ impl TrailReader {
 
     /// To be called after the last step.
     pub fn finish(self) -> Result<Trail, Malformed> {
-        self.head.filter(|_| self.offset == self.buffer.len()).ok_or(Malformed)
+        if self.is_exhausted() { self.head.ok_or(Malformed) } else { Err(Malformed) }
     }
 
     fn next_frame(&mut self) -> Option<&[u8]> {
@@ -138,7 +173,9 @@ pub struct Recording {
     tables: SmallVec<[(TableId, Following, usize); 4]>,
     /// The storage of the rows that steps have named, each with its table.
     storages: SmallVec<[(TableId, TableId); 4]>,
-    /// Each after its length.
+    /// The storage that has the oldest steps, and in how many rows.
+    staged: Option<(TableId, u32)>,
+    /// The others, each after its length.
     steps: Vec<u8>,
     /// They divide `steps`, in order.
     runs: SmallVec<[Run; 4]>,
@@ -254,6 +291,9 @@ impl Recording {
         let (time, mut whole) = (clock.0 + (now - clock.1).as_micros() as i64, Vec::new());
         let (head, mut rest) = (Trail { time, followed, withheld }, &self.steps[..]);
         put_frame(&mut whole, &head);
+        if let Some((storage, pieces)) = self.staged {
+            Step::Staged(storage, pieces).write(&mut whole);
+        }
         whole.reserve(self.bytes_where(self.travelling(spare_bytes)));
         for run in &self.runs {
             let steps = rest.split_off(..run.bytes).expect("the runs divide the steps");
@@ -388,10 +428,41 @@ impl Transaction {
         writes.trail.push(table, &step, mark);
     }
 
-    /// Adds a remark, which is undone with the last write. That must be of the same statement.
-    pub fn add_remark(&self, table: TableId, remark: Bytes) {
+    /// Adds a step that is undone with the last write. That must be of the same statement.
+    pub fn add_step_after_write(&self, table: TableId, step: &Step) {
         let writes = &mut self.state().writes;
-        let mark = writes.mark().checked_sub(1).expect("a remark follows a write");
-        writes.trail.push(table, &Step::Remark(table, remark), mark);
+        let mark = writes.mark().checked_sub(1).expect("the step follows a write");
+        writes.trail.push(table, step, mark);
+    }
+
+    /// Takes out the steps so far, for the caller to stage them. It must go on to [say where](Self::note_staged_steps), or
+    /// else not commit. No earlier savepoint may be rolled back to.
+    pub fn take_steps(&self) -> Vec<u8> {
+        let trail = &mut self.state().writes.trail;
+        let (mut steps, mut read, mut kept) = (std::mem::take(&mut trail.steps), 0, 0);
+        for run in std::mem::take(&mut trail.runs) {
+            if trail.following(run.table).is_some_and(Following::is_followed) {
+                steps.copy_within(read..read + run.bytes, kept);
+                kept += run.bytes;
+            }
+            read += run.bytes;
+            *trail.bytes_of(run.table) -= run.bytes;
+        }
+        steps.truncate(kept);
+        steps
+    }
+
+    /// What [`Self::note_staged_steps`] was last told.
+    pub fn staged_steps(&self) -> Option<(TableId, u32)> {
+        self.state().writes.trail.staged
+    }
+
+    /// All steps so far are in so many rows of `storage`. They [settle](Step::Settled) each changed key of the `settled`
+    /// storages, whose writes may therefore be forgotten.
+    pub fn note_staged_steps(&self, storage: TableId, pieces: u32, settled: &[TableId]) {
+        let trail = &mut self.state().writes.trail;
+        assert!(trail.steps.is_empty(), "steps were added while the earlier ones were being staged");
+        trail.staged = Some((storage, pieces));
+        trail.storages.retain(|it| !settled.contains(&it.0));
     }
 }

@@ -228,6 +228,27 @@ fn a_slot_that_has_outrun_the_row_log_keeps_no_dead_node() {
 }
 
 #[test]
+fn a_slot_keeps_a_drained_node_only_until_every_replica_has_the_row_log() {
+    let mut fleet = selling(6, 0, GB);
+    let storage: Vec<_> = fleet.topology().nodes_in(Role::Storage).collect();
+    let leaver = storage[storage.len() - 1];
+    let (id, state) = Default::default();
+    let slot = protocol::Slot { id, after: fleet.epoch(), audience: None, state };
+    fleet.edit(|topology| _ = topology.slots.insert("feed".into(), slot.clone()));
+    fleet.unlogged = storage.clone();
+    fleet.edit(|topology| topology.drain(leaver));
+    fleet.run(120);
+    assert!(!members(fleet.topology()).flatten().any(|node| *node == leaver));
+    assert!(fleet.topology().nodes.contains_key(&leaver), "it may have the only copy");
+    fleet.unlogged = vec![storage[0]];
+    fleet.run(3);
+    assert!(fleet.topology().nodes.contains_key(&leaver), "one copy is missing");
+    fleet.unlogged.clear();
+    fleet.run(30);
+    assert!(!fleet.topology().nodes.contains_key(&leaver));
+}
+
+#[test]
 fn a_drained_node_stays_while_a_long_reader_may_need_its_past() {
     let mut fleet = selling(6, 0, GB);
     let leaver = fleet.topology().nodes_in(Role::Storage).last().unwrap();

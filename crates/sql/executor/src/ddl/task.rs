@@ -447,7 +447,7 @@ fn load_entries(
         pace(1);
         let Some(entry) = layout.entry(index, row, context, &mut scratch)? else { continue };
         Layout::write_entry(&layout.row_key(row, &mut scratch), &mut pointer);
-        entries.push(Record { key: &entry.key, value: &pointer, is_unique: false });
+        entries.push(Record { key: &entry.key, value: &pointer, is_unique: false, place: None });
     }
     transaction.guard_schema(TableId(layout.table.oid));
     Ok(transaction.load(&entries.take_batch(usize::MAX).expect("none is unique").rows)?)
@@ -505,6 +505,7 @@ pub(super) async fn copy_rows(
     let execution = Execution::new(context, transaction, query, parameters);
     let (mut cursor, mut count, mut row) = (execution.start(), 0, Vec::new());
     let mut stage = Stage::new(context, transaction, layout.clone(), 0..layout.indexes.len());
+    stage.are_rows_new = source.is_none();
     source.inspect(|(source, _)| stage.watch(source.indexes[0].storage));
     transaction.expect_writes();
     while stage.alongside(cursor.next()).await? {

@@ -180,8 +180,8 @@ impl Execution<'_> {
                 keys.push(key);
                 rows.push()?;
             }
-            let is_too_large = self.may_rewrite && rows.outgrows(self.context.services.bulk.changed_bytes);
-            if is_too_large && matches!(finder, Finder::Write(write) if !self.is_watched(write)) {
+            if matches!(finder, Finder::Write(write) if self.is_too_large(write, |most| rows.outgrows(most)))
+            {
                 return Err(Failure::TooManyRows);
             }
         }

@@ -120,9 +120,29 @@ impl Execution<'_> {
         Ok(())
     }
 
-    /// Whether the statement goes on for as long as one commit can hold it, before its table may be rewritten.
-    pub(super) fn is_watched(&self, write: &Write) -> bool {
-        trail::is_rewritten_reluctantly(self.context, self.transaction, &write.layout.table)
+    /// Whether the statement gives way to a rewrite of its table. For a consumer's sake it may go on for as long as it can.
+    /// `outgrows` says whether its rows take more than so many bytes, or than memory allows.
+    pub(super) fn is_too_large(&self, write: &Write, outgrows: impl Fn(usize) -> bool) -> bool {
+        let (context, transaction, layout) = (self.context, self.transaction, &write.layout);
+        // Only an ordinary write puts the steps of rows in order that pass unique values on.
+        let may_change_unique_keys = || {
+            let is_changed = |place| {
+                write.assigned().contains(&place)
+                    || layout.table.columns[place].generated == catalog::Generated::Stored
+            };
+            let mut unique = layout.indexes.iter().zip(&layout.table.indexes).filter(|it| it.1.is_unique());
+            matches!(write.action, Action::Update(_))
+                && unique.any(|(index, _)| {
+                    index.keys.iter().chain(&index.predicate).any(|it| it.reads(is_changed))
+                })
+        };
+        if !self.may_rewrite || !outgrows(context.services.bulk.changed_bytes) {
+            false
+        } else if trail::may_stage_steps(context, transaction, &layout.table) {
+            outgrows(usize::MAX) || !may_change_unique_keys()
+        } else {
+            !trail::is_rewritten_reluctantly(context, transaction, &layout.table)
+        }
     }
 
     async fn change_rows(&self, write: &Write, update: Option<&Update>, input: &Plan) -> Outcome<()> {
@@ -184,7 +204,7 @@ impl Execution<'_> {
             };
             if let (true, Some(Change::Row { new: Some(new), .. })) = (self.may_rewrite, &change) {
                 new_rows.add_row(new)?;
-                if new_rows.outgrows(self.context.services.bulk.changed_bytes) && !self.is_watched(write) {
+                if self.is_too_large(write, |most| new_rows.outgrows(most)) {
                     return Err(Failure::TooManyRows);
                 }
             }

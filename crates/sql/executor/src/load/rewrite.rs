@@ -7,9 +7,9 @@
 
 use parser::Syntax;
 use planner::bind;
-use planner::plan::{Action, Node, Program};
-use protocol::{Key, KeyRange, TableId};
-use transaction::{Error, LockMode, MOST_LOCKS_OF_BULK_WORK, Transaction};
+use planner::plan::{Action, Layout, Node, Program};
+use protocol::{Key, KeyRange, TableId, limits};
+use transaction::{Error, LockMode, MOST_LOCKS_OF_BULK_WORK, Reading, Step, Transaction};
 use types::Value;
 
 use super::with_new_storage;
@@ -17,8 +17,8 @@ use crate::context::Context;
 use crate::ddl;
 use crate::execute::{Execution, complete_update, lock_rows_to_write};
 use crate::failure::Outcome;
-use crate::replication::trail::is_watched;
-use crate::stage::Stage;
+use crate::replication::trail::{is_watched, may_stage_steps, unique_keys};
+use crate::stage::{Stage, StagedSteps};
 use crate::table_locks::{self, Mode};
 
 /// A statement that may be about a small part of a table rewrites no larger table than this.
@@ -47,7 +47,8 @@ pub async fn rewrite_table(
         Syntax::DeleteStmt(delete) => delete.where_clause.is_some(),
         _ => unreachable!("the program may be a rewrite"),
     };
-    if is_watched(context, transaction, &write.layout.table)
+    let is_told = may_stage_steps(context, transaction, &write.layout.table);
+    if !is_told && is_watched(context, transaction, &write.layout.table)
         || has_condition && !is_worth_copying(transaction, old_storage).await?
     {
         return Err(Error::TOO_MANY_WRITES.into());
@@ -62,14 +63,20 @@ pub async fn rewrite_table(
     transaction.require_table(old_storage);
 
     crate::ddl::settle_keys(context, transaction, &write.layout).await?;
-    let query = bind::compile_rewrite(statement, &program.parameters, context)?;
+    let mut old = vec![Value::Null; write.layout.table.columns.len()];
+    let old_places = if is_told { Vec::from_iter(0..old.len()) } else { write.layout.key.to_vec() };
+    let query = bind::compile_rewrite(statement, &program.parameters, &old_places, context)?;
     let (catalog, layout) = with_new_storage(context, table).await?;
     let mut stage = Stage::new(context, transaction, layout.clone(), 0..layout.indexes.len());
     stage.watch(old_storage);
     let execution = Execution::new(context, transaction, &query, parameters);
     let (mut cursor, mut row, mut count) = (execution.start(), Vec::new(), 0);
     let (assigned, mut keys, mut scratch) = (write.assigned(), Vec::new(), Vec::new());
-    let mut old = vec![Value::Null; layout.table.columns.len()];
+    let mut telling = None;
+    if is_told {
+        let (steps, layout) = (StagedSteps::begin(context).await?, &*write.layout);
+        telling = Some(Box::new(Telling { context, transaction, layout, steps, taken: Vec::new() }));
+    }
     let lock = async |keys: Vec<Key>| {
         Ok(lock_rows_to_write(
             transaction,
@@ -83,8 +90,8 @@ pub async fn rewrite_table(
     while stage.alongside(cursor.next()).await? {
         stage.alongside(execution.output(&mut row)).await?;
         let applies = row.pop() == Some(Value::Bool(true));
-        let old_key = row.drain(old.len()..);
-        write.layout.key.iter().zip(old_key).for_each(|(&place, value)| old[place] = value);
+        let old_values = row.drain(old.len()..);
+        old_places.iter().zip(old_values).for_each(|(&place, value)| old[place] = value);
         if applies {
             count += 1;
             // Otherwise it has the table's own lock.
@@ -92,10 +99,16 @@ pub async fn rewrite_table(
             if keys.len() == LOCKED_AT_ONCE {
                 stage.alongside(lock(std::mem::take(&mut keys))).await?;
             }
-            if matches!(write.action, Action::Delete) {
+            let remains = !matches!(write.action, Action::Delete);
+            if remains {
+                complete_update(&layout, &mut row, context, |place| assigned.contains(&place))?;
+            }
+            if let Some(telling) = &mut telling {
+                stage.alongside(telling.add(&old, remains.then_some(&row), &mut scratch)).await?;
+            }
+            if !remains {
                 continue;
             }
-            complete_update(&layout, &mut row, context, |place| assigned.contains(&place))?;
         }
         stage.push(&row).await?;
     }
@@ -103,5 +116,51 @@ pub async fn rewrite_table(
     stage.finish().await?;
     execution.finish().await?;
     transaction.note_copy(layout.indexes[0].storage, old_storage);
-    ddl::adopt_new_storage(context, transaction, catalog, false).map(|()| count)
+    ddl::adopt_new_storage(context, transaction, catalog, is_told)?;
+    if let Some(telling) = telling {
+        telling.finish().await?;
+    }
+    Ok(count)
+}
+
+/// The changes of a rewrite, on their way into the trail in the order in which they are made.
+struct Telling<'a> {
+    context: &'a Context,
+    transaction: &'a Transaction,
+    /// With the old storage.
+    layout: &'a Layout,
+    steps: StagedSteps<'a>,
+    /// Unique keys that rows have gained, and that have yet to be looked up.
+    taken: Vec<Key>,
+}
+
+impl Telling<'_> {
+    async fn add(&mut self, old: &[Value], new: Option<&[Value]>, scratch: &mut Vec<u8>) -> Outcome<()> {
+        let (context, layout) = (self.context, self.layout);
+        let (key, found) = (layout.row_key(old, scratch), layout.encode(old, scratch));
+        let is_moved = new.is_some_and(|new| layout.row_key(new, scratch) != key);
+        let left = new.map(|new| layout.encode(new, scratch));
+        self.steps.push(&Step::Copied { key, found, left, is_moved }).await?;
+        if let Some(new) = new {
+            let (had, has) =
+                (unique_keys(context, layout, old, scratch)?, unique_keys(context, layout, new, scratch)?);
+            self.taken.extend(has.into_iter().filter(|key| !had.contains(key)));
+        }
+        if self.taken.len() >= limits::KEYS_PER_TURN { self.check_taken().await } else { Ok(()) }
+    }
+
+    /// Fails if a row has taken over a unique value from another. Their steps might be in the wrong order, and PostgreSQL's
+    /// would then have failed too.
+    async fn check_taken(&mut self) -> Outcome<()> {
+        let holders = self.transaction.get(&std::mem::take(&mut self.taken), Reading::Schema).await?;
+        if holders.iter().any(Option::is_some) { Err(Error::TOO_MANY_WRITES.into()) } else { Ok(()) }
+    }
+
+    /// Must follow the write that gives the table its new storage.
+    async fn finish(mut self) -> Outcome<()> {
+        self.check_taken().await?;
+        let (storage, pieces) = self.steps.finish().await?;
+        self.transaction.add_step_after_write(TableId(self.layout.table.oid), &Step::Staged(storage, pieces));
+        Ok(())
+    }
 }

@@ -2,7 +2,8 @@
 //!
 //! Between two statements, its write set is moved to [staged](crate::stage) storage. A table that it has written much is
 //! first *copied*: it gets new storage, with the rows that the transaction sees. From then on the table's writes are just
-//! stored there. So memory is bounded, and no commit is larger than a load's.
+//! stored there. So memory is bounded, and no commit is larger than a load's. If a consumer is owed
+//! each of those writes, the [trail](transaction::Trail) is staged first.
 //!
 //! Invariant: a table's reads and writes are forgotten only if nobody else knows its storage, or the commit fails should
 //! anybody else have written that storage.
@@ -20,9 +21,9 @@ use super::{copy_into, is_empty, replace_empty, with_new_storage};
 use crate::context::Context;
 use crate::ddl;
 use crate::failure::Outcome;
-use crate::replication::trail::{is_rewritten_reluctantly, is_watched};
+use crate::replication::trail::{is_rewritten_reluctantly, is_watched, may_stage_steps};
 use crate::services::leases::Lease;
-use crate::stage::{Stage, store_writes};
+use crate::stage::{Stage, StagedSteps, store_writes};
 use crate::table_locks::{self, Mode};
 
 /// A reason to move a transaction's writes to staged storage. Afterwards they cannot be undone one by one.
@@ -48,7 +49,9 @@ impl Spill {
     #[inline]
     pub fn due(context: &Context, transaction: &Transaction, is_committing: bool) -> Option<Spill> {
         let (bytes, sizes) = (transaction.written_bytes(), &context.services.bulk);
-        if bytes > sizes.changed_bytes.max(sizes.shared_table_bytes) {
+        let has_long_trail =
+            transaction.check_size().is_err() && !told_storages(context, transaction).is_empty();
+        if has_long_trail || bytes > sizes.changed_bytes.max(sizes.shared_table_bytes) {
             return Some(Spill::Overflow);
         }
         let worthwhile_bytes = if is_committing { sizes.stride.batch_bytes } else { sizes.buffer_bytes };
@@ -73,10 +76,17 @@ impl Spill {
         begin: impl FnOnce(),
     ) -> Outcome<()> {
         transaction.expect_writes();
-        let leases = leases_to_store_under(context, transaction);
+        let told = told_storages(context, transaction);
+        let leases = leases_to_store_under(context, transaction, &told);
         let mut spilled: Vec<_> = leases.iter().flat_map(|it| &it.storages).copied().map(TableId).collect();
-        let copies = self.choose_copies(context, transaction, &spilled).await?;
-        if !leases.is_empty() || !copies.is_empty() {
+        let copies = self.choose_copies(context, transaction, &spilled, &told).await?;
+        let is_leaving = |storage: &TableId| {
+            spilled.contains(storage) || copies.iter().any(|it| it.table.indexes[0].storage == storage.0)
+        };
+        let leaving: Vec<_> = told.iter().copied().filter(is_leaving).collect();
+        // The trail alone may be too long, if rows have been changed again and again.
+        let stages_steps = !leaving.is_empty() || !told.is_empty() && self == Spill::Overflow;
+        if !leases.is_empty() || !copies.is_empty() || stages_steps {
             for Copied { table, .. } in copies.iter().filter(|_| context.locks_keys()) {
                 let lock = table_locks::lock(
                     context,
@@ -98,12 +108,16 @@ impl Spill {
                 confirmed => confirmed?,
             }
             begin();
+            if stages_steps {
+                Box::pin(StagedSteps::spill(context, transaction, &leaving)).await?;
+            }
             for lease in leases {
                 store_writes(context, transaction, lease).await?;
             }
             transaction.forget_tables(&spilled);
             for copied in &copies {
-                copied.copy(context, transaction).await?;
+                let is_told = leaving.contains(&TableId(copied.table.indexes[0].storage));
+                copied.copy(context, transaction, is_told).await?;
             }
             spilled = copies.iter().flat_map(|copied| storages(&copied.table)).collect();
             transaction.forget_tables(&spilled);
@@ -122,6 +136,7 @@ impl Spill {
         context: &Context,
         transaction: &Transaction,
         staged: &[TableId],
+        told: &[TableId],
     ) -> Outcome<Vec<Copied>> {
         let (catalog, sizes) = (context.catalog(), &context.services.bulk);
         let mut written = transaction.written_bytes_by_table();
@@ -140,7 +155,8 @@ impl Spill {
             return Ok(Vec::new());
         }
         let bytes_of = |table: &Table| storages(table).filter_map(|it| written.get(&it)).sum::<usize>();
-        let may_copy = |table: &&Rc<Table>| bytes_of(table) > 0 && !must_stay(context, transaction, table);
+        let may_copy =
+            |table: &&Rc<Table>| bytes_of(table) > 0 && !must_stay(context, transaction, table, told);
         let mut tables: Vec<_> = catalog.tables().filter(may_copy).collect();
         tables.sort_by_key(|table| Reverse(bytes_of(table)));
         let (mut copies, committed) = (Vec::new(), transaction.without_own_writes());
@@ -163,7 +179,8 @@ impl Spill {
 }
 
 impl Copied {
-    async fn copy(&self, context: &Context, transaction: &Transaction) -> Outcome<()> {
+    /// `is_told` says that the trail has all that was written to the old storage.
+    async fn copy(&self, context: &Context, transaction: &Transaction, is_told: bool) -> Outcome<()> {
         let old = Binder::new(context, &context.catalog()).unrestricted().layout(&self.table)?;
         let (mut catalog, layout) = with_new_storage(context, self.table.oid).await?;
         let mut stage = Stage::new(context, transaction, layout.clone(), 0..layout.indexes.len());
@@ -178,13 +195,22 @@ impl Copied {
         if self.is_empty {
             replace_empty(context, &mut catalog, &old);
         }
-        ddl::adopt_new_storage(context, transaction, catalog, self.is_empty)
+        ddl::adopt_new_storage(context, transaction, catalog, self.is_empty || is_told)
     }
 }
 
-/// Whether the writes to `table` stay in the write set. A change feed could not tell what they were, once they have left it.
-fn must_stay(context: &Context, transaction: &Transaction, table: &Table) -> bool {
+/// The storage of the rows of each table that has been changed, and [whose steps may be staged](may_stage_steps).
+fn told_storages(context: &Context, transaction: &Transaction) -> Vec<TableId> {
+    let (catalog, followed) = (context.catalog(), transaction.followed_tables());
+    let changed = catalog.tables().filter(|table| followed.contains(&TableId(table.oid)));
+    let told = changed.filter(|table| may_stage_steps(context, transaction, table));
+    told.map(|table| TableId(table.indexes[0].storage)).collect()
+}
+
+/// Whether the writes to `table` stay in the write set, for the sake of a publication. `told` is from [`told_storages`].
+fn must_stay(context: &Context, transaction: &Transaction, table: &Table, told: &[TableId]) -> bool {
     match transaction.check_size() {
+        _ if told.contains(&TableId(table.indexes[0].storage)) => false,
         Ok(()) => is_rewritten_reluctantly(context, transaction, table),
         Err(_) => is_watched(context, transaction, table),
     }
@@ -194,16 +220,17 @@ fn storages(table: &Table) -> impl Iterator<Item = TableId> {
     table.indexes.iter().map(|index| TableId(index.storage))
 }
 
-/// Those of the transaction's leases whose storage has been written since it was staged. A watched table is left out,
-/// since a change feed would get its changes in an order that might break a unique index.
-fn leases_to_store_under(context: &Context, transaction: &Transaction) -> Vec<Rc<Lease>> {
+/// Those of the transaction's leases whose storage has been written since it was staged. Storage is left out if its writes
+/// [must stay](must_stay), or if the trail refers to them and its table has since got other storage.
+fn leases_to_store_under(context: &Context, transaction: &Transaction, told: &[TableId]) -> Vec<Rc<Lease>> {
     let (catalog, written) = (context.catalog(), transaction.written_bytes_by_table());
-    let watched = catalog.tables().filter(|table| must_stay(context, transaction, table));
+    let watched = catalog.tables().filter(|table| must_stay(context, transaction, table, told));
     let watched: Vec<_> = watched.map(|table| table.indexes[0].storage).collect();
     let is_wanted = |lease: &&Rc<Lease>| {
         lease.storages.iter().any(|&storage| written.contains_key(&TableId(storage)))
             && !watched.contains(&lease.storages[0])
-            && !transaction.must_keep_writes_to(TableId(lease.storages[0]))
+            && (told.contains(&TableId(lease.storages[0]))
+                || !transaction.must_keep_writes_to(TableId(lease.storages[0])))
     };
     context.state.borrow().staged.leases.iter().filter(is_wanted).cloned().collect()
 }

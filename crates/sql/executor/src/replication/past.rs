@@ -26,6 +26,8 @@ pub struct OpenLoad {
     /// All of them are in later epochs than this.
     pub began: Epoch,
     pub storages: Vec<Oid>,
+    /// They are [staged steps](transaction::Step::Staged).
+    pub is_trail: bool,
 }
 
 impl OpenLoad {
@@ -34,11 +36,11 @@ impl OpenLoad {
         let Terms { began, storages, purpose, .. } =
             Terms::decode(row).ok_or_else(|| corrupt("a lease cannot be read"))?;
         let storages = match purpose {
-            Purpose::Rows { database: own } if own == database => storages,
+            Purpose::Rows { database: own } | Purpose::Trail { database: own } if own == database => storages,
             Purpose::Rewrite { part, rows } if part.database == database => vec![rows],
             _ => return Ok(None),
         };
-        Ok(Some(OpenLoad { began, storages }))
+        Ok(Some(OpenLoad { began, storages, is_trail: matches!(purpose, Purpose::Trail { .. }) }))
     }
 }
 

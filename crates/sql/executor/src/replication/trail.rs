@@ -10,7 +10,7 @@ use catalog::{Catalog, Column, Generated, Object, Oid, Publication, Table};
 use planner::plan::Layout;
 use protocol::{Audience, Epoch, HashMap, Key, KeyRange, TableId, codec};
 use serde::{Deserialize, Serialize};
-use transaction::{Following, Transaction};
+use transaction::{Following, Step, Transaction};
 use types::{Error, Result, Value, code};
 
 use super::{TEST_DECODING, past};
@@ -35,7 +35,7 @@ pub enum Remark {
         storage: Oid,
         rows: u64,
     },
-    /// As `Loaded`, but after the epoch `copied_after` the table's old rows were copied there too.
+    /// As `Loaded`, for rows that were staged. After the epoch `copied_after`, old rows and later writes may have been stored there too.
     Appended {
         storage: Oid,
         rows: u64,
@@ -124,7 +124,7 @@ pub(crate) fn is_cheap(context: &Context, transaction: &Transaction, table: &Tab
     !matches!(following, Following::Always | Following::WhileItFits)
 }
 
-/// Whether a consumer is owed each change of `table`. A write must then not mix its own rows with copies in new storage.
+/// Whether a consumer is owed each change of `table`.
 pub(crate) fn is_watched(context: &Context, transaction: &Transaction, table: &Table) -> bool {
     match transaction.following(TableId(table.oid)) {
         Some(Following::Always) => true,
@@ -132,6 +132,13 @@ pub(crate) fn is_watched(context: &Context, transaction: &Transaction, table: &T
         Some(Following::GivenUp) => false,
         _ => decide(context, table) == Following::Always,
     }
+}
+
+/// Whether `table` is watched but in no publication. It may then get new storage, provided that its steps are staged too.
+pub(crate) fn may_stage_steps(context: &Context, transaction: &Transaction, table: &Table) -> bool {
+    is_watched(context, transaction, table)
+        && !is_published(&context.catalog(), table.oid)
+        && follows(context, transaction, table)
 }
 
 /// Whether `table` is to be rewritten only if one commit cannot hold its changes. A publication that is missing may come
@@ -235,7 +242,8 @@ impl Publishing {
 }
 
 fn remark(transaction: &Transaction, table: Oid, remark: &Remark) {
-    transaction.add_remark(TableId(table), codec::encode(remark).into());
+    transaction
+        .add_step_after_write(TableId(table), &Step::Remark(TableId(table), codec::encode(remark).into()));
 }
 
 /// Each table that has other storage in `after`, as it was and as it is.
@@ -307,11 +315,20 @@ pub(crate) fn note_load(
     let table = context.catalog().table(table).clone();
     if follows(context, transaction, &table) {
         let storage = table.indexes[0].storage;
-        let load = match copied_after {
+        let load = match copied_after.or(transaction.adopted_at(TableId(storage))) {
             Some(copied_after) => Remark::Appended { storage, rows, copied_after },
             None => Remark::Loaded { storage, rows },
         };
         remark(transaction, table.oid, &load);
+    }
+}
+
+/// For the rows of a load that is too small to be staged, which are about to be written.
+pub(crate) fn note_inserts(context: &Context, transaction: &Transaction, table: &Table, keys: Vec<Key>) {
+    if follows(context, transaction, table) {
+        for key in governor::paced(keys) {
+            transaction.add_step(TableId(table.oid), [None, Some(key)], None, governor::memory_left);
+        }
     }
 }
 
@@ -372,6 +389,21 @@ fn sides(change: &Change) -> [Option<&[Value]>; 2] {
     }
 }
 
+/// The keys that `row` has in the unique indexes of its table.
+pub(crate) fn unique_keys(
+    context: &Context,
+    layout: &Layout,
+    row: &[Value],
+    scratch: &mut Vec<u8>,
+) -> Result<Vec<Key>> {
+    let mut keys = Vec::new();
+    for (index, _) in layout.table.indexes.iter().enumerate().filter(|it| it.1.is_unique() && it.1.ready) {
+        let entry = layout.entry(index, row, context, scratch)?;
+        keys.extend(entry.filter(|entry| entry.unique).map(|entry| entry.key));
+    }
+    Ok(keys)
+}
+
 /// One statement's changes to one table, on their way into the trail.
 struct Steps<'a> {
     context: &'a Context,
@@ -408,14 +440,7 @@ impl Steps<'_> {
     }
 
     fn unique_keys(&mut self, row: Option<&[Value]>) -> Result<Vec<Key>> {
-        let (Some(row), mut keys) = (row, Vec::new()) else { return Ok(Vec::new()) };
-        for (index, _) in
-            self.layout.table.indexes.iter().enumerate().filter(|it| it.1.is_unique() && it.1.ready)
-        {
-            let entry = self.layout.entry(index, row, self.context, &mut self.scratch)?;
-            keys.extend(entry.filter(|entry| entry.unique).map(|entry| entry.key));
-        }
-        Ok(keys)
+        row.map_or(Ok(Vec::new()), |row| unique_keys(self.context, self.layout, row, &mut self.scratch))
     }
 
     /// A row that takes a unique value comes after the one that gives it up.

@@ -88,6 +88,10 @@ pub(crate) enum Purpose {
         part: Part,
         rows: Oid,
     },
+    /// A part of a transaction's trail, whose log is kept like that of `Rows`.
+    Trail {
+        database: Oid,
+    },
 }
 
 /// An index, a constraint or a successor that is being built beside writers. For a temporary schema, both oids are its own.
@@ -102,7 +106,7 @@ impl Purpose {
     pub fn part(self) -> Option<Part> {
         match self {
             Purpose::Part(part) | Purpose::Rewrite { part, .. } => Some(part),
-            Purpose::Unpublished | Purpose::Rows { .. } => None,
+            Purpose::Unpublished | Purpose::Rows { .. } | Purpose::Trail { .. } => None,
         }
     }
 }

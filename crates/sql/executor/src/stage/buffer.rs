@@ -3,8 +3,11 @@
 //! In the order of their arrival, a batch's records would lie all over it. Each would then cost storage a search
 //! through cold memory, and every batch would involve every range.
 
-use protocol::codec::{put_bytes, take_bytes};
-use protocol::{AttemptId, BUCKETS, Change, Changes, ChangesBuilder, Key, Operation};
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+
+use protocol::codec::{put_bytes, put_varint, take_bytes, take_varint};
+use protocol::{AttemptId, BUCKETS, Change, Changes, ChangesBuilder, Key, Operation, TableId};
 
 /// What a transaction counts for a write, beside its key and its value.
 const RECORD_OVERHEAD_BYTES: usize = 32;
@@ -19,6 +22,8 @@ pub struct Record<'a> {
     pub key: &'a [u8],
     pub value: &'a [u8],
     pub is_unique: bool,
+    /// How many rows of its load came before it. Only a new row has one.
+    pub place: Option<u64>,
 }
 
 impl<'a> Record<'a> {
@@ -33,13 +38,15 @@ impl<'a> Record<'a> {
 
     fn write(&self, out: &mut Vec<u8>) {
         out.push(self.is_unique.into());
+        put_varint(out, self.place.map_or(0, |place| place + 1));
         put_bytes(out, self.key);
         put_bytes(out, self.value);
     }
 
     fn take(input: &mut &'a [u8]) -> Option<Record<'a>> {
         let is_unique = *input.split_off_first()? != 0;
-        Some(Record { key: take_bytes(input).ok()?, value: take_bytes(input).ok()?, is_unique })
+        let place = take_varint(input).ok()?.checked_sub(1);
+        Some(Record { key: take_bytes(input).ok()?, value: take_bytes(input).ok()?, is_unique, place })
     }
 
     /// Orders nearly all records without a look at their keys.
@@ -69,8 +76,15 @@ impl Batch {
             left.0.cmp(&right.0).then_with(|| left.1.key.cmp(right.1.key))
         });
         let (mut builder, mut unique_offsets) = (ChangesBuilder::with_capacity(bytes), Vec::new());
+        if let Some((key, places)) = note_of_places(order.iter().map(|it| it.1)) {
+            builder.push(Change {
+                key: &key,
+                attempt: AttemptId::default(),
+                operation: Operation::Note(&places),
+            });
+        }
         let mut last = None;
-        for (_, &Record { key, value, is_unique }) in governor::paced(order) {
+        for (_, &Record { key, value, is_unique, .. }) in governor::paced(order) {
             let is_repeated = last.replace(key) == Some(key);
             if is_repeated && !is_unique {
                 // These are the entries of two rows with one primary key, which some other batch will report.
@@ -111,13 +125,34 @@ impl Batch {
         self.unique_offsets.binary_search_by(|&offset| self.rows.key_at(offset).cmp(key)).is_ok()
     }
 
+    /// The keys of its new rows, by their places.
+    pub fn keys_in_order(&self) -> Vec<Key> {
+        let Some(Change { key, operation: Operation::Note(mut places), .. }) = self.rows.iter().next() else {
+            return Vec::new();
+        };
+        let of_rows = Key::from(key);
+        let rows = self.rows.iter().filter(|it| it.key[1..].starts_with(of_rows.columns()));
+        let mut keys: Vec<_> = rows.map_while(|it| Some((take_varint(&mut places).ok()?, it.key))).collect();
+        keys.sort_unstable();
+        keys.into_iter().map(|(_, key)| key.into()).collect()
+    }
+
     /// Makes the records ordinary writes of `transaction`.
     pub fn put_into(&self, transaction: &transaction::Transaction) -> transaction::Result<()> {
-        governor::paced(self.rows.iter()).try_for_each(|change| {
+        governor::paced(self.rows.iter().filter(|it| it.operation.is_stored())).try_for_each(|change| {
             let Operation::Load(value) = change.operation else { unreachable!("a batch has only rows") };
             transaction.put(change.key.into(), self.rows.as_bytes().slice_ref(value))
         })
     }
+}
+
+/// What tells a reader of the row log the places of the rows among the `sorted` records, in the order of their keys.
+/// Its own key names their storage, and comes before all of theirs.
+fn note_of_places<'a>(sorted: impl Iterator<Item = &'a Record<'a>> + Clone) -> Option<(Key, Vec<u8>)> {
+    let (first, row) = (sorted.clone().next()?, sorted.clone().find(|it| it.place.is_some())?);
+    let mut places = Vec::new();
+    sorted.filter_map(|it| it.place).for_each(|place| put_varint(&mut places, place));
+    Some((Key::new(first.key[0], TableId::PLACES, &row.key[1..Key::PREFIX_LENGTH]), places))
 }
 
 #[derive(Default)]
@@ -126,6 +161,25 @@ struct Bucket {
     packed: Vec<u8>,
     /// How much of that has gone into batches.
     taken: usize,
+}
+
+impl Bucket {
+    /// Lets go of all before `offset`.
+    fn take_until(&mut self, offset: usize) {
+        self.taken = offset;
+        if 2 * offset >= self.packed.len() {
+            *self = Bucket { packed: self.packed[offset..].to_vec(), taken: 0 };
+        }
+    }
+
+    /// Takes the next record that has a place, and drops those before it.
+    fn take_row(&mut self) -> Option<(u64, Vec<u8>)> {
+        let mut rest = &self.packed[self.taken..];
+        let row = std::iter::from_fn(|| Record::take(&mut rest))
+            .find_map(|it| Some((it.place?, it.value.to_vec())));
+        self.take_until(self.packed.len() - rest.len());
+        row
+    }
 }
 
 pub struct Buffer {
@@ -182,24 +236,19 @@ impl Buffer {
         self.bytes -= gathered;
         for (place, taken) in (self.hand..).zip(lengths) {
             self.hand = place % BUCKETS;
-            let bucket = &mut self.buckets[self.hand];
-            bucket.taken = taken;
-            if 2 * taken >= bucket.packed.len() {
-                *bucket = Bucket { packed: bucket.packed[taken..].to_vec(), taken: 0 };
-            }
+            self.buckets[self.hand].take_until(taken);
         }
         Ok(batch)
     }
 
-    /// Gives up the values of the records whose keys are `wanted`, freeing each bucket as it goes.
-    pub fn into_values(self, wanted: impl Fn(&[u8]) -> bool) -> impl Iterator<Item = Vec<u8>> {
-        self.buckets.into_iter().flat_map(move |bucket| {
-            let mut rest = &bucket.packed[bucket.taken..];
-            let records = std::iter::from_fn(|| Record::take(&mut rest));
-            records
-                .filter(|record| wanted(record.key))
-                .map(|record| record.value.to_vec())
-                .collect::<Vec<_>>()
+    /// Gives up the new rows by their places, freeing the buckets as it goes.
+    pub fn into_rows(mut self) -> impl Iterator<Item = Vec<u8>> {
+        let mut next_in = move |bucket: usize| Some(Reverse((self.buckets[bucket].take_row()?, bucket)));
+        let mut heads: BinaryHeap<_> = (0..BUCKETS).filter_map(&mut next_in).collect();
+        std::iter::from_fn(move || {
+            let Reverse(((_, row), bucket)) = heads.pop()?;
+            heads.extend(next_in(bucket));
+            Some(row)
         })
     }
 }

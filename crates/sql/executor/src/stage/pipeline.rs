@@ -29,6 +29,18 @@ pub enum Fault {
     Other(Failure),
 }
 
+impl Fault {
+    /// For batches that were made [of writes](Batch::of_writes).
+    pub fn of_writes(self) -> Failure {
+        match self {
+            Fault::Duplicate(key) => {
+                unreachable!("{key:?} is taken for a duplicate in a batch without unique keys")
+            }
+            Fault::Other(failure) => failure,
+        }
+    }
+}
+
 pub struct Pipeline<'a> {
     services: &'a Services,
     lease: Rc<Lease>,
@@ -41,8 +53,13 @@ pub struct Pipeline<'a> {
 
 impl<'a> Pipeline<'a> {
     pub fn new(services: &'a Services, lease: Rc<Lease>) -> Pipeline<'a> {
+        Pipeline { seen: Seen::new(services.bulk.filter_bytes), ..Pipeline::of_writes(services, lease) }
+    }
+
+    /// For batches that are made [of writes](Batch::of_writes), and so have no key to look for.
+    pub fn of_writes(services: &'a Services, lease: Rc<Lease>) -> Pipeline<'a> {
         let (in_flight, commits) = Default::default();
-        Pipeline { services, lease, seen: Seen::new(services.bulk.filter_bytes), in_flight, commits, sent: 0 }
+        Pipeline { services, lease, seen: Seen::new(1), in_flight, commits, sent: 0 }
     }
 
     /// Starts to commit `batch`, once there is room for it.
@@ -106,7 +123,8 @@ async fn commit(
     mut suspects: Vec<Key>,
 ) -> Result<(), Fault> {
     // To read it is to wait until its storage has applied all earlier commits, so a load never runs ahead of storage.
-    let first_key = batch.rows.iter().next().map(|change| Key::from(change.key));
+    let first_key =
+        batch.rows.iter().find(|change| change.operation.is_stored()).map(|change| Key::from(change.key));
     let write = async |transaction: &Transaction| {
         transaction.expect_writes();
         let (leased, found, caught_up) = futures_util::future::join3(

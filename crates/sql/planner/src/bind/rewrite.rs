@@ -8,10 +8,11 @@ use crate::plan::expression::{Expr, Op};
 use crate::plan::{Action, Node, Plan, Program, Write};
 
 /// For a statement whose program [may be a rewrite](Program::may_rewrite). The result gives every row of the table:
-/// its columns with any assignments made, then the old values of its key, and then whether the statement applies to it.
+/// its columns with any assignments made, then the old values at `old_places`, and then whether the statement applies to it.
 pub fn compile_rewrite(
     statement: &Syntax,
     parameters: &[Type],
+    old_places: &[usize],
     context: &dyn BindContext,
 ) -> Result<Program> {
     let catalog = context.catalog();
@@ -32,8 +33,10 @@ pub fn compile_rewrite(
             None => old,
         }
     };
-    let old_key = layout.key.iter().map(|&place| Expr::slot(first + place, layout.table.columns[place].ty));
-    let values = layout.table.columns.iter().enumerate().map(column).chain(old_key).chain([applies.clone()]);
+    let old_values =
+        old_places.iter().map(|&place| Expr::slot(first + place, layout.table.columns[place].ty));
+    let values =
+        layout.table.columns.iter().enumerate().map(column).chain(old_values).chain([applies.clone()]);
     let outputs = values.map(|value| Output { name: "".into(), value }).collect();
     let plan = Plan::scan(layout.clone(), *first).project(vec![(slot, Expr::test(Op::And, conjuncts))]);
     binder.finish(Query { plan, outputs }, "SELECT")

@@ -4,11 +4,14 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use catalog::{CATALOG, LEASES};
+use bytes::Bytes;
+use catalog::{CATALOG, LEASES, Oid};
 use executor::client::Host;
+use executor::replication::OpenLoad;
 use protocol::{AttemptId, HashSet, Key, TableId};
 use serde::{Deserialize, Serialize};
 use transaction::{Arrival, Gather, RowChange};
+use types::Result;
 
 use super::order::Order;
 use crate::overflow::{Image, Overflow};
@@ -22,6 +25,10 @@ const LOGGED: u64 = u64::MAX;
 pub enum Fact {
     /// What the transaction found there, and what it left.
     Logged { before: Option<Image>, after: Option<Image> },
+    /// Likewise for the earlier steps, whose writes have left the transaction.
+    Settled { before: Option<Image>, after: Option<Image> },
+    /// A step that was made in a copy of the table, and so has nothing to do with the others.
+    Copied { before: Image, after: Option<Image>, is_moved: bool },
     /// A step of its trail `leaves` a row there, or changes the one that it `finds`, or both.
     Step { finds: Option<Finds>, leaves: bool },
 }
@@ -37,6 +44,9 @@ pub enum Finds {
 pub type FactKey = (AttemptId, Key, Reverse<u64>);
 pub type Facts<'a> = Sorter<'a, FactKey, Fact>;
 
+/// The rows that hold [staged steps](transaction::Step::Staged), by their storage and number.
+pub type StagedPieces = BTreeMap<(TableId, u32), Image>;
+
 pub(super) fn held_bytes(rows: [&Option<Image>; 2]) -> usize {
     rows.into_iter().flatten().map(Image::held_bytes).sum()
 }
@@ -47,6 +57,7 @@ pub struct Gathered<'a> {
     pub(super) schema: Vec<RowChange>,
     /// The pieces of each, by their keys.
     pub(super) trails: BTreeMap<AttemptId, BTreeMap<Key, Image>>,
+    pub(super) staged: StagedPieces,
     pub(super) facts: Facts<'a>,
     pub(super) order: Order,
     /// The storages in which a change has found a row.
@@ -55,9 +66,23 @@ pub struct Gathered<'a> {
 
 impl<'a> Gathered<'a> {
     pub fn new(host: &'a dyn Host) -> Gathered<'a> {
-        let (overflow, (schema, trails, order, had_rows)) =
+        let (overflow, (schema, trails, staged, order, had_rows)) =
             (Rc::new(Overflow::new(host)), Default::default());
-        Gathered { facts: Sorter::new(&overflow), overflow, schema, trails, order, had_rows }
+        Gathered { facts: Sorter::new(&overflow), overflow, schema, trails, staged, order, had_rows }
+    }
+
+    /// The storage in which the epoch's transactions in `database` have staged steps. Its rows must be
+    /// [added](Self::add_staged) before the epoch is decoded.
+    pub fn staged_trails(&self, database: Oid) -> Result<Vec<OpenLoad>> {
+        let of_trails = self.schema.iter().filter(|change| self.trails.contains_key(&change.attempt));
+        let ended = of_trails.filter_map(|change| super::load_ended_by(change, database).transpose());
+        ended.filter(|load| load.as_ref().map_or(true, |load| load.is_trail)).collect()
+    }
+
+    pub fn add_staged(&mut self, key: &Key, row: Bytes) {
+        if let (Some(storage), Ok(number)) = (key.table(), key.columns().try_into()) {
+            self.staged.insert((storage, u32::from_be_bytes(number)), self.overflow.take(row));
+        }
     }
 }
 

@@ -14,7 +14,7 @@ use transaction::{Found, Step, Trail, TrailReader};
 use types::Result;
 
 use super::events::{Arranging, Phase, Place};
-use super::gathered::{Fact, FactKey, Facts, Finds};
+use super::gathered::{Fact, FactKey, Facts, Finds, StagedPieces, held_bytes};
 use super::{Deeds, Event};
 use crate::overflow::{Image, Overflow};
 
@@ -49,41 +49,93 @@ fn unreadable<T>(_: T) -> types::Error {
     corrupt("the trail of a transaction cannot be read")
 }
 
+/// Goes through one transaction's steps, in their order.
+struct Walk<'a, 'b, 'c> {
+    attempt: AttemptId,
+    staged: &'a StagedPieces,
+    overflow: &'a Overflow<'b>,
+    facts: &'a mut Facts<'c>,
+    remarks: Vec<(u64, Oid, Remark)>,
+    position: u64,
+    /// Some that were staged are not at hand.
+    lacks_steps: bool,
+}
+
+impl<'a> Walk<'a, '_, '_> {
+    fn read<'p>(&mut self, reader: &mut TrailReader, pieces: impl Iterator<Item = &'p Image>) -> Result<()> {
+        for piece in pieces {
+            reader.extend(&self.overflow.read(piece)?);
+            while let Some(step) = reader.next_step().map_err(unreadable)? {
+                governor::work(1);
+                self.position += 1;
+                self.take(step)?;
+            }
+        }
+        if reader.is_exhausted() { Ok(()) } else { Err(unreadable(())) }
+    }
+
+    fn take(&mut self, step: Step) -> Result<()> {
+        let keep = |row| self.overflow.take(row);
+        match step {
+            Step::Insert(key) => self.add_step(key, None, true),
+            Step::Update(key, found) => self.add_step(key, Some(found), true),
+            Step::Delete(key, found) => self.add_step(key, Some(found), false),
+            Step::Move(old, new, found) => {
+                self.add_step(old, Some(found), false);
+                self.add_step(new, None, true);
+            }
+            Step::Remark(table, remark) => {
+                self.remarks.push((self.position, table.0, codec::decode(&remark).map_err(unreadable)?))
+            }
+            Step::Staged(storage, count) => {
+                let staged: &'a StagedPieces = self.staged;
+                let pieces = staged.range((storage, 0)..(storage, count)).map(|it| it.1);
+                if pieces.clone().count() == count as usize {
+                    self.read(&mut TrailReader::headless(), pieces)?;
+                } else {
+                    self.lacks_steps = true;
+                }
+            }
+            Step::Settled { key, found, left } => {
+                let (before, after) = (found.map(keep), left.map(keep));
+                self.add(key, held_bytes([&before, &after]), Fact::Settled { before, after });
+            }
+            Step::Copied { key, found, left, is_moved } => {
+                let (before, after) = (keep(found), left.map(keep));
+                let bytes = before.held_bytes() + held_bytes([&None, &after]);
+                self.add(key, bytes, Fact::Copied { before, after, is_moved });
+            }
+        }
+        Ok(())
+    }
+
+    fn add_step(&mut self, key: Key, found: Option<Found>, leaves: bool) {
+        let (finds, bytes) = found.map(|found| put_away(found, self.overflow)).unzip();
+        self.add(key, bytes.unwrap_or(0), Fact::Step { finds, leaves });
+    }
+
+    fn add(&mut self, key: Key, held_bytes: usize, fact: Fact) {
+        let bytes = key.len() + held_bytes;
+        self.facts.push((self.attempt, key, Reverse(self.position)), fact, bytes);
+    }
+}
+
 impl Retracing {
     /// Adds the steps that change rows to `facts`. `catalog` is the one that its epoch leaves.
     pub fn new(
         attempt: AttemptId,
         pieces: BTreeMap<Key, Image>,
+        staged: &StagedPieces,
         catalog: &Catalog,
         overflow: &Overflow,
         facts: &mut Facts,
     ) -> Result<Retracing> {
-        let (mut reader, mut remarks, mut position) = (TrailReader::default(), Vec::new(), 0);
-        for piece in pieces.into_values() {
-            reader.extend(&overflow.read(&piece)?);
-            while let Some(step) = reader.next_step().map_err(unreadable)? {
-                governor::work(1);
-                position += 1;
-                let mut add = |key: Key, found: Option<Found>, leaves| {
-                    let (finds, bytes) = found.map(|found| put_away(found, overflow)).unzip();
-                    let bytes = key.len() + bytes.unwrap_or(0);
-                    facts.push((attempt, key, Reverse(position)), Fact::Step { finds, leaves }, bytes);
-                };
-                match step {
-                    Step::Insert(key) => add(key, None, true),
-                    Step::Update(key, found) => add(key, Some(found), true),
-                    Step::Delete(key, found) => add(key, Some(found), false),
-                    Step::Move(old, new, found) => {
-                        add(old, Some(found), false);
-                        add(new, None, true);
-                    }
-                    Step::Remark(table, remark) => {
-                        remarks.push((position, table.0, codec::decode(&remark).map_err(unreadable)?))
-                    }
-                }
-            }
-        }
-        Ok(Retracing::from_remarks(reader.finish().map_err(unreadable)?, remarks, catalog))
+        let (remarks, mut reader) = (Vec::new(), TrailReader::default());
+        let mut walk = Walk { attempt, staged, overflow, facts, remarks, position: 0, lacks_steps: false };
+        walk.read(&mut reader, pieces.values())?;
+        let own = Retracing::from_remarks(reader.finish().map_err(unreadable)?, walk.remarks, catalog);
+        // The staged steps of another database are not fetched.
+        if walk.lacks_steps && !own.followed.is_empty() { Err(unreadable(())) } else { Ok(own) }
     }
 
     /// The tables of other databases are left out.
@@ -169,7 +221,14 @@ impl Retracing {
         let (mut committed, mut present) = (None, None);
         for fact in facts {
             match fact? {
-                (_, Fact::Logged { before, after }) => (committed, present) = (before, after),
+                (_, Fact::Logged { before, after } | Fact::Settled { before, after }) => {
+                    (committed, present) = (before, after)
+                }
+                ((.., Reverse(position)), Fact::Copied { before, mut after, is_moved }) => {
+                    let place = (deeds.rank, (Phase::Trail, position), Key::default());
+                    events.add_row(place.clone(), history.at(position), [None, after.take_if(|_| is_moved)]);
+                    events.add_row(place, history.at(position), [Some(before), after]);
+                }
                 ((.., Reverse(position)), Fact::Step { finds, leaves }) => {
                     let after = present.take_if(|_| leaves);
                     let before = finds.map(|it| found_row(it, &committed, events.overflow())).transpose()?;
@@ -187,7 +246,7 @@ impl Retracing {
         Ok(())
     }
 
-    /// Where a row of `storage` belongs that no step explains. As a rule it is one of a load that was not staged. Should
+    /// Where a row of `storage` belongs that no step explains. In an older log it may be one of a load that was not staged. Should
     /// some other write have left no step, the consumer still gets its effect. Only a rewrite's rows are not news.
     fn place_without_step(
         &self,

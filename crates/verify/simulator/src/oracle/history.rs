@@ -79,7 +79,7 @@ impl History {
             let key = Key::from(change.key);
             if key.table() < Some(TableId::FIRST_FOR_SQL)
                 && KeyRange::emptied_by(&key).is_none()
-                && key.table() != Some(TableId::TRAILS)
+                && !matches!(key.table(), Some(TableId::TRAILS | TableId::PLACES))
             {
                 continue;
             }
