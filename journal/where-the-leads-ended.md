@@ -42,9 +42,7 @@ Each entry under "What differs" and "Known shortfalls" in `docs`, and each diffe
 | Uniqueness among the writes of a `WITH` | `queries/the_writes_of_a_with_come_in_postgresqls_order` |
 | The options that do nothing are forgotten | `queries/the_catalogs_remember_options_that_have_no_effect` |
 | A waiting statement takes new rows once thousands of keys have changed | `locks/a_waiting_statement_takes_no_new_row_after_very_many_keys_have_moved` |
-| After a wait, `NOT EXISTS` and `IN` are tested again, `FOR KEY SHARE` returns the row as it is now, [a volatile function is called less often](bugs/a-changed-row-got-new-partners.md), and a `MERGE` updates a row that a rival has just inserted | `locks/a_changed_row_is_tested_again_only_as_far_as_in_postgresql` |
 | `pg_blocking_pids` names only holders, and a deadlock that PostgreSQL ends by reordering a queue gives 40P01 | `locks/a_wait_behind_another_waiter_is_shown_and_reordered` |
-| [A lock outside a sorted subquery](bugs/a-sort-by-key-locked-too-few-rows.md) takes fewer rows than PostgreSQL's | `locks/a_lock_outside_a_sorted_subquery_takes_all_its_rows` |
 
 **Neither.** These have no marked test. The first group was documented at 95cb781, but no design calls for it:
 

@@ -23,10 +23,9 @@ And those two shapes of loop had no way to [test a row again](a-loop-did-not-tes
 
 In `tests/bugs/locks`: `a_waiting_join_gives_a_changed_row_no_new_partner.py`, `a_waiting_write_tells_a_moved_row_from_a_new_one.py`,
 `a_loop_over_a_with_query_that_is_read_twice_locks_each_row_in_its_turn.py` and `a_loop_over_a_with_query_that_is_read_twice_takes_a_changed_row.py`.
-`a_loop_that_calls_a_function_in_from_for_each_row_takes_a_changed_row.py` shows what is still open.
 
-Three differences from PostgreSQL are left on purpose, since its manual describes none of them. Here a changed row must pass `NOT EXISTS` and `IN` again. A volatile function may be called fewer or more times for such a row.
-And a locking query may return a row that a function among its outputs has changed.
+[`NOT EXISTS`, `IN` and volatile functions](a-changed-row-was-tested-too-far.md) were mended later. One difference from PostgreSQL is left on purpose, since its manual does not describe it:
+a locking query may return a row that a function among its outputs has changed.
 
 ## Attempts to break it
 

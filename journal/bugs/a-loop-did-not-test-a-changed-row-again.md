@@ -19,7 +19,7 @@ When a routine's statement ends, it gives up any turn that it has waited for and
 ## Tests
 
 In `tests/bugs/locks`: `a_loop_with_skip_locked_takes_each_row_in_its_turn.py`, `a_loop_with_skip_locked_of_any_shape_takes_a_changed_row.py`, `a_loop_draws_numbers_for_rows_that_it_leaves_out.py`,
-`a_waiting_anti_join_or_volatile_loop_keeps_to_its_rows.py` and `loops_that_lock_in_turn_lose_no_update.py`. `a_loop_that_calls_a_function_in_from_for_each_row_takes_a_changed_row.py` shows what is left.
+`a_waiting_anti_join_or_volatile_loop_keeps_to_its_rows.py` and `loops_that_lock_in_turn_lose_no_update.py`. [A function in `FROM`](a-loop-left-out-a-row-beside-a-function.md) was mended later.
 
 ## Attempts to break it
 

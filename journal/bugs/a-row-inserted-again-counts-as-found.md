@@ -19,8 +19,7 @@ A checker remembers when a key was last deleted, and the statement asks before i
 ## Attempts to break it
 
 A second reader had the rival delete and insert in one statement, by an upsert, in a table without a key, and before a rollback to a savepoint. Those went as in PostgreSQL.
-If the rival also changes a primary key, the new row is taken, as the documents say. A child that has waited is accepted under a parent that was inserted again, where PostgreSQL rejects it.
-`tests/bugs/locks/a_waiting_child_is_rejected_if_its_parent_was_inserted_again.py` is open.
+If the rival also changes a primary key, the new row is taken, as the documents say. A child that had waited was accepted under a parent that was inserted again, which [has been mended](a-child-was-accepted-under-a-replaced-parent.md).
 
 ## Cost
 

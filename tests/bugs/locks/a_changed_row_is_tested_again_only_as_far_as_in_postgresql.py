@@ -3,7 +3,6 @@
 Seen on 60753cf3. Here the statement runs again, and all of its condition sees the changed row. PostgreSQL goes on from where it waited, and tests that row only against the partners that it had.
 Its manual describes few of these results, and those of `NOT EXISTS` and `IN` depend on its plan. No update is lost.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 from _scenes import queued, read_committed
 

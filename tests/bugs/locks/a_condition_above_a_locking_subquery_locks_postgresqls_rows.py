@@ -5,7 +5,6 @@ If it reads from a further subquery with a LIMIT, the rows that the condition re
 Cause: `push_below` (crates/sql/planner/src/optimize.rs) moves a condition below a lock unless it is volatile or has a subquery, whatever lies under the lock.
 No fix has been tried.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 

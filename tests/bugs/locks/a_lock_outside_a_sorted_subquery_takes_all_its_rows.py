@@ -2,7 +2,6 @@
 
 Seen on 60753cf3. PostgreSQL passes the lock down into the subquery, and so below the outer sort. The rows that are returned are the same.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 from _scenes import read_committed
 

@@ -4,7 +4,6 @@ Seen on 782cca0b too. The row is left for the next such loop.
 What was tried: a changed row is put through the query again, and the values of a function in FROM are kept for that. It works only for a function that depends on no row.
 Those of the others are gone by the row's turn, unless all were kept, without bound. To call the function again would repeat its writes, which is worse.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 from _scenes import read_committed
 from _sweeps import *

@@ -4,7 +4,6 @@ Seen on 255b9289. The check looks for the parent as it is after the wait.
 PostgreSQL rejects only the one parent that it was waiting for, and accepts any other that was replaced meanwhile. Here a statement asks for all of its parents
 at once, and does not learn which it has waited for. To reject every parent that was replaced would fail valid rows that PostgreSQL accepts, which is worse.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 from _scenes import read_committed
 

@@ -113,7 +113,8 @@ pub struct Execution<'a> {
     /// Present if it is one that tests a changed row again instead: how many rows are made before the first round.
     loop_first_batch: Option<usize>,
     retested: RefCell<Vec<row_in_turn::Retested>>,
-    called_once: RefCell<HashMap<*const planner::expression::Expr, Vec<Value>>>,
+    /// Meanwhile, what that row has [carried](planner::plan::Lock::carried).
+    carried: RefCell<HashMap<Slot, Value>>,
     /// The WITH queries that are locked as far as their readers have got.
     partly_locked: RefCell<HashMap<usize, candidates::Progress>>,
     /// It has begun to read some table.
@@ -208,7 +209,7 @@ impl<'a> Execution<'a> {
             loop_may_end_early: None,
             loop_first_batch: None,
             retested: RefCell::default(),
-            called_once: RefCell::default(),
+            carried: RefCell::default(),
             partly_locked: RefCell::default(),
             has_read: Cell::new(false),
             second_look: Cell::new(None),
@@ -295,6 +296,9 @@ impl<'a> Execution<'a> {
             Node::Scan(scan) if scan.repeats => Box::pin(self.rescan(scan)),
             Node::Scan(scan) => Box::pin(self.scan(scan, None)),
             Node::System { table, first } => Box::pin(self.system(table, *first)),
+            Node::Functions { .. } | Node::Project(_) if self.has_carried_from(&plan.node) => {
+                Box::pin(self.give_carried(plan))
+            }
             Node::Functions { calls, ordinality } => Box::pin(self.functions(calls, *ordinality)),
             Node::With { cte, generation, reads, .. } => {
                 Box::pin(self.with(*cte, *generation, reads, input()))

@@ -340,6 +340,7 @@ impl<'a> Binder<'a> {
         let nesting = Nesting {
             may_find_rows_again: false,
             targets: Vec::new(),
+            shared_keys: Vec::new(),
             calls_volatile,
             calls_stable: self.calls_stable,
             fires_stable: self.fires_stable,

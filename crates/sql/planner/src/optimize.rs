@@ -20,7 +20,8 @@ pub use liveness::looked_at;
 
 use crate::plan::expression::{Expr, Op, Slot, SubqueryKind};
 use crate::plan::{
-    Assumption, Cte, Join, JoinKind, Layout, Limit, Node, Plan, Program, Slots, SortKey, Statistics,
+    Assumption, Cte, Join, JoinKind, JoinMethod, Layout, Limit, Node, Plan, Program, Slots, SortKey,
+    Statistics,
 };
 
 /// What the operators above would like of a plan's rows.
@@ -163,8 +164,10 @@ fn unnest(plan: &mut Plan, ctes: &[Cte]) {
             *plan = body.then(Node::Project(slots.iter().copied().zip(outputs).collect()));
         }
         Node::Filter(conjuncts) => conjuncts.retain(|conjunct| {
-            let Some((kind, right)) = as_semi_join(conjunct) else { return true };
-            plan.inputs[0] = std::mem::take(&mut plan.inputs[0]).join(kind, right, Vec::new());
+            let Some((kind, mut right)) = as_semi_join(conjunct) else { return true };
+            let judges_once = kind == JoinKind::Anti && is_plainly_correlated(&mut right);
+            let join = Join { judges_once, ..Join::new(kind, Vec::new(), JoinMethod::Loop) };
+            plan.inputs[0] = Plan::new(Node::Join(join), vec![std::mem::take(&mut plan.inputs[0]), right]);
             false
         }),
         _ => {}
@@ -197,6 +200,24 @@ fn as_semi_join(conjunct: &Expr) -> Option<(JoinKind, Plan)> {
     Some((kind, plan.clone()))
 }
 
+/// Whether a subquery names the outer row only in its WHERE, and has nothing above that.
+fn is_plainly_correlated(plan: &mut Plan) -> bool {
+    matches!(plan.node, Node::Filter(_))
+        && !matches!(plan.inputs[0].node, Node::Aggregate { .. })
+        && plan.inputs[0].free(&[]).is_subset(&generations(&mut plan.inputs[0]))
+}
+
+/// The slots by which `plan` reads WITH queries.
+fn generations(plan: &mut Plan) -> Slots {
+    let mut slots = Slots::new();
+    plan.walk(&mut |plan| {
+        if let Node::CteScan { generation, .. } = plan.node {
+            slots.insert(generation);
+        }
+    });
+    slots
+}
+
 /// The best plan that it finds for the rows of `plan` that satisfy `conjuncts`.
 fn optimize(mut plan: Plan, mut conjuncts: Vec<Expr>, wish: &Wish) -> Optimized {
     governor::work(4 + conjuncts.len());
@@ -215,11 +236,14 @@ fn optimize(mut plan: Plan, mut conjuncts: Vec<Expr>, wish: &Wish) -> Optimized 
         return Optimized { plan, ordered: false, rows: 1.0 }.filter(conjuncts);
     }
     let own = if conjuncts.is_empty() { Slots::new() } else { plan.written() };
+    let is_at_lock = !conjuncts.is_empty() && leads_to_lock(&plan);
     let inputs = std::mem::take(&mut plan.inputs);
     let mut pushed = vec![Vec::new(); inputs.len()];
     conjuncts.retain(|conjunct| {
-        let below: Option<Vec<_>> =
-            (0..inputs.len()).map(|input| push_below(&plan.node, &own, input, conjunct)).collect();
+        let below: Option<Vec<_>> = match is_at_lock && may_go_below_lock(conjunct, &own) {
+            true => push_towards_lock(&mut plan.node, conjunct).map(|it| vec![it]),
+            false => (0..inputs.len()).map(|input| push_below(&plan.node, &own, input, conjunct)).collect(),
+        };
         let Some(below) = below.filter(|below| !below.is_empty()) else { return true };
         pushed.iter_mut().zip(below).for_each(|(pushed, conjunct)| pushed.push(conjunct));
         false
@@ -282,24 +306,55 @@ fn push_below(node: &Node, own: &Slots, input: usize, conjunct: &Expr) -> Option
     match node {
         _ if conjunct.is_volatile() => None,
         Node::With { .. } => Some(conjunct.clone()),
-        // A row that the condition rejects is not locked. One of a join stays above, or it would set the order of the locks.
-        Node::Lock(_) if !conjunct.waits() && !conjunct.reads(|slot| !own.contains(&slot)) => {
-            Some(conjunct.clone())
-        }
         Node::Aggregate { keys, .. } | Node::Distinct(keys) if reads_only(keys) => Some(conjunct.clone()),
-        Node::Project(values) => {
-            substitute(conjunct, |slot| values.iter().find(|value| value.0 == slot).map(|value| &value.1))
-        }
-        Node::Append(union) => substitute(conjunct, |slot| {
+        Node::Project(values) => substitute(conjunct, conjunct.waits(), |slot| {
+            values.iter().find(|value| value.0 == slot).map(|value| &value.1)
+        }),
+        Node::Append(union) => substitute(conjunct, conjunct.waits(), |slot| {
             Some(&union.branches[input][union.slots.iter().position(|&own| own == slot)?])
         }),
         _ => None,
     }
 }
 
-fn substitute<'a>(conjunct: &Expr, value_of: impl Fn(Slot) -> Option<&'a Expr>) -> Option<Expr> {
-    // A subquery's plan would go on reading the slot.
-    let is_pinned = |value: &Expr| conjunct.waits() || value.waits() || value.is_volatile();
+fn leads_to_lock(mut plan: &Plan) -> bool {
+    while let Node::Project(_) | Node::With { .. } = plan.node {
+        plan = &plan.inputs[0];
+    }
+    matches!(plan.node, Node::Lock(_))
+}
+
+/// As in PostgreSQL, a row that such a condition rejects is not locked. One of a join stays above, or it would set the
+/// order of the locks. So does one with an `IN` or a correlated subquery.
+fn may_go_below_lock(conjunct: &Expr, own: &Slots) -> bool {
+    !conjunct.any(&mut |expr| match &expr.op {
+        Op::Slot(slot) => !own.contains(slot),
+        Op::Subquery(subquery) => subquery.kind == SubqueryKind::Set || !expr.arguments.is_empty(),
+        _ => false,
+    })
+}
+
+/// As [`push_below`], for such a condition and an operator that [leads to a lock](leads_to_lock).
+fn push_towards_lock(node: &mut Node, conjunct: &Expr) -> Option<Expr> {
+    match node {
+        Node::Project(values) => {
+            return substitute(conjunct, false, |slot| {
+                values.iter().find(|value| value.0 == slot).map(|value| &value.1)
+            });
+        }
+        Node::Lock(lock) => lock.has_calm_input &= !conjunct.is_volatile(),
+        _ => {}
+    }
+    Some(conjunct.clone())
+}
+
+/// It `keeps_slots` if it may have a subquery, whose plan would go on reading them.
+fn substitute<'a>(
+    conjunct: &Expr,
+    keeps_slots: bool,
+    value_of: impl Fn(Slot) -> Option<&'a Expr>,
+) -> Option<Expr> {
+    let is_pinned = |value: &Expr| keeps_slots || value.waits() || value.is_volatile();
     if conjunct.reads(|slot| value_of(slot).is_some_and(is_pinned)) {
         return None;
     }

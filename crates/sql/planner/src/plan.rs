@@ -323,19 +323,6 @@ pub struct SetCall {
     pub is_in_select_list: bool,
 }
 
-impl SetCall {
-    /// Whether it is volatile but depends on no row, so that its values can stand when a changed row is tested again.
-    pub fn is_made_once(&self) -> bool {
-        let call = &self.call;
-        let makes_values_on_demand =
-            matches!(&call.op, expression::Op::Call(function) if function.kind == types::Kind::Set);
-        call.is_volatile()
-            && !makes_values_on_demand
-            && !call.has_subquery()
-            && !call.any(&mut |expr| expr.as_slot().is_some())
-    }
-}
-
 #[derive(Clone, Debug)]
 pub struct Join {
     pub kind: JoinKind,
@@ -343,11 +330,13 @@ pub struct Join {
     pub method: JoinMethod,
     /// It is an anti-join, or an outer join of which a condition above keeps only the rows that have no partner.
     pub seeks_lone_rows: bool,
+    /// It is an anti-join that PostgreSQL makes too. There a changed row keeps the verdict that it had when it was found.
+    pub judges_once: bool,
 }
 
 impl Join {
     pub(crate) fn new(kind: JoinKind, condition: Vec<Expr>, method: JoinMethod) -> Join {
-        Join { kind, condition, method, seeks_lone_rows: kind == JoinKind::Anti }
+        Join { kind, condition, method, seeks_lone_rows: kind == JoinKind::Anti, judges_once: false }
     }
 }
 
@@ -464,6 +453,10 @@ pub struct Lock {
     pub has_calm_input: bool,
     /// Its input can be run for one of the locked rows alone, with no effect but those of that row's conditions.
     pub may_test_again: bool,
+    /// The values of volatile functions in FROM. Each row brings them along, so that a second test calls none again.
+    pub carried: Vec<Slot>,
+    /// If there are such: what tells the rows of its other sources apart, since those values belong to one of them.
+    pub partners: Vec<Slot>,
     /// Some output of its own query [draws numbers](Expr::only_draws_numbers).
     pub draws_numbers: bool,
     /// The client has asked for its rows in some order.

@@ -69,6 +69,8 @@ pub struct Places {
     pub has_news: bool,
     /// How often places have been given back to break a cycle of our own making.
     pub times_given_way: u32,
+    /// Its present claim will not wait, and so is not shown as if it did.
+    pub is_only_trying: bool,
     /// The running statement has been in a cycle that was not of our making, so to give way is of no use.
     pub has_met_deadlock: bool,
     /// How often the running statement has given way because it is [shy](super::shyness).
@@ -435,7 +437,7 @@ impl Transaction {
                 mode: hold.mode,
                 is_granted: true,
             }));
-            if !places.holds(key, place.wanted) {
+            if !places.holds(key, place.wanted) && !places.is_only_trying {
                 locks.push(RowLock { key: key.clone(), mode: place.wanted, is_granted: false });
             }
         }

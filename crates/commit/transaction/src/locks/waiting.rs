@@ -128,10 +128,12 @@ impl Transaction {
         mode: ClaimMode,
         wait: Wait,
     ) -> Result<Waited> {
+        self.state().places.is_only_trying = wait == Wait::No;
         let result = self.await_turn(keys, statement, mode, wait).await;
         self.database.set_chain(self.id(), Vec::new());
         let state = &mut *self.state();
         state.places.has_news = true;
+        state.places.is_only_trying = false;
         match &result {
             Ok(Waited::Granted(tenure)) => {
                 state.trace.note(format_args!("{} row locks are granted", keys.len()));

@@ -237,6 +237,11 @@ impl Transaction {
         Ok(())
     }
 
+    /// An epoch that covers every commit acknowledged before now. The snapshot stays as it is.
+    pub async fn present(&self) -> Result<Epoch> {
+        Ok(self.database.fresh_epoch(Duration::ZERO).await?.0)
+    }
+
     /// A fresh one, under the same catalog.
     pub async fn take_snapshot_for_statement(&self) -> Result<()> {
         self.take_fresh_snapshot().await?;

@@ -6,7 +6,7 @@
 //! Invariant: a rival's change neither makes a row match, nor moves it in the order in which rows are locked.
 
 use planner::expression::{Expr, Slot};
-use planner::plan::{Join, JoinKind, JoinMethod, KeyValues, Node, Plan, Scan};
+use planner::plan::{Join, JoinKind, JoinMethod, KeyValues, Node, Plan, Scan, Update};
 use types::Value;
 
 use super::Execution;
@@ -45,23 +45,53 @@ impl Execution<'_> {
     /// Whether the row that `scan` has put in the frame failed its filter at first.
     pub(super) async fn failed_scan_at_first(&self, scan: &Scan) -> Outcome<bool> {
         let origin = Origin { scans: vec![scan], ..Origin::default() };
-        Ok(self.as_found(origin, self.passes(&scan.filter)).await? == Some(false))
+        Ok(self.as_found(origin, self.passes(&scan.filter)).await? == Some(false)
+            || self.has_left_its_set(scan).await?)
     }
 
     /// The same for a row of `inputs`, and other conditions.
     pub(super) async fn failed_at_first(&self, inputs: &[Plan], conjuncts: &[Expr]) -> Outcome<bool> {
         // A loop's row has passed them as it was, with all their effects.
-        if self.is_testing_again() && conjuncts.iter().any(Expr::is_volatile) {
-            return Ok(false);
-        }
-        Ok(self.as_found(Origin::of(inputs), self.passes(conjuncts)).await? == Some(false))
+        let has_passed = self.is_testing_again() && conjuncts.iter().any(Expr::is_volatile);
+        Ok(!has_passed && self.as_found(Origin::of(inputs), self.passes(conjuncts)).await? == Some(false)
+            || self.seeks_other_values(|| Origin::of(inputs), conjuncts).await?)
+    }
+
+    /// Whether the row that `scan` has put in the frame would need another partner for an `IN`.
+    pub(super) async fn has_left_its_set(&self, scan: &Scan) -> Outcome<bool> {
+        self.seeks_other_values(|| Origin { scans: vec![scan], ..Origin::default() }, &scan.filter).await
+    }
+
+    /// An `IN` counts as a join, in which a changed row gets no new partner either.
+    async fn seeks_other_values<'p>(
+        &self,
+        origin: impl Fn() -> Origin<'p>,
+        conjuncts: &[Expr],
+    ) -> Outcome<bool> {
+        self.differs_from_found(origin, conjuncts.iter().filter_map(Expr::sought_in_subquery)).await
+    }
+
+    /// Whether a rival has changed any row of `inputs` that is in the frame.
+    pub(super) fn has_changed(&self, inputs: &[Plan]) -> bool {
+        Origin::of(inputs).scans.iter().any(|scan| self.row_as_found(scan).is_some())
+    }
+
+    /// PostgreSQL computes a row's new values before it locks it, and again if it has changed by then.
+    pub(super) async fn assign_in_vain(&self, update: &Update, input: &Plan) -> Outcome<()> {
+        let assign = async {
+            for (_, value) in update.assignments.iter().filter(|assignment| assignment.1.is_volatile()) {
+                self.evaluate(value).await?;
+            }
+            Ok(())
+        };
+        self.as_found(Origin::of(std::slice::from_ref(input)), assign).await.map(drop)
     }
 
     /// Whether a change has made a pair of the two rows in the frame.
     pub(super) async fn is_new_pair(&self, join: &Join, inputs: &[Plan]) -> Outcome<bool> {
-        // A row that has a partner now fails its second test, whatever it had at first.
+        // Its caller asks whether the row had any partner at first.
         if join.kind == JoinKind::Anti {
-            return Ok(false);
+            return Ok(join.judges_once && self.has_changed(&inputs[..1]));
         }
         match (&join.method, &inputs[1].node) {
             (JoinMethod::Hash { left, right, .. }, _) => {
@@ -109,8 +139,16 @@ impl Execution<'_> {
         inputs: &[Plan],
         values: impl Iterator<Item = &Expr>,
     ) -> Outcome<bool> {
+        self.differs_from_found(|| Origin::of(inputs), values).await
+    }
+
+    async fn differs_from_found<'p>(
+        &self,
+        origin: impl Fn() -> Origin<'p>,
+        values: impl Iterator<Item = &Expr>,
+    ) -> Outcome<bool> {
         for value in values {
-            let at_first = self.as_found(Origin::of(inputs), async { self.evaluate(value).await }).await?;
+            let at_first = self.as_found(origin(), async { self.evaluate(value).await }).await?;
             let Some(at_first) = at_first else { break };
             if at_first != self.evaluate(value).await? {
                 return Ok(true);

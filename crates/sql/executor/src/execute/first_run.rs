@@ -13,7 +13,7 @@ use std::rc::Rc;
 use bytes::Bytes;
 use planner::plan::Scan;
 use protocol::{Epoch, HashMap, Key, KeyRange, TableId};
-use transaction::{FirstRun, Isolation, Past, Reading, Transaction};
+use transaction::{FirstRun, Isolation, Past, Reading, Transaction, existence_key};
 
 use super::Execution;
 use super::reader::Reader;
@@ -28,6 +28,8 @@ pub struct Renewal {
     /// The table's, for moves.
     marker: Key,
     changed: Changed,
+    /// Only their keys are to be locked, so a row stays as it was unless somebody has locked its key too.
+    shares_keys: bool,
 }
 
 /// The rows that have been found to differ by now, as they were at first, by their present keys.
@@ -160,8 +162,9 @@ impl Execution<'_> {
             reader.reading = Reading::Earlier(found_at);
             reader.renewal = is_target.then(|| {
                 let changed = self.runs.changed.get_or_init(Changed::default).clone();
+                let shares_keys = self.program.nesting.shared_keys.contains(&scan.first);
                 let marker = marker_of_moves(scan.layout.table.oid);
-                Renewal { found_at, reading: scan.reading, marker, changed }
+                Renewal { found_at, reading: scan.reading, marker, changed, shares_keys }
             });
             if is_target {
                 reader.bounds = reader.keys_to_read();
@@ -220,8 +223,21 @@ impl Renewal {
             return Err(transaction.restart_statement().into());
         };
         let lasting = Vec::from_iter(keys.iter().flatten().cloned());
-        let mut rows = transaction.get_as_of(past, &lasting, &[], self.reading).await?.into_iter();
-        let (mut keys, mut changed) = (keys.into_iter(), self.changed.borrow_mut());
+        let mut rows = transaction.get_as_of(past, &lasting, &[], self.reading).await?;
+        if self.shares_keys {
+            let now = transaction.snapshot().await?;
+            let found = batches.iter().flat_map(|batch| batch.iter()).zip(&keys).filter(|it| it.1.is_some());
+            for (((key, as_found), present), row) in found.zip(&mut rows) {
+                if present.as_ref() == Some(key)
+                    && row.as_ref().is_some_and(|row| row != as_found)
+                    && !transaction.may_have_changed(&[existence_key(key)], self.found_at, now).await?
+                {
+                    *row = Some(as_found.clone());
+                }
+            }
+        }
+        let (mut keys, mut rows, mut changed) =
+            (keys.into_iter(), rows.into_iter(), self.changed.borrow_mut());
         for batch in batches {
             batch.retain_mut(|(key, row)| {
                 let Some(present) = keys.next().flatten() else { return false };

@@ -7,6 +7,7 @@
 //! Where [keys are locked](Context::locks_keys), a child also shares a lock on its parent's existence, which
 //! the parent's removal takes for itself. One side then waits, instead of failing at commit.
 
+mod replaced;
 mod turns;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -102,6 +103,10 @@ pub(super) async fn enforce(
     }
     for changes in &changes {
         let table = &changes.layout.table;
+        if let Some(wait) = wait.filter(|_| !table.foreign_keys.is_empty()) {
+            let references = replaced::references(changes, |key| !context.is_deferred(key));
+            Box::pin(replaced::await_parents(context, transaction, references, wait)).await?;
+        }
         if let Some(wait) =
             wait.filter(|_| table.foreign_keys.len() > 1 && changes.rows.len() <= MOST_PREFETCHED)
         {
@@ -231,15 +236,22 @@ async fn check_obligations(
         }
     }
     // One round trip for all of the constraints.
+    let mut parents = Vec::new();
     if checks.iter().map(|(.., keys)| keys.len()).sum::<usize>() <= MOST_PREFETCHED {
-        let mut parents = Vec::new();
-        for (_, key, _, keys) in checks.iter().filter(|_| checks.len() > 1) {
+        for (_, key, _, keys) in &checks {
             parents.extend(parents_without_nulls(context, key, keys.clone())?);
         }
         parents.iter().for_each(|parent| transaction.read_ahead(parent.clone()));
-        if let Some(wait) = wait {
-            hold_parents(transaction, &parents, wait).await?;
-        }
+    }
+    if let Some(wait) = wait {
+        let in_order = obligations.iter().filter(|due| due.side == Side::Child).flat_map(|due| {
+            let check = checks.iter().find(|check| check.1.oid == due.constraint);
+            check
+                .into_iter()
+                .flat_map(|&(child, key, ..)| due.keys.iter().map(move |it| (child, key, it.clone())))
+        });
+        Box::pin(replaced::await_parents(context, transaction, in_order, wait)).await?;
+        hold_parents(transaction, &parents, wait).await?;
     }
     for (child, key, side, mut keys) in checks {
         if key.match_full && side == Side::Child {

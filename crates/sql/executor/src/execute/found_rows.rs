@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 
 use planner::expression::{Expr, Slot};
 use planner::plan::{
-    Action, JoinKind, KeyValues, Layout, Lock, LockScope, LockWait, Node, Plan, Scan, Write,
+    Action, JoinKind, KeyValues, Layout, Lock, LockScope, LockWait, Node, Plan, Scan, Update, Write,
 };
 use protocol::{Epoch, HashMap, Key};
 use transaction::{FoundRows, Isolation, LockMode, Reading};
@@ -32,6 +32,16 @@ impl<'a> Finder<'a> {
             Finder::Lock(lock) => (&lock.tables[0].0, lock.tables[0].1),
         }
     }
+
+    /// Whether it needs the changed rows of `input` [as they were found](super::as_found), and not only their keys.
+    fn looks_back(self, input: &Plan) -> bool {
+        let is_volatile = |update: &Update| update.assignments.iter().any(|it| it.1.is_volatile());
+        makes_pairs(input)
+            || match self {
+                Finder::Write(write) => write.update().is_some_and(is_volatile),
+                Finder::Lock(lock) => lock.draws_numbers || lock.scope == LockScope::Key,
+            }
+    }
 }
 
 /// The places of `keys`, in the order that they had among the `earlier`, which were `found`. `None` if some were not among those.
@@ -51,11 +61,19 @@ fn places_in_order_of(earlier: &[Key], found: &FoundRows, keys: &[Key]) -> Optio
     Some(places)
 }
 
-/// Whether some join in `plan` gives rows their partners.
+/// Whether what `plan` makes of a changed row depends on the partners that the row had.
 fn makes_pairs(plan: &Plan) -> bool {
     governor::work(1);
-    matches!(&plan.node, Node::Join(join) if join.kind != JoinKind::Anti)
-        || plan.inputs.iter().any(makes_pairs)
+    let makes_them = match &plan.node {
+        Node::Join(join) => join.kind != JoinKind::Anti || join.judges_once,
+        Node::Filter(conjuncts) => conjuncts.iter().any(|it| it.sought_in_subquery().is_some()),
+        Node::Scan(scan) => {
+            let may_change = |slot| scan.layout.key_slots(scan.first).all(|key| key != slot);
+            scan.filter.iter().filter_map(Expr::sought_in_subquery).any(|value| value.reads(may_change))
+        }
+        _ => false,
+    };
+    makes_them || plan.inputs.iter().any(makes_pairs)
 }
 
 impl Execution<'_> {
@@ -122,7 +140,7 @@ impl Execution<'_> {
             if let Some(first) = self.snapshot_kept_to() {
                 // Rows may have moved during this wait, too many to be followed.
                 Box::pin(self.keep_to(&transaction.first_run_at(first))).await?;
-            } else if let Some(found) = found.as_ref().filter(|_| makes_pairs(input)) {
+            } else if let Some(found) = found.as_ref().filter(|_| finder.looks_back(input)) {
                 Box::pin(self.keep_to_partners(found.first_snapshot())).await?;
             }
             keys.iter().for_each(|key| _ = self.changed.borrow_mut().remove(key));

@@ -6,7 +6,7 @@ use std::pin::{Pin, pin};
 use planner::plan::{Lock, LockScope, LockWait, Node, Plan, Program};
 use protocol::{HashMap, Key, TableId};
 use transaction::{Isolation, LockMode, RowVersion, Transaction, Wait, existence_key};
-use types::{Error, code};
+use types::{Error, Value, code};
 
 use super::Execution;
 use super::apply::{Change, Changes};
@@ -241,7 +241,7 @@ impl Execution<'_> {
                     if skips {
                         self.context.check_effect()?;
                     }
-                    self.emit_row(&input.live, rows.row(next + place)).await;
+                    self.emit_locked(lock, input, rows.row(next + place)).await?;
                 }
                 next = reached + 1;
             }
@@ -259,8 +259,19 @@ impl Execution<'_> {
         let mut rows = self.spool(&input.live);
         self.find_and_lock(Finder::Lock(lock), input, &mut rows).await?;
         for place in 0..rows.len() {
-            self.emit_row(&input.live, rows.row(place)).await;
+            self.emit_locked(lock, input, rows.row(place)).await?;
         }
+        Ok(())
+    }
+
+    async fn emit_locked(&self, lock: &Lock, input: &Plan, row: &[Value]) -> Outcome<()> {
+        if lock.draws_numbers && self.has_renewed_rows() {
+            self.restore(&input.live, row);
+            if self.has_changed(std::slice::from_ref(input)) {
+                Box::pin(self.draw_numbers_in_vain(lock)).await?;
+            }
+        }
+        self.emit_row(&input.live, row).await;
         Ok(())
     }
 
@@ -328,6 +339,12 @@ impl Execution<'_> {
         let inserted = self.outermost().inserted_keys.borrow();
         let mut others = keys.iter().filter(|key| !inserted.contains(*key));
         others.any(|key| self.transaction.may_have_missed_sharers(std::slice::from_ref(key)))
+    }
+
+    /// Whether it is a query with `FOR KEY SHARE`, and no other lock. That gives its rows as it has found them.
+    pub(super) fn only_shares_keys(&self) -> bool {
+        let Program { nesting, changes_rows, .. } = self.program;
+        !changes_rows && !nesting.shared_keys.is_empty() && nesting.shared_keys.len() == nesting.targets.len()
     }
 
     /// The keys to lock for these rows. A row's own stands for its contents, and the one beside it for its key.

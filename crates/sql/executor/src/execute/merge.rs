@@ -2,14 +2,14 @@
 
 use std::rc::Rc;
 
-use catalog::Event;
-use planner::plan::{Action, LockScope, MergeClause, Plan, Write};
+use catalog::{Event, IndexKind};
+use planner::plan::{Action, Layout, LockScope, MergeClause, Plan, Write};
 use protocol::Key;
-use transaction::LockMode;
-use types::{Error, code};
+use transaction::{Isolation, LockMode};
+use types::{Error, Value, code};
 
 use super::apply::Change;
-use super::lock::{MOST_LOCKS, lock_rows_to_write};
+use super::lock::{MOST_LOCKS, lock_rows, lock_rows_to_write};
 use super::memory::{Reservation, Spool};
 use super::trigger::Operation;
 use super::{Execution, pace};
@@ -40,11 +40,11 @@ impl Execution<'_> {
         while cursor.next().await? {
             rows.push()?;
             if self.program.nesting.changes_row_by_row {
-                Box::pin(self.merge_found(merge, clauses, &operations, &rows, &mut memory)).await?;
+                Box::pin(self.merge_found(merge, clauses, &operations, input, &rows, &mut memory)).await?;
                 rows.clear();
             }
         }
-        self.merge_found(merge, clauses, &operations, &rows, &mut memory).await
+        self.merge_found(merge, clauses, &operations, input, &rows, &mut memory).await
     }
 
     /// Does what the clauses say for these `rows` of the join.
@@ -53,6 +53,7 @@ impl Execution<'_> {
         merge: &Write,
         clauses: &[MergeClause],
         operations: &[Rc<Operation>],
+        input: &Plan,
         rows: &Spool<'_>,
         memory: &mut Reservation<'_>,
     ) -> Outcome<()> {
@@ -67,6 +68,7 @@ impl Execution<'_> {
                 steps.extend(self.choose_step(merge, clauses, place).await?);
             }
             self.keeping_to_its_rows(self.lock_for_steps(&steps)).await?;
+            let mut new_keys = Vec::new();
             for Step { place, write, key } in steps {
                 pace(1);
                 rows.restore(place);
@@ -77,12 +79,16 @@ impl Execution<'_> {
                     (Action::Insert { values, .. }, _) => {
                         let row = self.proposed_row(layout, operation, values).await?;
                         row.iter().try_for_each(|row| memory.add_row(row))?;
+                        row.iter().try_for_each(|row| self.add_unique_keys(layout, row, &mut new_keys))?;
                         row.map(|row| Change::Row { old: None, new: Some(row) })
                     }
                     (_, Some(key)) if self.changed.borrow().contains(&key) => {
                         return Err(changed_twice().into());
                     }
                     (Action::Update(update), Some(key)) => {
+                        if self.has_renewed_rows() {
+                            Box::pin(self.assign_in_vain(update, input)).await?;
+                        }
                         let change = self.updated(write, operation, update, key.clone(), old).await?;
                         change.inspect(|_| _ = self.changed.borrow_mut().insert(key))
                     }
@@ -94,6 +100,28 @@ impl Execution<'_> {
                     self.gather(layout, operation, change);
                     self.emit().await;
                 }
+            }
+            if !new_keys.is_empty() {
+                // A row that a rival has inserted meanwhile is then a duplicate, and no match.
+                let locking = async {
+                    Ok(lock_rows(self.transaction, &new_keys, LockMode::Update, self.context.lock_wait())
+                        .await?)
+                };
+                Box::pin(self.keeping_to_its_rows(locking)).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Those that the insertion of `row` is going to lock, under READ COMMITTED.
+    fn add_unique_keys(&self, layout: &Layout, row: &[Value], keys: &mut Vec<Key>) -> types::Result<()> {
+        if self.transaction.isolation() != Isolation::ReadCommitted {
+            return Ok(());
+        }
+        for (index, definition) in layout.table.indexes.iter().enumerate() {
+            if definition.is_unique() && definition.kind != IndexKind::RowId {
+                let entry = layout.entry(index, row, self.context, &mut Vec::new())?;
+                keys.extend(entry.filter(|entry| entry.unique).map(|entry| entry.key));
             }
         }
         Ok(())

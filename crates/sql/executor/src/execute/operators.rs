@@ -50,9 +50,6 @@ impl Execution<'_> {
         let (mut sets, mut arguments) = (Vec::new(), Vec::new());
         for set_call @ SetCall { call, .. } in calls {
             let set: types::Rows = match &call.op {
-                _ if self.loop_first_batch.is_some() && set_call.is_made_once() => {
-                    Box::new(Box::pin(self.call_once(call)).await?.into_iter().map(Ok))
-                }
                 Op::Call(function) if function.kind == Kind::Set => {
                     self.evaluate_all(&call.arguments, &mut arguments).await?;
                     function.rows(&arguments, self.context)?

@@ -8,7 +8,7 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use bytes::Bytes;
-use planner::expression::{Expr, Op, Slot};
+use planner::expression::Slot;
 use planner::plan::{Lock, LockWait, Node, Plan, Scan};
 use protocol::{Epoch, HashMap, Key};
 use transaction::Reading;
@@ -39,11 +39,17 @@ pub(super) struct Turn {
     newer: Option<(Epoch, HashMap<Key, Bytes>)>,
 }
 
+/// Rows that had changed by their turn.
+struct Remade {
+    now: HashMap<Key, Bytes>,
+    /// What they have made on their second test, and has yet to be given. A join may make several.
+    rows: VecDeque<Vec<Value>>,
+}
+
 /// What a query remembers from one turn to the next.
 #[derive(Default)]
 pub(super) struct Turns {
-    /// What changed rows have made on their second test, and has yet to be given. A join may make several.
-    remade: HashMap<Vec<Key>, VecDeque<Vec<Value>>>,
+    remade: HashMap<Vec<Key>, Remade>,
     /// Where its locks were last confirmed, if that was past its own snapshot.
     confirmed_at: Option<Epoch>,
 }
@@ -121,18 +127,27 @@ impl Execution<'_> {
         turn: Turn,
         turns: &'t mut Turns,
     ) -> Outcome<Option<&'t mut VecDeque<Vec<Value>>>> {
-        if let Some((snapshot, now)) = turn.newer.filter(|_| !turns.remade.contains_key(keys))
-            && let Some(made) = self.test_again(lock, input, keys, &now).await?
+        if let Some(remade) = turns.remade.get_mut(keys) {
+            // Each row of such a join brings values of its own.
+            if !lock.carried.is_empty() {
+                remade.rows = self.test_again(lock, input, keys, &remade.now).await?.unwrap_or_default();
+            }
+        } else if let Some((snapshot, now)) = turn.newer
+            && let Some(rows) = self.test_again(lock, input, keys, &now).await?
         {
             let confirmed_at = turns.confirmed_at.unwrap_or(self.transaction.snapshot().await?);
+            let may_be_given = !rows.is_empty() || !lock.carried.is_empty();
             // Otherwise the row could show the other half of a transaction that has changed earlier ones.
-            if !made.is_empty() && self.transaction.may_have_changed(keys, confirmed_at, snapshot).await? {
+            if may_be_given && self.transaction.may_have_changed(keys, confirmed_at, snapshot).await? {
                 self.transaction.confirm_locks_so_far().await?;
                 turns.confirmed_at = Some(snapshot);
             }
-            turns.remade.insert(keys.to_vec(), made);
+            let is_needed = |(key, _): &(Key, Bytes)| !lock.carried.is_empty() && keys.contains(key);
+            turns
+                .remade
+                .insert(keys.to_vec(), Remade { now: now.into_iter().filter(is_needed).collect(), rows });
         }
-        Ok(turns.remade.get_mut(keys))
+        Ok(turns.remade.get_mut(keys).map(|remade| &mut remade.rows))
     }
 
     /// Locks the first of these rows that is to be had, and leaves the snapshot as it was.
@@ -222,10 +237,22 @@ impl Execution<'_> {
         let (frame, memory_bytes) = (self.frame.borrow().clone(), self.memory_bytes.get());
         let (join_filters, rescans) = (self.join_filters.take(), self.rescans.take());
         let (others, changed) = (self.retested.replace(rows), self.swap_rows_as_found(changed));
+        let carried =
+            self.carried.replace(lock.carried.iter().map(|&slot| (slot, frame[slot].clone())).collect());
         let (mut cursor, mut made) = (self.open(input), VecDeque::new());
+        // An outer join may have lost its partner.
+        let is_same = |&slot: &Slot| self.get(slot).is_null() || self.get(slot) == frame[slot];
         while cursor.next().await? {
-            made.push_back(Vec::from_iter(input.live.iter().map(|&slot| self.get(slot))));
+            if lock.partners.iter().all(is_same) {
+                made.push_back(Vec::from_iter(input.live.iter().map(|&slot| self.get(slot))));
+            }
         }
+        if !lock.carried.is_empty() {
+            let differences =
+                |row: &Vec<Value>| input.live.iter().zip(row).filter(|it| frame[*it.0] != *it.1).count();
+            made = made.into_iter().min_by_key(differences).into_iter().collect();
+        }
+        self.carried.replace(carried);
         self.swap_rows_as_found(changed);
         self.retested.replace(others);
         self.join_filters.replace(join_filters);
@@ -252,31 +279,57 @@ impl Execution<'_> {
             is_met = is_met && self.passes(std::slice::from_ref(conjunct)).await?;
         }
         if is_met {
+            self.decode(scan, &now)?;
+            is_met = !self.has_left_its_set(scan).await?;
+        }
+        if is_met {
             only.make_ready(key, now);
         }
         Ok(Some(only))
     }
 
-    /// The values of a [lone call](planner::plan::SetCall::is_made_once) in a loop's query, which a second test does not repeat.
-    pub(super) async fn call_once(&self, call: &Expr) -> Outcome<Vec<Value>> {
-        let place = std::ptr::from_ref(call);
-        if let Some(values) = self.called_once.borrow().get(&place).filter(|_| self.is_testing_again()) {
-            return Ok(values.clone());
+    /// Whether `node` has made any of the values that the row which is being tested again has carried.
+    #[inline]
+    pub(super) fn has_carried_from(&self, node: &Node) -> bool {
+        let carried = self.carried.borrow();
+        match node {
+            _ if carried.is_empty() => false,
+            Node::Functions { ordinality, .. } => ordinality.is_some_and(|slot| carried.contains_key(&slot)),
+            Node::Project(values) => values.iter().any(|value| carried.contains_key(&value.0)),
+            _ => false,
         }
-        let values = match &call.op {
-            Op::Routine(callee) => {
-                let mut arguments = Vec::new();
-                self.evaluate_all(&call.arguments, &mut arguments).await?;
-                Vec::from_iter(self.call_routine(callee, &arguments).await?)
+    }
+
+    /// What stands in for such an operator.
+    pub(super) async fn give_carried(&self, plan: &Plan) -> Outcome<()> {
+        let carried = |slot: Slot| self.carried.borrow().get(&slot).cloned();
+        match &plan.node {
+            Node::Functions { calls, ordinality } => {
+                let slots = calls.iter().flat_map(|call| &call.slots).chain(ordinality);
+                slots.for_each(|&slot| self.set(slot, carried(slot).expect("all of them are carried")));
+                if ordinality.is_some_and(|slot| !self.get(slot).is_null()) {
+                    self.emit().await;
+                }
             }
-            _ => vec![self.evaluate(call).await?],
-        };
-        self.called_once.borrow_mut().insert(place, values.clone());
-        Ok(values)
+            Node::Project(values) => {
+                let mut cursor = self.open(&plan.inputs[0]);
+                while cursor.next().await? {
+                    for value @ (slot, _) in values {
+                        match carried(*slot) {
+                            Some(known) => self.set(*slot, known),
+                            None => self.compute(std::slice::from_ref(value)).await?,
+                        }
+                    }
+                    self.emit().await;
+                }
+            }
+            _ => unreachable!("no other operator's values are carried"),
+        }
+        Ok(())
     }
 
     /// PostgreSQL computes a row before it locks it, so one that is left out or made again leaves a gap in a sequence.
-    async fn draw_numbers_in_vain(&self, lock: &Lock) -> Outcome<()> {
+    pub(super) async fn draw_numbers_in_vain(&self, lock: &Lock) -> Outcome<()> {
         let mut plan = &self.program.plan;
         while let Node::Limit(_) | Node::With { .. } = plan.node {
             plan = &plan.inputs[0];

@@ -153,7 +153,7 @@ impl Execution<'_> {
         }
         let mut rows = self.spool(&input.live);
         let keys = self.find_and_lock(Finder::Write(write), input, &mut rows).await?;
-        self.change_found(write, operation.as_ref(), update, &rows, keys).await
+        self.change_found(write, operation.as_ref(), update, input, &rows, keys).await
     }
 
     async fn change_row_by_row(
@@ -172,7 +172,7 @@ impl Execution<'_> {
             if self.is_first_change(input, &keys[0]) {
                 rows.push()?;
                 self.keeping_to_its_rows(self.lock_found(Finder::Write(write), &keys)).await?;
-                self.change_found(write, operation, update, &rows, keys).await?;
+                self.change_found(write, operation, update, input, &rows, keys).await?;
                 rows.clear();
                 // A join goes on from the row as it was found.
                 self.set_row(write.first, &found);
@@ -181,12 +181,13 @@ impl Execution<'_> {
         Ok(())
     }
 
-    /// Changes `rows`, which have these `keys` and have been locked.
+    /// Changes `rows` of `input`, which have these `keys` and have been locked.
     async fn change_found(
         &self,
         write: &Write,
         operation: Watched<'_>,
         update: Option<&Update>,
+        input: &Plan,
         rows: &Spool<'_>,
         keys: Vec<Key>,
     ) -> Outcome<()> {
@@ -197,6 +198,9 @@ impl Execution<'_> {
             let old = self.frame.borrow()[write.layout.slots(write.first)].to_vec();
             if update.is_none_or(|update| update.counters.is_empty()) {
                 self.look_at_whole_row(&write.layout, || key.clone());
+            }
+            if let Some(update) = update.filter(|_| self.has_renewed_rows()) {
+                Box::pin(self.assign_in_vain(update, input)).await?;
             }
             let change = match update {
                 Some(update) => self.updated(write, operation, update, key, old).await?,

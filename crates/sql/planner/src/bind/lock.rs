@@ -1,7 +1,7 @@
 //! FOR UPDATE and its kin.
 //!
 //! The tables of a view or a subquery are locked by the query that has the clause, above its joins and filters.
-//! So only the rows that it returns are locked.
+//! So only the rows that it returns are locked, unless the subquery has a limit or is sorted again.
 
 use std::rc::Rc;
 
@@ -12,7 +12,7 @@ use types::{Error, Result};
 
 use super::Binder;
 use crate::plan::expression::{Comparison, Expr, Op, Slot, SubqueryKind};
-use crate::plan::{JoinKind, Layout, Limit, Lock, LockScope, LockWait, Node, Plan, RowUse, SetCall, Slots};
+use crate::plan::{JoinKind, Layout, Limit, Lock, LockScope, LockWait, Node, Plan, RowUse, Slots};
 
 /// What a locking clause would lock of a view, a subquery or a join with an alias.
 #[derive(Clone, Default)]
@@ -125,15 +125,46 @@ fn add_tested(expr: &Expr, tested: &mut Slots, is_strict: bool) {
 
 /// See [`Lock::may_test_again`]. The locked tables begin at the `locked` slots.
 fn may_test_again(plan: &mut Plan, locked: &Slots) -> bool {
-    if plan.written().is_disjoint(locked) {
-        let is_made_once =
-            matches!(&plan.node, Node::Functions { calls, .. } if calls.iter().all(SetCall::is_made_once));
-        return is_made_once || !plan.is_volatile();
+    let is_beside = plan.written().is_disjoint(locked);
+    if is_beside && !plan.is_volatile() {
+        return true;
     }
-    matches!(
-        plan.node,
-        Node::Scan(_) | Node::Filter(_) | Node::Project(_) | Node::Join(_) | Node::Sort { .. }
-    ) && plan.inputs.iter_mut().all(|input| may_test_again(input, locked))
+    let is_calm = !plan.node.parts().expressions.iter().any(|expr| expr.is_volatile());
+    let suits = match plan.node {
+        Node::Scan(_) | Node::Project(_) | Node::Functions { .. } | Node::Sort { .. } => true,
+        Node::Filter(_) | Node::Join(_) => is_calm || !is_beside,
+        Node::With { volatile, .. } => is_beside && !volatile,
+        _ => false,
+    };
+    suits && plan.inputs.iter_mut().all(|input| may_test_again(input, locked))
+}
+
+/// See [`Lock::partners`].
+fn add_partners(plan: &mut Plan, locked: &Slots, partners: &mut Vec<Slot>) {
+    governor::work(1);
+    let is_lateral = !matches!(plan.node, Node::CteScan { .. }) && !plan.free(&[]).is_empty();
+    match &plan.node {
+        Node::Scan(scan) if locked.contains(&scan.first) => {}
+        Node::Scan(scan) => partners.extend(scan.layout.key_slots(scan.first)),
+        Node::Aggregate { keys, .. } | Node::Distinct(keys) => {
+            partners.extend(keys.iter().filter(|_| !is_lateral))
+        }
+        Node::Filter(_) | Node::Project(_) | Node::Join(_) | Node::With { .. } => {
+            plan.inputs.iter_mut().for_each(|input| add_partners(input, locked, partners))
+        }
+        _ if is_lateral => {}
+        Node::Sort { .. } | Node::Limit(_) | Node::Window(_) => {
+            add_partners(&mut plan.inputs[0], locked, partners)
+        }
+        _ => partners.extend(plan.node.parts().writes),
+    }
+}
+
+/// Takes those of the `lock`'s tables that `plan` reads into a lock of their own.
+fn split_off(lock: &mut Lock, plan: &mut Plan, limit: Option<Limit>) -> Lock {
+    let slots = plan.written();
+    let tables = lock.tables.extract_if(.., |table| slots.contains(&table.1)).collect();
+    Lock { tables, limit, draws_numbers: false, ..lock.clone() }
 }
 
 impl Binder<'_> {
@@ -217,20 +248,82 @@ impl Binder<'_> {
             ast::LockClauseStrength::LcsFornokeyupdate => (LockMode::Update, LockScope::Contents),
             _ => (LockMode::Update, LockScope::Both),
         };
-        let (has_calm_input, mut is_ordered) = (!plan.is_volatile(), false);
-        plan.walk(&mut |plan| is_ordered |= matches!(plan.node, Node::Sort { .. }));
-        let may_test_again = may_test_again(&mut plan, &locked);
-        let lock = Lock {
+        let mut lock = Lock {
             tables,
             mode,
             scope,
             wait,
-            has_calm_input,
-            may_test_again,
+            has_calm_input: false,
+            may_test_again: false,
+            carried: Vec::new(),
+            partners: Vec::new(),
             draws_numbers,
-            is_ordered,
+            is_ordered: false,
             limit,
         };
-        Ok(plan.then(Node::Lock(lock)))
+        self.lock_within_limits(&mut plan, &mut lock);
+        if lock.limit.is_some() {
+            self.lock_below_sort(&mut plan, &mut lock);
+        }
+        self.place_lock(&mut plan, lock);
+        Ok(plan)
+    }
+
+    /// As in PostgreSQL, all the rows that a subquery's LIMIT and OFFSET take are locked, whatever becomes of them.
+    fn lock_within_limits(&mut self, plan: &mut Plan, lock: &mut Lock) {
+        governor::work(1);
+        plan.inputs.iter_mut().for_each(|input| self.lock_within_limits(input, lock));
+        if let Node::Limit(limit) = &plan.node {
+            let mut inner = split_off(lock, &mut plan.inputs[0], Some(limit.clone()));
+            self.lock_below_sort(&mut plan.inputs[0], &mut inner);
+            self.place_lock(&mut plan.inputs[0], inner);
+        }
+    }
+
+    /// As in PostgreSQL, the rows of a sorted subquery are locked in its order, before they are sorted again.
+    fn lock_below_sort(&mut self, plan: &mut Plan, lock: &mut Lock) {
+        let Node::Sort { .. } = plan.node else { return };
+        let mut sorted = Vec::new();
+        plan.inputs[0].walk(&mut |plan| {
+            if let Node::Sort { .. } = plan.node {
+                sorted.extend(split_off(lock, plan, None).tables);
+            }
+        });
+        let inner = Lock { tables: sorted, limit: None, draws_numbers: false, ..lock.clone() };
+        self.place_lock(&mut plan.inputs[0], inner);
+    }
+
+    /// Puts `lock` above `plan` if it has any tables, and tells it about that input.
+    fn place_lock(&mut self, plan: &mut Plan, mut lock: Lock) {
+        if lock.tables.is_empty() {
+            return;
+        }
+        let locked: Slots = lock.tables.iter().map(|table| table.1).collect();
+        lock.has_calm_input = !plan.is_volatile();
+        plan.walk(&mut |plan| lock.is_ordered |= matches!(plan.node, Node::Sort { .. }));
+        lock.may_test_again = may_test_again(plan, &locked);
+        if lock.may_test_again && !lock.has_calm_input {
+            plan.walk(&mut |plan| self.add_carried(plan, &locked, &mut lock.carried));
+        }
+        if !lock.carried.is_empty() {
+            add_partners(plan, &locked, &mut lock.partners);
+        }
+        *plan = std::mem::take(plan).then(Node::Lock(lock));
+    }
+
+    /// See [`Lock::carried`].
+    fn add_carried(&mut self, plan: &mut Plan, locked: &Slots, carried: &mut Vec<Slot>) {
+        let is_beside = plan.written().is_disjoint(locked);
+        match &mut plan.node {
+            Node::Functions { calls, ordinality } if calls.iter().any(|it| it.call.is_volatile()) => {
+                carried.extend(calls.iter().flat_map(|call| &call.slots));
+                // It tells a row of NULLs from none.
+                carried.push(*ordinality.get_or_insert_with(|| self.new_slot("ordinality")));
+            }
+            Node::Project(values) if is_beside => {
+                carried.extend(values.iter().filter(|value| value.1.is_volatile()).map(|value| value.0))
+            }
+            _ => {}
+        }
     }
 }

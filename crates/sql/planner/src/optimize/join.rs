@@ -17,7 +17,7 @@ pub(super) fn optimize_join(mut plan: Plan, mut conjuncts: Vec<Expr>, wish: &Wis
     if join.kind == JoinKind::Left && conjuncts.iter().any(|conjunct| rejects_nulls(conjunct, &right_slots)) {
         join.kind = JoinKind::Inner;
     }
-    let (kind, condition) = (join.kind, join.condition.clone());
+    let (kind, condition, judges_once) = (join.kind, join.condition.clone(), join.judges_once);
     if kind == JoinKind::Inner {
         let mut inputs = Vec::new();
         flatten(plan, &mut inputs, &mut conjuncts);
@@ -38,6 +38,7 @@ pub(super) fn optimize_join(mut plan: Plan, mut conjuncts: Vec<Expr>, wish: &Wis
     let mut joined = attach(kind, optimize(left, below, wish), right, condition);
     if let Node::Join(join) = &mut joined.plan.node {
         join.seeks_lone_rows |= seeks_lone_rows;
+        join.judges_once = judges_once;
     }
     joined.filter(above).filter(volatile)
 }

@@ -5,12 +5,13 @@
 
 use super::each_operator;
 use crate::plan::expression::Expr;
-use crate::plan::{Action, JoinMethod, Node, Plan, Program};
+use crate::plan::{Action, JoinMethod, LockScope, Node, Plan, Program};
 
 pub fn arrange(program: &mut Program) {
     program.nesting.may_find_rows_again = program.changes_rows && may_find_rows_again(program);
     if program.writes {
         program.nesting.targets = targets(program);
+        program.nesting.shared_keys = shared_keys(program);
     }
     if !program.nesting.calls_volatile {
         return;
@@ -39,6 +40,18 @@ fn targets(program: &mut Program) -> Vec<(catalog::Oid, usize)> {
         _ => {}
     });
     targets
+}
+
+fn shared_keys(program: &mut Program) -> Vec<usize> {
+    let (mut shared, mut others) = (Vec::new(), Vec::new());
+    each_operator(program, &mut |plan| {
+        if let Node::Lock(lock) = &plan.node {
+            let slots = if lock.scope == LockScope::Key { &mut shared } else { &mut others };
+            slots.extend(lock.tables.iter().map(|table| table.1));
+        }
+    });
+    shared.retain(|first| !others.contains(first));
+    shared
 }
 
 /// Not so where the rows are themselves locked or written, or are chosen by chance.

@@ -412,6 +412,17 @@ impl Expr {
         self.any(&mut |expr| draws(expr)) && !self.any(&mut |expr| waits(expr) && !draws(expr))
     }
 
+    /// The left side of an `IN` whose subquery does not depend on the row. PostgreSQL makes a join of that.
+    pub fn sought_in_subquery(&self) -> Option<&Expr> {
+        let (Op::Quantified { test, all: false, .. }, [value, set]) = (&self.op, &self.arguments[..]) else {
+            return None;
+        };
+        let is_equality =
+            matches!(**test, Op::Compare(Comparison::Equal) | Op::CompareRows(Comparison::Equal));
+        let is_set = matches!(&set.op, Op::Subquery(subquery) if subquery.kind == SubqueryKind::Set);
+        (is_equality && is_set && set.arguments.is_empty() && !value.is_volatile()).then_some(value)
+    }
+
     pub fn has_subquery(&self) -> bool {
         self.any(&mut |expr| matches!(expr.op, Op::Subquery(_)))
     }

@@ -124,7 +124,7 @@ impl Layout {
         first..first + self.width()
     }
 
-    pub(crate) fn key_slots(&self, first: Slot) -> impl Iterator<Item = Slot> {
+    pub fn key_slots(&self, first: Slot) -> impl Iterator<Item = Slot> {
         self.key.iter().map(move |place| first + place)
     }
 

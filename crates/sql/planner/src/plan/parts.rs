@@ -93,6 +93,7 @@ impl Node {
             Node::Limit(limit) => expressions.extend([&mut limit.count, &mut limit.offset]),
             Node::Lock(lock) => {
                 reads.extend(lock.tables.iter().flat_map(|(layout, first)| layout.key_slots(*first)));
+                reads.extend(lock.carried.iter().chain(&lock.partners));
                 expressions
                     .extend(lock.limit.iter_mut().flat_map(|limit| [&mut limit.count, &mut limit.offset]));
             }

@@ -35,6 +35,8 @@ pub struct Nesting {
     pub may_find_rows_again: bool,
     /// The tables whose rows it finds in order to lock or change them, each with the first slot of its scan.
     pub targets: Vec<(catalog::Oid, usize)>,
+    /// The first slots of those of which it locks nothing but the keys.
+    pub shared_keys: Vec<usize>,
     /// [`super::Program::writes`] is set only on account of its routines or its notifications.
     pub only_routines_write: bool,
     /// It changes or locks rows itself.

@@ -1,0 +1,36 @@
+# A changed row was tested further than in PostgreSQL
+
+## How it showed
+
+Under PostgreSQL's READ COMMITTED, after a wait:
+
+- A changed row failed a `NOT EXISTS` that it had passed, and passed an `IN` by another value than at first.
+- `FOR KEY SHARE` returned a row as it was after the wait, though nobody had touched its key.
+- A volatile function in `SET` was called once for a changed row. PostgreSQL calls it for the row as it was, and again.
+- A `MERGE` updated a row that a rival had just inserted. PostgreSQL's fails with 23505.
+
+## Cause
+
+The statement looks again, and had the changed rows as they were found only for ordinary joins. A wait for a new key or an advisory lock started it afresh.
+
+## Fix
+
+- PostgreSQL makes joins of a plain `NOT EXISTS` and of an `IN` that depends on no row. So a changed row keeps the verdict of the first, and must seek the same value in the second. Under an `OR`, and in other shapes, both are tested again, as there.
+- A row of which only the key is locked stays as it was found, unless somebody has locked that key too. A query with no other lock keeps to its rows after a wait for an advisory lock as well. Any other statement still sees all that was done under that lock.
+- The volatile values of a `SET` are first computed for the changed row as it was, and so is a `nextval` among a locking query's outputs.
+- A `MERGE` locks the unique keys of its new rows as it locks its old rows, and so keeps to what it had found.
+
+Two calls that PostgreSQL makes in vain are still not made: any for a row that is then left out, and those of other functions among a query's outputs. They would act on a row that is never returned in that form.
+
+## Tests
+
+In `tests/bugs/locks`: `a_changed_row_is_tested_again_only_as_far_as_in_postgresql.py` and `a_second_test_of_any_shape_goes_as_in_postgresql.py`.
+
+## Attempts to break it
+
+None yet.
+
+## Cost
+
+Two `MERGE`s that insert one key now collide, as in PostgreSQL. `INSERT … ON CONFLICT` does not.
+After a wait, such statements read their rows twice, and `FOR KEY SHARE` takes a round trip for each changed row.

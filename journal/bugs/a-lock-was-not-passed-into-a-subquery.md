@@ -1,0 +1,27 @@
+# A lock and its subquery met in the wrong place
+
+## How it showed
+
+`FOR UPDATE` outside a subquery with a `LIMIT`, or outside a sorted one with another `ORDER BY` and a `LIMIT`, locked only the rows that were returned. PostgreSQL locks those that the subquery gives.
+A condition outside a locking subquery had all of its rows locked if it had a subquery of its own or a function of the user's, or was volatile.
+
+## Cause
+
+A lock was always put at the top of its own query. And [only the plainest conditions](a-subquery-locks-rows-that-are-not-wanted.md) were moved below it.
+
+## Fix
+
+The tables under a subquery's `LIMIT` are locked there. Those of a sorted subquery are locked before a second sort that has a `LIMIT`.
+Any condition on the subquery's own columns goes below its lock, unless it has an `IN` or a correlated subquery. PostgreSQL leaves those above too.
+
+## Tests
+
+In `tests/bugs/locks`: `a_condition_above_a_locking_subquery_locks_postgresqls_rows.py`, `a_lock_outside_a_sorted_subquery_takes_all_its_rows.py` and `a_lock_in_or_above_a_subquery_takes_postgresqls_rows.py`.
+
+## Attempts to break it
+
+None yet.
+
+## Cost
+
+Such queries lock more rows, as in PostgreSQL. A row of a sorted subquery that a join rejects is not locked. There that depends on the plan.
