@@ -64,7 +64,7 @@ Two of the last hid something worse. With other inputs, the star stored a wrong 
 | cause | | |
 |---|--:|---|
 | Views, indexes and conditions are shown as they were written | 93 | [Documented](../docs/sql.md#catalogs) |
-| Built-in objects, TOAST, statistics, oids and the types of some columns. Also options that are forgotten, such as `UNLOGGED` | 132 | The options are [open](bugs/the-catalogs-forget-options-without-effect.md) |
+| Built-in objects, TOAST, statistics, oids and the types of some columns. Also options that are forgotten, such as `UNLOGGED` | 132 | The options have been [mended](bugs/the-catalogs-forget-options-without-effect.md) |
 | Identity columns, the names of indexes, views' triggers, and discarded tables | 35 | [Mended](bugs/the-catalogs-misdescribed-sequences-and-indexes.md) |
 
 ## What the comparison cannot see

@@ -38,9 +38,6 @@ Each entry under "What differs" and "Known shortfalls" in `docs`, and each diffe
 
 | what | in `tests/bugs` |
 |---|---|
-| Some statements that PostgreSQL rejects are run | `queries/a_cascade_fails_where_postgresqls_does` |
-| Uniqueness among the writes of a `WITH` | `queries/the_writes_of_a_with_come_in_postgresqls_order` |
-| The options that do nothing are forgotten | `queries/the_catalogs_remember_options_that_have_no_effect` |
 | A waiting statement takes new rows once thousands of keys have changed | `locks/a_waiting_statement_takes_no_new_row_after_very_many_keys_have_moved` |
 | `pg_blocking_pids` names only holders, and a deadlock that PostgreSQL ends by reordering a queue gives 40P01 | `locks/a_wait_behind_another_waiter_is_shown_and_reordered` |
 

@@ -30,8 +30,8 @@ But where each row took the key that an earlier one had given up, the triggers l
 (`triggers_keep_their_order_when_one_mends_a_key.py`).
 
 A fourth compared 100 cases with PostgreSQL: keys that move down, deletions and `MERGE`, under `CASCADE` and `SET NULL`, beside a second key that is immediate, deferred or
-`RESTRICT`, and that an early or a late trigger mends. Rows and errors agreed, and so did the order, but for six that fail: after a row has broken a key, later rows still fire
-their early triggers. If one of those mends the key, the statement succeeds. That is open: `no_trigger_fires_after_a_row_has_broken_a_key.py`.
+`RESTRICT`, and that an early or a late trigger mends. Rows and errors agreed, and so did the order, but for six that fail: after a row has broken a key, later rows still fired
+their early triggers. If one of those mended the key, the statement succeeded. That was [mended later](keys-were-checked-after-the-cascade.md).
 
 [The order among several tables of children](a-cascade-had-a-queue-for-each-table.md) was mended later.
 

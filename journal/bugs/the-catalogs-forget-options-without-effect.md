@@ -1,20 +1,29 @@
-# The catalogs forget options that have no effect
-
-**This bug is open.**
+# The catalogs forgot options that have no effect
 
 ## How it showed
 
-In [PostgreSQL's regression scripts](../the-rest-of-the-regression-scripts.md#the-catalogs). `UNLOGGED`, storage parameters such as `fillfactor`, a check's `NO INHERIT` and `CLUSTER ON` are accepted,
-but `pg_class`, `pg_constraint` and `pg_index` do not show them. So a dump lacks them.
+In [PostgreSQL's regression scripts](../the-rest-of-the-regression-scripts.md#the-catalogs). `UNLOGGED`, storage parameters such as `fillfactor`, a check's `NO INHERIT` and `CLUSTER ON` were accepted,
+but `pg_class`, `pg_constraint` and `pg_index` did not show them. So a dump lacked them.
 
 ## Cause
 
-They change nothing here, and are not stored.
+They change nothing here, and were not stored.
 
 ## Fix
 
-None has been made. The stored definitions of tables, checks and indexes would have to keep them.
+Tables, indexes and checks have `Options`. A table that has any stores them in a third cell of its row in the catalog, so older rows are read as before.
+As in PostgreSQL, which could not restore such a dump, a permanent table cannot refer to an unlogged one.
+
+A sequence shows as unlogged if its table is. Parameters that begin with `toast.` belong to a relation that we do not have.
 
 ## Tests
 
-`tests/bugs/queries/the_catalogs_remember_options_that_have_no_effect.py`, which is expected to fail.
+`the_catalogs_remember_options_that_have_no_effect.py` and `a_dump_keeps_the_options_that_have_no_effect.py` in `tests/bugs/queries`, and `crates/sql/session/tests/scripts/options.sql`.
+
+## Attempts to break it
+
+None yet.
+
+## Cost
+
+A stored form has grown. To alter one of these options is now a change of the table, as a comment on it is. Options that were given before this fix stay forgotten.

@@ -14,13 +14,13 @@ So do we.
 
 ## Tests
 
-`tests/bugs/queries/the_unread_writes_of_a_with_come_last_first.py`. Its case came unchanged from `the_writes_of_a_with_come_in_postgresqls_order.py`, where two are still open.
+`tests/bugs/queries/the_unread_writes_of_a_with_come_last_first.py`. Its case came unchanged from `the_writes_of_a_with_come_in_postgresqls_order.py`.
 
 ## Attempts to break it
 
 A second reader compared 231 statements of several writes with PostgreSQL 15 and 782cca0b, with foreign keys, and with and without triggers. Whatever PostgreSQL ran left the same rows. One that fails there with 23505 now fails with 21000.
 
-**Open:** as before, all AFTER triggers for rows fire before any for the statement, and not write by write (`each_write_of_a_with_ends_with_its_own_statement_triggers.py`).
+All AFTER triggers for rows still fired before any for the statement. That was [mended later](several-writes-did-not-take-turns.md).
 
 ## Cost
 

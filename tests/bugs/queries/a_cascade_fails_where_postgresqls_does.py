@@ -2,7 +2,6 @@
 
 Seen on 255b9289. PostgreSQL checks a changed row's other keys in its turn, and we check them at the end.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 with server() as s:

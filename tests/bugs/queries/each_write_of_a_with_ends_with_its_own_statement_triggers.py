@@ -2,7 +2,6 @@
 
 Seen on 782cca0b and b3283837. PostgreSQL promises no order among the writes of a WITH.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 with server() as s:

@@ -2,7 +2,6 @@
 
 Seen on 60753cf3. `Round::play` (crates/sql/executor) notes that the key is broken, and leaves the error to the statement's last check.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 with server() as s:

@@ -2,7 +2,6 @@
 
 Observed at 4ffff453, in PostgreSQL's regression scripts.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 with server() as s:

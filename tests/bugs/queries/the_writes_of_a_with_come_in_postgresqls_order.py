@@ -2,7 +2,6 @@
 
 Seen on 255b9289. PostgreSQL promises no order. It runs such a write as its rows are asked for. We run it whole, and judge uniqueness at the end of the statement, on which `SET id = id + 1` relies too.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 DRAW = "INSERT INTO log SELECT '{}', nextval('numbers') FROM {}".format

@@ -1,5 +1,6 @@
 //! What the catalog stores. Expressions and queries are kept as [`Sql`].
 
+mod options;
 mod publication;
 mod role;
 mod routine;
@@ -12,6 +13,7 @@ use protocol::row::Cell;
 use serde::{Deserialize, Serialize};
 use types::{Collation, Type};
 
+pub use self::options::*;
 pub use self::publication::*;
 pub use self::role::*;
 pub use self::routine::*;
@@ -109,6 +111,8 @@ pub struct Table {
     pub successor: Option<Rc<Successor>>,
     pub constraint_comments: std::collections::BTreeMap<Oid, Option<String>>,
     pub comment: Option<String>,
+    #[serde(skip)]
+    pub options: Options,
 }
 
 /// What a table will be once it has been rewritten. Until then, writers keep the rows in both forms.
@@ -175,6 +179,8 @@ pub struct Index {
     /// Writers maintain every index. Readers use only those that have been filled.
     pub ready: bool,
     pub comment: Option<String>,
+    #[serde(skip)]
+    pub options: Options,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -242,6 +248,8 @@ pub struct Check {
     pub is_tentative: bool,
     /// Present if it is the table's copy of a domain's constraint, which no statement can name.
     pub copied: Option<DomainConstraint>,
+    #[serde(skip)]
+    pub options: Options,
 }
 
 /// Where a table's check comes from. With its own copy, a table enforces and validates it like any other.

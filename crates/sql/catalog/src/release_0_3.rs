@@ -273,6 +273,7 @@ impl From<Table> for crate::Table {
             successor: old.successor.map(|successor| Rc::new((*successor).into())),
             constraint_comments: old.constraint_comments,
             comment: old.comment,
+            options: Default::default(),
         }
     }
 }
@@ -316,6 +317,7 @@ impl From<Index> for crate::Index {
             nulls_distinct: old.nulls_distinct,
             ready: old.ready,
             comment: old.comment,
+            options: Default::default(),
         }
     }
 }
@@ -344,6 +346,7 @@ impl From<Check> for crate::Check {
             validated: old.validated,
             is_tentative: false,
             copied: old.copied,
+            options: Default::default(),
         }
     }
 }

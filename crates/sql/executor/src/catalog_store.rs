@@ -5,9 +5,12 @@
 //! overwritten, for the same reason.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
 
 use bytes::Bytes;
-use catalog::{CATALOG, Catalog, Column, FOUNDER, Object, Oid, RETIRED, Rights, Role, corrupt, release_0_3};
+use catalog::{
+    CATALOG, Catalog, Column, FOUNDER, Object, Oid, Options, RETIRED, Rights, Role, corrupt, release_0_3,
+};
 use protocol::message::read::Scan;
 use protocol::row::{self, Cell};
 use protocol::{Key, KeyRange, TableId, codec};
@@ -100,7 +103,7 @@ pub fn from_rows(stored: impl IntoIterator<Item = (Key, Bytes)>, database: Oid) 
         let read = match suffix {
             [RIGHTS_SUFFIX] => decode::<Rights, release_0_3::Rights>(&row)
                 .map(|found| rights.extend(found.map(|found| (oid, found)))),
-            _ => decode::<Object, release_0_3::Object>(&row).map(|found| objects.extend(found)),
+            _ => decode_object(&row).map(|found| objects.extend(found)),
         };
         unreadable.extend(read.is_err().then_some(oid));
     }
@@ -177,7 +180,7 @@ fn implied_rows() -> BTreeMap<Key, Bytes> {
 }
 
 fn rows_of(catalog: &Catalog) -> BTreeMap<Key, Bytes> {
-    let objects = catalog.objects().map(|object| (object_key(object.oid()), encode(object)));
+    let objects = catalog.objects().map(|object| (object_key(object.oid()), encode_object(object)));
     let rights = catalog.rights().into_iter().map(|(oid, rights)| (rights_key(oid), encode(&rights)));
     objects.chain(rights).collect()
 }
@@ -205,6 +208,28 @@ pub(crate) fn rights_key(oid: Oid) -> Key {
 pub(crate) fn encode(value: &impl Serialize) -> Bytes {
     let bytes = postcard::to_stdvec(value).expect("the catalog can be serialized");
     row::from_cells([Cell::Bytes(&bytes), Cell::integer(FORM)])
+}
+
+/// A table that has any [`Options`] has them in a third cell.
+pub(crate) fn encode_object(object: &Object) -> Bytes {
+    let options = if let Object::Table(table) = object { table.all_options() } else { Vec::new() };
+    if options.iter().all(|it| **it == Options::default()) {
+        return encode(object);
+    }
+    let [object, options] = [postcard::to_stdvec(object), postcard::to_stdvec(&options)]
+        .map(|bytes| bytes.expect("the catalog can be serialized"));
+    row::from_cells([Cell::Bytes(&object), Cell::integer(FORM), Cell::Bytes(&options)])
+}
+
+fn decode_object(row: &[u8]) -> types::Result<Option<Object>> {
+    let mut object = decode::<Object, release_0_3::Object>(row)?;
+    if let (Some(Object::Table(table)), Some(Ok(Cell::Bytes(bytes)))) = (&mut object, row::cells(row).nth(2))
+    {
+        let options: Vec<Options> =
+            codec::decode(bytes).map_err(|_| corrupt("the catalog cannot be read"))?;
+        Rc::make_mut(table).restore_options(&mut options.into_iter());
+    }
+    Ok(object)
 }
 
 /// `None` for a [`tombstone`].

@@ -16,6 +16,7 @@ mod drop;
 mod extension;
 mod like;
 mod object;
+mod options;
 mod publication;
 mod reindex;
 mod rename;
@@ -580,18 +581,6 @@ fn require_alone(is_alone: bool, what: &str) -> Result<()> {
 
 fn wrong_kind(name: Name, kind: &str) -> Error {
     Error::new(code::WRONG_OBJECT_TYPE, format!("\"{name}\" is not a {kind}"))
-}
-
-/// Accepts the storage parameters that only tune PostgreSQL's heap.
-fn check_storage_options(options: &[ast::Node], also_ignored: &[&str]) -> Result<()> {
-    for option in options {
-        let name = &unpack!(option, DefElem)?.defname;
-        if name != "fillfactor" && !name.starts_with("autovacuum_") && !also_ignored.contains(&name.as_str())
-        {
-            return Err(Error::unsupported(format_args!("the option {name}")));
-        }
-    }
-    Ok(())
 }
 
 /// The names of an index's columns. One that comes again gets a number.

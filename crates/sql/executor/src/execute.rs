@@ -39,6 +39,7 @@ mod subquery;
 mod term;
 mod trigger;
 mod window;
+mod with_writes;
 mod write;
 
 use std::cell::{Cell, RefCell};
@@ -149,6 +150,7 @@ pub struct Execution<'a> {
     caller: Option<nesting::Caller<'a>>,
     interference: nesting::Interference,
     agenda: trigger::Agenda,
+    with_writes: with_writes::Progress,
     /// One of its triggers is running.
     is_in_trigger: Cell<bool>,
 }
@@ -227,7 +229,8 @@ impl<'a> Execution<'a> {
             first_catalog: program.nesting.is_interleaved.then(|| context.catalog()),
             caller: None,
             interference: Default::default(),
-            agenda: Default::default(),
+            agenda: trigger::Agenda::of(program),
+            with_writes: Default::default(),
             is_in_trigger: Cell::new(false),
         }
     }
@@ -243,9 +246,8 @@ impl<'a> Execution<'a> {
 
     /// Makes the statement's writes, once all its rows have been taken.
     pub async fn finish(&self) -> Outcome<()> {
-        // As in PostgreSQL, the writes that nobody has read come last first.
-        for cte in (0..self.program.ctes.len()).rev().filter(|&cte| self.program.ctes[cte].writes) {
-            Box::pin(self.cte_rows(cte)).await?;
+        if self.program.ctes.iter().any(|cte| cte.writes) {
+            Box::pin(self.run_unread_writes()).await?;
         }
         if !self.agenda.is_empty() {
             self.end_operations()?;
@@ -305,6 +307,9 @@ impl<'a> Execution<'a> {
             }
             Node::CteScan { cte, slots, .. } if let Some(parts) = self.locked_in_parts(*cte, plan) => {
                 Box::pin(self.scan_in_parts(*cte, parts, slots))
+            }
+            Node::CteScan { cte, slots, .. } if self.writes_in_turns(*cte, plan) => {
+                Box::pin(self.write_in_turns(*cte, slots))
             }
             Node::CteScan { cte, slots, .. } => Box::pin(self.cte_scan(*cte, slots)),
             Node::Recursive { work, generation, distinct, union } => {

@@ -12,12 +12,13 @@ use planner::expression::Expr;
 use planner::plan::Layout;
 use types::{Error, Result, Value, code};
 
+use super::Editor;
 use super::constraint::{add_check, check_key_types};
+use super::options::{change_parameters, check_storage_options, cluster_on};
 use super::table::identity_kind;
 use super::task::Task;
 use super::text::draft;
 use super::widening::{keeps_every_value, keeps_keys_and_checks};
-use super::{Editor, check_storage_options};
 use crate::execute::carried_values;
 use crate::failure::Outcome;
 
@@ -213,14 +214,20 @@ impl Editor<'_> {
                 table.has_full_identity = identity == "f";
             }
             AtSetRelOptions | AtResetRelOptions => {
-                check_storage_options(&unpack!(definition()?, List)?.items, &[])?
+                let written = &unpack!(definition()?, List)?.items;
+                check_storage_options(written, &[])?;
+                change_parameters(&mut table.options, written, command.subtype() == AtResetRelOptions)?;
             }
             // These tune how PostgreSQL stores and samples a table.
             AtSetStatistics | AtSetStorage | AtSetCompression | AtSetOptions | AtResetOptions => {
                 table.place_of(&command.name)?;
             }
-            AtDropOids | AtDropCluster | AtSetLogged | AtSetUnLogged => {}
-            AtClusterOn if table.index_names().any(|name| name == command.name) => {}
+            AtDropOids => {}
+            AtSetLogged | AtSetUnLogged => self.set_unlogged(table, command.subtype() == AtSetUnLogged)?,
+            AtDropCluster => cluster_on(table, None),
+            AtClusterOn if table.index_names().any(|name| name == command.name) => {
+                cluster_on(table, Some(&command.name))
+            }
             AtAlterConstraint => alter_deferral(table, unpack!(definition()?, AtalterConstraint)?)?,
             AtAlterColumnType => {
                 let place = table.place_of(&command.name)?;
@@ -296,7 +303,15 @@ impl Editor<'_> {
                 let name = self.invent_name(table, &[&command.name], "not_null");
                 add_check(
                     table,
-                    Check { oid, name, expression, validated: false, is_tentative: true, copied: None },
+                    Check {
+                        oid,
+                        name,
+                        expression,
+                        validated: false,
+                        is_tentative: true,
+                        copied: None,
+                        options: Default::default(),
+                    },
                 );
                 self.tasks.push(Task::NotNull { table: table.oid, column: place, stand_in: Some(oid) });
             }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use catalog::{
-    Catalog, Check, ForeignKey, Index, IndexKey, IndexKind, IndexMethod, KeySource, Object, Oid,
+    Catalog, Check, ForeignKey, Index, IndexKey, IndexKind, IndexMethod, KeySource, Object, Oid, Options,
     ReferentialAction, Table, Validity,
 };
 use parser::{Name, Syntax, ast, refuse, required, strings, unpack, unsupported};
@@ -12,9 +12,10 @@ use planner::bind::{check_distinct, collation_named, column_name, nulls_first};
 use planner::plan::Slots;
 use types::{Cast, Coercion, Error, Result, code};
 
+use super::Editor;
+use super::options::{check_storage_options, with_parameters};
 use super::task::{Task, own_catalog, unfinished};
 use super::text::draft;
-use super::{Editor, check_storage_options};
 use crate::context::Context;
 use crate::failure::Outcome;
 use crate::services::leases;
@@ -103,7 +104,14 @@ impl Editor<'_> {
                 self.new_index(name, if create.unique { IndexKind::Unique } else { IndexKind::Plain }, keys);
             self.add_index(
                 &mut table,
-                Index { method, included, predicate, nulls_distinct: !create.nulls_not_distinct, ..index },
+                Index {
+                    method,
+                    included,
+                    predicate,
+                    nulls_distinct: !create.nulls_not_distinct,
+                    options: with_parameters(&create.options)?,
+                    ..index
+                },
             );
             self.catalog.put(table);
         }
@@ -170,7 +178,11 @@ impl Editor<'_> {
                     .add_slots_to(&mut read);
                 let name = name(self, &names(table, read.iter().filter(|_| read.len() == 1)), "check");
                 let is_tentative = validates && self.online;
-                add_check(table, Check { oid, name, expression, validated, is_tentative, copied: None });
+                let options = Options { is_not_inherited: constraint.is_no_inherit, ..Options::default() };
+                add_check(
+                    table,
+                    Check { oid, name, expression, validated, is_tentative, copied: None, options },
+                );
             }
             ConstrForeign => {
                 let key = self.foreign_key(table, constraint)?;
@@ -223,7 +235,8 @@ impl Editor<'_> {
             None => {
                 let index =
                     self.new_index(name, kind, columns.iter().copied().map(IndexKey::column).collect());
-                Index { included, nulls_distinct: !constraint.nulls_not_distinct, ..index }
+                let options = with_parameters(&constraint.options)?;
+                Index { included, nulls_distinct: !constraint.nulls_not_distinct, options, ..index }
             }
         };
         if is_primary {
@@ -242,6 +255,7 @@ impl Editor<'_> {
         let is_own = written.relname == table.name
             && self.find(Name::of(written)).is_some_and(|found| found.oid() == table.oid);
         let parent = if is_own { table.clone() } else { self.table(written)? };
+        self.check_logging(table, &parent)?;
         let (columns, mut parent_columns) =
             (places(table, &constraint.fk_attrs)?, places(&parent, &constraint.pk_attrs)?);
         if parent_columns.is_empty() {

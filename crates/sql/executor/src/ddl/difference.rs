@@ -27,7 +27,9 @@ use protocol::{HashSet, Key, KeyRange, TableId};
 use transaction::{LockMode, Transaction, Wait};
 use types::{Extension, Volatility};
 
-use crate::catalog_store::{self, encode, object_key, retire, retire_position, retire_rights, rights_key};
+use crate::catalog_store::{
+    self, encode, encode_object, object_key, retire, retire_position, retire_rights, rights_key,
+};
 use crate::failure::Outcome;
 use crate::system::mentions;
 
@@ -61,7 +63,7 @@ impl Difference {
     pub fn add(&mut self, before: &Catalog, after: &Catalog) {
         let oids: BTreeSet<Oid> = before.objects().chain(after.objects()).map(Object::oid).collect();
         for oid in oids.into_iter().filter(|&oid| before.get(oid) != after.get(oid)) {
-            let [old, new] = [before, after].map(|catalog| catalog.get(oid).map(encode));
+            let [old, new] = [before, after].map(|catalog| catalog.get(oid).map(encode_object));
             // A role may differ only in its rights, which have rows of their own.
             if old != new {
                 self.rows.insert(object_key(oid), new);
@@ -98,7 +100,7 @@ impl Difference {
             // Only the old form of its row has said that it is the founder's.
             let owner = rights.get(&oid).filter(|_| !before.is_owner_stored(oid));
             let owner = owner.map(|rights| (rights_key(oid), encode(rights)));
-            for (key, row) in [(object_key(oid), encode(object))].into_iter().chain(owner) {
+            for (key, row) in [(object_key(oid), encode_object(object))].into_iter().chain(owner) {
                 self.rows.insert(key.clone(), Some(row));
                 self.contested_rows.insert(key.clone());
                 self.required_rows.insert(key);

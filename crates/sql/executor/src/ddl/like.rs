@@ -86,6 +86,7 @@ impl Editor<'_> {
             for place in keys.chain(&mut index.included) {
                 *place = table.place_of(&source.columns[*place].name)?;
             }
+            index.options.is_clustered = false;
             index.comment = index.comment.take().filter(|_| includes(COMMENTS));
         }
         Ok(indexes)

@@ -84,7 +84,15 @@ impl Editor<'_> {
         {
             let (oid, storage) = (self.catalog.allocate_oid(), self.catalog.allocate_oid());
             let name = self.invent_name(&table, &[&index.name], "ccnew");
-            table.indexes.push(Index { oid, storage, name, ready: false, comment: None, ..index.clone() });
+            table.indexes.push(Index {
+                oid,
+                storage,
+                name,
+                ready: false,
+                comment: None,
+                options: Default::default(),
+                ..index.clone()
+            });
             let replaces = Some(Replaced { index: index.oid, storage });
             self.tasks.push(Task::Fill { table: table.oid, index: oid, replaces });
             self.stand_ins.push(oid);

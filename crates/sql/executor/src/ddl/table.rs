@@ -1,14 +1,15 @@
 //! CREATE TABLE, and the definitions of columns.
 
-use catalog::{Column, ColumnState, Generated, Index, IndexKey, IndexKind, Table};
+use catalog::{Column, ColumnState, Generated, Index, IndexKey, IndexKind, Options, Table};
 use parser::{Name, Syntax, ast, node, refuse, required, strings, syntax_error, unpack, unsupported};
 
 use planner::plan::Program;
 use transaction::Transaction;
 use types::{Category, Error, NO_MODIFIER, Result, Type, Value, code};
 
+use super::options::{UNLOGGED, check_storage_options, with_parameters};
 use super::text::draft;
-use super::{Editor, check_storage_options, task};
+use super::{Editor, task};
 use crate::client::Completion;
 use crate::context::Context;
 use crate::failure::Outcome;
@@ -25,7 +26,9 @@ impl Editor<'_> {
             (!["", "heap"].contains(&&*create.access_method), "an access method for a table"),
         ])?;
         check_storage_options(&create.options, &[])?;
-        let Some(mut table) = self.new_table(required(&create.relation)?, create.if_not_exists)? else {
+        let Some(mut table) =
+            self.new_table(required(&create.relation)?, &create.options, create.if_not_exists)?
+        else {
             return Ok("CREATE TABLE");
         };
         self.note_on_commit(&table, create.oncommit())?;
@@ -63,12 +66,20 @@ impl Editor<'_> {
         Ok("CREATE TABLE")
     }
 
-    fn new_table(&mut self, relation: &ast::RangeVar, if_not_exists: bool) -> Result<Option<Table>> {
+    fn new_table(
+        &mut self,
+        relation: &ast::RangeVar,
+        parameters: &[ast::Node],
+        if_not_exists: bool,
+    ) -> Result<Option<Table>> {
+        let options =
+            Options { is_unlogged: relation.relpersistence == UNLOGGED, ..with_parameters(parameters)? };
         let schema = self.place_for(relation, if_not_exists)?;
         Ok(schema.map(|schema| Table {
             oid: self.catalog.allocate_oid(),
             schema,
             name: relation.relname.clone(),
+            options,
             ..Table::default()
         }))
     }
@@ -100,6 +111,7 @@ impl Editor<'_> {
             nulls_distinct: true,
             ready: true,
             comment: None,
+            options: Options::default(),
         }
     }
 
@@ -231,7 +243,7 @@ pub async fn create_table_as(
     context.check_writable("CREATE TABLE AS")?;
     let without_rows = Completion { tag: "CREATE TABLE AS", rows: None };
     let mut editor = Editor::new(context, transaction);
-    let Some(mut table) = editor.new_table(required(&into.rel)?, create.if_not_exists)? else {
+    let Some(mut table) = editor.new_table(required(&into.rel)?, &into.options, create.if_not_exists)? else {
         return Ok(without_rows);
     };
     editor.note_on_commit(&table, into.on_commit())?;

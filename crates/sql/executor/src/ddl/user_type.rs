@@ -121,6 +121,7 @@ impl Editor<'_> {
                 validated: true,
                 is_tentative: false,
                 copied: None,
+                options: Default::default(),
             },
         );
         domain.checks = table.checks;
@@ -183,7 +184,18 @@ impl Editor<'_> {
                 false => Task::Validate { table: table.oid, constraint: oid, is_new: true },
             }));
             let copied = Some(DomainConstraint { column: place, is_not_null: name.is_empty() });
-            add_check(table, Check { oid, name, expression, validated: true, is_tentative: false, copied });
+            add_check(
+                table,
+                Check {
+                    oid,
+                    name,
+                    expression,
+                    validated: true,
+                    is_tentative: false,
+                    copied,
+                    options: Default::default(),
+                },
+            );
         }
         Ok(())
     }

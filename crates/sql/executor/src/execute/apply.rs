@@ -1,7 +1,7 @@
 //! Makes a statement's changes: rows, index entries, uniqueness and foreign keys.
 //!
 //! Invariant: every write of a row goes through here, with all of its index entries. Old keys are
-//! removed before new ones are probed, so uniqueness is judged at the end of the statement.
+//! removed before new ones are probed, so uniqueness is judged at the end of a write.
 
 use std::rc::Rc;
 
@@ -133,10 +133,13 @@ pub async fn apply(statement: &Execution<'_>, changes: Vec<Changes>, wait: Optio
         Box::pin(prefetch_probes(context, transaction, &changes)).await?;
     }
     let mut related = statement.interference.unchecked.take();
-    for changes in changes {
-        write(context, transaction, &changes, wait).await?;
+    for mut changes in changes {
+        match statement.has_borders() {
+            true => Box::pin(statement.write_in_order(&mut changes, &related, wait)).await?,
+            false => write(context, transaction, &changes, wait).await?,
+        }
         statement.caller.inspect(|caller| caller.execution.note_written(&changes.layout));
-        if changes.layout.is_in_foreign_key() {
+        if changes.layout.is_in_foreign_key() || statement.agenda.has_steps() {
             related.push(changes);
         }
     }

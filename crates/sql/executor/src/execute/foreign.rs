@@ -96,10 +96,17 @@ pub(super) async fn enforce(
         done = Box::pin(turns::take(statement, &mut changes, wait)).await?;
     }
     while done < changes.len() {
-        statement.fire_early_triggers().await?;
-        let cascaded = act_at_once(statement, &changes[done], wait).await?;
-        changes.extend(cascaded);
-        done += 1;
+        let round = done..changes.len();
+        for place in round.clone() {
+            statement.fire_early_triggers().await?;
+            let cascaded = act_at_once(statement, &changes[place], wait).await?;
+            changes.extend(cascaded);
+        }
+        done = round.end;
+        // A trigger that has been held back might have mended a key.
+        if done < changes.len() && !statement.agenda.has_due() {
+            Box::pin(turns::check_round(statement, &changes[round], wait)).await?;
+        }
     }
     for changes in &changes {
         let table = &changes.layout.table;
@@ -135,11 +142,40 @@ pub(super) async fn enforce(
                     context.state.borrow_mut().pending_checks.insert((key.oid, table.oid));
                 }
             } else {
-                verify(context, transaction, child, key, side, keys, wait).await?;
+                verify_for(statement, child, key, side, keys, wait).await?;
             }
         }
     }
     Ok(())
+}
+
+/// [`verify`], for a statement that has found all of its rows. Under READ COMMITTED its routines have snapshots of their
+/// own, so one may have seen a parent that the statement does not, and have left it at that.
+async fn verify_for(
+    statement: &Execution<'_>,
+    child: &Rc<Table>,
+    key: &ForeignKey,
+    side: Side,
+    keys: Keys,
+    wait: Option<Wait>,
+) -> Outcome<()> {
+    let Execution { context, transaction, .. } = *statement;
+    let has_routines = statement.program.nesting.is_interleaved || !statement.agenda.is_empty();
+    if has_routines
+        && side == Side::Child
+        && wait.is_some()
+        && transaction.isolation() == Isolation::ReadCommitted
+        && Box::pin(lacks_parent(statement, key, keys.clone())).await?
+    {
+        Box::pin(transaction.look_past_sharers()).await?;
+    }
+    verify(context, transaction, child, key, side, keys, wait).await
+}
+
+/// Whether one of these `keys` seems to have no parent. Nothing may rest on the answer, for which nothing is locked.
+async fn lacks_parent(statement: &Execution<'_>, key: &ForeignKey, keys: Keys) -> Outcome<bool> {
+    let parents = parents_without_nulls(statement.context, key, keys)?;
+    Ok(!parents.is_empty() && statement.transaction.get(&parents, Reading::Untracked).await?.contains(&None))
 }
 
 /// Whether PostgreSQL too would have a check to make for a deferred `key`, and so keep the table from being altered.
@@ -532,7 +568,8 @@ async fn act(
         write(context, transaction, &changes, wait).await?;
         statement.caller.inspect(|caller| caller.execution.note_written(&changes.layout));
     } else {
-        Box::pin(statement.cascade_through_triggers(&mut changes, &key.columns, wait)).await?;
+        Box::pin(statement.cascade_through_triggers(&mut changes, &key.columns, moved.len() == 1, wait))
+            .await?;
     }
     Ok(Some(changes).filter(|changes| !changes.rows.is_empty()))
 }

@@ -183,11 +183,7 @@ impl<'a> Execution<'a> {
         {
             return Ok(());
         }
-        let message =
-            "tuple to be changed was already modified by an operation triggered by the current command";
-        let hint =
-            "Consider using an AFTER trigger instead of a BEFORE trigger to propagate changes to other rows.";
-        Err(Error::new(code::TRIGGERED_DATA_CHANGE_VIOLATION, message).with_hint(hint).into())
+        Err(already_changed().into())
     }
 
     /// Fails if a routine has redefined a table that this statement or one of its callers uses.
@@ -204,4 +200,11 @@ impl<'a> Execution<'a> {
         }
         Ok(())
     }
+}
+
+pub(super) fn already_changed() -> Error {
+    let message = "tuple to be changed was already modified by an operation triggered by the current command";
+    let hint =
+        "Consider using an AFTER trigger instead of a BEFORE trigger to propagate changes to other rows.";
+    Error::new(code::TRIGGERED_DATA_CHANGE_VIOLATION, message).with_hint(hint)
 }

@@ -2,19 +2,20 @@
 //!
 //! BEFORE triggers run as the statement goes. AFTER triggers run at its end, once its rows have been written and
 //! its foreign keys enforced: first those for each row, then those for the statement. In PostgreSQL a foreign key is
-//! itself a trigger, so those whose names sort before that one's run before the keys are enforced. Where a key has an
-//! action to take, the two go row by row: see `foreign::turns`.
+//! itself a trigger, so those whose names sort before that one's run before the keys are enforced. Where a trigger
+//! could tell, the two go row by row, and several writes end one by one: see `foreign::turns`.
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::rc::Rc;
 
 use catalog::{Event, Generated, Oid, Timing, Trigger};
-use planner::plan::Layout;
+use planner::plan::{Layout, Program, Write};
 use types::{Result, Value};
 
 use super::Execution;
 use super::apply::{self, Change, Changes, complete_update};
+use super::nesting::already_changed;
 use crate::failure::Outcome;
 
 /// How the names of PostgreSQL's triggers for foreign keys begin.
@@ -44,6 +45,15 @@ pub(super) struct Agenda {
     rows: RefCell<Vec<ChangedRow>>,
     /// For the triggers that come before foreign keys.
     early_rows: RefCell<Vec<ChangedRow>>,
+    /// Present if the statement has several writes, and some table has triggers.
+    steps: Option<RefCell<Vec<Step>>>,
+}
+
+/// What the writes of a statement have done, in the order in which AFTER triggers are told of it.
+pub(super) enum Step {
+    /// A row of this table has been changed.
+    Row(Oid),
+    End(Ending),
 }
 
 /// An operation whose BEFORE triggers for the statement have fired.
@@ -51,12 +61,12 @@ struct Begun {
     operation: Rc<Operation>,
     /// The places of its AFTER triggers for the statement that have yet to fire. `None` until their conditions are tested.
     due: Option<Vec<usize>>,
-    /// How many actions of foreign keys have repeated it.
+    /// How often a write or the action of a foreign key has ended it.
     repeats: usize,
 }
 
-/// The turn of an operation's AFTER triggers for the statement. As in PostgreSQL, it lapses if an action repeats the operation first.
-#[derive(Clone, Copy)]
+/// The turn of an operation's AFTER triggers for the statement. As in PostgreSQL, it lapses if the operation is repeated first.
+#[derive(Clone, Copy, PartialEq)]
 pub(super) struct Ending {
     pub table: Oid,
     event: Event,
@@ -94,8 +104,42 @@ impl ChangedRow {
 }
 
 impl Agenda {
+    #[inline]
+    pub fn of(program: &Program) -> Agenda {
+        let writes = program.ctes.iter().filter(|cte| cte.writes).count();
+        let has_steps = (writes > 1 || writes == 1 && program.tag != "SELECT")
+            && program.nesting.tables.iter().any(|layout| !layout.table.triggers.is_empty());
+        Agenda { steps: has_steps.then(RefCell::default), ..Agenda::default() }
+    }
+
     pub fn is_empty(&self) -> bool {
         self.operations.borrow().is_empty()
+    }
+
+    pub fn has_steps(&self) -> bool {
+        self.steps.is_some()
+    }
+
+    #[inline]
+    pub fn note(&self, step: Step) {
+        if let Some(steps) = &self.steps {
+            steps.borrow_mut().push(step);
+        }
+    }
+
+    pub fn take_steps(&self) -> Vec<Step> {
+        self.steps.as_ref().map(RefCell::take).unwrap_or_default()
+    }
+
+    pub fn has_early_rows(&self) -> bool {
+        !self.early_rows.borrow().is_empty()
+    }
+
+    /// Whether some AFTER trigger is known to be due.
+    pub fn has_due(&self) -> bool {
+        self.has_early_rows()
+            || !self.rows.borrow().is_empty()
+            || self.operations.borrow().iter().any(|begun| begun.ending().is_some())
     }
 }
 
@@ -232,18 +276,27 @@ impl Execution<'_> {
     }
 
     /// Writes what a foreign key's action does to a table that has triggers, and leaves in `changes` what was written.
+    /// In PostgreSQL the action `is_for_one_parent` at a time, whose children no trigger may write before their turn.
     pub(super) async fn cascade_through_triggers(
         &self,
         changes: &mut Changes,
         columns: &[usize],
+        is_for_one_parent: bool,
         wait: Option<transaction::Wait>,
     ) -> Outcome<()> {
         let layout = changes.layout.clone();
+        let has_before_triggers = layout.table.triggers.iter().any(|it| it.timing == Timing::Before);
+        let past = (is_for_one_parent && has_before_triggers).then(|| self.transaction.past());
         for change in std::mem::take(&mut changes.rows) {
             let Change::Row { old, new } = change else { unreachable!("a cascade makes no deltas") };
             let event = if new.is_some() { Event::Update } else { Event::Delete };
             let operation = Rc::new(Operation { layout: layout.clone(), event, assigned: columns.to_vec() });
             let Some(change) = self.before_row(&operation, old, new).await? else { continue };
+            if let (Some(past), Change::Row { old: Some(old), .. }) = (&past, &change)
+                && self.transaction.has_replaced_since(past, &layout.row_key(old, &mut Vec::new()))
+            {
+                return Err(already_changed().into());
+            }
             self.after_row(&operation, &change);
             // One at a time, since the trigger for the next row may look at this one.
             let one = Changes { layout: layout.clone(), rows: vec![change] };
@@ -274,11 +327,25 @@ impl Execution<'_> {
     pub(super) fn end_operations(&self) -> Result<()> {
         // An upsert begins with its insert, and ends with it too. A MERGE likewise ends in reverse.
         let (mut operations, is_merge) = (self.agenda.operations.borrow_mut(), self.program.tag == "MERGE");
-        operations.sort_by_key(|it| {
-            (it.operation.event == Event::Insert, is_merge && it.operation.event == Event::Update)
-        });
+        if !self.agenda.has_steps() {
+            operations.sort_by_key(|it| {
+                (it.operation.event == Event::Insert, is_merge && it.operation.event == Event::Update)
+            });
+        }
         for Begun { operation, due, .. } in operations.iter_mut().filter(|it| it.due.is_none()) {
             *due = Some(self.due_for_statement(operation)?);
+        }
+        Ok(())
+    }
+
+    /// Ends one of a statement's several writes, and puts its operations behind all others.
+    pub(super) fn end_write(&self, write: &Write) -> Result<()> {
+        let table = write.layout.table.oid;
+        for event in Vec::from_iter(write.events()).into_iter().rev() {
+            self.agenda.operations.borrow_mut().sort_by_key(|it| it.is_of(table, event));
+            if let Some(ending) = self.end_again(table, event, &write.assigned())? {
+                self.agenda.note(Step::End(ending));
+            }
         }
         Ok(())
     }
@@ -296,7 +363,7 @@ impl Execution<'_> {
         Ok(self.agenda.operations.borrow().iter().filter_map(Begun::ending).collect())
     }
 
-    /// Ends what the action of a foreign key has done to these `columns`. `None` if no trigger is due.
+    /// Ends what a write, or the action of a foreign key, has done to these `columns`. `None` if no trigger is due.
     pub(super) fn end_again(&self, table: Oid, event: Event, columns: &[usize]) -> Result<Option<Ending>> {
         let mut operations = self.agenda.operations.borrow_mut();
         let Some(begun) = operations.iter_mut().find(|it| it.is_of(table, event)) else { return Ok(None) };

@@ -17,7 +17,7 @@ use super::apply::{Change, Changes, complete_row, complete_update};
 use super::found_rows::Finder;
 use super::lock::{lock_rows, uncharged_if_many};
 use super::memory::Spool;
-use super::trigger::Operation;
+use super::trigger::{Operation, Step};
 use super::{Execution, pace};
 use crate::failure::{Failure, Outcome};
 use crate::replication::trail;
@@ -39,7 +39,7 @@ impl Execution<'_> {
         if write.action.has_deltas() && forbids_deltas() {
             return Box::pin(async { Err(Failure::CounterMatters) });
         }
-        match &write.action {
+        let run: LocalBoxFuture<'b, Outcome<()>> = match &write.action {
             Action::Insert { values, on_conflict: None } => Box::pin(self.insert(write, values, input)),
             Action::Insert { values, on_conflict: Some(clause) } => {
                 Box::pin(self.upsert(write, values, clause, input))
@@ -47,7 +47,14 @@ impl Execution<'_> {
             Action::Update(update) => Box::pin(self.change_rows(write, Some(update), input)),
             Action::Delete => Box::pin(self.change_rows(write, None, input)),
             Action::Merge(clauses) => Box::pin(self.merge_rows(write, clauses, input)),
+        };
+        if !self.agenda.has_steps() {
+            return run;
         }
+        Box::pin(async move {
+            run.await?;
+            Ok(self.end_write(write)?)
+        })
     }
 
     /// Notes a change, and leaves the row for RETURNING in the frame.
@@ -60,6 +67,7 @@ impl Execution<'_> {
 
     pub(super) fn gather(&self, layout: &Rc<Layout>, operation: Watched, change: Change) {
         operation.inspect(|operation| self.after_row(operation, &change));
+        self.agenda.note(Step::Row(layout.table.oid));
         let mut all = self.changes.borrow_mut();
         match all.iter_mut().find(|changes| changes.layout.table.oid == layout.table.oid) {
             Some(changes) => changes.rows.push(change),

@@ -194,6 +194,16 @@ impl Sight<'_> {
             &format!("INCLUDE ({})", column_list(table, &index.included)),
         );
         clause(&mut text, !index.nulls_distinct, "NULLS NOT DISTINCT");
+        let parameter = |(name, value): &(String, String)| {
+            let is_bare = quote_identifier(value) == *value;
+            format!(
+                "{}={}",
+                quote_identifier(name),
+                if is_bare { value.clone() } else { types::quote_literal(value) }
+            )
+        };
+        let parameters: Vec<_> = index.options.parameters.iter().map(parameter).collect();
+        clause(&mut text, !parameters.is_empty(), &format!("WITH ({})", parameters.join(", ")));
         if let Some(predicate) = &index.predicate {
             text += &format!(" WHERE {}", self.condition(table, predicate, pretty));
         }
@@ -217,7 +227,10 @@ impl Sight<'_> {
     pub(super) fn constraint_definition(&self, constraint: Constraint, pretty: bool) -> String {
         let (table, mut text) = (constraint.table, constraint.kind().0.to_owned());
         match constraint.rule {
-            Rule::Check(check) => text += &format!(" ({})", self.condition(table, &check.expression, pretty)),
+            Rule::Check(check) => {
+                text += &format!(" ({})", self.condition(table, &check.expression, pretty));
+                clause(&mut text, check.options.is_not_inherited, "NO INHERIT");
+            }
             Rule::Key(index) => {
                 clause(&mut text, !index.nulls_distinct, "NULLS NOT DISTINCT");
                 text += &format!(" ({})", column_list(table, &constraint.columns()));

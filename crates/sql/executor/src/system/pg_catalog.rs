@@ -186,6 +186,8 @@ impl Sight<'_> {
             relowner: self.owner(oid), relnatts: self.attributes(relation).len() as i64);
         if self.catalog.is_temporary(schema) {
             row!(rows + relpersistence: "t");
+        } else if self.is_unlogged(relation) {
+            row!(rows + relpersistence: "u");
         }
         match relation {
             Relation::Table(table) => {
@@ -195,16 +197,28 @@ impl Sight<'_> {
                 row!(rows + relam: HEAP, relfilenode: table.indexes[0].storage, relchecks: table.own_checks().count() as i64,
                     relhasindex: table.indexes.iter().any(|index| index.kind != IndexKind::RowId),
                     relhastriggers: in_foreign_key || !table.triggers.is_empty(),
-                    relreplident: if table.has_full_identity { "f" } else { "d" });
+                    relreplident: if table.has_full_identity { "f" } else { "d" }, reloptions: parameters(&table.options));
             }
             Relation::Index(table, index) => {
-                row!(rows + relam: index.method.oid(), relfilenode: index.storage, relowner: self.owner(table.oid));
+                row!(rows + relam: index.method.oid(), relfilenode: index.storage, relowner: self.owner(table.oid),
+                    reloptions: parameters(&index.options));
             }
             Relation::View(_) => row!(rows + relhasrules: true),
             Relation::Sequence(_) | Relation::Composite(_) | Relation::System(_) => {}
         }
         if self.catalog.get(oid).is_some_and(|object| object.fields().is_some()) {
             row!(rows + reltype: Type::composite(oid).oid());
+        }
+    }
+
+    /// Indexes and sequences follow their table.
+    fn is_unlogged(&self, relation: Relation) -> bool {
+        match relation {
+            Relation::Table(table) | Relation::Index(table, _) => table.options.is_unlogged,
+            Relation::Sequence(sequence) => {
+                sequence.owner.is_some_and(|(table, _)| self.catalog.table(table).options.is_unlogged)
+            }
+            _ => false,
         }
     }
 
@@ -247,7 +261,8 @@ impl Sight<'_> {
             match constraint.rule {
                 Rule::Key(index) => row!(rows + conindid: index.oid),
                 Rule::Check(check) => {
-                    row!(rows + conbin: self.condition(table, &check.expression, false), connoinherit: false)
+                    row!(rows + conbin: self.condition(table, &check.expression, false),
+                        connoinherit: check.options.is_not_inherited)
                 }
                 Rule::Foreign(key) => row!(rows + conindid: key.parent_index, confrelid: key.parent,
                     confkey: numbers(self.catalog.table(key.parent), &key.parent_columns),
@@ -436,10 +451,17 @@ fn pg_index(sight: &Sight, table: &Table, index: &Index, rows: &mut Rows) {
     row!(rows; indexrelid: index.oid, indrelid: table.oid, indnatts: attributes.len() as i64,
         indnkeyatts: index.keys.len() as i64, indisunique: index.is_unique(), indnullsnotdistinct: !index.nulls_distinct,
         indisprimary: index.kind == IndexKind::PrimaryKey, indisvalid: index.ready, indkey: Value::from_iter(attributes),
-        indcollation: Value::from_iter(collations), indclass: each_key(operator_class),
+        indisclustered: index.options.is_clustered, indcollation: Value::from_iter(collations),
+        indclass: each_key(operator_class),
         indoption: each_key(|key| u32::from(key.descending) | u32::from(key.nulls_first) << 1),
         indexprs: (!expressions.is_empty()).then(|| expressions.join(", ")),
         indpred: index.predicate.as_ref().map(|sql| sight.condition(table, sql, false)));
+}
+
+/// `reloptions`.
+fn parameters(options: &Options) -> Value {
+    let each = options.parameters.iter().map(|(name, value)| format!("{name}={value}"));
+    if options.parameters.is_empty() { Value::Null } else { each.collect() }
 }
 
 fn operator_class(key: &IndexKey) -> Oid {

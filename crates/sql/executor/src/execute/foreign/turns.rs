@@ -1,25 +1,26 @@
-//! The actions of foreign keys, where triggers can tell in which order they are taken.
+//! The actions and checks of foreign keys, and the ends of several writes, where triggers can tell their order.
 //!
 //! Invariant: as in PostgreSQL, there is one queue. A row's triggers and actions all come before the next row's. The
 //! children that an action changes join the end of the queue, and after them their table's triggers for the statement.
 //!
 //! The queue is worked through in rounds, so that the children of all the rows of one can be read at once.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::iter::repeat_n;
 use std::rc::Rc;
 
 use catalog::{Catalog, Event, ForeignKey, Oid, Table};
+use protocol::row::Columns;
 use protocol::{Epoch, TableId};
 use transaction::{Past, Wait};
 use types::{Value, code};
 
 use super::{
-    Keys, act, act_at_once, children, event_for_children, keep_out_children, key_of, moves, parents_acted_on,
-    verify, without_hidden_values,
+    Keys, act, act_at_once, children, event_for_children, keep_out_children, key_of, lacks_parent, moves,
+    parents_acted_on, verify_for, without_hidden_values,
 };
 use crate::context::Side;
-use crate::execute::trigger::Ending;
+use crate::execute::trigger::{Ending, Step};
 use crate::execute::{Change, Changes, Execution, pace};
 use crate::failure::{Failure, Outcome};
 use crate::table_locks;
@@ -34,11 +35,19 @@ struct Round {
     queue: Vec<Turn>,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 enum Turn {
     /// The next row of the changes at this place.
     Row(usize),
     Statement(Ending),
+}
+
+/// One end of a foreign key, which the rows of that end's table may break.
+#[derive(Clone, Copy)]
+struct Rule<'a> {
+    child: &'a Rc<Table>,
+    key: &'a ForeignKey,
+    side: Side,
 }
 
 /// The children of all the rows of a round, by their table. They are read at once, since each search may be of a whole
@@ -56,11 +65,13 @@ struct Known<'a> {
 /// For each parent that is yet to come, its children by their primary keys.
 type ByParent = BTreeMap<Row, BTreeMap<Row, Row>>;
 
-/// Whether a foreign key acts on `changes`, and a trigger could tell when.
+/// Whether a trigger could tell when a foreign key acts on `changes` or checks them, or when each write has ended.
 pub fn are_needed(statement: &Execution<'_>, changes: &[Changes]) -> bool {
     let catalog = statement.context.catalog();
     let has_actions = |it: &Changes| !actions(&catalog, it).is_empty();
-    !statement.agenda.is_empty() && changes.iter().any(has_actions)
+    statement.agenda.has_early_rows()
+        || statement.agenda.has_steps() && statement.agenda.has_due()
+        || !statement.agenda.is_empty() && changes.iter().any(has_actions)
         || changes.iter().any(|it| may_reach_triggers(&catalog, it))
 }
 
@@ -73,7 +84,13 @@ pub async fn take(
 ) -> Outcome<usize> {
     let (catalog, mut round) = (statement.context.catalog(), Round::default());
     changes.drain(..).for_each(|own| round.add(own));
+    if statement.agenda.has_steps() {
+        round.follow(statement.agenda.take_steps());
+    }
     for ending in statement.endings()? {
+        if round.queue.contains(&Turn::Statement(ending)) {
+            continue;
+        }
         let is_its_row = |turn: &Turn| matches!(turn, Turn::Row(place) if round.changes[*place].layout.table.oid == ending.table);
         match round.queue.iter().rposition(is_its_row) {
             Some(last) => {
@@ -81,7 +98,7 @@ pub async fn take(
                     round.queue[last + 1..].iter().take_while(|it| matches!(it, Turn::Statement(_)));
                 round.queue.insert(last + 1 + earlier.count(), Turn::Statement(ending));
             }
-            // A WITH query has written a table that is in no foreign key. Its rows fire last, and this must follow them.
+            // Its table is in no foreign key. Its rows fire last, and this must follow them.
             None if statement.has_firings(ending.table) => {}
             None => round.queue.push(Turn::Statement(ending)),
         }
@@ -93,6 +110,9 @@ pub async fn take(
     {
         let next;
         (next, is_broken) = round.play(statement, wait).await?;
+        if is_broken {
+            check_round(statement, &round.changes, wait).await?;
+        }
         changes.extend(std::mem::replace(&mut round, next).changes);
     }
     let done = changes.len();
@@ -149,22 +169,92 @@ fn hands_keys_on(catalog: &Catalog, changes: &Changes) -> bool {
     })
 }
 
-/// Whether the keys that take no action, and are not deferred, hold for these parents as things stand.
-async fn keys_hold(statement: &Execution<'_>, changes: &Changes, wait: Option<Wait>) -> Outcome<bool> {
-    let (Execution { context, transaction, .. }, catalog) = (statement, statement.context.catalog());
-    for (child, key) in catalog.references_to(changes.layout.table.oid) {
-        if let Some(wait) = wait {
-            keep_out_children(statement, key, changes, wait).await?;
-        }
-        let acted_on = parents_acted_on(changes, key);
-        let left = moves(changes, &key.parent_columns).filter_map(|[old, _]| old);
-        let left = left.filter(|old| !acted_on.contains_key(old) && !context.is_deferred(key)).collect();
-        match verify(context, transaction, child, key, Side::Parent, left, wait).await {
-            Err(Failure::Sql(error)) if error.code == code::FOREIGN_KEY_VIOLATION => return Ok(false),
-            verified => verified?,
+/// Fails if a parent of `round` has left children behind, whom a later round might remove.
+///
+/// PostgreSQL fails in that parent's turn, if no action has come first. That depends on the order in which the keys were
+/// made, which ours need not follow. But a key that is broken at the end of the round is broken in any order.
+pub async fn check_round(statement: &Execution<'_>, round: &[Changes], wait: Option<Wait>) -> Outcome<()> {
+    let catalog = statement.context.catalog();
+    let has_action = |key: &ForeignKey| [true, false].iter().any(|&it| event_for_children(key, it).is_some());
+    for changes in round {
+        for (child, key) in catalog.references_to(changes.layout.table.oid) {
+            if child.foreign_keys.iter().any(has_action)
+                && let Some(breach) =
+                    (Rule { child, key, side: Side::Parent }).breach(statement, changes, wait).await?
+            {
+                return Err(breach);
+            }
         }
     }
-    Ok(true)
+    Ok(())
+}
+
+impl<'a> Rule<'a> {
+    /// Those that `changes` break as things stand. A row's own keys do not count if either end is yet to be `acted_on`.
+    async fn broken_by(
+        statement: &Execution<'_>,
+        catalog: &'a Catalog,
+        changes: &'a Changes,
+        acted_on: &BTreeSet<Oid>,
+        wait: Option<Wait>,
+    ) -> Outcome<Vec<Rule<'a>>> {
+        let (table, mut broken) = (&changes.layout.table, Vec::new());
+        for (child, key) in catalog.references_to(table.oid) {
+            if let Some(wait) = wait {
+                keep_out_children(statement, key, changes, wait).await?;
+            }
+            let rule = Rule { child, key, side: Side::Parent };
+            broken.extend(rule.breach(statement, changes, wait).await?.map(|_| rule));
+        }
+        for key in &table.foreign_keys {
+            let keys = moves(changes, &key.columns).filter_map(|[_, new]| new);
+            if !(acted_on.contains(&table.oid)
+                || acted_on.contains(&key.parent)
+                || statement.context.is_deferred(key))
+                && lacks_parent(statement, key, keys.collect()).await?
+            {
+                broken.push(Rule { child: table, key, side: Side::Child });
+            }
+        }
+        Ok(broken)
+    }
+
+    /// The error, if `changes` break it as things stand. Deferred keys and the parents that call for an action do not count.
+    async fn breach(
+        self,
+        statement: &Execution<'_>,
+        changes: &Changes,
+        wait: Option<Wait>,
+    ) -> Outcome<Option<Failure>> {
+        let Rule { child, key, side } = self;
+        let keys = match side {
+            _ if statement.context.is_deferred(key) => return Ok(None),
+            Side::Child => moves(changes, &key.columns).filter_map(|[_, new]| new).collect(),
+            Side::Parent => {
+                let acted_on = parents_acted_on(changes, key);
+                let left = moves(changes, &key.parent_columns).filter_map(|[old, _]| old);
+                left.filter(|old| !acted_on.contains_key(old)).collect()
+            }
+        };
+        match verify_for(statement, child, key, side, keys, wait).await {
+            Err(Failure::Sql(error)) if error.code == code::FOREIGN_KEY_VIOLATION => {
+                Ok(Some(Failure::Sql(error)))
+            }
+            verified => verified.map(|()| None),
+        }
+    }
+
+    /// Whether it applies to the one `row` whose turn it is. Not so if that is a child which has lost its key meanwhile.
+    async fn applies_to(self, statement: &Execution<'_>, row: &Changes) -> Outcome<bool> {
+        let (Side::Child, [Change::Row { new: Some(new), .. }]) = (self.side, &row.rows[..]) else {
+            return Ok(self.side == Side::Parent);
+        };
+        let key = row.layout.row_key(new, &mut Vec::new());
+        let Some(stored) = statement.transaction.get(&[key], Columns::ALL).await?.remove(0) else {
+            return Ok(false);
+        };
+        Ok(key_of(&self.key.columns, &row.layout.decode_all(&stored)?) == key_of(&self.key.columns, new))
+    }
 }
 
 impl Round {
@@ -175,6 +265,18 @@ impl Round {
             Some(place) => self.changes[place].rows.extend(changes.rows),
             None => self.changes.push(changes),
         }
+    }
+
+    /// Puts the turns in the order of the statement's own `steps`.
+    fn follow(&mut self, steps: Vec<Step>) {
+        let rows = steps.iter().filter(|step| matches!(step, Step::Row(_))).count();
+        assert_eq!(rows, self.queue.len(), "each row has one step");
+        let place_of = |table| self.changes.iter().position(|it| it.layout.table.oid == table);
+        let turn = |step: &Step| match *step {
+            Step::Row(table) => Turn::Row(place_of(table).expect("its change is known")),
+            Step::End(ending) => Turn::Statement(ending),
+        };
+        self.queue = governor::paced(&steps).map(turn).collect();
     }
 
     /// Whether any trigger may fire in this round or after it.
@@ -191,16 +293,19 @@ impl Round {
 
     /// Fires the triggers, and takes each row's actions among them. Returns the next round, and whether a key was left broken.
     ///
-    /// From a row that leaves a key broken, the triggers that come after the keys stay on the agenda, for after the last check.
+    /// A row that leaves a key broken fails, unless an action of this round may yet mend it (see [`check_round`]). From
+    /// such a row on, the triggers that come after the keys stay on the agenda, for after the last check.
     async fn play(&self, statement: &Execution<'_>, wait: Option<Wait>) -> Outcome<(Round, bool)> {
         let (catalog, mut next) = (statement.context.catalog(), Round::default());
-        // A trigger or an action may yet mend a key in time.
-        let (mut is_doubtful, mut is_broken) = (false, false);
+        let acted_on = self.changes.iter().flat_map(|it| actions(&catalog, it)).map(|(child, ..)| child.oid);
+        let acted_on = BTreeSet::from_iter(acted_on);
+        // A trigger or an action may yet mend these in time.
+        let (mut doubtful, mut is_broken) = (Vec::new(), false);
         for changes in &self.changes {
-            is_doubtful |= !keys_hold(statement, changes, wait).await?;
+            doubtful.push(Rule::broken_by(statement, &catalog, changes, &acted_on, wait).await?);
         }
         if let [only] = &self.changes[..]
-            && !is_doubtful
+            && doubtful[0].is_empty()
             && !self.has_watched_rows(statement, &catalog)
             && self.queue[..only.rows.len()].iter().all(|turn| matches!(turn, Turn::Row(_)))
         {
@@ -240,7 +345,17 @@ impl Round {
             for &(table, key) in keys.iter() {
                 children.follow(statement, table, key, &parent, &mut next, wait).await?;
             }
-            is_broken = is_broken || is_doubtful && !keys_hold(statement, &parent, wait).await?;
+            for rule in &doubtful[place] {
+                if !is_broken
+                    && rule.applies_to(statement, &parent).await?
+                    && let Some(breach) = rule.breach(statement, &parent, wait).await?
+                {
+                    if !acted_on.contains(&rule.child.oid) {
+                        return Err(breach);
+                    }
+                    is_broken = true;
+                }
+            }
             if !is_broken {
                 statement.fire_if_next(late, change).await?;
             }
