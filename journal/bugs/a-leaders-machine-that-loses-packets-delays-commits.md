@@ -29,13 +29,16 @@ We also tried to shorten TCP's wait to 20 and 50 ms, which recent kernels allow.
 
 Those in `crates/commit/sequencer/src/paths.rs`, `a_new_leader_gives_no_seat_to_a_checker_that_the_last_has_just_found_hard_to_reach`,
 and `tests/bugs/cluster/commits_go_around_a_leaders_machine_that_loses_packets.py`, which is still marked as expected to fail.
-Before the fix, six runs of that ended in rounds 3, 30, 6, 4, 7 and 31 of 200. After it, one run ended in round 54, with 1.06 s.
+Before the fix, six runs of that ended in rounds 3, 30, 6, 4, 7 and 31 of 200. After it, one run ended in round 54, with 1.06 s, and another held for all 200.
 
 In 240 more rounds with traces, on a busy machine, the longest gaps were 0.99, 0.79 and 0.73 s, and the median 0.34 s.
 In the longest, all four journals were led from the lossy machine. Their leaders took 0.8 to 1.4 s to step down, and the gateway lost one append after another.
 What is left to try: a journal's leader could hand over as soon as the topology calls a checker on its machine hard to reach.
 
 With an earlier form of the fix, one statement got 40001 after 2.5 s, which did not recur in 790 rounds. Its message was not kept, and its cause is not known.
+
+Two of 1,000 fresh `failover` seeds miss the simulator's limit of 500 ms, by 25 and 40 ms, as they did before the fix: 2411688190 and 2411688580. In both, a checker's machine can send but not hear.
+It is blamed just before it would count as dead, so its successor waits 100 ms for locks that never come. That is within the promised second.
 
 ## Attempts to break it
 

@@ -3,7 +3,7 @@
 Seen on eaac8eb4. It breaks D8: for 1.53 s in the promise check (seed 567406040), and for just over a second here.
 Each round strikes the machine of the sequencer's leader, which as a rule also leads a journal and has a seated checker. It has shown within 31 rounds, and is given 200.
 
-Several causes have since been mended, and it is now about twenty times rarer: one round in 294, with 1.06 s. So a run may well hold by luck.
+Several causes have since been mended, and it is now much rarer: one round in 494, with 1.06 s. So a run may well hold by luck, and one of two did.
 journal/bugs/a-leaders-machine-that-loses-packets-delays-commits.md says what was tried, and what is left.
 """
 # Expected to fail until its bug is fixed.
