@@ -19,7 +19,8 @@ In `tests/bugs/outcomes`: `a_long_pipeline_that_is_sent_whole_needs_no_retry.py`
 
 ## Attempts to break it
 
-None yet.
+A second reader ran the programs of psycopg, asyncpg, JDBC, pgx and node, and compared 5,000 random messages with PostgreSQL.
+Pipelines of 1,200 statements with notices, notifications and flushes ran over TLS and a Unix socket. Nothing hung, and nothing was lost.
 
 ## Cost
 
