@@ -11,5 +11,7 @@ with fleet(*THREE, "gateway = 1", tuning=["--gateway-cache=0"]) as f:
     one = Session(f[3].url)
     one.must("CREATE TABLE letters (box int, id int, body text, PRIMARY KEY (box, id))",
              *(f"INSERT INTO letters SELECT 1, {id}, string_agg(md5(random()::text), '') FROM generate_series(1, 50000)" for id in range(12)))
+    # The rows must have reached storage, or the read would rightly time out behind them.
+    time.sleep(2)
     limit_network(40)
     expect(one("SELECT max(length(body)) FROM letters WHERE random() < 2"), 1600000)
