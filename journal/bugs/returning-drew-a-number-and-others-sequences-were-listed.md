@@ -14,7 +14,7 @@ It tries both, and the view hides their rows.
 
 ## Tests
 
-`tests/bugs/queries/a_failing_constant_draws_no_number_and_temporary_sequences_are_private.py`. Its cases came unchanged from `sequences_are_drawn_and_listed_as_in_postgresql.py`.
+`tests/bugs/queries/a_failing_constant_draws_no_number_and_temporary_sequences_are_private.py`.
 
 ## Attempts to break it
 

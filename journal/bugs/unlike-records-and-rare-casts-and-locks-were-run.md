@@ -24,8 +24,9 @@ and `tests/bugs/stored/a_dump_restores_views_that_group_by_a_cast_or_cast_a_reco
 
 ## Attempts to break it
 
-None yet.
+A second reader compared some 100 casts and groupings of records with PostgreSQL. The rule for casts now covers arrays too (`an_array_of_records_is_cast_only_where_it_is_spelt_out.py`).
+The casts that only we run convert each field as those of a `ROW(…)` do, or fail. One query fails that PostgreSQL runs, since it drops a `GROUP BY` within `EXISTS`. These are open: `rare_records_keys_and_loops_are_judged_as_in_postgresql.py`.
 
 ## Cost
 
-Such statements now fail, as in PostgreSQL.
+Such statements now fail, as in PostgreSQL. A stored check with such a cast must be written anew before one of its columns can change its type.

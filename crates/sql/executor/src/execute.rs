@@ -65,6 +65,7 @@ pub use memory::Reservation;
 pub(crate) use mirror::{carried_values, checks_of_copies, copy_old_rows, is_carried, successor_values};
 pub use reader::{Batches, TableReader};
 pub use routine::check_body;
+pub(crate) use sequence::last_values;
 pub(crate) use sequence::{
     Draws, hand_over as hand_sequence_over, key as sequence_key, overruled as overruled_sequences,
     position_key,
@@ -97,7 +98,6 @@ pub struct Execution<'a> {
     system_rows: RefCell<HashMap<&'static str, Rc<Vec<Vec<Value>>>>>,
     /// For `pg_blocking_pids`, which is as a rule called for every session.
     all_locks: std::cell::OnceCell<Vec<crate::survey::LockReport>>,
-    listed_sequences: sequence::Listing,
     /// By the oid of the function.
     unfinished_sets: RefCell<HashMap<catalog::Oid, routine::UnfinishedSet>>,
     generations: Cell<i64>,
@@ -200,7 +200,6 @@ impl<'a> Execution<'a> {
             ctes: RefCell::default(),
             system_rows: RefCell::default(),
             all_locks: Default::default(),
-            listed_sequences: Default::default(),
             unfinished_sets: RefCell::default(),
             generations: Cell::new(0),
             rescans: RefCell::default(),

@@ -67,7 +67,9 @@ pub async fn rows(table: &SystemTable, context: &Context, catalog: Rc<Catalog>) 
         "pg_replication_slots" => {
             sight.pg_replication_slots(&mut rows).await.map_err(|failure| failure.into_error(context))?
         }
-        "pg_sequences" => sight.pg_sequences(&mut rows),
+        "pg_sequences" => {
+            sight.pg_sequences(&mut rows).await.map_err(|failure| failure.into_error(context))?
+        }
         "pg_stat_replication" => sight.pg_stat_replication(&mut rows).await,
         "pg_locks" => context.all_locks().await.iter().for_each(|lock| activity::pg_locks(lock, &mut rows)),
         _ if table.schema() == PG_CATALOG => sight.pg_catalog(&mut rows),

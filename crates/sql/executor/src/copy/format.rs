@@ -202,6 +202,11 @@ impl Format {
             let raw = &start[..start.len() - input.len()];
             let byte = *input.split_off_first()?;
             match byte {
+                b'\\' if self.style == Style::Text && input.starts_with(b".") => {
+                    // The decoder takes a sound end marker itself, once its line has come.
+                    let is_cut_short = matches!(input[1..], [] | [b'\r']);
+                    return (!is_cut_short).then(|| Err(bad_data("end-of-copy marker corrupt")));
+                }
                 b'\\' if self.style == Style::Text => field.push(take_escape(input)?),
                 _ if quoted && byte == self.escape && [self.quote, self.escape].contains(input.first()?) => {
                     field.extend(input.split_off_first())
@@ -324,7 +329,7 @@ impl<'a> Decoder<'a> {
             && (self.is_complete || self.buffer.len() >= self.awaited)
         {
             let mut input = &self.buffer[self.used..];
-            self.saw_end = self.is_at_end(input)?;
+            self.saw_end = self.is_at_end(input);
             row.clear();
             let is_whole = match self.format.style {
                 _ if self.saw_end => return Ok(false),
@@ -350,19 +355,16 @@ impl<'a> Decoder<'a> {
 
     /// As in PostgreSQL, `\.` marks the end only if its line ends like the earlier ones. Otherwise it is read as a row,
     /// which then fails for that ending.
-    fn is_at_end(&self, input: &[u8]) -> Result<bool> {
+    fn is_at_end(&self, input: &[u8]) -> bool {
         if self.format.is_binary() {
-            return Ok(input.starts_with(b"\xff\xff"));
+            return input.starts_with(b"\xff\xff");
         }
         let given = &input[..input.len() - usize::from(self.endings.has_own_newline)];
-        let Some(rest) = given.strip_prefix(b"\\.") else { return Ok(given.is_empty()) };
-        if rest.is_empty() && self.is_complete && self.format.style == Style::Text {
-            return Err(bad_data("end-of-copy marker corrupt"));
-        }
-        Ok(match self.endings.first.get() {
+        let Some(rest) = given.strip_prefix(b"\\.") else { return given.is_empty() };
+        match self.endings.first.get() {
             Some(ending) => rest.starts_with(ending.as_bytes()),
             None => matches!(rest, [b'\n' | b'\r', ..]),
-        })
+        }
     }
 
     fn line(&self, input: &mut &[u8], row: &mut Vec<Value>, environment: &dyn Environment) -> Result<bool> {

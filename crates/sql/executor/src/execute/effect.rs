@@ -21,9 +21,7 @@ impl Execution<'_> {
             return Ok(Value::Null);
         }
         let context = self.context;
-        if effect != Effect::ListedValue {
-            context.check_effect()?;
-        }
+        context.check_effect()?;
         // Running a statement again takes no effect back, so none may rest on stale rows or rights.
         // A number that was drawn in vain is only a gap.
         if !matches!(effect, Effect::NextValue | Effect::RowId) {
@@ -72,10 +70,6 @@ impl Execution<'_> {
             | Effect::SequenceState => {
                 super::sequence::call(context, self.transaction, effect, arguments, self.caller.is_some())
                     .await?
-            }
-            Effect::ListedValue => {
-                let oid = arguments[0].int() as catalog::Oid;
-                Box::pin(self.listed_sequences.last_value(context, self.transaction, oid)).await?
             }
             Effect::QueueUsage => {
                 Box::pin(context.notification_queue_usage(self.transaction.snapshot().await?)).await.into()

@@ -6,7 +6,6 @@
 //! A sequence that is used slowly takes one value at a time, and so counts exactly as in PostgreSQL.
 //! Blocks follow demand, so a busy thread comes back about once in five seconds, before it has run out.
 
-mod listing;
 mod order;
 mod position;
 mod recall;
@@ -15,15 +14,14 @@ mod succession;
 use std::future::poll_fn;
 use std::rc::Rc;
 
-use catalog::{Object, Privileges, SEQUENCES, Sequence};
-use futures_util::future::join_all;
+use catalog::{Object, Oid, Privileges, SEQUENCES, Sequence};
+use futures_util::future::{join_all, try_join_all};
 use planner::expression::Effect;
 use planner::plan::{IndexLayout, Layout};
-use protocol::{Epoch, Key, TableId};
+use protocol::{Epoch, HashMap, Key, TableId};
 use transaction::Transaction;
 use types::{Error, Field, Result, Type, Value, code};
 
-pub(super) use self::listing::Listing;
 pub use self::order::Draws;
 use self::order::Request;
 use self::position::Position;
@@ -37,6 +35,7 @@ use crate::services::serials::Serial;
 
 /// Blocks shrink towards the end of a sequence, so that few values are left unused in them when it is reached.
 const LEAST_BLOCKS_LEFT: i128 = 256;
+const POSITIONS_READ_AT_ONCE: usize = 256;
 
 /// What came of a visit to the stored position.
 enum Visit<T> {
@@ -189,6 +188,20 @@ async fn present_position(
         }
         Visit::Dropped => None,
     })
+}
+
+/// The last value that has been taken from each of these sequences, if any has.
+pub(crate) async fn last_values(context: &Context, sequences: &[&Sequence]) -> Outcome<HashMap<Oid, i64>> {
+    let mut values = HashMap::default();
+    for some in sequences.chunks(POSITIONS_READ_AT_ONCE) {
+        let read = context.services.aside(async |errand| {
+            try_join_all(some.iter().map(|sequence| present_position(context, errand, sequence))).await
+        });
+        for (sequence, position) in some.iter().zip(read.await?) {
+            values.extend(position.filter(|it| it.called).map(|it| (sequence.oid, it.last)));
+        }
+    }
+    Ok(values)
 }
 
 /// How far a sequence has got by now. If it has been dropped since the transaction's snapshot, how far it had then.

@@ -10,6 +10,7 @@ use super::names::PROCEDURES;
 use super::outline::{Relation, Rule, action_names, array_element};
 use super::routines::{PG_PROC, PG_TRIGGER, pg_language};
 use super::{PG_CATALOG, Rows, Sight, row};
+use crate::failure::Outcome;
 
 pub const PG_TYPE: Oid = 1247;
 pub const PG_CLASS: Oid = 1259;
@@ -393,17 +394,22 @@ impl Sight<'_> {
             typdefault: default.clone(), typdefaultbin: default);
     }
 
-    /// In place of a `last_value` that may be read it gives the oid, [from which](planner::expression::Effect::ListedValue)
-    /// that is computed.
-    pub(super) fn pg_sequences(&self, rows: &mut Rows<'_>) {
-        let may_read =
-            |oid| [Privileges::SELECT, Privileges::USAGE].into_iter().any(|it| self.context.may(it, oid));
+    /// Like any plain query it waits for no open change, and shows what has been committed.
+    pub(super) async fn pg_sequences(&self, rows: &mut Rows<'_>) -> Outcome<()> {
+        let may_read = |it: &Sequence| {
+            let has_right = |right| self.context.may(right, it.oid);
+            !self.is_hidden(it.schema) && (has_right(Privileges::SELECT) || has_right(Privileges::USAGE))
+        };
+        let readable: Vec<&Sequence> =
+            self.catalog.sequences().map(|it| &**it).filter(|it| may_read(it)).collect();
+        let last_values = crate::execute::last_values(self.context, &readable).await?;
         for it in self.catalog.sequences().filter(|it| !self.is_hidden(it.schema)) {
             row!(rows; schemaname: self.schema_name(it.schema), sequencename: it.name.as_str(),
                 sequenceowner: self.role_name(self.owner(it.oid)), data_type: it.ty.oid(), start_value: it.start,
                 min_value: it.minimum, max_value: it.maximum, increment_by: it.increment, cycle: it.cycle,
-                cache_size: it.cache, last_value: may_read(it.oid).then_some(it.oid));
+                cache_size: it.cache, last_value: last_values.get(&it.oid).copied());
         }
+        Ok(())
     }
 
     fn summary(&self, relation: Relation, rows: &mut Rows) {

@@ -3,7 +3,9 @@
 use std::rc::Rc;
 
 use parser::{Name, ast, refuse, syntax_error, unpack};
-use types::{Category, Coercion, Error, Extension, Function, Kind, NO_MODIFIER, Result, Type, Value, code};
+use types::{
+    Cast, Category, Coercion, Error, Extension, Function, Kind, NO_MODIFIER, Result, Type, Value, code,
+};
 
 use super::Binder;
 use super::operator::types_of;
@@ -62,13 +64,66 @@ const ADVISORY_LOCKS: &[(&str, Request, Type)] = &[
     ("pg_advisory_unlock_all", Request::UnlockAll, Type::VOID),
 ];
 
-/// The parameters with which a function of the two lists above takes so many arguments, if it does.
-pub(super) fn parameters_of_effect(name: &str, count: usize) -> Option<Vec<Type>> {
+/// Functions of PostgreSQL's for which we convert the arguments, and call another of that name.
+const CONVERTING: &[(&str, &[Type])] = &[
+    ("like", &[Type::NAME, Type::TEXT]),
+    ("width_bucket", &[Type::NUMERIC, Type::NUMERIC, Type::NUMERIC, Type::INT4]),
+];
+
+/// The parameters with which a function of the three lists above takes so many arguments, if it does.
+pub(super) fn unlisted_parameters(name: &str, count: usize) -> Option<Vec<Type>> {
     if ADVISORY_LOCKS.iter().any(|function| function.0 == name) {
         return (count <= 2).then(|| vec![if count == 1 { Type::INT8 } else { Type::INT4 }; count]);
     }
-    let (_, _, parameters, required, _) = EFFECTS.iter().find(|effect| effect.0 == name)?;
-    parameters.get(..count).filter(|_| count >= *required).map(<[Type]>::to_vec)
+    if let Some((_, parameters)) = CONVERTING.iter().find(|it| it.0 == name && it.1.len() == count) {
+        return Some(parameters.to_vec());
+    }
+    let &(_, effect, parameters, required, _) = EFFECTS.iter().find(|effect| effect.0 == name)?;
+    let parameters = parameters.get(..count).filter(|_| count >= required)?;
+    Some(parameters.iter().enumerate().map(|(place, &ty)| parameter_of_effect(effect, place, ty)).collect())
+}
+
+/// No constant names an array type, so [`EFFECTS`] gives that of the elements.
+fn parameter_of_effect(effect: Effect, place: usize, listed: Type) -> Type {
+    listed.array().filter(|_| effect == Effect::IsBlockedBy && place == 1).unwrap_or(listed)
+}
+
+/// Whether a call such as `date(at)` is a cast, although users have functions of that name with these `signatures`.
+/// As in PostgreSQL, only one that fits exactly is called instead, and not if it comes after a built-in function for
+/// that cast. The first few are `ahead` of those in the search path.
+pub(super) fn is_cast(name: &str, arguments: &[Type], signatures: &[Vec<Type>], ahead: usize) -> bool {
+    let (Some(to), &[from]) = (Type::from_name(name), arguments) else { return false };
+    match signatures.iter().position(|signature| signature == arguments) {
+        Some(place) => place >= ahead && has_cast_function(from, to),
+        None => !from.is_record() && Cast::find(from, to, Coercion::Explicit).is_some(),
+    }
+}
+
+/// Whether PostgreSQL has a function for this cast that is named after its result.
+fn has_cast_function(from: Type, to: Type) -> bool {
+    const NUMBERS: [Type; 6] =
+        [Type::INT2, Type::INT4, Type::INT8, Type::FLOAT4, Type::FLOAT8, Type::NUMERIC];
+    let others: &[Type] = match to {
+        Type::BOOL => &[Type::INT4, Type::JSONB],
+        Type::INT4 => &[Type::BOOL, Type::CHAR, Type::BIT],
+        Type::INT8 => &[Type::BIT, Type::OID],
+        Type::OID => &[Type::INT8],
+        Type::XID => &[Type::XID8],
+        Type::REGCLASS => &[Type::TEXT],
+        Type::CHAR => &[Type::INT4, Type::TEXT],
+        Type::NAME => &[Type::TEXT, Type::VARCHAR, Type::BPCHAR],
+        Type::TEXT => &[Type::BOOL, Type::CHAR, Type::NAME, Type::BPCHAR, Type::INET],
+        Type::VARCHAR => &[Type::NAME],
+        Type::BPCHAR => &[Type::CHAR, Type::NAME],
+        Type::DATE => &[Type::TIMESTAMP, Type::TIMESTAMPTZ],
+        Type::TIME => &[Type::TIMESTAMP, Type::TIMESTAMPTZ, Type::INTERVAL],
+        Type::TIMESTAMP => &[Type::DATE, Type::TIMESTAMPTZ],
+        Type::TIMESTAMPTZ => &[Type::DATE, Type::TIMESTAMP],
+        Type::INTERVAL => &[Type::TIME],
+        _ => &[],
+    };
+    others.contains(&from)
+        || from != to && NUMBERS.contains(&to) && (NUMBERS.contains(&from) || from == Type::JSONB)
 }
 
 /// The names of a built-in function's parameters, each with its default.
@@ -221,10 +276,8 @@ impl Binder<'_> {
             EFFECTS.iter().find(|effect| effect.0 == name)
             && (required..=parameters.len()).contains(&arguments.len())
         {
-            // No constant names an array type, so the table gives that of the elements.
             let coerce = |(place, (argument, &ty)): (usize, (Expr, &Type))| {
-                let ty = ty.array().filter(|_| effect == Effect::IsBlockedBy && place == 1).unwrap_or(ty);
-                self.pass(argument, ty, name)
+                self.pass(argument, parameter_of_effect(effect, place, ty), name)
             };
             let arguments =
                 arguments.into_iter().zip(parameters).enumerate().map(coerce).collect::<Result<_>>()?;

@@ -146,15 +146,7 @@ impl<'a> Binder<'a> {
                 .iter_mut()
                 .for_each(|slot| slot.collation = Derived::Implicit(types::Collation::C));
             let hidden_column = columns.pop_if(|last| last.name == "tableoid");
-            let mut plan = Plan::leaf(Node::System { table, first });
-            if let ("pg_sequences", Some(Output { value, .. })) = (table.name, columns.last_mut()) {
-                *value = Expr::new(Op::Effect(Effect::ListedValue), vec![value.clone()], value.ty);
-                // A subquery can use a key of GROUP BY only if that has a slot.
-                if self.level().grouping != Grouping::None {
-                    Query { plan, outputs: columns } =
-                        self.materialize_outputs(Query { plan, outputs: columns })?;
-                }
-            }
+            let plan = Plan::leaf(Node::System { table, first });
             return Ok((plan, Relation { hidden_column, ..relation(columns) }, &[]));
         };
         self.require(Privileges::SELECT, oid)?;

@@ -83,8 +83,9 @@ impl Printer<'_> {
                 let is_plain = rivals.iter().any(|it| it.oid == *oid)
                     && rivals.iter().all(|it| it.schema == routine.schema)
                     && !types::Function::is_built_in(&routine.name)
+                    && types::Type::from_name(&routine.name).is_none()
                     && (0..=routine.parameters.len())
-                        .all(|count| super::call::parameters_of_effect(&routine.name, count).is_none());
+                        .all(|count| super::call::unlisted_parameters(&routine.name, count).is_none());
                 Some(self.qualified(!is_plain, routine.schema, &routine.name))
             }
             (Meaning::BuiltIn(name), _) => self.built_in(name, written),

@@ -45,11 +45,19 @@ impl Binder<'_> {
             |it: &&Candidate| ahead.iter().any(|name| name == self.catalog.schema_name(it.routine.schema));
         let ahead = candidates.iter().take_while(is_ahead).count();
         // Like any built-in function, `nextval` and its kin hide a later one that has the same parameters.
-        let effect = super::call::parameters_of_effect(name.name, arguments.len()).filter(|own| {
+        let effect = super::call::unlisted_parameters(name.name, arguments.len()).filter(|own| {
             with_builtins && candidates[..ahead].iter().all(|candidate| candidate.types() != *own)
         });
         candidates.retain(|candidate| Some(candidate.types()) != effect);
         let signatures: Vec<_> = candidates.iter().map(Candidate::types).chain(effect).collect();
+        // What an earlier release stored keeps the meaning that it had there.
+        if with_builtins
+            && !is_procedure
+            && !self.is_lenient()
+            && super::call::is_cast(name.name, &types_of(&arguments), &signatures, ahead)
+        {
+            return Ok(None);
+        }
         let chosen = Function::choose(name.name, with_builtins, &signatures, ahead, &types_of(&arguments))?;
         let Some(Candidate { routine, places }) = chosen.and_then(|place| candidates.get(place)) else {
             let missing =

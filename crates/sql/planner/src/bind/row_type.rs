@@ -164,10 +164,10 @@ impl Binder<'_> {
         record
     }
 
-    /// As in PostgreSQL, an anonymous record can be cast only where its fields are spelt out. Otherwise a view could not
-    /// follow its type. One of unknown shape, or a routine's, may well have a composite type in PostgreSQL.
+    /// As in PostgreSQL, an anonymous record, or an array of such, can be cast only where it is spelt out. Otherwise a view
+    /// could not follow its type. One of unknown shape, or a routine's, may have a composite type in PostgreSQL.
     pub(super) fn may_cast_record(&self, record: &Expr) -> bool {
-        matches!(record.op, Op::Record(_) | Op::Constant(_) | Op::Parameter(_))
+        matches!(record.op, Op::Record(_) | Op::Array | Op::Constant(_) | Op::Parameter(_))
             || matches!(self.shapes([record]), Shapes::Unknown)
             || self.scope.is_some()
             || self.was_accepted_before()

@@ -91,9 +91,11 @@ impl Binder<'_> {
         self.needs_literals |= matches!(expr.op, Op::Parameter(place) if self.parameters[place] != to && self.inferred.contains(&place));
         if expr.ty == Type::RECORD && to.composite_id().is_some() {
             expr = self.as_row_of_columns(expr);
-            if how == Coercion::Explicit && !self.may_cast_record(&expr) {
-                return Ok(None);
-            }
+        }
+        let gains_type =
+            expr.ty.element_or_self() == Type::RECORD && to.element_or_self().composite_id().is_some();
+        if gains_type && how == Coercion::Explicit && !self.may_cast_record(&expr) {
+            return Ok(None);
         }
         if let (Op::Record(_), Type::RECORD, Some(oid)) = (&expr.op, expr.ty, to.composite_id()) {
             let values = self.values_for(expr, to);

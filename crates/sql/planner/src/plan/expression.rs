@@ -128,8 +128,6 @@ pub enum Effect {
     LastValue,
     SetValue,
     SequenceState,
-    /// `pg_sequences.last_value`, from the oid of the sequence. It may wait, so it is computed only where it is used.
-    ListedValue,
     ExportSnapshot,
     TransactionId,
     TransactionStatus,
@@ -454,7 +452,7 @@ impl Op {
             Op::Cast(cast) => cast.volatility(),
             Op::Quantified { test, .. } => test.volatility(),
             Op::Subquery(subquery) if subquery.volatile => Volatility::Volatile,
-            Op::Subquery(_) | Op::Parameter(_) | Op::Effect(Effect::ListedValue) => Volatility::Stable,
+            Op::Subquery(_) | Op::Parameter(_) => Volatility::Stable,
             Op::Effect(_) => Volatility::Volatile,
             // Even an immutable one needs a running statement, so it cannot be folded.
             Op::Routine(callee) => callee.routine.volatility.max(Volatility::Stable),

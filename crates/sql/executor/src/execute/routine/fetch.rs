@@ -140,11 +140,12 @@ impl<'a> Activation<'a> {
     }
 }
 
-/// Whether PostgreSQL may use up a function's values before it gives the first row.
+/// Whether PostgreSQL may use up a function's values before it gives the first row, or leave the call out.
 fn may_read_ahead(plan: &Plan) -> bool {
     governor::work(1);
     let gathers = match &plan.node {
         Node::Join(join) => !join.condition.is_empty() || !matches!(join.method, JoinMethod::Loop),
+        Node::Filter(conjuncts) => conjuncts.iter().any(|conjunct| !conjunct.reads(|_| true)),
         node => matches!(node, Node::Distinct(_) | Node::Compare { .. }),
     };
     gathers || plan.inputs.iter().any(may_read_ahead)

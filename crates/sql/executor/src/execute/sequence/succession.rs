@@ -85,11 +85,6 @@ pub async fn hand_over(
     Ok(())
 }
 
-/// Waits for the transaction that made `successor` to end. It does so in the client's own, so that a deadlock is found.
-pub async fn await_change(context: &Context, transaction: &Transaction, successor: u64) -> Outcome<()> {
-    Ok(transaction.hint(&[gate_key(successor)], LockMode::SharedWrite, context.lock_wait()).await?)
-}
-
 /// Waits for the change that has closed `sequence` for `successor`. Returns the sequence as it then is.
 pub async fn await_successor(
     context: &Context,
@@ -97,7 +92,8 @@ pub async fn await_successor(
     sequence: &Sequence,
     successor: u64,
 ) -> Outcome<Rc<Sequence>> {
-    await_change(context, transaction, successor).await?;
+    // In the client's own transaction, so that a deadlock is found.
+    transaction.hint(&[gate_key(successor)], LockMode::SharedWrite, context.lock_wait()).await?;
     let settle = context.services.aside(async |errand| {
         let position = Position::read_for_update(errand, sequence).await?;
         let present = present(context, errand, sequence).await?;

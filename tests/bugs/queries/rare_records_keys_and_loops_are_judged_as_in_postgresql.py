@@ -1,0 +1,27 @@
+"""S5: a few rare statements are run that PostgreSQL rejects, and one the other way round. None returns or stores a wrong value.
+
+Seen on 4ba9788d. A wider check would fail statements that PostgreSQL runs:
+
+- Whether unlike records are compared, beside other keys or within EXISTS, is up to PostgreSQL's plan.
+- A record of unknown shape, such as a function or an aggregate gives, or one in a routine, often has a composite type there. Here its fields are cast one by one, as those of a `ROW(…)` are.
+- Within a larger expression PostgreSQL often adds the very cast that is the key. The value is the group's.
+- Its plan decides when a function under WITH has ended. Here all its rows have been made before the table changes.
+"""
+# Expected to fail until its bug is fixed.
+from rig import *
+
+with server() as s:
+    a = Session(s.url)
+    a.must("CREATE TABLE t (id int, v varchar)", "INSERT INTO t VALUES (1, 'a'), (2, 'b')",
+           "CREATE FUNCTION unlike(i int) RETURNS record LANGUAGE plpgsql AS $$BEGIN IF i = 1 THEN RETURN ROW(1); END IF; RETURN ROW('a'::text); END$$",
+           "CREATE FUNCTION pair() RETURNS record LANGUAGE sql AS $$SELECT 1, 'a'::varchar$$",
+           "CREATE FUNCTION ids() RETURNS SETOF int LANGUAGE sql AS 'SELECT id FROM t, generate_series(1, 40)'")
+    expect_all(*((text, a(text), wanted) for text, wanted in [
+        ("SELECT unlike(id), v FROM t GROUP BY 1, 2", "42804"),
+        ("SELECT EXISTS (SELECT unlike(id) FROM t GROUP BY 1)", True),
+        ("SELECT pair()::t", "42846"),
+        ("SELECT array_agg((id, v))::t[] FROM t", "42846"),
+        ("DO $$BEGIN PERFORM q.r::t FROM (SELECT (1, 'a'::varchar) AS r) q; END$$", "42846"),
+        ("SELECT v IS NULL FROM t GROUP BY v::text", "42803"),
+        ("DO $$DECLARE r record; BEGIN FOR r IN WITH w AS (SELECT ids()) SELECT * FROM w LOOP TRUNCATE t; END LOOP; END$$", "55006"),
+    ]))
