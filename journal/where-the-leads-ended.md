@@ -38,6 +38,7 @@ Each entry under "What differs" and "Known shortfalls" in `docs`, and each diffe
 
 | what | in `tests/bugs` |
 |---|---|
+| Some loads of narrow rows replace their table | `schema/any_load_of_narrow_rows_commits_beside_a_writer` |
 | Rare groupings and casts of records, a column beside its cast, and a change of a table in a loop over `WITH` | `queries/rare_records_keys_and_loops_are_judged_as_in_postgresql` |
 | A waiting statement takes new rows once thousands of keys have changed | `locks/a_waiting_statement_takes_no_new_row_after_very_many_keys_have_moved` |
 | `pg_blocking_pids` names only holders, and a deadlock that PostgreSQL ends by reordering a queue gives 40P01 | `locks/a_wait_behind_another_waiter_is_shown_and_reordered` |

@@ -26,7 +26,13 @@ Any other transaction that has locked rows or keeps writers out still needs ever
 
 ## Attempts to break it
 
-None yet.
+A second reader ran other kinds of load through the same faults. `CREATE TABLE AS` and a staged `INSERT … SELECT` committed. Two that had committed on 95cb781 did not:
+
+- An ordinary `INSERT … SELECT` locks its new keys. For those of a large one it now passes over a dead gateway too, since a rival who takes one conflicts with it as with a `COPY`:
+  `a_load_by_insert_at_read_committed_outlasts_another_machine.py`.
+- A load after a `TRUNCATE` still fails. `a_load_after_a_truncate_outlasts_another_machine.py` shows that, and is expected to fail.
+
+`LOCK TABLE` worked in read-only transactions at every level, and so did `pg_dump`. 32 sessions took one table in `SHARE` mode 3,064 times in five seconds, with no error.
 
 ## Cost
 

@@ -16,6 +16,7 @@ The record for a new key is half as large, and the list of them grows in small s
 
 So 200 MiB of the narrowest rows fit in the default limit. The old bound stays where each row leaves more behind: for a table with a foreign key or one that is being rewritten,
 for a published table or beside a logical slot, and for `INSERT … SELECT` under PostgreSQL's READ COMMITTED.
+That still breaks the promise: `tests/bugs/schema/any_load_of_narrow_rows_commits_beside_a_writer.py` is expected to fail.
 
 ## Tests
 
@@ -24,7 +25,8 @@ for a published table or beside a logical slot, and for `INSERT … SELECT` unde
 
 ## Attempts to break it
 
-None yet.
+A second reader had a rival take a load's primary or unique key, and then made the load move its snapshot, delete a row or roll a second load back.
+In 48 such cases, at all three levels, the two never both committed.
 
 ## Cost
 

@@ -27,9 +27,17 @@ A position therefore still stays if its gateway dies during the transaction. So 
 
 ## Attempts to break it
 
-None yet.
+A second reader found that a session whose database had been dropped by force came back to life once a table or a schema of a later lap got that oid.
+The catalog now wants a database there: `a_dropped_database_does_not_come_back_with_an_object_that_has_its_oid`.
+
+These held:
+
+- 1,200 transactions made sequences, and altered or dropped them within savepoints, while gateways and checkers were killed and journals paused. No number came twice.
+- An imported snapshot kept its right to a dropped table after the exporter had ended. A dropped role's session got nothing, not even from a new role of that name.
+- Backups with retired rights and traces restored, and so did one of eaac8eb4 with its tombstones. A slot read on past the deletions.
 
 ## Cost
 
 Gateways have a new question, `OldestSnapshot`, and the list of retired storage has a third kind of row. Deleting rights or positions takes a commit in the background.
 After its first 536 million oids, a cluster can create 268 million more roles and databases, and each takes one more commit.
+A role that may create databases can use those up, at one commit after another.

@@ -14,7 +14,7 @@ The counter now runs in laps. At its end it begins again, and passes over every 
 
 The commit that begins a lap fails every change of schema that is under way, and blocks reserved in an earlier lap are not used. So nothing can store an oid that was found free. Three holders outlast their objects, and each is guarded:
 
-- A dropped role or database leaves a tombstone, since sessions and slots may still name it.
+- Sessions and slots may still name a dropped role or database, so [no other gets its oid](dropped-roles-and-rights-left-rows.md).
 - A lease knows when it began, and so tells itself from a later one on the same oid.
 - Whoever empties retired storage first makes sure that it is still listed.
 
@@ -32,4 +32,4 @@ compares the name too: `a_session_that_has_lost_its_temporary_schema_does_not_ge
 
 ## Cost
 
-Changes of schema that are open when a lap begins fail with 40001, as do loads that have yet to stage a row. From the second lap on, each block of 256 oids takes a scan of the catalog. Each dropped role or database leaves a row of a few bytes for good.
+Changes of schema that are open when a lap begins fail with 40001, as do loads that have yet to stage a row. From the second lap on, each block of 256 oids takes a scan of the catalog.

@@ -402,7 +402,8 @@ impl Catalog {
         catalog.elsewhere = Rc::new(others.iter().map(|it| (it.oid(), it.weight_bytes())).collect());
         rights.into_iter().for_each(|(object, rights)| catalog.add_rights(object, rights));
         let dropped = || Error::new(code::INVALID_CATALOG_NAME, "this session's database has been dropped");
-        catalog.exists(database).then_some(catalog).ok_or_else(dropped)
+        // Another kind of object may have its oid by now.
+        catalog.database_by_oid(database).is_some().then_some(catalog).ok_or_else(dropped)
     }
 
     /// What a higher layer has worked out from `table` and left with [`Self::keep_derived`].

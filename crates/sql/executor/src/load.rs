@@ -30,6 +30,7 @@ use crate::execute::{Change, Changes, Execution, Reservation, TableReader, apply
 use crate::failure::Outcome;
 use crate::replication::trail;
 use crate::stage::Stage;
+use crate::table_locks;
 
 /// An ordinary COPY writes this many rows at a time, with one round trip to see that their keys are free.
 const BATCH_ROWS: usize = 8192;
@@ -216,12 +217,30 @@ impl<'a> Load<'a> {
             && trail::is_cheap(self.context, self.transaction, table)
     }
 
+    /// Whether it is large, and locks no key but those of its own rows.
+    fn locks_only_new_keys(&self) -> bool {
+        let table = &self.layout.table;
+        self.is_read_whole
+            && self.context.locks_keys()
+            && table.foreign_keys.is_empty()
+            && table.successor.is_none()
+    }
+
     async fn write(&mut self) -> Outcome<()> {
         let rows: Vec<_> = self.rows.drain(..).map(|row| Change::Row { old: None, new: Some(row) }).collect();
         if !rows.is_empty() {
             let wait = if let Writing::AtTheEnd(wait) = self.writing { Some(wait) } else { None };
             let changes = vec![Changes { layout: self.layout.clone(), rows }];
-            Box::pin(self.transaction.fold_reads_into_writes(apply(self.statement, changes, wait))).await?;
+            let write = self.transaction.fold_reads_into_writes(apply(self.statement, changes, wait));
+            let write = Box::pin(write);
+            if wait.is_some() && self.locks_only_new_keys() {
+                // The table's lock is not one of those.
+                let table = self.layout.table.oid;
+                Box::pin(table_locks::lock_for_writing(self.context, self.transaction, table)).await?;
+                self.transaction.lock_new_keys(write).await?;
+            } else {
+                write.await?;
+            }
         }
         self.memory.clear();
         Ok(())

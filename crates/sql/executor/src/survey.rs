@@ -49,6 +49,8 @@ pub enum Question {
         tables: Vec<TableId>,
         since: Epoch,
         topology_version: u64,
+        /// Otherwise those of a gateway that is gone, or that have been forgotten, do not count.
+        must_know_all: bool,
     },
     /// How full the fullest queue of a listener is, with what was sent up to this epoch.
     Unread(Epoch),

@@ -89,6 +89,21 @@ fn roles_and_databases_of_later_laps_have_oids_of_their_own() {
 }
 
 #[test]
+fn a_dropped_database_does_not_come_back_with_an_object_that_has_its_oid() {
+    let mut world = World::new();
+    let mut founder = world.set_up("CREATE DATABASE shop");
+    let oid = world.ask(&mut founder, "SELECT oid FROM pg_database WHERE datname = 'shop'");
+    let mut left = world.connect_to("shop", "ledgerline").unwrap();
+    assert_eq!(world.ask(&mut founder, "DROP DATABASE shop WITH (FORCE)"), "DROP DATABASE");
+    world.tidy(&[&founder], 10);
+    use_up_oids(&mut world, &founder);
+    let mut other = world.connect();
+    assert_eq!(world.ask(&mut other, "CREATE SCHEMA heir"), "CREATE SCHEMA");
+    assert_eq!(world.ask(&mut other, "SELECT 'heir'::regnamespace::oid"), oid);
+    assert_eq!(world.ask(&mut left, "SELECT count(*) FROM pg_roles"), "ERROR 3D000");
+}
+
+#[test]
 fn an_object_that_cannot_be_read_takes_with_it_only_what_rests_on_it() {
     let mut world = World::new();
     let mut founder = world.set_up(

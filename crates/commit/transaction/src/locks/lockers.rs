@@ -2,7 +2,7 @@
 //!
 //! Invariant: if a transaction of this thread, or of an earlier life of it, was told of a lock in a table and ended
 //! after some snapshot had been given out, the table is not called [free](Lockers::are_free_from) from that snapshot.
-//! Of those who [keep writers out](keeping_out), it speaks only for the ones that it remembers.
+//! An asker who need not know of all is told only of those that the thread remembers.
 //!
 //! A commit has an epoch. Any other end is *dated* by a snapshot that is asked for afterwards, so no clock is involved.
 
@@ -90,8 +90,7 @@ impl Lockers {
     }
 
     /// Whether all that have ended, and had locks in these tables, did so before `snapshot` was given out.
-    pub fn are_free_from(&self, tables: &[TableId], snapshot: Epoch) -> bool {
-        let must_know_all = tables.iter().any(|&table| table_kept(table).is_none());
+    pub fn are_free_from(&self, tables: &[TableId], snapshot: Epoch, must_know_all: bool) -> bool {
         let matters = |ending: &Ending| match ending {
             Ending::Transaction(table) => tables.contains(table),
             Ending::EarlierLife | Ending::Gateway => must_know_all,
@@ -168,7 +167,7 @@ mod tests {
     }
 
     fn first_free_snapshot(lockers: &Lockers) -> Option<u64> {
-        (0..100_000).find(|&epoch| lockers.are_free_from(&[TABLE], Epoch(epoch)))
+        (0..100_000).find(|&epoch| lockers.are_free_from(&[TABLE], Epoch(epoch), true))
     }
 
     #[test]

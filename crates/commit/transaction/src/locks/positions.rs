@@ -51,6 +51,8 @@ pub struct Places {
     pub locked_tables: SmallVec<[TableId; 4]>,
     /// Whoever has had a lock that conflicts with one of its own has one of these among those.
     pub tables_of_rivals: SmallVec<[TableId; 4]>,
+    /// The same for its [locks on new keys](Transaction::lock_new_keys).
+    pub tables_of_new_keys: Vec<TableId>,
     /// The epoch of its commit, once that is known.
     pub committed: Option<Epoch>,
     has_lease: bool,

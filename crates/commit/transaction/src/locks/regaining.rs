@@ -7,7 +7,7 @@
 //! other was told of a lock in any of their tables. One that is told later has lost it, and cannot be forgiven in turn.
 //! Only those who share the lock on a table itself, as its writers do, do not count against each other.
 //!
-//! One that has [nothing but such shares](Regained::tables_only_shared) does without the word of a gateway that is gone.
+//! One that has [nothing but such shares](Regained::tables_only_shared) and a load's new keys does without the word of a gateway that is gone.
 //! Its caller must learn elsewhere whether a client of that gateway has asked to keep writers out.
 
 use crate::locks::lockers::{Lockers, keeping_out, table_kept};
@@ -32,21 +32,17 @@ pub struct Regained {
     pub since: Epoch,
     /// No gateway that may have had one is newer than this version of the topology.
     pub topology_version: u64,
+    /// The transaction's tables, if it has no lock on a row that others can see, and keeps no writer out.
+    pub tables_only_shared: Option<Vec<TableId>>,
     batches: Vec<(Batch, Tenure)>,
-}
-
-impl Regained {
-    /// The transaction's tables, if it has no lock on a row and keeps no writer out.
-    pub fn tables_only_shared(&self) -> Option<Vec<TableId>> {
-        self.tables.iter().copied().map(table_kept).collect()
-    }
 }
 
 impl Database {
     /// How many of this thread's open transactions have had locks in these tables, each once for each table. `None` if
     /// one that has ended may have had any since that snapshot.
-    pub fn lockers_since(&self, tables: &[TableId], snapshot: Epoch) -> Option<usize> {
-        let count = |it: &Lockers| it.are_free_from(tables, snapshot).then(|| it.open_in(tables));
+    pub fn lockers_since(&self, tables: &[TableId], snapshot: Epoch, must_know_all: bool) -> Option<usize> {
+        let count =
+            |it: &Lockers| it.are_free_from(tables, snapshot, must_know_all).then(|| it.open_in(tables));
         self.stream(|stream| count(&stream.lockers))
     }
 
@@ -91,6 +87,20 @@ impl Transaction {
         done
     }
 
+    /// Runs `insert`, which locks only keys that it then puts. A rival who passes such a lock and leaves a row there
+    /// conflicts with that write. So only the rivals that a gateway remembers count against the transaction.
+    pub async fn lock_new_keys<T>(&self, insert: impl Future<Output = T>) -> T {
+        let known = self.state().places.tables_of_rivals.len();
+        let done = insert.await;
+        let places = &mut self.state().places;
+        for table in places.tables_of_rivals.drain(known..) {
+            if !places.tables_of_new_keys.contains(&table) {
+                places.tables_of_new_keys.push(table);
+            }
+        }
+        done
+    }
+
     /// Fails if the transaction has locked rows, and its gateway left the topology so long ago that others do not ask it.
     pub(crate) fn check_locks_are_known(&self) -> Result<()> {
         if !self.state().places.locked_tables.is_empty() && self.database.stream(Stream::is_overlooked) {
@@ -110,9 +120,14 @@ impl Transaction {
             let tenure = self.pick_again(&batch).await?;
             batches.push((batch, tenure));
         }
-        let (since, tables) = (self.id().began, self.state().places.tables_of_rivals.to_vec());
+        let (since, mut tables) = (self.id().began, self.state().places.tables_of_rivals.to_vec());
+        let tables_only_shared = tables.iter().copied().map(table_kept).collect();
+        tables.extend(&self.state().places.tables_of_new_keys);
+        tables.sort_unstable();
+        tables.dedup();
         Ok(Regained {
             tables,
+            tables_only_shared,
             since,
             topology_version: self.database.fresh_topology_version().await?,
             batches,
@@ -124,9 +139,10 @@ impl Transaction {
     pub async fn keep_regained(&self, regained: Regained, open: Option<usize>) -> Result<bool> {
         // A gateway that was not asked because it had just left must show here.
         self.database.fresh_topology_version().await?;
-        let Regained { tables, since, batches, .. } = regained;
+        let Regained { tables, since, batches, tables_only_shared, .. } = regained;
         let own = tables.iter().filter(|table| self.state().places.locked_tables.contains(table)).count();
-        let is_alone = [open, self.database.lockers_since(&tables, since)] == [Some(own); 2];
+        let here = self.database.lockers_since(&tables, since, tables_only_shared.is_none());
+        let is_alone = [open, here] == [Some(own); 2];
         if is_alone {
             let places = &mut self.state().places;
             for (Batch { keys, .. }, tenure) in batches {

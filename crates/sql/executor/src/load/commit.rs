@@ -149,10 +149,11 @@ async fn try_commit(context: &Context, transaction: &Transaction, before: &Catal
 async fn regain_locks(context: &Context, transaction: &Transaction, lost: Key) -> Outcome<()> {
     let regained = transaction.regain_locks(&lost).await?;
     let Regained { since, topology_version, .. } = regained;
-    let question = Question::Lockers { tables: regained.tables.clone(), since, topology_version };
+    let (tables, must_know_all) = (regained.tables.clone(), regained.tables_only_shared.is_none());
+    let question = Question::Lockers { tables, since, topology_version, must_know_all };
     let survey = context.services.host.survey(&question).await;
-    if let Some(tables) = regained.tables_only_shared() {
-        if table_locks::may_have_been_locked(&context.services, &tables, since).await? {
+    if let Some(tables) = &regained.tables_only_shared {
+        if table_locks::may_have_been_locked(&context.services, tables, since).await? {
             return Err(Error::LockLost(lost).into());
         }
     } else if !survey.silent.is_empty() {

@@ -74,8 +74,8 @@ impl Engine {
                 self.services.sequences.recall(incarnation, turn);
                 Answer::Done
             }
-            Question::Lockers { tables, since, .. } => {
-                Answer::Lockers(self.services.database.lockers_since(tables, *since))
+            Question::Lockers { tables, since, must_know_all, .. } => {
+                Answer::Lockers(self.services.database.lockers_since(tables, *since, *must_know_all))
             }
             &Question::Unread(epoch) => {
                 let (share, is_complete) = self.services.database.fullest_queue(epoch);
