@@ -31,7 +31,16 @@ and `each_write_changes_each_row_once_while_keys_keep_moving.py`. The checker's 
 
 ## Attempts to break it
 
-None yet.
+A second reader compared about 1,100 seeded scenes with PostgreSQL: 23 statements and cursors, on eight shapes of table, beside rivals that moved rows through upserts, `MERGE`, cascades, triggers and savepoints.
+It also tried spills, changes of schema and a subscriber. In loads at two gateways, about 12,000 writes of 12 shapes ran beside 50,000 statements that moved rows, with checkers killed, paused and scaled, and with moves that went untold.
+No write missed a row or changed one twice. Beside 875,000 moves in a minute, no checker took more than 75 MB. These faults came to light, and were mended:
+
+- A [parent whose key was only written differently](a-respelled-parent-seemed-deleted.md), and then moved, was missed. That was new.
+- A locking query gave a moved row the place of the one whose key it had taken. A cursor left it out, if it had fetched the other and `ROLLBACK TO` had given the lock back.
+  `a_row_that_moves_to_a_deleted_rows_key_keeps_its_own_place.py` shows both.
+- Moves that were rolled back, or run again, used up the commit's room for notes: `moves_that_were_rolled_back_leave_room_for_others.py`.
+- A checker knows only a key's last deletion. One after the asker's snapshot could hide an untold move before it, so the checker now says that the row only seems to stay, and the asker looks at the marker.
+  This was found by reading, and has a test in `crates/commit/checker/src/history.rs`.
 
 ## Cost
 

@@ -2,7 +2,9 @@
 
 It then starts afresh, so the result is a serial one, and no row is missed or changed twice.
 What was tried: a commit tells where its rows have gone, which mends all smaller cases. But it has room for 512 KiB of that, and a checker for 16 MiB.
-To do without a bound, storage would have to keep each row's former keys for as long as any snapshot is in use.
+Larger bounds would only need a larger test, and a checker that is replaced forgets all the same. To name the new rows in place of the moved ones has no bound either.
+To leave out every unknown row would lose updates, and to fail the statement would break the promise that this level needs no retry.
+So storage would have to keep each row's former keys, or an identity apart from its key, which changes how all rows are stored.
 """
 # Expected to fail until its bug is fixed.
 from rig import *

@@ -216,8 +216,13 @@ impl History {
         if slots.iter().any(|slot| self.remembers_key(slot, from).is_err()) {
             return Fate::Unknown;
         }
-        let is_deleted = slots.iter().any(|slot| slot.record.borrow().was_last_deleted_between(from, to));
-        self.moves.fate(key, from, to).unwrap_or(if is_deleted { Fate::Deleted } else { Fate::Stays })
+        let records = slots.each_ref().map(|slot| slot.record.borrow());
+        match self.moves.fate(key, from, to) {
+            Some(fate) => fate,
+            None if records.iter().any(|it| it.was_last_deleted_between(from, to)) => Fate::Deleted,
+            None if records.iter().any(|it| it.deleted > to) => Fate::SeemsToStay,
+            None => Fate::Stays,
+        }
     }
 
     /// Everything up to `position` has been recorded.
@@ -390,6 +395,19 @@ fn slots_of_row(key: &Key, keys: &mut Keys) -> [Rc<Slot>; 2] {
 mod tests {
     use super::*;
     use protocol::TableId;
+
+    #[test]
+    fn a_row_only_seems_to_stay_if_a_later_deletion_may_hide_an_earlier() {
+        let (mut history, mut keys) = (History::starting_after(Epoch(1)), Keys::default());
+        let key = Key::new(0, TableId::FIRST_FOR_SQL, b"row");
+        history.follow(&[KeyRange::all()]);
+        for epoch in [Epoch(10), Epoch(30)] {
+            history.record(epoch, &keys.slot(&key.successor()), Operation::Delete, 0);
+            history.advance(epoch);
+        }
+        let mut fate = |from, to| history.fate(&key, Epoch(from), Epoch(to), &mut keys);
+        assert_eq!([fate(5, 20), fate(5, 30), fate(30, 30)], [Fate::SeemsToStay, Fate::Deleted, Fate::Stays]);
+    }
 
     #[test]
     fn the_floors_of_many_tables_leave_an_idle_one_its_past() {

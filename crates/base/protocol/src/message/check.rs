@@ -450,8 +450,9 @@ pub enum Reply {
 /// What has become of a row.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Fate {
-    /// It still has its key, unless the row there has been deleted after the epoch that was asked about.
     Stays,
+    /// No move of it is known. But its key has been deleted after the epoch that was asked about, which hides any earlier deletion.
+    SeemsToStay,
     /// Or else it was moved by a commit that does not say where to.
     Deleted,
     Moved(Key, Epoch),

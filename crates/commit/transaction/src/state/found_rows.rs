@@ -30,8 +30,8 @@ pub struct FoundRows {
     _in_use: InUse,
     /// Those that had been deleted by then are no longer among `keys`.
     sifted_at: Epoch,
-    /// The present keys of those that had moved by then, by their old ones. `None` once they could not be followed.
-    moved: Option<BTreeMap<Key, Key>>,
+    /// The present keys, if any, of those that had left theirs by then. `None` once they could not be followed.
+    moved: Option<BTreeMap<Key, Option<Key>>>,
     /// The markers that the present look has asked about, and whether each has been touched.
     touched: BTreeMap<Key, bool>,
     /// The present look has taken other rows too.
@@ -51,9 +51,12 @@ impl FoundRows {
         self.first_snapshot
     }
 
-    /// The key that a row of the last look has in the present one.
-    pub fn key_now<'a>(&'a self, key: &'a Key) -> &'a Key {
-        self.moved.as_ref().and_then(|moved| moved.get(key)).unwrap_or(key)
+    /// The key that a row of the last look has in the present one, unless it has been deleted or lost track of.
+    pub fn key_now(&self, key: &Key) -> Option<&Key> {
+        match self.moved.as_ref().and_then(|moved| moved.get(key)) {
+            Some(now) => now.as_ref(),
+            None => self.keys.get(key),
+        }
     }
 
     /// Whether any look has taken rows that the first did not find.
@@ -148,8 +151,8 @@ impl Transaction {
             return Ok(());
         };
         (found.keys, found.snapshot, found.sifted_at) = (keys.iter().flatten().cloned().collect(), now, now);
-        let lasting = rows.into_iter().zip(keys).filter_map(|(row, now)| Some((row, now?)));
-        found.moved = Some(lasting.filter(|(row, now)| row != now).collect());
+        found.moved =
+            Some(rows.into_iter().zip(keys).filter(|(row, now)| Some(row) != now.as_ref()).collect());
         Ok(())
     }
 

@@ -48,8 +48,10 @@ pub(crate) struct Moves {
     origins: BTreeMap<Key, Option<Key>>,
     /// What each change of those has replaced, oldest first, with a mark of the writes that only an undo of it goes behind.
     undo: Vec<(usize, Key, Option<Option<Key>>)>,
-    /// An undo gives none back.
+    /// What the notes of all its moves would take. It is counted no further once it is too much.
     told_bytes: usize,
+    /// The earlier values of that, with marks as in `undo`.
+    told_before: Vec<(usize, usize)>,
 }
 
 impl Moves {
@@ -65,12 +67,22 @@ impl Moves {
                 None => self.origins.remove(&key),
             };
         }
+        while let Some((_, bytes)) = self.told_before.pop_if(|before| before.0 > mark) {
+            self.told_bytes = bytes;
+        }
     }
 
     /// The key that each row had before the transaction, and the one that it has now.
     pub fn iter(&self) -> impl Iterator<Item = (&Key, &Key)> {
         self.origins.iter().filter_map(|(now, origin)| Some((origin.as_ref()?, now)))
     }
+}
+
+/// What the checkers say of some rows.
+struct Traced {
+    keys: Vec<Option<Key>>,
+    /// None of them can have made a move that went untold.
+    is_sure: bool,
 }
 
 /// What is touched beside a table's marker of moves, where one has no note.
@@ -102,7 +114,10 @@ impl Transaction {
         for Departure { to, origin, .. } in rows {
             to.inspect(|to| moves.set(mark, to, origin));
         }
-        moves.told_bytes += bytes;
+        if bytes > 0 && moves.told_bytes <= MOST_TOLD_BYTES {
+            moves.told_before.push((mark, moves.told_bytes));
+            moves.told_bytes += bytes;
+        }
         if bytes > 0 && moves.told_bytes > MOST_TOLD_BYTES {
             writes.touch_shared(&marker_of_untold(&marker()));
         }
@@ -123,8 +138,8 @@ impl Transaction {
         from: Epoch,
         markers: &[Key],
     ) -> Result<Option<Vec<Option<Key>>>> {
-        if let Some(keys) = self.trace_rows(rows, from).await?
-            && (keys.iter().all(Option::is_some) || self.may_follow_rows(from, markers).await?)
+        if let Some(Traced { keys, is_sure }) = self.trace_rows(rows, from).await?
+            && (is_sure || self.may_follow_rows(from, markers).await?)
         {
             return Ok(Some(keys));
         }
@@ -143,7 +158,7 @@ impl Transaction {
         let may_be_beside = |key: &&Key| key.columns().last() == Some(&0);
         let rows =
             Vec::from_iter(keys.iter().cloned().chain(keys.iter().filter(may_be_beside).map(row_beside)));
-        let Some(traced) = self.trace_rows(&rows, from).await? else { return Ok(None) };
+        let Some(Traced { keys: traced, .. }) = self.trace_rows(&rows, from).await? else { return Ok(None) };
         let (own, mut of_rows_beside) = (&traced[..keys.len()], rows.iter().zip(&traced).skip(keys.len()));
         let now = Vec::from_iter(keys.iter().zip(own).filter_map(|(key, own)| {
             match may_be_beside(&key).then(|| of_rows_beside.next()).flatten() {
@@ -156,8 +171,8 @@ impl Transaction {
     }
 
     /// As [`Self::follow_rows`], by the checkers' word alone. To them, a move that went untold was a deletion.
-    async fn trace_rows(&self, rows: &[Key], from: Epoch) -> Result<Option<Vec<Option<Key>>>> {
-        let (to, mut paused) = (self.snapshot().await?, Duration::ZERO);
+    async fn trace_rows(&self, rows: &[Key], from: Epoch) -> Result<Option<Traced>> {
+        let (to, mut paused, mut is_sure) = (self.snapshot().await?, Duration::ZERO, true);
         let mut traced = Vec::from_iter(rows.iter().cloned().map(Some));
         // Each row that may have gone further: where it was, when, and its place among `rows`.
         let mut open = Vec::from_iter(rows.iter().enumerate().map(|(place, key)| (key.clone(), from, place)));
@@ -176,7 +191,8 @@ impl Transaction {
                         for (fate, &(.., place)) in fates.into_iter().zip(rest) {
                             match fate {
                                 Fate::Stays => {}
-                                Fate::Deleted => traced[place] = None,
+                                Fate::SeemsToStay => is_sure = false,
+                                Fate::Deleted => (traced[place], is_sure) = (None, false),
                                 Fate::Moved(key, epoch) => {
                                     self.state().statements.has_met_move = true;
                                     open.extend((epoch < to).then(|| (key.clone(), epoch, place)));
@@ -194,6 +210,6 @@ impl Transaction {
                 }
             }
         }
-        Ok(Some(traced))
+        Ok(Some(Traced { keys: traced, is_sure }))
     }
 }

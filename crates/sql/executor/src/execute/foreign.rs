@@ -83,6 +83,26 @@ fn parents_without_nulls(context: &Context, key: &ForeignKey, mut keys: Keys) ->
     if keys.is_empty() { Ok(Vec::new()) } else { parent_keys(context, key, &keys) }
 }
 
+/// Keeps new children from the keys that the changed rows have given up.
+fn retire_parents(
+    context: &Context,
+    transaction: &Transaction,
+    changes: &Changes,
+    key: &ForeignKey,
+) -> Outcome<()> {
+    let (mut gone, mut respelled) = (Keys::new(), Keys::new());
+    for [old, new] in moves(changes, &key.parent_columns) {
+        if old == new { respelled.extend(old) } else { gone.extend(old) }
+    }
+    // Nothing refers to a key with a NULL, and the key beside it may be another row's entry.
+    parents_without_nulls(context, key, gone)?.iter().try_for_each(|parent| transaction.retire(parent))?;
+    // A row whose key goes from 1.0 to 1.00 is still there. Whoever waits for it must not take it for deleted.
+    for parent in parents_without_nulls(context, key, respelled)? {
+        transaction.touch(&existence_key(&parent));
+    }
+    Ok(())
+}
+
 /// Takes the actions that `changes`, which have been written, call for, and then checks the keys.
 pub(super) async fn enforce(
     statement: &Execution<'_>,
@@ -132,9 +152,7 @@ pub(super) async fn enforce(
                 Side::Parent => moves(changes, &key.parent_columns).filter_map(|[old, _]| old).collect(),
             };
             if side == Side::Parent {
-                // Nothing refers to a key with a NULL, and the key beside it may be another row's entry.
-                let parents = parents_without_nulls(context, key, keys.clone())?;
-                parents.iter().try_for_each(|parent| transaction.retire(parent))?;
+                retire_parents(context, transaction, changes, key)?;
             }
             if !keys.is_empty() && context.is_deferred(key) {
                 context.put_off(Obligation { constraint: key.oid, side, keys });

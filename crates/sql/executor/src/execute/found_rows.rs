@@ -51,8 +51,9 @@ fn places_in_order_of(earlier: &[Key], found: &FoundRows, keys: &[Key]) -> Optio
     }
     let mut ranks = HashMap::<&Key, VecDeque<usize>>::default();
     governor::paced(earlier)
+        .filter_map(|key| found.key_now(key))
         .enumerate()
-        .for_each(|(rank, key)| ranks.entry(found.key_now(key)).or_default().push_back(rank));
+        .for_each(|(rank, key)| ranks.entry(key).or_default().push_back(rank));
     // A join may give a row several times, and more often than before.
     let next = |own: &mut VecDeque<usize>| if own.len() > 1 { own.pop_front() } else { own.front().copied() };
     let ranked = governor::paced(keys).map(|key| next(ranks.get_mut(key)?)).collect::<Option<Vec<_>>>()?;

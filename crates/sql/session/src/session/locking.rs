@@ -153,12 +153,17 @@ impl Locking {
     async fn make_again(&mut self, context: &Context, transaction: &Transaction) -> Outcome<()> {
         let mut execution = Execution::new(context, transaction, &self.program, &self.parameters);
         execution.past = Some(Overtaken::at(self.past.clone(), self.program.clone()).past(context)?);
-        let (mut ahead, mut is_followed) = (self.candidates.rows[self.passed..].to_vec(), true);
+        let (passed, ahead) = self.candidates.rows.split_at(self.passed);
+        let (mut passed, mut ahead, mut is_followed) = (passed.to_vec(), ahead.to_vec(), true);
         if let Some(first_run) = &self.first_run {
             is_followed = Box::pin(follow(&mut ahead, self.snapshot, &execution)).await?;
+            if is_followed {
+                // `ROLLBACK TO` may have given their locks back, so that others have their keys by now.
+                Box::pin(follow(&mut passed, self.snapshot, &execution)).await?;
+            }
             self.sorts_anew = self.sorts_anew || !is_followed || !execution.try_to_keep_to(first_run).await?;
         }
-        let (passed, ahead) = (&self.candidates.rows[..self.passed], &ahead[..]);
+        let (passed, ahead) = (&passed[..], &ahead[..]);
         transaction.retract_reads(self.reads.clone());
         let spare = FEWEST_SPARE.max(self.candidates.rows.len());
         let query = query_of(&self.program).expect("it suits");
@@ -175,7 +180,7 @@ impl Locking {
         let mut new = execution.candidates_including(query, spare, &found).await?;
         let rest = match transaction.isolation() {
             Isolation::ReadCommitted => {
-                if !passed.is_empty() {
+                if self.counted > 0 {
                     Box::pin(transaction.confirm_locks_so_far()).await?;
                 }
                 let newcomers = if !self.candidates.are_all {
@@ -196,7 +201,7 @@ impl Locking {
         };
         new.rows = passed.iter().cloned().chain(rest).collect();
         (self.snapshot, self.reads) = (transaction.snapshot().await?, transaction.reads_of_statement());
-        self.candidates = new;
+        (self.candidates, self.passed) = (new, passed.len());
         Ok(())
     }
 }

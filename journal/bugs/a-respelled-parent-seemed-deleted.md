@@ -1,0 +1,25 @@
+# A parent whose key was written differently seemed deleted
+
+## How it showed
+
+Under PostgreSQL's READ COMMITTED, a rival changed a `numeric` primary key from 1 to 1.0, in a table that a foreign key refers to. An `UPDATE` that had waited for the row passed over it, so that update was lost.
+
+## Cause
+
+The children of such a row must be given the new spelling, so the old key counted as given up. That deletes the key beside the row, which is also how a waiter learns that its row was deleted and inserted again.
+
+## Fix
+
+If the new key equals the old, the key beside the row is only touched. That conflicts with new children as before.
+
+## Tests
+
+`a_waiting_write_finds_a_parent_whose_key_is_only_written_differently.py` in `tests/bugs/locks`.
+
+## Attempts to break it
+
+None yet.
+
+## Cost
+
+None.
