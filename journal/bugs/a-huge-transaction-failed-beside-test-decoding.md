@@ -16,20 +16,23 @@ A stream reads those rows from the log before it decodes the commit, and stops i
 
 - A step relies on the commit to tell what a key held before and after. So before a table's writes leave the transaction, a further step *settles* each of its changed keys with both rows.
 - A huge `UPDATE` or `DELETE` never has its rows in the write set. Each of its steps carries the old row and the new.
-- Its steps are in the order of its scan. So it is still refused if one row takes over a unique value from another, as in `SET id = id + 1`: a consumer could not apply that in every order.
-  PostgreSQL fails such a statement too, unless its scan happens to suit it. One that may change a unique value stays an ordinary write for as long as that fits.
+- Its steps are in the order of its scan. A row that takes over a unique value from another, as in `SET id = id + 1`, may come before that one.
+  So it is sent as a delete in its place, and as an insert after all other rows. A statement that may change a unique value stays an ordinary write for as long as that fits.
 
 A published table is still never replaced.
 
 ## Tests
 
-In tests/bugs/feed: `a_transaction_of_any_size_commits_beside_a_slot_of_test_decoding`, `a_huge_transaction_is_sent_to_test_decoding_change_by_change`
-and `a_long_trail_and_a_huge_move_of_keys_commit_beside_test_decoding`.
+In tests/bugs/feed: `a_transaction_of_any_size_commits_beside_a_slot_of_test_decoding`, `a_huge_transaction_is_sent_to_test_decoding_change_by_change`,
+`a_huge_update_passes_unique_values_on_beside_test_decoding` and `a_long_trail_and_a_huge_move_of_keys_commit_beside_test_decoding`.
 In the session's `replication`, `a_transaction_that_is_staged_is_sent_as_an_ordinary_one_is` compares the streams of random transactions with and without staging.
+`a_huge_update_whose_rows_take_over_unique_values_is_sent_so_that_each_change_can_be_applied` is there too.
 
 ## Attempts to break it
 
-None yet.
+A second reader found that an `UPDATE` whose rows take over unique values was still refused, although the documents had promised it, and added the delete and the insert. Nobody else has read that part.
+They applied the streams of 690 random stories to a copy that checks its keys. These had three levels of isolation, savepoints, counters, moved keys, changes of schema, rival writers and new publications.
+At full size they tried a slot that was made during the transaction, a slot of `pgoutput`, a stream that was restarted halfway, a killed gateway, and a continuous backup. No change was lost or doubled.
 
 ## Cost
 

@@ -22,7 +22,8 @@ In the session's `replication`: `the_rows_of_a_load_are_sent_in_their_order_what
 
 ## Attempts to break it
 
-None yet.
+A second reader streamed three million narrow rows, which came in order and took the gateway to 88 MB, and loads that eaac8eb4 had logged.
+With no place for temporary files, a load waits in memory, and ends the stream if it does not fit. The next stream sends it whole, once there is room.
 
 ## Cost
 

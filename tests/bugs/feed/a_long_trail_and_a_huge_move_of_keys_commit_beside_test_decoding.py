@@ -1,6 +1,6 @@
 """S5: beside a slot of `test_decoding`, a transaction fails with 54000 if the versions that it overwrites take over 255 MiB, and a huge update of keys fails too.
 
-This describes commit 47efdbd. The slot of another database must pass over both. An update in which rows take over each other's keys fails in PostgreSQL too.
+This describes commit 47efdbd. The slot of another database must pass over both.
 """
 # Slow set: takes long, takes gigabytes.
 from rig import *
@@ -15,7 +15,6 @@ with cluster(gateways=1, journals=1, checkers=1) as c:
     Session(other).must("SELECT pg_create_logical_replication_slot('other', 'test_decoding')")
     s.must("BEGIN", *["UPDATE hot SET filler = filler || 'z'"] * VERSIONS)
     expect(s("COMMIT"), -1, what="the commit of many versions")
-    expect(s("UPDATE t SET id = id + 1") in ("54000", "23505"), True, what="whether rows may not take over each other's keys")
     expect(s("UPDATE t SET id = -id"), ROWS, what="the update of keys")
     sent = changes(c.url, "s")
     expect([line.count("z") for line in sent[:VERSIONS]], list(range(1, VERSIONS + 1)), what="the versions")

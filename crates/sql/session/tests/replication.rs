@@ -874,3 +874,48 @@ fn a_transaction_that_is_staged_is_sent_as_an_ordinary_one_is() {
         assert_eq!((difference, staged.len()), (None, ordinary.len()), "seed {seed}");
     }
 }
+
+/// The rows of `a` and `b` at a consumer that applies `sent` change by change, and checks both unique columns each time.
+fn applied(sent: &[String]) -> Vec<String> {
+    let mut rows = std::collections::BTreeMap::<(&str, i64), [&str; 2]>::new();
+    for line in sent.iter().filter(|line| line.starts_with("a:") || line.starts_with("b:")) {
+        let (table, words) = (&line[..1], Vec::from_iter(line.split(' ')));
+        let values = |name: &str| {
+            Vec::from_iter(
+                words.iter().filter(|it| it.starts_with(name)).filter_map(|it| Some(it.split_once(':')?.1)),
+            )
+        };
+        let ids = Vec::from_iter(values("id:").iter().map(|id| id.parse::<i64>().unwrap()));
+        match words[1] {
+            "TRUNCATE:" => rows.retain(|key, _| key.0 != table),
+            "INSERT:" => {}
+            _ => assert!(rows.remove(&(table, ids[0])).is_some(), "{line}"),
+        }
+        if matches!(words[1], "INSERT:" | "UPDATE:") {
+            let n = values("n:").pop().unwrap();
+            let code = values("code:").pop().unwrap();
+            assert!(
+                code == "null" || rows.iter().all(|(key, row)| key.0 != table || row[1] != code),
+                "{line}"
+            );
+            assert!(rows.insert((table, ids[ids.len() - 1]), [n, code]).is_none(), "{line}");
+        }
+    }
+    rows.into_iter().map(|((table, id), [n, code])| format!("{table} {id} {n} {code}")).collect()
+}
+
+#[test]
+fn a_huge_update_whose_rows_take_over_unique_values_is_sent_so_that_each_change_can_be_applied() {
+    for t in ["a", "b"] {
+        let statements = [
+            format!("INSERT INTO {t} SELECT i, 0, i FROM generate_series(1, 300) i"),
+            format!("UPDATE {t} SET id = id + 1"),
+            "BEGIN".into(),
+            format!("UPDATE {t} SET code = 301 - code"),
+            format!("UPDATE {t} SET id = id * 2, n = 1"),
+            "COMMIT".into(),
+        ];
+        let wanted = Vec::from_iter((1..=300).map(|i| format!("{t} {} 1 {}", 2 * (i + 1), 301 - i)));
+        assert_eq!(applied(&sent_of(&statements, true)), wanted);
+    }
+}

@@ -40,10 +40,10 @@ pub enum Step {
         found: Option<Bytes>,
         left: Option<Bytes>,
     },
-    /// An update or a delete that was made in a copy of the table, and never was in the write set.
+    /// A change that was made in a copy of the table, and never was in the write set.
     Copied {
         key: Key,
-        found: Bytes,
+        found: Option<Bytes>,
         left: Option<Bytes>,
         is_moved: bool,
     },

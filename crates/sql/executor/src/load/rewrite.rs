@@ -5,6 +5,7 @@
 //!
 //! Invariant: the old storage is not written between the statement's snapshot and its commit, or the commit fails.
 
+use bytes::Bytes;
 use parser::Syntax;
 use planner::bind;
 use planner::plan::{Action, Layout, Node, Program};
@@ -74,8 +75,7 @@ pub async fn rewrite_table(
     let (assigned, mut keys, mut scratch) = (write.assigned(), Vec::new(), Vec::new());
     let mut telling = None;
     if is_told {
-        let (steps, layout) = (StagedSteps::begin(context).await?, &*write.layout);
-        telling = Some(Box::new(Telling { context, transaction, layout, steps, taken: Vec::new() }));
+        telling = Some(Box::new(Telling::begin(context, transaction, &write.layout).await?));
     }
     let lock = async |keys: Vec<Key>| {
         Ok(lock_rows_to_write(
@@ -115,52 +115,91 @@ pub async fn rewrite_table(
     stage.alongside(lock(keys)).await?;
     stage.finish().await?;
     execution.finish().await?;
+    let steps = match telling {
+        Some(telling) => Box::pin(telling.finish()).await?,
+        None => Vec::new(),
+    };
     transaction.note_copy(layout.indexes[0].storage, old_storage);
     ddl::adopt_new_storage(context, transaction, catalog, is_told)?;
-    if let Some(telling) = telling {
-        telling.finish().await?;
-    }
+    steps.iter().for_each(|step| transaction.add_step_after_write(TableId(table), step));
     Ok(count)
 }
 
 /// The changes of a rewrite, on their way into the trail in the order in which they are made.
+///
+/// A row that takes over a unique value may come before the one that gives it up, and there may be too many to put in
+/// order. So it is told as a delete in its place, and an insert after all other rows.
 struct Telling<'a> {
     context: &'a Context,
     transaction: &'a Transaction,
     /// With the old storage.
     layout: &'a Layout,
     steps: StagedSteps<'a>,
-    /// Unique keys that rows have gained, and that have yet to be looked up.
-    taken: Vec<Key>,
+    late_inserts: Option<StagedSteps<'a>>,
+    waiting: Vec<Waiting>,
+    waiting_bytes: usize,
 }
 
-impl Telling<'_> {
+/// A changed row, until it is known whether others have had the unique keys that it has `gained`.
+struct Waiting {
+    key: Key,
+    found: Bytes,
+    left: Option<Bytes>,
+    is_moved: bool,
+    gained: Vec<Key>,
+}
+
+impl<'a> Telling<'a> {
+    async fn begin(context: &'a Context, transaction: &'a Transaction, layout: &'a Layout) -> Outcome<Self> {
+        let (steps, waiting) = (StagedSteps::begin(context).await?, Vec::new());
+        Ok(Telling { context, transaction, layout, steps, late_inserts: None, waiting, waiting_bytes: 0 })
+    }
+
     async fn add(&mut self, old: &[Value], new: Option<&[Value]>, scratch: &mut Vec<u8>) -> Outcome<()> {
         let (context, layout) = (self.context, self.layout);
         let (key, found) = (layout.row_key(old, scratch), layout.encode(old, scratch));
         let is_moved = new.is_some_and(|new| layout.row_key(new, scratch) != key);
-        let left = new.map(|new| layout.encode(new, scratch));
-        self.steps.push(&Step::Copied { key, found, left, is_moved }).await?;
+        let (left, mut gained) = (new.map(|new| layout.encode(new, scratch)), Vec::new());
         if let Some(new) = new {
-            let (had, has) =
-                (unique_keys(context, layout, old, scratch)?, unique_keys(context, layout, new, scratch)?);
-            self.taken.extend(has.into_iter().filter(|key| !had.contains(key)));
+            let had = unique_keys(context, layout, old, scratch)?;
+            gained = unique_keys(context, layout, new, scratch)?;
+            gained.retain(|key| !had.contains(key));
         }
-        if self.taken.len() >= limits::KEYS_PER_TURN { self.check_taken().await } else { Ok(()) }
+        self.waiting_bytes += found.len() + left.as_ref().map_or(0, Bytes::len);
+        self.waiting.push(Waiting { key, found, left, is_moved, gained });
+        let is_due = self.waiting.len() >= limits::KEYS_PER_TURN
+            || self.waiting_bytes >= context.services.bulk.stride.batch_bytes;
+        if is_due { Box::pin(self.tell_waiting()).await } else { Ok(()) }
     }
 
-    /// Fails if a row has taken over a unique value from another. Their steps might be in the wrong order, and PostgreSQL's
-    /// would then have failed too.
-    async fn check_taken(&mut self) -> Outcome<()> {
-        let holders = self.transaction.get(&std::mem::take(&mut self.taken), Reading::Schema).await?;
-        if holders.iter().any(Option::is_some) { Err(Error::TOO_MANY_WRITES.into()) } else { Ok(()) }
-    }
-
-    /// Must follow the write that gives the table its new storage.
-    async fn finish(mut self) -> Outcome<()> {
-        self.check_taken().await?;
-        let (storage, pieces) = self.steps.finish().await?;
-        self.transaction.add_step_after_write(TableId(self.layout.table.oid), &Step::Staged(storage, pieces));
+    async fn tell_waiting(&mut self) -> Outcome<()> {
+        let gained: Vec<_> = self.waiting.iter().flat_map(|it| &it.gained).cloned().collect();
+        let holders = self.transaction.get(&gained, Reading::Schema).await?;
+        let mut holders = &holders[..];
+        self.waiting_bytes = 0;
+        for Waiting { key, found, mut left, is_moved, gained } in std::mem::take(&mut self.waiting) {
+            let own = holders.split_off(..gained.len()).expect("each key has been looked up");
+            if own.iter().any(Option::is_some) {
+                let late = match &mut self.late_inserts {
+                    Some(late) => late,
+                    none => none.insert(StagedSteps::begin(self.context).await?),
+                };
+                late.push(&Step::Copied { key: key.clone(), found: None, left: left.take(), is_moved })
+                    .await?;
+            }
+            self.steps.push(&Step::Copied { key, found: Some(found), left, is_moved }).await?;
+        }
         Ok(())
+    }
+
+    /// Returns the steps that stand for all the changes.
+    async fn finish(mut self) -> Outcome<Vec<Step>> {
+        self.tell_waiting().await?;
+        let mut staged = Vec::new();
+        for steps in [self.steps].into_iter().chain(self.late_inserts) {
+            let (storage, pieces) = steps.finish().await?;
+            staged.push(Step::Staged(storage, pieces));
+        }
+        Ok(staged)
     }
 }

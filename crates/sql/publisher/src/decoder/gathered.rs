@@ -28,7 +28,7 @@ pub enum Fact {
     /// Likewise for the earlier steps, whose writes have left the transaction.
     Settled { before: Option<Image>, after: Option<Image> },
     /// A step that was made in a copy of the table, and so has nothing to do with the others.
-    Copied { before: Image, after: Option<Image>, is_moved: bool },
+    Copied { before: Option<Image>, after: Option<Image>, is_moved: bool },
     /// A step of its trail `leaves` a row there, or changes the one that it `finds`, or both.
     Step { finds: Option<Finds>, leaves: bool },
 }

@@ -101,9 +101,8 @@ impl<'a> Walk<'a, '_, '_> {
                 self.add(key, held_bytes([&before, &after]), Fact::Settled { before, after });
             }
             Step::Copied { key, found, left, is_moved } => {
-                let (before, after) = (keep(found), left.map(keep));
-                let bytes = before.held_bytes() + held_bytes([&None, &after]);
-                self.add(key, bytes, Fact::Copied { before, after, is_moved });
+                let (before, after) = (found.map(keep), left.map(keep));
+                self.add(key, held_bytes([&before, &after]), Fact::Copied { before, after, is_moved });
             }
         }
         Ok(())
@@ -227,7 +226,7 @@ impl Retracing {
                 ((.., Reverse(position)), Fact::Copied { before, mut after, is_moved }) => {
                     let place = (deeds.rank, (Phase::Trail, position), Key::default());
                     events.add_row(place.clone(), history.at(position), [None, after.take_if(|_| is_moved)]);
-                    events.add_row(place, history.at(position), [Some(before), after]);
+                    events.add_row(place, history.at(position), [before, after]);
                 }
                 ((.., Reverse(position)), Fact::Step { finds, leaves }) => {
                     let after = present.take_if(|_| leaves);
