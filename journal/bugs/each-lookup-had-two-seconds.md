@@ -24,8 +24,8 @@ A second engineer, who did not write the fix, found that a stall made a scan "bu
 Now only rows count, or a page at which storage has stopped folding or filtering. The test has both cases.
 
 A third paused all storage processes twice during eleven kinds of read. Nine short ones failed in time: by key, through an index, scans that filter, count, rank or go backwards, and lookups
-within functions. A scan of 3,000 rows went on, as it should. But a page that ends for its bytes also made a read long, so one of a few rows of 1 MB was still late.
-That was [mended later](a-few-long-rows-made-a-read-long.md).
+within functions. A scan of 3,000 rows went on, as it should. But a page that ends for its bytes also makes a read long, so one of a few rows of 1 MB is still late.
+That is [open](a-few-long-rows-made-a-read-long.md).
 
 ## Cost
 

@@ -48,8 +48,6 @@ pub struct Context {
     pub now: Time,
     /// How long the turn before this one took.
     pub last_turn: Duration,
-    /// For how long, in all, some message from storage has been arriving piece by piece.
-    pub transfer_time: Duration,
     pub random: SmallRng,
     /// Asks for a turn from outside one: a finished sync, say, or a client with work to send.
     pub waker: Waker,
@@ -59,8 +57,7 @@ pub struct Context {
 impl Context {
     pub fn new(me: NodeId, seed: u64, waker: Waker) -> Context {
         let random = SmallRng::seed_from_u64(seed);
-        let (last_turn, transfer_time) = Default::default();
-        Context { me, now: Time::ZERO, last_turn, transfer_time, random, waker, outbox: Vec::new() }
+        Context { me, now: Time::ZERO, last_turn: Duration::ZERO, random, waker, outbox: Vec::new() }
     }
 
     pub fn send(&mut self, to: NodeId, message: impl Into<Message>) {

@@ -15,7 +15,7 @@ use socket2::{SockRef, TcpKeepalive};
 use std::io;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::task::JoinHandle;
@@ -171,8 +171,6 @@ pub struct Connection {
     /// Its first `received` bytes are the start of a message.
     input: Vec<u8>,
     received: usize,
-    /// When the last read was, if it left a message unfinished.
-    unfinished_at: Option<Instant>,
     /// A huge message, on another thread. Nothing more is read until it has been delivered.
     decoding: Option<JoinHandle<io::Result<Option<Message>>>>,
     /// Its first `sent` bytes have been written.
@@ -190,7 +188,6 @@ impl Connection {
             stream,
             input: vec![0; limits::IDLE_BUFFER_BYTES],
             received: 0,
-            unfinished_at: None,
             decoding: None,
             output: Vec::new(),
             sent: 0,
@@ -211,7 +208,7 @@ impl Connection {
             hello.write(&mut stream).await?;
             hello.expect(Hello::read(&mut stream).await?)
         };
-        let began = Instant::now();
+        let began = std::time::Instant::now();
         timeout(GREETING_TIME, exchange).await??;
         Ok(Connection { round_trip: Some(began.elapsed()), ..Connection::new(stream) })
     }
@@ -241,13 +238,7 @@ impl Connection {
         Poll::Ready(Ok(()))
     }
 
-    /// To be called after each read. If that one went on with a message, tells when the piece before it came.
-    pub fn note_piece(&mut self) -> Option<Instant> {
-        let is_unfinished = self.received > 0 || self.decoding.is_some();
-        std::mem::replace(&mut self.unfinished_at, is_unfinished.then(Instant::now))
-    }
-
-    /// As [`Self::poll_receive`], for a switch's line.
+    /// The same, for a switch's line.
     pub fn poll_receive_cells(
         &mut self,
         context: &mut Context,

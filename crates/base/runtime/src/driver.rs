@@ -169,7 +169,6 @@ impl<N: Node> Driver<N> {
         self.network.driver.set(None);
         self.network.tasks.run_ready(task);
         self.context.now = Time::ZERO + self.started.elapsed();
-        self.context.transfer_time = self.network.transfer_time.get();
         // After a stall, what arrived during it is read before any peer is judged silent.
         if self.context.now - std::mem::replace(&mut self.due, Time::NEVER) > STALL_TIME {
             self.recovered = self.context.now + RECOVERY_TIME;

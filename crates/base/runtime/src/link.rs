@@ -16,7 +16,6 @@ use std::io;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
-use std::time::{Duration, Instant};
 use tokio::sync::oneshot;
 
 /// What may wait for one peer, besides room for two of its largest messages. Beyond that the peer
@@ -44,10 +43,6 @@ pub struct Network {
     pub tasks: Tasks,
     /// To our switch, if we have one.
     pub line: RefCell<Line>,
-    /// See [`protocol::Context::transfer_time`].
-    pub transfer_time: Cell<Duration>,
-    /// Messages that arrive side by side count once.
-    transfers_counted_until: Cell<Instant>,
 }
 
 #[derive(Default)]
@@ -102,8 +97,6 @@ impl Network {
             links: RefCell::default(),
             tasks: Tasks::default(),
             line: RefCell::default(),
-            transfer_time: Cell::default(),
-            transfers_counted_until: Cell::new(Instant::now()),
         })
     }
 
@@ -133,15 +126,6 @@ impl Network {
 
     pub fn close(&self) {
         self.tasks.clear();
-    }
-
-    /// Counts the time `since` the last piece of a message from `peer`. Most of a long gap is a stall, and is left out.
-    fn count_transfer(&self, peer: NodeId, since: Instant) {
-        if self.topology.borrow().nodes.get(&peer).is_some_and(|it| it.role == Role::Storage) {
-            let now = Instant::now();
-            let gap = now - since.max(self.transfers_counted_until.replace(now));
-            self.transfer_time.update(|time| time + gap.min(timing::FAILURE_TIMEOUT));
-        }
     }
 
     pub fn notify(&self, event: Event) {
@@ -297,9 +281,6 @@ impl Tender {
         loop {
             if let Err(error) = std::task::ready!(connection.poll_receive(context, deliver)) {
                 return Poll::Ready(error);
-            }
-            if let Some(since) = connection.note_piece() {
-                self.network.count_transfer(self.peer, since);
             }
         }
     }

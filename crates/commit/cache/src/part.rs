@@ -200,8 +200,7 @@ fn fill_page<'a>(
     let mut reducer = scan.reduction.as_ref().map(|reduction| (Reducer::default(), reduction));
     let (mut room, mut leading_failures) = (scan.limit.max(1), Some(0));
     for (key, versions) in rows {
-        let row = versions.at(snapshot).inspect(|row| page.effort.add_row(row));
-        let row = row.filter(|row| Filter::all_may_pass(&scan.filters, row));
+        let row = versions.at(snapshot).filter(|row| Filter::all_may_pass(&scan.filters, row));
         match (row, &mut reducer) {
             (None, _) => {}
             (Some(row), Some((reducer, reduction))) => {

@@ -82,14 +82,12 @@ impl Asker {
 
     /// Replies with as much as the scan has got.
     fn finish(self, cursor: Cursor, context: &mut Context) {
-        let (rest, effort) = (cursor.rest(), cursor.effort);
+        let rest = cursor.rest();
         match cursor.sink {
-            Sink::Rows(rows) => {
-                self.answer(Answer::Page(Page { rows, groups: Vec::new(), rest, effort }), context)
-            }
+            Sink::Rows(rows) => self.answer(Answer::Page(Page { rows, groups: Vec::new(), rest }), context),
             Sink::Reduced(reducer) => {
                 let (rows, groups) = reducer.finish();
-                self.answer(Answer::Page(Page { rows, groups, rest, effort }), context);
+                self.answer(Answer::Page(Page { rows, groups, rest }), context);
             }
             Sink::Checksum(contents) => self.tell(Some(Finding::Contents { contents, rest }), context),
         }

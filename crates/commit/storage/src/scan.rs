@@ -4,7 +4,7 @@ use crate::barren::{Barren, passes};
 use crate::engine::{Result, Snapshot, Walk};
 use bytes::Bytes;
 use protocol::message::probe::Contents;
-use protocol::message::read::{Effort, Page, Scan};
+use protocol::message::read::{Page, Scan};
 use protocol::reduce::{Fate, Reducer};
 use protocol::{Epoch, Key, KeyRange, KeySet};
 use std::ops::ControlFlow;
@@ -29,8 +29,6 @@ pub struct Cursor {
     pub sink: Sink,
     pub seen_rows: usize,
     pub seen_bytes: usize,
-    /// Unlike those two, this counts each row in full.
-    pub effort: Effort,
     failures: usize,
     /// Rows that passed the filters, and failed the reduction's condition.
     rejections: usize,
@@ -52,7 +50,6 @@ impl Cursor {
             sink,
             seen_rows: 0,
             seen_bytes: 0,
-            effort: Effort::default(),
             failures: 0,
             rejections: 0,
             failures_before_pass: None,
@@ -122,7 +119,6 @@ impl Cursor {
     }
 
     fn see(&mut self, key: &[u8], row: &[u8]) {
-        self.effort.add_row(row);
         if !passes(&self.scan.filters, row) {
             self.failures += 1;
             self.seen_rows += usize::from(self.failures.is_multiple_of(FAILURES_PER_ROW));

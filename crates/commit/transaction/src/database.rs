@@ -146,8 +146,6 @@ struct Parts {
     /// The source of every number that must not repeat.
     last_number: u64,
     now: Time,
-    /// See [`Context::transfer_time`].
-    transfer_time: Duration,
     /// Taken by the first request after a turn.
     waker: Option<Waker>,
 }
@@ -210,7 +208,6 @@ impl Database {
             counters: Counters::default(),
             last_number: 0,
             now: Time::ZERO,
-            transfer_time: Duration::ZERO,
             waker: None,
         };
         Database(Rc::new(Shared { me, config, parts: PoisonCell::new(parts) }))
@@ -237,10 +234,6 @@ impl Database {
     /// The time of the last turn.
     pub fn now(&self) -> Time {
         self.parts().now
-    }
-
-    pub(crate) fn transfer_time(&self) -> Duration {
-        self.parts().transfer_time
     }
 
     /// The keys for which transactions waited or lost since the last call, and how often.
@@ -540,7 +533,7 @@ impl Node for Database {
     fn tick(&mut self, context: &mut Context) -> std::result::Result<Time, Fatal> {
         let (config, parts) = (self.config(), &mut *self.parts());
         parts.stream.subscriber.check_history()?;
-        (parts.now, parts.transfer_time) = (context.now, context.transfer_time);
+        parts.now = context.now;
         parts.waker.get_or_insert_with(|| context.waker.clone());
         parts.stream.advance(&mut parts.attempts, context);
         let present = parts.stream.present(context.now).unwrap_or_default();

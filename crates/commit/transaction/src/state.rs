@@ -692,7 +692,6 @@ impl Transaction {
                 continue;
             };
             let (asked, began) = (missing.len(), self.database.now());
-            let earlier_transfers = self.database.transfer_time();
             let limit =
                 |lookup: &Lookup| if let Lookup::Scan(scan) = lookup { Some(scan.limit) } else { None };
             let page_rows = missing.iter().filter_map(|(_, lookup)| limit(lookup)).min().unwrap_or(0);
@@ -724,8 +723,7 @@ impl Transaction {
             // A cursor may have been left waiting here while later statements ran.
             let mut state = self.state();
             if asked > 0 {
-                let transfer = self.database.transfer_time() - earlier_transfers;
-                state.count_exchange(began..self.database.now(), transfer, &answers, page_rows);
+                state.count_exchange(began..self.database.now(), &answers, page_rows);
             }
             let source = if asked == 0 { "the gateway" } else { "storage" };
             state.trace.note(format_args!("{source} has answered {} lookups at {snapshot}", items.len()));

@@ -55,21 +55,6 @@ pub struct Page {
     pub groups: Vec<Group>,
     /// What is still to be scanned. Always smaller than what was asked for.
     pub rest: Option<KeyRange>,
-    pub effort: Effort,
-}
-
-/// What was looked at to make a page, also if it was filtered out or folded.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Effort {
-    pub rows: usize,
-    pub bytes: usize,
-}
-
-impl Effort {
-    pub fn add_row(&mut self, row: &[u8]) {
-        self.rows += 1;
-        self.bytes += row.len();
-    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
