@@ -18,8 +18,11 @@ If a statement has triggers or volatile routines and a parent seems to be missin
 
 ## Attempts to break it
 
-None yet.
+A second reader tried six sessions at two gateways that added such children while others deleted the parents, at each isolation level. No orphan was left, and no insert failed with 23503.
+
+But if a rival deleted the parent after the insert had begun, and the trigger put it back, the commit failed with 40001. So the snapshot is also renewed if a routine has written the parents' table.
+See `a_child_keeps_the_parent_that_its_trigger_has_put_back.py`.
 
 ## Cost
 
-Such a statement reads its parents before it locks them, and takes one more snapshot if one is missing.
+Such a statement reads its parents before it locks them, and takes one more snapshot if one is missing or their table has been written.

@@ -24,7 +24,12 @@ A child counts as changed if it has been written since its parent's action began
 
 ## Attempts to break it
 
-None yet.
+A second reader tried 5,000 random cascades against PostgreSQL, cascades of 8,000 rows and of 500 levels, and triggers that lock a row or undo their write. None failed that PostgreSQL accepts.
+
+A statement's own row could still be rewritten with equal values. That fails with 27000 too now (`before_own_row`, and `a_row_that_a_trigger_has_rewritten_is_not_changed_again.py`).
+
+About one in 300 succeeded where PostgreSQL fails. Nearly all of those succeed there too with the keys made, or the rows stored, in another order, which its documentation leaves open.
+One failed there in every order, and **is open**: `parents_that_hold_each_other_are_not_deleted_together.py`.
 
 ## Cost
 

@@ -27,7 +27,11 @@ Uniqueness is also judged before each write that nobody reads, unless a write th
 
 ## Attempts to break it
 
-None yet.
+A second reader tried 10,000 random statements with triggers and keys against PostgreSQL, portals with row limits, routines that stop at the first row, and moves of rows between tables
+beside rivals at two gateways, at each isolation level. No write was lost or made twice, and nothing differed that had agreed before.
+
+What still differs is what PostgreSQL's documentation calls unpredictable. It gives no order to the writes of a `WITH`, so none to the numbers that they draw under a join, a limit, an `UPDATE` or an upsert,
+nor to a key that one frees and another takes. Nor does it say which of two changes of one row is made, or whether the other draws a number.
 
 ## Cost
 

@@ -14,7 +14,7 @@ They change nothing here, and were not stored.
 Tables, indexes and checks have `Options`. A table that has any stores them in a third cell of its row in the catalog, so older rows are read as before.
 As in PostgreSQL, which could not restore such a dump, a permanent table cannot refer to an unlogged one.
 
-A sequence shows as unlogged if its table is. Parameters that begin with `toast.` belong to a relation that we do not have.
+A sequence that a table owns shows as unlogged if that is. Any other has a third cell of its own. Parameters that begin with `toast.` belong to a relation that we do not have.
 
 ## Tests
 
@@ -22,7 +22,8 @@ A sequence shows as unlogged if its table is. Parameters that begin with `toast.
 
 ## Attempts to break it
 
-None yet.
+A second reader tried rewrites, `REINDEX`, `TRUNCATE`, `LIKE` and changes beside writers, and found three faults. Any parameter was kept with any value, however long, and an unlogged table could be published,
+so PostgreSQL could not restore the dump. Both fail now as they do there. And a sequence that no table owns forgot `UNLOGGED`. See `options_are_those_that_postgresql_can_restore.py`.
 
 ## Cost
 

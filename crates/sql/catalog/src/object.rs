@@ -330,6 +330,8 @@ pub struct Sequence {
     /// The first value of this incarnation, unless it was given a position to go on from.
     pub first: i64,
     pub comment: Option<String>,
+    #[serde(skip)]
+    pub options: Options,
 }
 
 impl Object {

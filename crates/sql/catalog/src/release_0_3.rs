@@ -399,6 +399,7 @@ impl From<Sequence> for crate::Sequence {
             owner: old.owner,
             incarnation: old.incarnation,
             first: old.first,
+            options: Default::default(),
             comment: old.comment,
         }
     }

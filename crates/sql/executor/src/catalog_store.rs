@@ -210,9 +210,13 @@ pub(crate) fn encode(value: &impl Serialize) -> Bytes {
     row::from_cells([Cell::Bytes(&bytes), Cell::integer(FORM)])
 }
 
-/// A table that has any [`Options`] has them in a third cell.
+/// A table or a sequence that has any [`Options`] has them in a third cell.
 pub(crate) fn encode_object(object: &Object) -> Bytes {
-    let options = if let Object::Table(table) = object { table.all_options() } else { Vec::new() };
+    let options = match object {
+        Object::Table(table) => table.all_options(),
+        Object::Sequence(sequence) => vec![&sequence.options],
+        _ => Vec::new(),
+    };
     if options.iter().all(|it| **it == Options::default()) {
         return encode(object);
     }
@@ -223,11 +227,14 @@ pub(crate) fn encode_object(object: &Object) -> Bytes {
 
 fn decode_object(row: &[u8]) -> types::Result<Option<Object>> {
     let mut object = decode::<Object, release_0_3::Object>(row)?;
-    if let (Some(Object::Table(table)), Some(Ok(Cell::Bytes(bytes)))) = (&mut object, row::cells(row).nth(2))
-    {
-        let options: Vec<Options> =
+    if let (Some(object), Some(Ok(Cell::Bytes(bytes)))) = (&mut object, row::cells(row).nth(2)) {
+        let mut options: Vec<Options> =
             codec::decode(bytes).map_err(|_| corrupt("the catalog cannot be read"))?;
-        Rc::make_mut(table).restore_options(&mut options.into_iter());
+        match object {
+            Object::Table(table) => Rc::make_mut(table).restore_options(&mut options.into_iter()),
+            Object::Sequence(sequence) => Rc::make_mut(sequence).options = options.pop().unwrap_or_default(),
+            _ => {}
+        }
     }
     Ok(object)
 }

@@ -6,12 +6,12 @@ use serde::{Deserialize, Serialize};
 
 use super::Table;
 
-/// Those of a table, an index or a check. They are no part of its encoding, which is older: see [`Table::all_options`].
+/// Those of a table, an index, a check or a sequence. They are no part of its encoding, which is older: see [`Table::all_options`].
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Options {
     /// The storage parameters of a table or an index, with their values.
     pub parameters: Vec<(String, String)>,
-    /// A table is `UNLOGGED`.
+    /// A table is `UNLOGGED`, or a sequence that no table owns.
     pub is_unlogged: bool,
     /// An index is the one that `CLUSTER ON` has named.
     pub is_clustered: bool,

@@ -14,7 +14,7 @@ use types::{Error, Result, Value, code};
 
 use super::Editor;
 use super::constraint::{add_check, check_key_types};
-use super::options::{change_parameters, check_storage_options, cluster_on};
+use super::options::{change_parameters, cluster_on};
 use super::table::identity_kind;
 use super::task::Task;
 use super::text::draft;
@@ -215,8 +215,7 @@ impl Editor<'_> {
             }
             AtSetRelOptions | AtResetRelOptions => {
                 let written = &unpack!(definition()?, List)?.items;
-                check_storage_options(written, &[])?;
-                change_parameters(&mut table.options, written, command.subtype() == AtResetRelOptions)?;
+                change_parameters(&mut table.options, written, None, command.subtype() == AtResetRelOptions)?;
             }
             // These tune how PostgreSQL stores and samples a table.
             AtSetStatistics | AtSetStorage | AtSetCompression | AtSetOptions | AtResetOptions => {

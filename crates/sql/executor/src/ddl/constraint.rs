@@ -13,7 +13,7 @@ use planner::plan::Slots;
 use types::{Cast, Coercion, Error, Result, code};
 
 use super::Editor;
-use super::options::{check_storage_options, with_parameters};
+use super::options::with_parameters;
 use super::task::{Task, own_catalog, unfinished};
 use super::text::draft;
 use crate::context::Context;
@@ -70,15 +70,7 @@ impl Editor<'_> {
             .ok_or_else(|| Error::unsupported(format_args!("an index using {}", create.access_method)))?
             .0;
         refuse([(create.unique && method != IndexMethod::Btree, "a unique index other than a B-tree")])?;
-        check_storage_options(
-            &create.options,
-            match method {
-                IndexMethod::Btree => &["deduplicate_items"],
-                IndexMethod::Hash => &[],
-                IndexMethod::Brin => &["pages_per_range", "autosummarize"],
-                IndexMethod::Gin => &["fastupdate", "gin_pending_list_limit"],
-            },
-        )?;
+        let options = with_parameters(&create.options, Some(method))?;
         let mut table = self.own_table(required(&create.relation)?)?;
         self.require_idle(&table, "CREATE INDEX")?;
         let (mut keys, mut labels) = (Vec::new(), Vec::new());
@@ -109,7 +101,7 @@ impl Editor<'_> {
                     included,
                     predicate,
                     nulls_distinct: !create.nulls_not_distinct,
-                    options: with_parameters(&create.options)?,
+                    options,
                     ..index
                 },
             );
@@ -235,7 +227,7 @@ impl Editor<'_> {
             None => {
                 let index =
                     self.new_index(name, kind, columns.iter().copied().map(IndexKey::column).collect());
-                let options = with_parameters(&constraint.options)?;
+                let options = with_parameters(&constraint.options, Some(IndexMethod::Btree))?;
                 Index { included, nulls_distinct: !constraint.nulls_not_distinct, options, ..index }
             }
         };

@@ -1,6 +1,6 @@
 //! The [options](Options) that only tune PostgreSQL, and are merely remembered.
 
-use catalog::{Options, Table};
+use catalog::{IndexMethod, Options, Table};
 use parser::{Syntax, ast, literal_text, strings, unpack};
 use types::{Error, Result, code};
 
@@ -9,29 +9,85 @@ use super::Editor;
 /// The `relpersistence` of a relation that is `UNLOGGED`.
 pub const UNLOGGED: &str = "u";
 
-/// Accepts the storage parameters that only tune PostgreSQL's heap.
-pub fn check_storage_options(options: &[ast::Node], also_ignored: &[&str]) -> Result<()> {
-    for option in options {
-        let name = &unpack!(option, DefElem)?.defname;
-        if name != "fillfactor" && !name.starts_with("autovacuum_") && !also_ignored.contains(&name.as_str())
-        {
-            return Err(Error::unsupported(format_args!("the option {name}")));
-        }
-    }
-    Ok(())
+const LONGEST_VALUE: usize = 63;
+const LARGEST: f64 = i32::MAX as f64;
+
+/// The values that PostgreSQL takes for a storage parameter. It could not restore a dump that has any other.
+#[derive(Clone, Copy)]
+enum Values {
+    Boolean,
+    Integers(f64, f64),
+    Reals(f64, f64),
 }
 
-/// Options with these storage parameters.
-pub fn with_parameters(written: &[ast::Node]) -> Result<Options> {
+impl Values {
+    /// `None` if that is no parameter of an index with this `method`, or without one, of a table.
+    fn of(name: &str, method: Option<IndexMethod>) -> Option<Values> {
+        use IndexMethod::{Brin, Btree, Gin, Hash};
+        use Values::{Boolean, Integers, Reals};
+        Some(match (method, name) {
+            (None | Some(Btree | Hash), "fillfactor") => Integers(10., 100.),
+            (Some(Btree), "deduplicate_items")
+            | (Some(Brin), "autosummarize")
+            | (Some(Gin), "fastupdate") => Boolean,
+            (Some(Brin), "pages_per_range") => Integers(1., 131_072.),
+            (Some(Gin), "gin_pending_list_limit") => Integers(64., LARGEST),
+            (Some(_), _) => return None,
+            (None, _) => match name.strip_prefix("autovacuum_")? {
+                "enabled" => Boolean,
+                "vacuum_threshold" | "analyze_threshold" => Integers(0., LARGEST),
+                "vacuum_insert_threshold" | "vacuum_max_threshold" => Integers(-1., LARGEST),
+                "vacuum_cost_limit" => Integers(1., 1e4),
+                "freeze_min_age" | "multixact_freeze_min_age" => Integers(0., 1e9),
+                "freeze_max_age" => Integers(1e5, 2e9),
+                "multixact_freeze_max_age" => Integers(1e4, 2e9),
+                "freeze_table_age" | "multixact_freeze_table_age" => Integers(0., 2e9),
+                "vacuum_cost_delay"
+                | "vacuum_scale_factor"
+                | "vacuum_insert_scale_factor"
+                | "analyze_scale_factor" => Reals(0., 100.),
+                _ => return None,
+            },
+        })
+    }
+
+    fn include(self, value: &str) -> bool {
+        let number = value.trim().parse::<f64>().ok();
+        match self {
+            // Any beginning of a word will do, if no other word has it.
+            Values::Boolean => {
+                let (words, start) =
+                    (["true", "false", "yes", "no", "on", "off", "1", "0"], value.to_ascii_lowercase());
+                words.iter().filter(|word| word.starts_with(&start)).count() == 1
+            }
+            Values::Integers(least, most) => {
+                number.is_some_and(|it| (least..=most).contains(&it.round_ties_even()))
+            }
+            Values::Reals(least, most) => number.is_some_and(|it| (least..=most).contains(&it)),
+        }
+    }
+}
+
+/// Options with these storage parameters, for an index with this `method` or else for a table.
+pub fn with_parameters(written: &[ast::Node], method: Option<IndexMethod>) -> Result<Options> {
     let mut options = Options::default();
-    change_parameters(&mut options, written, false).map(|()| options)
+    change_parameters(&mut options, written, method, false).map(|()| options)
 }
 
 /// Those that begin with `toast.` belong to a relation that we do not have.
-pub fn change_parameters(options: &mut Options, written: &[ast::Node], is_reset: bool) -> Result<()> {
+pub fn change_parameters(
+    options: &mut Options,
+    written: &[ast::Node],
+    method: Option<IndexMethod>,
+    is_reset: bool,
+) -> Result<()> {
+    let invalid = |message| Err(Error::new(code::INVALID_PARAMETER_VALUE, message));
     for parameter in written {
         let ast::DefElem { defnamespace, defname, arg, .. } = &**unpack!(parameter, DefElem)?;
-        if !defnamespace.is_empty() {
+        let values = Values::of(defname, method);
+        if values.is_none() && defname != "fillfactor" && !defname.starts_with("autovacuum_") {
+            return Err(Error::unsupported(format_args!("the option {defname}")));
+        } else if !defnamespace.is_empty() {
             continue;
         }
         governor::work(options.parameters.len());
@@ -43,6 +99,10 @@ pub fn change_parameters(options: &mut Options, written: &[ast::Node], is_reset:
             Some(ast::Node { node: Some(Syntax::TypeName(word)) }) => strings(&word.names)?.join("."),
             Some(value) => literal_text(value)?,
         };
+        let Some(values) = values else { return invalid(format!("unrecognized parameter \"{defname}\"")) };
+        if value.len() > LONGEST_VALUE || !values.include(&value) {
+            return invalid(format!("invalid value for option \"{defname}\""));
+        }
         options.parameters.push((defname.clone(), value));
     }
     Ok(())
@@ -56,6 +116,13 @@ pub fn cluster_on(table: &mut Table, name: Option<&str>) {
 impl Editor<'_> {
     pub(super) fn set_unlogged(&self, table: &mut Table, is_unlogged: bool) -> Result<()> {
         table.options.is_unlogged = is_unlogged;
+        if is_unlogged && self.catalog.publications().any(|it| it.tables.contains(&table.oid)) {
+            let message = format!(
+                "cannot change table \"{}\" to unlogged because it is part of a publication",
+                table.name
+            );
+            return Err(Error::new(code::OBJECT_NOT_IN_PREREQUISITE_STATE, message));
+        }
         for key in table.foreign_keys.iter().filter(|key| key.parent != table.oid) {
             self.check_logging(table, self.catalog.table(key.parent))?;
         }

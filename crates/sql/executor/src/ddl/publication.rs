@@ -138,8 +138,10 @@ impl Editor<'_> {
                     (!table.columns.is_empty(), "a column list in a publication"),
                 ])?;
                 let table = self.own_table(required(&table.relation)?)?;
-                if self.catalog.is_temporary(table.schema) {
-                    let message = format!("cannot add temporary table \"{}\" to a publication", table.name);
+                // PostgreSQL could not restore a dump in which a publication names an unlogged table.
+                if self.catalog.is_temporary(table.schema) || table.options.is_unlogged {
+                    let kind = if table.options.is_unlogged { "unlogged" } else { "temporary" };
+                    let message = format!("cannot add {kind} table \"{}\" to a publication", table.name);
                     return Err(Error::new(code::INVALID_PARAMETER_VALUE, message));
                 }
                 members.tables.insert(table.oid);

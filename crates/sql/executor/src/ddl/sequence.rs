@@ -6,6 +6,7 @@ use types::{Error, Result, Type, code};
 
 use super::Editor;
 use super::drop::{missing, object_name};
+use super::options::UNLOGGED;
 use crate::execute::hand_sequence_over;
 use crate::failure::Outcome;
 
@@ -35,8 +36,9 @@ impl Editor<'_> {
     pub(super) fn create_sequence(&mut self, create: &ast::CreateSeqStmt) -> Result<&'static str> {
         let relation = required(&create.sequence)?;
         if let Some(schema) = self.place_for(relation, create.if_not_exists)? {
-            let sequence =
+            let mut sequence =
                 self.new_sequence(schema, relation.relname.clone(), Type::INT8, &create.options)?;
+            sequence.options.is_unlogged = relation.relpersistence == UNLOGGED;
             self.catalog.put(sequence);
         }
         Ok("CREATE SEQUENCE")
@@ -128,6 +130,7 @@ impl Editor<'_> {
                 incarnation,
                 first,
                 comment,
+                options: Default::default(),
             },
             options,
             true,

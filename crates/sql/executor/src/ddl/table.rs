@@ -7,7 +7,7 @@ use planner::plan::Program;
 use transaction::Transaction;
 use types::{Category, Error, NO_MODIFIER, Result, Type, Value, code};
 
-use super::options::{UNLOGGED, check_storage_options, with_parameters};
+use super::options::{UNLOGGED, with_parameters};
 use super::text::draft;
 use super::{Editor, task};
 use crate::client::Completion;
@@ -25,7 +25,6 @@ impl Editor<'_> {
             (!create.tablespacename.is_empty(), "a tablespace"),
             (!["", "heap"].contains(&&*create.access_method), "an access method for a table"),
         ])?;
-        check_storage_options(&create.options, &[])?;
         let Some(mut table) =
             self.new_table(required(&create.relation)?, &create.options, create.if_not_exists)?
         else {
@@ -72,8 +71,10 @@ impl Editor<'_> {
         parameters: &[ast::Node],
         if_not_exists: bool,
     ) -> Result<Option<Table>> {
-        let options =
-            Options { is_unlogged: relation.relpersistence == UNLOGGED, ..with_parameters(parameters)? };
+        let options = Options {
+            is_unlogged: relation.relpersistence == UNLOGGED,
+            ..with_parameters(parameters, None)?
+        };
         let schema = self.place_for(relation, if_not_exists)?;
         Ok(schema.map(|schema| Table {
             oid: self.catalog.allocate_oid(),
@@ -239,7 +240,6 @@ pub async fn create_table_as(
         (!into.table_space_name.is_empty(), "a tablespace"),
         (!["", "heap"].contains(&&*into.access_method), "an access method for a table"),
     ])?;
-    check_storage_options(&into.options, &[])?;
     context.check_writable("CREATE TABLE AS")?;
     let without_rows = Completion { tag: "CREATE TABLE AS", rows: None };
     let mut editor = Editor::new(context, transaction);

@@ -168,7 +168,8 @@ pub(super) async fn enforce(
 }
 
 /// [`verify`], for a statement that has found all of its rows. Under READ COMMITTED its routines have snapshots of their
-/// own, so one may have seen a parent that the statement does not, and have left it at that.
+/// own, so one may have seen a parent that the statement does not, and have left it at that. Or it may have put back
+/// one that a rival has deleted since, which the commit would take for a conflict.
 async fn verify_for(
     statement: &Execution<'_>,
     child: &Rc<Table>,
@@ -183,7 +184,8 @@ async fn verify_for(
         && side == Side::Child
         && wait.is_some()
         && transaction.isolation() == Isolation::ReadCommitted
-        && Box::pin(lacks_parent(statement, key, keys.clone())).await?
+        && (statement.writes_to(key.parent) > 0 && !keys.is_empty()
+            || Box::pin(lacks_parent(statement, key, keys.clone())).await?)
     {
         Box::pin(transaction.look_past_sharers()).await?;
     }

@@ -211,6 +211,24 @@ impl Execution<'_> {
         Ok(Some(Change::Row { old, new }))
     }
 
+    /// [`Self::before_row`], for a row that the statement itself has found. No routine may have written it since the
+    /// statement began, even with the values that it had.
+    pub(super) async fn before_own_row(
+        &self,
+        operation: &Rc<Operation>,
+        old: Vec<Value>,
+        new: Option<Vec<Value>>,
+    ) -> Outcome<Option<Change>> {
+        let (layout, change) = (&operation.layout, self.before_row(operation, Some(old), new).await?);
+        if let Some(Change::Row { old: Some(old), .. }) = &change
+            && self.writes_to(layout.table.oid) > 0
+            && self.is_overtaken_at(&layout.row_key(old, &mut Vec::new()))
+        {
+            return Err(already_changed().into());
+        }
+        Ok(change)
+    }
+
     /// Keeps a change that is going to be made, if an AFTER trigger wants it.
     pub(super) fn after_row(&self, operation: &Rc<Operation>, change: &Change) {
         let layout = &operation.layout;

@@ -217,7 +217,10 @@ impl Sight<'_> {
         match relation {
             Relation::Table(table) | Relation::Index(table, _) => table.options.is_unlogged,
             Relation::Sequence(sequence) => {
-                sequence.owner.is_some_and(|(table, _)| self.catalog.table(table).options.is_unlogged)
+                sequence
+                    .owner
+                    .map_or(&sequence.options, |(table, _)| &self.catalog.table(table).options)
+                    .is_unlogged
             }
             _ => false,
         }
