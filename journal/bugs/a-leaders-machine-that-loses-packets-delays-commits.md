@@ -37,14 +37,18 @@ What is left to try: a journal's leader could hand over as soon as the topology 
 
 With an earlier form of the fix, one statement got 40001 after 2.5 s, which did not recur in 790 rounds. Its message was not kept, and its cause is not known.
 
-Two of 1,000 fresh `failover` seeds miss the simulator's limit of 500 ms, by 25 and 40 ms, as they did before the fix: 2411688190 and 2411688580. In both, a checker's machine can send but not hear.
-It is blamed just before it would count as dead, so its successor waits 100 ms for locks that never come. That is within the promised second.
+Two of 1,000 fresh `failover` seeds missed the simulator's limit of 500 ms, by 25 and 40 ms, as they did before the fix: 2411688190 and 2411688580. In both, a checker's machine can send but not hear.
+It was blamed just before it would count as dead, so its successor waited 100 ms for locks that never came. Now a checker is not waited for if it has answered no ping for 400 ms and would count as dead within 100 ms.
+Both seeds are in `seeds_that_once_failed_keep_every_promise`.
 
 ## Attempts to break it
 
-None yet.
+A second reader compared the old and the new binary on six machines. Under 40 busy processes on four cores neither lost a lock, and in a minute the new one moved seats once, the old one never.
+Beside large entries on links of 100 Mbit/s both moved seats and lost locks about equally often. Loss on every link has a cost, which is below.
 
 ## Cost
 
 The leader has a connection to each checker, and its 40 pings a second to each are packets of their own. No message has changed.
 If most other machines stall for 150 ms at once and the leader's does not, the checker beside it hands its seats and locks to another. A checker no longer loses its seats for stalls of its switch.
+If every machine loses packets, each leader in turn blames its own, and hands over every second or two. In 15 s at 2% there were 7 hand-overs and 13 generations, against none.
+At 2% and 5% that lost no lock, and at 15% it lost 13 of 79, against 5 of 80. The longest gaps were shorter at each rate.

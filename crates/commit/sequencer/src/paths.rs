@@ -160,6 +160,12 @@ impl Paths {
         last_heard.map(|(peer, _)| *peer).filter(|_| now < self.leaves_until)
     }
 
+    /// Whether one ping has lapsed twice.
+    pub fn is_mute(&self, checker: NodeId, now: Time) -> bool {
+        let answered_at = self.paths.get(&checker).and_then(|path| path.answered_at);
+        answered_at.is_some_and(|at| now - at >= LAPSE + FURTHER_LAPSE)
+    }
+
     pub fn is_blamed(&self, checker: NodeId, now: Time) -> bool {
         self.paths.get(&checker).is_some_and(|path| now < path.blamed_until)
     }

@@ -191,7 +191,11 @@ impl Seating {
         if next.generation == current.generation {
             return current.succession.clone();
         }
-        let is_alive = |seat: &CheckerSeat| self.is_alive(*seat, now);
+        // One that answers nothing, and is about to count as dead, cannot hear. Its locks would be awaited in vain.
+        let is_alive = |seat: &CheckerSeat| match self.paths.is_mute(seat.node, now) {
+            true => self.is_alive(*seat, now + timing::STALL),
+            false => self.is_alive(*seat, now),
+        };
         let mut well: Vec<_> = current.checkers.values().flatten().copied().filter(is_alive).collect();
         well.sort_by_key(|seat| seat.node);
         well.dedup();

@@ -69,7 +69,7 @@ fn seeds_that_once_failed_keep_every_promise() {
     check(Scenario::Loads, [930_000_116, 3_100_000_114, 3_100_000_643, 3_100_000_891, 3_300_000_074]);
     check(Scenario::Loads, [3_300_000_572, 3_500_000_080, 3_500_000_168]);
     check(Scenario::Storm, [34_000_311]);
-    check(Scenario::Failover, [3389, 545, 180]);
+    check(Scenario::Failover, [3389, 545, 180, 2_411_688_190, 2_411_688_580]);
     check(Scenario::Nonsense, [116, 1253, 1691, 400_040]);
 }
 
