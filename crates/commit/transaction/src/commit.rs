@@ -110,7 +110,10 @@ impl Transaction {
         let (lane, mut give_up) = (self.lane(), None);
         loop {
             self.check_rows_of_deltas().await?;
-            let fate = self.attempt_in_lane(lane.as_ref(), &machine).await?;
+            // An attempt that is cut short uses up patience too, so the last ones are given all their time.
+            let may_hurry =
+                give_up.is_none_or(|time| self.database.now() + config.commit_patience / 2 < time);
+            let fate = self.attempt_in_lane(lane.as_ref(), &machine, may_hurry).await?;
             let step = machine.step(fate, &self.state().writes);
             let has_left_turn = turn.take_if(|_| matches!(step, Step::Rebase(_) | Step::Queue(_))).is_some();
             match step {
@@ -145,12 +148,12 @@ impl Transaction {
         }
     }
 
-    async fn attempt_in_lane(&self, lane: Option<&Key>, machine: &Machine) -> Result<Fate> {
+    async fn attempt_in_lane(&self, lane: Option<&Key>, machine: &Machine, may_hurry: bool) -> Result<Fate> {
         if let Some(lane) = lane {
             // The commit is right without it, and will find out for itself if a checker is gone.
             _ = self.queue_for_key(lane, ClaimMode::Exclusive, Wait::Forever).await;
         }
-        let fate = self.attempt(machine.validation.covers_reads(), machine.voids).await?;
+        let fate = self.attempt(machine.validation.covers_reads(), machine.voids, may_hurry).await?;
         if let Fate::Refused(Refusal::Changed(key) | Refusal::Claimed(key) | Refusal::Pending(key)) = &fate {
             self.database.note_contention(key);
         }
@@ -183,7 +186,7 @@ impl Transaction {
         Some(Key::new(bucket, TableId::LANES, &[((chance >> 32) % LANES_OF_A_SEAT) as u8]))
     }
 
-    async fn attempt(&self, validated: bool, voids: u32) -> Result<Fate> {
+    async fn attempt(&self, validated: bool, voids: u32, may_hurry: bool) -> Result<Fate> {
         let topology = self.database.seated_topology().await?;
         self.check_locks_are_known()?;
         let (fate, asked, transaction) = {
@@ -214,6 +217,7 @@ impl Transaction {
                     tenures: holdings.iter().map(|it| (it.checker, it.tenure)).collect(),
                     changes,
                     voids,
+                    may_hurry,
                     trace: state.trace.clone(),
                 }),
                 asked,

@@ -33,6 +33,10 @@ struct Scene {
 
 impl Scene {
     fn new(seed: u64) -> Scene {
+        Scene::with(seed, Config::default())
+    }
+
+    fn with(seed: u64, config: Config) -> Scene {
         let mut topology = Topology::empty(1);
         let [router, checker, first, second] = [Role::Router, Role::Checker, Role::Journal, Role::Journal]
             .map(|role| topology.add_node(NodeSpec::new(role, "", "elsewhere")));
@@ -44,7 +48,7 @@ impl Scene {
                 .insert(JournalId(id), JournalSpec { replicas: vec![replica], open: true, founding: false });
         }
         let context = Context::new(NodeId::visitor(1), seed, Waker::noop().clone());
-        let database = Database::new(context.me, Arc::new(topology), Config::default());
+        let database = Database::new(context.me, Arc::new(topology), config);
         let transaction = database.begin(Isolation::Snapshot);
         let commit = Box::pin(async move {
             transaction.put(Key::new(0, TableId::FIRST_FOR_SQL, &[]), Default::default()).unwrap();
@@ -161,7 +165,8 @@ fn so_is_one_that_went_by_a_way_that_has_been_left() {
 
 #[test]
 fn slow_checks_do_not_stretch_the_wait_for_an_append_that_is_lost() {
-    let mut scene = Scene::new(1);
+    // Only in the first half of its patience is a commit hurried.
+    let mut scene = Scene::with(1, Config { commit_patience: Duration::from_secs(10), ..Config::default() });
     scene.stretch_deadline();
     scene.grants = true;
     scene.pass(4_000);
@@ -169,6 +174,16 @@ fn slow_checks_do_not_stretch_the_wait_for_an_append_that_is_lost() {
         scene.entries.iter().map(|(_, sent, entry)| entry.deadline.since(*sent).as_millis()).collect();
     // If none is ever ordered, the time may really be too short.
     assert!(matches!(given[..], [..300, ..300, 450..550, 950..1050, ..]), "{given:?}");
+}
+
+#[test]
+fn a_commit_that_has_used_half_of_its_patience_is_not_hurried() {
+    let mut scene = Scene::new(1);
+    scene.pass(2_600);
+    scene.grants = true;
+    scene.pass(2_200);
+    let (_, sent, entry) = scene.entries.first().expect("another attempt has begun");
+    assert!(entry.deadline.since(*sent) > Duration::from_secs(1), "{sent} to {}", entry.deadline);
 }
 
 #[test]

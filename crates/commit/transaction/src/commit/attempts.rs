@@ -36,6 +36,8 @@ pub struct Attempt {
     pub changes: Changes,
     /// How many of the transaction's attempts have gone void. Each doubles the time allowed.
     pub voids: u32,
+    /// The commit has the time for more attempts, should [`OrderingTime`] cut this one short.
+    pub may_hurry: bool,
     pub trace: Trace,
 }
 
@@ -412,7 +414,8 @@ impl Attempts {
         config: &Config,
         context: &mut Context,
     ) {
-        let Attempt { id, transaction, generation, footprints, tenures, changes, voids, trace } = attempt;
+        let Attempt { id, transaction, generation, footprints, tenures, changes, voids, may_hurry, trace } =
+            attempt;
         let keys_checked: usize = footprints.values().map(Footprint::size).sum();
         let size = changes.as_bytes().len() + 16 * keys_checked;
         let for_size = Duration::from_millis((size / BYTES_PER_MILLISECOND) as u64);
@@ -456,7 +459,7 @@ impl Attempts {
                 transaction,
                 changes,
                 is_sent: false,
-                is_hurried: for_size < timing::JITTER && voids < OrderingTime::MOST_VOIDS,
+                is_hurried: may_hurry && for_size < timing::JITTER && voids < OrderingTime::MOST_VOIDS,
                 sent_at: None,
                 sender,
                 trace,
@@ -543,6 +546,7 @@ mod tests {
             tenures: Tenures::new(),
             changes: Changes::default(),
             voids: 0,
+            may_hurry: true,
             trace: Trace::default(),
         };
         let (mut attempts, mut context) =
