@@ -16,13 +16,14 @@ A stored view or index, also from an old backup, goes on calling what it did. No
 
 ## Tests
 
-`tests/bugs/access/no_function_captures_a_cast_that_is_written_as_a_call.py`.
+`tests/bugs/access/no_function_captures_a_cast_that_is_written_as_a_call.py`, and for old backups `tests/bugs/stored/an_old_backup_keeps_what_a_statement_now_means_otherwise.py`.
 
 Each function of PostgreSQL 15's catalog was once given a rival with its parameters, and called. The rival is now chosen only over a polymorphic or variadic function, as in PostgreSQL, or where the call would otherwise fail because we lack the function.
 
 ## Attempts to break it
 
-None yet.
+A second reader made some 70 rivals and compared some 140 calls with PostgreSQL, among them SQL's special forms such as `AT TIME ZONE`. No call that works without a rival was captured.
+A user's `"varchar"(text)` was no longer called for a `char`, and a view from an old backup no longer called a user's `width_bucket`. Both are mended.
 
 ## Cost
 

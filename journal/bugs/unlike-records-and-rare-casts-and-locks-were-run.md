@@ -11,11 +11,12 @@ Each was a check that we lacked.
 
 ## Fix
 
-- `GROUP BY`, `DISTINCT` and `UNION` with one key fail with 42804 if its records differ in the type of their first fields, as a sort does. With more keys, it is up to PostgreSQL's plan whether they are compared.
 - An anonymous record of a known shape can be cast to a composite type only where its fields are spelt out (`may_cast_record`). Routines are spared, since their `record` often has a composite type in PostgreSQL.
 - `IN` with a subquery of a table's column does not rule out the missing rows of a locking subquery (`stays_outside`). It still does if that column may equal a constant, since PostgreSQL then moves the condition inside.
 
-Stored views and those of a dump are spared by the last two.
+Stored views and those of a dump are spared. So is a stored check or index when its column changes its type (`Sql::is_redraft`).
+
+Unlike records are still grouped, each with its equals. A check of a lone key was undone: it failed queries whose `GROUP BY` PostgreSQL leaves out, within `EXISTS` or a join that nothing reads.
 
 ## Tests
 
@@ -25,8 +26,9 @@ and `tests/bugs/stored/a_dump_restores_views_that_group_by_a_cast_or_cast_a_reco
 ## Attempts to break it
 
 A second reader compared some 100 casts and groupings of records with PostgreSQL. The rule for casts now covers arrays too (`an_array_of_records_is_cast_only_where_it_is_spelt_out.py`).
-The casts that only we run convert each field as those of a `ROW(…)` do, or fail. One query fails that PostgreSQL runs, since it drops a `GROUP BY` within `EXISTS`. These are open: `rare_records_keys_and_loops_are_judged_as_in_postgresql.py`.
+The casts that only we run convert each field as those of a `ROW(…)` do, or fail. Those and the groupings are open: `rare_records_keys_and_loops_are_judged_as_in_postgresql.py`.
+The false failures are mended: `unlike_records_fail_no_grouping_that_postgresql_leaves_out.py` and `tests/bugs/stored/an_old_backup_keeps_what_a_statement_now_means_otherwise.py`.
 
 ## Cost
 
-Such statements now fail, as in PostgreSQL. A stored check with such a cast must be written anew before one of its columns can change its type.
+Such statements now fail, as in PostgreSQL.

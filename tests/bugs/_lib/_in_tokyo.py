@@ -21,16 +21,20 @@ SCHEMA = [
 
 
 @contextlib.contextmanager
-def restored():
-    with scratch() as folder, tarfile.open(ARCHIVE) as archive:
+def restored(path=ARCHIVE):
+    with scratch() as folder, tarfile.open(path) as archive:
         archive.extractall(folder)
         ledgerline("restore", "--dir", folder / "data", "--from", folder / "backup", "--journals=1", "--subscribers=3").check_returncode()
         with Cluster(folder / "data", gateways=None, journals=None, subscribers=None, checkers=None) as running:
             yield running
 
 
-if __name__ == "__main__":
+def record(schema, path):
     with cluster() as old, scratch() as folder:
-        Session(old.url).must(*SCHEMA)
+        Session(old.url).must(*schema)
         old.do("backup", "--to", folder / "backup").check_returncode()
-        subprocess.run(["tar", "czf", ARCHIVE, "--owner=0", "--group=0", "--numeric-owner", "-C", folder, "backup"], check=True)
+        subprocess.run(["tar", "czf", path, "--owner=0", "--group=0", "--numeric-owner", "-C", folder, "backup"], check=True)
+
+
+if __name__ == "__main__":
+    record(SCHEMA, ARCHIVE)

@@ -14,6 +14,8 @@ with server() as s:
                 "text(1)", "\"like\"('a'::name, 'a'::text)", "width_bucket(1.5, 1.0, 2.0, 4)", "pg_isolation_test_session_is_blocked(1, ARRAY[1])"]
     cases = [(call, is_mine(call), False) for call in built_in]
     cases += [(call, is_mine(call), True) for call in ["date('a'::text)", "text(1::bigint)", "public.date(now())"]]
+    a.must("CREATE FUNCTION \"varchar\"(text) RETURNS text LANGUAGE sql AS $$SELECT 'mine'$$")
+    cases += [("a cast whose function has another name", is_mine("\"varchar\"('a'::char)"), True)]
     a.must("CREATE VIEW own AS SELECT public.int4(1::bigint) AS n")
     cases += [("a view's text", a(a("SELECT pg_get_viewdef('own')")), "mine")]
     a.must("SET search_path = public, pg_catalog")

@@ -1,8 +1,8 @@
-"""S5: a few rare statements are run that PostgreSQL rejects, and one the other way round. None returns or stores a wrong value.
+"""S5: a few rare statements are run that PostgreSQL rejects. None returns or stores a wrong value.
 
 Seen on 4ba9788d. A wider check would fail statements that PostgreSQL runs:
 
-- Whether unlike records are compared, beside other keys or within EXISTS, is up to PostgreSQL's plan.
+- Whether unlike records are compared is up to PostgreSQL's plan. A check of a lone key was tried, and failed queries whose GROUP BY PostgreSQL leaves out.
 - A record of unknown shape, such as a function or an aggregate gives, or one in a routine, often has a composite type there. Here its fields are cast one by one, as those of a `ROW(…)` are.
 - Within a larger expression PostgreSQL often adds the very cast that is the key. The value is the group's.
 - Its plan decides when a function under WITH has ended. Here all its rows have been made before the table changes.
@@ -18,7 +18,7 @@ with server() as s:
            "CREATE FUNCTION ids() RETURNS SETOF int LANGUAGE sql AS 'SELECT id FROM t, generate_series(1, 40)'")
     expect_all(*((text, a(text), wanted) for text, wanted in [
         ("SELECT unlike(id), v FROM t GROUP BY 1, 2", "42804"),
-        ("SELECT EXISTS (SELECT unlike(id) FROM t GROUP BY 1)", True),
+        ("SELECT count(*) FROM (SELECT unlike(id) FROM t GROUP BY 1) x", "42804"),
         ("SELECT pair()::t", "42846"),
         ("SELECT array_agg((id, v))::t[] FROM t", "42846"),
         ("DO $$BEGIN PERFORM q.r::t FROM (SELECT (1, 'a'::varchar) AS r) q; END$$", "42846"),

@@ -21,6 +21,9 @@ pub struct Sql {
     pub resolution: Option<Rc<Resolution>>,
     /// Empty, unless it is the draft that a view of an earlier release has become.
     pub former_sources: Vec<ViewSource>,
+    /// It is a draft that has been made of SQL which was already stored.
+    #[serde(skip)]
+    pub is_redraft: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -145,7 +148,11 @@ pub enum Holder {
 
 impl Sql {
     pub fn draft(text: &str) -> Sql {
-        Sql { text: text.into(), resolution: None, former_sources: Vec::new() }
+        Sql { text: text.into(), resolution: None, former_sources: Vec::new(), is_redraft: false }
+    }
+
+    pub fn redraft(text: &str) -> Sql {
+        Sql { is_redraft: true, ..Sql::draft(text) }
     }
 
     /// An expression of our own making: `before`, which may open a call, a name that has this meaning, and `after`.

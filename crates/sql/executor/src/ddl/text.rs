@@ -55,7 +55,7 @@ impl Editor<'_> {
             let subject =
                 if let Holder::Trigger(_) = holder { Subject::Trigger(&old) } else { Subject::Table(&old) };
             if holder == Holder::Default(place) || known.names_column(place) {
-                *sql = Sql::draft(&binder.print_with_types(known, subject));
+                *sql = Sql::redraft(&binder.print_with_types(known, subject));
             }
         }
         // A default that is a bare string was read as the old type, and is cast from that.
@@ -78,7 +78,7 @@ impl Editor<'_> {
             unsteady.any(|(index, _)| holder == Holder::Index(index.oid) && indexes.contains(&index.oid))
         };
         for ((_, known), sql) in old.sql().zip(table.sql_mut()).filter(|((holder, _), _)| is_meant(*holder)) {
-            *sql = Sql::draft(&binder.print(known, Subject::Table(old)));
+            *sql = Sql::redraft(&binder.print(known, Subject::Table(old)));
         }
         self.catalog.put(table);
         Ok(())

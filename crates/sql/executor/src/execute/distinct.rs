@@ -14,15 +14,11 @@ impl Execution<'_> {
     pub(super) async fn distinct(&self, keys: &[Slot], input: &Plan) -> Outcome<()> {
         let (mut cursor, mut seen, mut key) = (self.open(input), HashSet::default(), Vec::new());
         let (mut memory, mut overflow, mut number) = (self.reservation(), None, 0);
-        let mut leading_type = None;
         while cursor.next().await? {
             key.clear();
             self.save(keys, &mut key);
             if seen.contains(&key) {
                 continue;
-            }
-            if let &[only] = keys {
-                self.require_like_records(only, &mut leading_type)?;
             }
             if overflow.is_none() && !memory.is_full() {
                 memory.add_row(&key)?;

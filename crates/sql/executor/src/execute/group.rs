@@ -40,8 +40,6 @@ struct Groups<'a> {
     live: &'a [Slot],
     /// Each row is a key, then storage's partial aggregates or NULL, then the values of `live`.
     overflow: Option<Sorter<'a>>,
-    /// See [`Execution::require_like_records`].
-    leading_type: Option<Type>,
 }
 
 impl Groups<'_> {
@@ -52,9 +50,6 @@ impl Groups<'_> {
         self.execution.save(self.slots, &mut self.scratch);
         if self.keys.get_index(self.current).is_some_and(|last| last[..] == self.scratch[..]) {
             return Ok(true);
-        }
-        if let &[key] = self.slots {
-            self.execution.require_like_records(key, &mut self.leading_type)?;
         }
         if self.overflow.is_some() || self.memory.is_full() {
             let Some(known) = self.keys.get_index_of(&self.scratch[..]) else {
@@ -231,7 +226,6 @@ impl Execution<'_> {
             memory,
             live,
             overflow,
-            leading_type: None,
         };
         if slots.is_empty() {
             groups.find(None)?;

@@ -22,17 +22,16 @@ impl Execution<'_> {
         let mut rows = self.sorter(among(keys, &input.live), input.live.len()).keeping(keep);
         let mut leading_type = None;
         while cursor.next().await? {
-            keys.first().map_or(Ok(()), |key| self.require_like_records(key.slot, &mut leading_type))?;
+            self.require_like_records(keys, &mut leading_type)?;
             rows.push([], &input.live)?;
         }
         self.emit_sorted(rows, &input.live).await
     }
 
-    /// Records in a `key` that is always compared must not differ in the type of their first fields. `known` is that of
-    /// earlier rows.
-    pub(super) fn require_like_records(&self, key: Slot, known: &mut Option<Type>) -> Result<()> {
+    /// Records in the first key cannot be ordered if their first fields differ in type. `known` is that of earlier rows.
+    fn require_like_records(&self, keys: &[SortKey], known: &mut Option<Type>) -> Result<()> {
         let frame = self.frame.borrow();
-        let Value::Record(fields) = &frame[key] else { return Ok(()) };
+        let Some(Value::Record(fields)) = keys.first().map(|key| &frame[key.slot]) else { return Ok(()) };
         let ty = fields.first().map(|field| field.ty).filter(|&ty| ty != Type::UNKNOWN);
         if ty.is_some_and(|ty| *known.get_or_insert(ty) != ty) {
             return Err(Error::new(

@@ -70,6 +70,10 @@ const CONVERTING: &[(&str, &[Type])] = &[
     ("width_bucket", &[Type::NUMERIC, Type::NUMERIC, Type::NUMERIC, Type::INT4]),
 ];
 
+pub(super) fn is_converting(name: &str) -> bool {
+    CONVERTING.iter().any(|function| function.0 == name)
+}
+
 /// The parameters with which a function of the three lists above takes so many arguments, if it does.
 pub(super) fn unlisted_parameters(name: &str, count: usize) -> Option<Vec<Type>> {
     if ADVISORY_LOCKS.iter().any(|function| function.0 == name) {
@@ -95,6 +99,8 @@ pub(super) fn is_cast(name: &str, arguments: &[Type], signatures: &[Vec<Type>], 
     let (Some(to), &[from]) = (Type::from_name(name), arguments) else { return false };
     match signatures.iter().position(|signature| signature == arguments) {
         Some(place) => place >= ahead && has_cast_function(from, to),
+        // PostgreSQL makes this cast with a function that is named `text`, so it does not take the call for it.
+        None if (from, to) == (Type::BPCHAR, Type::VARCHAR) => !signatures.contains(&vec![Type::TEXT]),
         None => !from.is_record() && Cast::find(from, to, Coercion::Explicit).is_some(),
     }
 }

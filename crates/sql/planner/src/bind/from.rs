@@ -15,7 +15,7 @@ use super::lock::{Lockable, Use};
 use super::query::column_name;
 use super::resolve::Edit;
 use super::routine::named_results;
-use super::scope::{Allows, Grouping, Relation, only_match, unqualified};
+use super::scope::{Allows, Grouping, Relation, RightSides, only_match, unqualified};
 use super::{Binder, Output, Query};
 use crate::plan::expression::{Effect, Expr, Op, Slot};
 use crate::plan::{Callee, JoinKind, Layout, Node, OutputColumn, Plan, SetCall};
@@ -526,10 +526,7 @@ impl<'a> Binder<'a> {
             let mut value = match join.jointype() {
                 ast::JoinType::JoinFull => Expr::new(Op::Coalesce, pair, ty),
                 ast::JoinType::JoinRight => pair.remove(1),
-                ast::JoinType::JoinInner if self.shows_right_side(&written, ty) => {
-                    self.level().has_right_side_shown = true;
-                    pair.remove(1)
-                }
+                ast::JoinType::JoinInner if self.shows_right_side(&written, ty) => pair.remove(1),
                 _ => pair.remove(0),
             };
             if !has_one_domain && self.domain_of(&value).is_some() {
@@ -543,13 +540,22 @@ impl<'a> Binder<'a> {
     }
 
     /// PostgreSQL's inner join shows the right side's column of USING if only the left side's needs a cast to `ty`.
-    /// That matters where equal values can look different, or where grouping sets make one of them NULL.
-    fn shows_right_side(&self, pair: &[Expr], ty: Type) -> bool {
+    fn shows_right_side(&mut self, pair: &[Expr], ty: Type) -> bool {
         let needs_cast = |value: &Expr| value.ty != ty || !self.is_undeclared(value);
+        if !needs_cast(&pair[0]) || needs_cast(&pair[1]) {
+            return false;
+        }
+        let level = self.level();
         let matters = matches!(ty, Type::NUMERIC | Type::FLOAT8 | Type::BPCHAR | Type::INTERVAL)
-            || self.levels.last().is_some_and(|level| level.grouping == Grouping::Sets);
-        let is_allowed = self.levels.last().is_some_and(|level| !level.shows_only_left_sides);
-        is_allowed && matters && needs_cast(&pair[0]) && !needs_cast(&pair[1])
+            || level.grouping == Grouping::Sets;
+        let is_shown = match level.right_sides {
+            RightSides::Nowhere => false,
+            RightSides::WhereItMatters => matters,
+            RightSides::Everywhere => true,
+        };
+        level.has_right_side_shown |= is_shown;
+        level.has_right_side_hidden |= !is_shown;
+        is_shown
     }
 }
 

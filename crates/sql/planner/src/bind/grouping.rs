@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use parser::{Syntax, ast, refuse};
 use types::{Error, Result, Type, code};
 
-use super::key::{replace_copies, replace_keys};
+use super::key::{replace_copies, replace_keys, unmarked};
 use super::query::{Selection, items_of_list, ungrouped};
 use super::scope::Allows;
 use super::{Binder, Output};
@@ -199,7 +199,13 @@ impl Binder<'_> {
         for (slot, arguments) in std::mem::take(&mut self.level().groupings) {
             let places = arguments.iter().map(|argument| {
                 let written_alike = keys.iter().position(|key| self.is_written_alike(key, argument));
-                written_alike.or_else(|| keys.iter().position(|key| key.is_same(argument)))
+                // Earlier releases took a column for its cast.
+                let was_same = |key: &Expr| {
+                    self.was_accepted_before() && unmarked(key.clone()).is_same(&unmarked(argument.clone()))
+                };
+                written_alike
+                    .or_else(|| keys.iter().position(|key| key.is_same(argument)))
+                    .or_else(|| keys.iter().position(was_same))
             });
             let not_a_key =
                 || Error::new(code::GROUPING_ERROR, "arguments to GROUPING must be grouping expressions");

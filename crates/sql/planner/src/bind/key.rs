@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use catalog::Oid;
 use parser::{ast, refuse};
-use types::{Cast, Category, Coercion, Result, Type, Volatility};
+use types::{Cast, Category, Coercion, NO_MODIFIER, Result, Type, Volatility};
 
 use super::query::{is_widening, replace_computed};
 use super::scope::{AGGREGATES_ARGUMENTS, Grouping, Level};
@@ -66,6 +66,15 @@ impl Binder<'_> {
         let bare = self.levels.last().map_or(&[][..], |level| &level.bare_columns);
         let is_bare = |slot: &Slot| self.column_in(*slot).is_some_and(|column| bare.contains(column));
         columns.iter().copied().filter(is_bare).collect()
+    }
+
+    /// Whether this cast only repeats how a table's column is declared, and so is that column to GROUP BY.
+    pub(super) fn repeats_declaration(&self, expr: &Expr, to: Type, modifier: i32) -> bool {
+        let is_column = |slot: Slot| self.slots[slot].origin.0 != 0 && self.column_in(slot) == Some(expr);
+        self.grouping_here() == Grouping::Keys
+            && modifier != NO_MODIFIER
+            && (expr.ty, self.modifier(expr), self.domain_of(expr)) == (to, modifier, None)
+            && expr.as_slot().is_some_and(is_column)
     }
 
     /// Whether a cast of `expr` that changes no value must be [`marked`].
@@ -272,7 +281,7 @@ fn is_mark(expr: &Expr) -> bool {
     expr.op == Op::Coalesce && expr.arguments.len() == 1
 }
 
-fn unmarked(mut expr: Expr) -> Expr {
+pub(super) fn unmarked(mut expr: Expr) -> Expr {
     expr.rewrite(&mut |part| {
         if is_mark(part) {
             *part = Expr { ty: part.ty, ..part.arguments.remove(0).without_noop_casts() };

@@ -8,7 +8,7 @@ use types::{Error, Result, Text, Type, code};
 
 use super::expression::star_qualifier;
 use super::key::{narrower_column, replace_copies};
-use super::scope::{Allows, Grouping, Level, only_match, unqualified};
+use super::scope::{Allows, Grouping, Level, RightSides, only_match, unqualified};
 use super::typing::check_comparable;
 use super::{Binder, Output, Query};
 use crate::plan::expression::{Expr, Op, Slot};
@@ -60,27 +60,29 @@ impl Binder<'_> {
         })
     }
 
-    /// In earlier releases, an inner join always showed its left side's column of USING. A stored query that groups or
-    /// sorts as if the two were one is bound again in that way.
+    /// A query may group or sort as if a column of USING were one side's. If it is rejected, it is bound again with the
+    /// sides that PostgreSQL shows, and a stored one also with those that earlier releases did.
     fn simple_select_of_any_release(&mut self, select: &ast::SelectStmt) -> Result<Query> {
-        if !self.was_accepted_before() {
-            return self.simple_select(select);
-        }
         let references: Vec<_> = self.ctes.iter().map(|cte| cte.references).collect();
         let (visible, recursing) = (self.cte_names.len(), self.recursing.len());
-        let bound = self.simple_select(select);
+        let mut bound = self.simple_select(select);
+        let others = [
+            self.level().has_right_side_hidden.then_some(RightSides::Everywhere),
+            (self.level().has_right_side_shown && self.was_accepted_before()).then_some(RightSides::Nowhere),
+        ];
         let codes = [code::GROUPING_ERROR, code::INVALID_COLUMN_REFERENCE, code::FEATURE_NOT_SUPPORTED];
-        let is_rejected = bound.as_ref().is_err_and(|error| codes.iter().any(|&code| error.code == code));
-        if !is_rejected || !self.level().has_right_side_shown {
-            return bound;
+        for right_sides in others.into_iter().flatten() {
+            if !bound.as_ref().is_err_and(|error| codes.iter().any(|&code| error.code == code)) {
+                break;
+            }
+            self.ctes.iter_mut().zip(&references).for_each(|(cte, &count)| cte.references = count);
+            // A subquery that was rejected has left its WITH in sight.
+            self.cte_names.truncate(visible);
+            self.recursing.truncate(recursing);
+            *self.level() = Level { first_slot: self.slots.len(), right_sides, ..Level::default() };
+            bound = self.simple_select(select);
         }
-        self.ctes.iter_mut().zip(references).for_each(|(cte, count)| cte.references = count);
-        // A subquery that was rejected has left its WITH in sight.
-        self.cte_names.truncate(visible);
-        self.recursing.truncate(recursing);
-        *self.level() =
-            Level { first_slot: self.slots.len(), shows_only_left_sides: true, ..Level::default() };
-        self.simple_select(select)
+        bound
     }
 
     /// The clauses are bound in PostgreSQL's order, since a parameter takes its type from its first use.

@@ -28,6 +28,7 @@ pub(super) struct Within {
     /// Present if it is a draft that is being resolved.
     notes: Option<Rc<RefCell<Notes>>>,
     pub former_sources: Vec<ViewSource>,
+    pub is_redraft: bool,
 }
 
 impl Binder<'_> {
@@ -38,6 +39,7 @@ impl Binder<'_> {
             resolution: sql.resolution.clone(),
             notes,
             former_sources: sql.former_sources.clone(),
+            is_redraft: sql.is_redraft,
         });
     }
 

@@ -255,6 +255,7 @@ impl Resolver<'_> {
         let calls = references.iter().any(|reference| matches!(reference.meaning, Meaning::Routine(_)));
         let conditions = calls.then(|| self.conditions.clone());
         sql.former_sources.clear();
+        sql.is_redraft = false;
         sql.resolution = Some(Rc::new(Resolution { references, conditions }));
         Ok(())
     }

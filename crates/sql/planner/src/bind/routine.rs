@@ -44,13 +44,16 @@ impl Binder<'_> {
         let is_ahead =
             |it: &&Candidate| ahead.iter().any(|name| name == self.catalog.schema_name(it.routine.schema));
         let ahead = candidates.iter().take_while(is_ahead).count();
+        // What an earlier release stored keeps the meaning that it had there.
+        let was_rivalled = self.is_lenient() && super::call::is_converting(name.name);
         // Like any built-in function, `nextval` and its kin hide a later one that has the same parameters.
         let effect = super::call::unlisted_parameters(name.name, arguments.len()).filter(|own| {
-            with_builtins && candidates[..ahead].iter().all(|candidate| candidate.types() != *own)
+            with_builtins
+                && !was_rivalled
+                && candidates[..ahead].iter().all(|candidate| candidate.types() != *own)
         });
         candidates.retain(|candidate| Some(candidate.types()) != effect);
         let signatures: Vec<_> = candidates.iter().map(Candidate::types).chain(effect).collect();
-        // What an earlier release stored keeps the meaning that it had there.
         if with_builtins
             && !is_procedure
             && !self.is_lenient()

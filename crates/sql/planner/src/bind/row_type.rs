@@ -171,6 +171,7 @@ impl Binder<'_> {
             || matches!(self.shapes([record]), Shapes::Unknown)
             || self.scope.is_some()
             || self.was_accepted_before()
+            || self.within.as_ref().is_some_and(|within| within.is_redraft)
     }
 
     /// The values of a record that is given the type `ty`. If it is a `ROW(…)` of stored SQL, they are for the fields

@@ -45,8 +45,9 @@ pub struct Level {
     pub has_doubtful_lock: bool,
     /// An inner join there shows its right side's column of USING.
     pub has_right_side_shown: bool,
-    /// None may, as in earlier releases.
-    pub shows_only_left_sides: bool,
+    /// One shows its left side's, where PostgreSQL has the right side's.
+    pub has_right_side_hidden: bool,
+    pub right_sides: RightSides,
     pub grouping: Grouping,
     pub has_distinct: bool,
     /// If it has keys, or within an aggregate: the text of each of its subqueries, by id.
@@ -61,6 +62,17 @@ pub struct Level {
 
 /// A [clause](Level::clause).
 pub const AGGREGATES_ARGUMENTS: &str = "an aggregate's arguments";
+
+/// Where an inner join shows its right side's column of USING, if PostgreSQL's does.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub enum RightSides {
+    /// As in earlier releases.
+    Nowhere,
+    /// Where equal values can look different, or where grouping sets make one of them NULL.
+    #[default]
+    WhereItMatters,
+    Everywhere,
+}
 
 /// What a query's GROUP BY has.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]

@@ -207,6 +207,9 @@ impl Binder<'_> {
     }
 
     pub(super) fn cast(&mut self, expr: Expr, to: Type, modifier: i32) -> Result<Expr> {
+        if self.repeats_declaration(&expr, to, modifier) {
+            return Ok(expr);
+        }
         let from = expr.ty;
         self.try_coerce(expr, to, modifier, Coercion::Explicit)?
             .ok_or_else(|| Error::new(code::CANNOT_COERCE, format!("cannot cast type {from} to {to}")))

@@ -1,0 +1,26 @@
+# Valid groupings were rejected
+
+## How it showed
+
+With an `int` on the left and a `bigint` on the right, `SELECT id FROM a JOIN b USING (id) GROUP BY b.id` failed with 42803. So did `SELECT code … GROUP BY code::varchar(3)` for a column of that very type.
+A view of 95cb781 with `GROUPING(code)` beside the key `code::text` could be neither read after a restore nor loaded from a dump.
+
+## Cause
+
+An inner join showed its right side's column only where that can change a value. A cast with a length was always kept. `GROUPING` did not spare stored SQL.
+
+## Fix
+
+A query that is rejected is bound again with the sides that PostgreSQL shows (`RightSides`). Under a plain `GROUP BY`, a cast that repeats a column's declaration is dropped. Stored SQL may take a column for its cast in `GROUPING`.
+
+## Tests
+
+`tests/bugs/queries/a_key_may_be_the_right_side_of_using_or_repeat_its_length.py` and `tests/bugs/stored/an_old_backup_keeps_what_a_statement_now_means_otherwise.py`.
+
+## Attempts to break it
+
+None yet.
+
+## Cost
+
+Such a query is bound twice.
