@@ -21,6 +21,7 @@ The statement looks again, and had the changed rows as they were found only for 
 - A `MERGE` locks the unique keys of its new rows as it locks its old rows, and so keeps to what it had found.
 
 Two calls that PostgreSQL makes in vain are still not made: any for a row that is then left out, and those of other functions among a query's outputs. They would act on a row that is never returned in that form.
+`tests/bugs/locks/a_volatile_function_is_called_for_a_row_that_is_then_left_out.py` is open.
 
 ## Tests
 
@@ -28,7 +29,8 @@ In `tests/bugs/locks`: `a_changed_row_is_tested_again_only_as_far_as_in_postgres
 
 ## Attempts to break it
 
-None yet.
+A second reader tried 20 shapes of `MERGE`, `FOR KEY SHARE`, `IN` and `NOT EXISTS` beside rivals that moved, deleted and inserted rows. All that are not refused went as in PostgreSQL. Nine clients at two gateways lost no update.
+A query with `FOR KEY SHARE` that waits for an advisory lock does not itself see what was done under that lock, as in PostgreSQL. The transaction's later statements do.
 
 ## Cost
 

@@ -10,18 +10,27 @@ A statement asked for all of its parents at once, and looked for them after the 
 
 ## Fix
 
-The parents are first asked for without waiting. If one is held, the statement finds the first such in the order of its rows, and waits for that alone. It fails if that row is deleted meanwhile (`execute/foreign/replaced.rs`).
+The parents are first asked for without waiting. If one is held, the statement finds the first such in the order of its rows, gives back its turns at the others, and waits for that alone. It fails if that row loses its key meanwhile (`execute/foreign/replaced.rs`).
+Then it goes on to the next that is held. At last it locks them all at once, as before.
 A claim that will not wait is no longer shown as a wait in `pg_locks`.
 
 ## Tests
 
-In `tests/bugs/locks`: `a_waiting_child_is_rejected_if_its_parent_was_inserted_again.py` and `a_second_test_of_any_shape_goes_as_in_postgresql.py`.
+In `tests/bugs/locks`: `a_waiting_child_is_rejected_if_its_parent_was_inserted_again.py`, `a_second_test_of_any_shape_goes_as_in_postgresql.py`,
+`a_child_is_rejected_only_for_the_parent_that_it_waited_for.py` and `a_waiting_child_is_in_no_deadlock_of_our_making.py`.
 
 ## Attempts to break it
 
-None yet.
+A second reader tried parents that were locked, updated, moved, upserted and replaced, with deferred keys and unique columns, beside PostgreSQL and under load. The first version had these faults, which are mended:
+
+- It kept what other checkers had granted of a refused request, and so got into deadlocks that neither PostgreSQL nor earlier versions had.
+- It waited for the wrong parent first if the key was deferred or named a unique column, and so rejected a child that PostgreSQL accepts.
+- It accepted a replaced parent beyond the first 1,024, after an earlier wait, and beside a changed primary key.
+
+The test that first showed the bug now waits until `pg_blocking_pids` names a holder. `pg_locks` also shows a request that is on its way, so the rival could commit too soon.
 
 ## Cost
 
 None if the parents are free. A child that has to wait takes about four more round trips before it queues, and more to find the held parent among many. With three clients locking the parents of three others, on a busy machine, a third fewer children were added in one run.
-A replaced parent is still accepted beyond a statement's first 1,024, in a statement that has already had to look again, or if a primary key of its table was changed during the wait.
+That is the time before it queues, in which others pass it. A key that names a unique column reads its entries before it asks for them.
+A statement that has had to start again 32 times asks for all of its parents at once, and takes them as they are after the wait.

@@ -20,8 +20,8 @@ In `tests/bugs/locks`: `a_condition_above_a_locking_subquery_locks_postgresqls_r
 
 ## Attempts to break it
 
-None yet.
+A second reader tried views with a `LIMIT` or an order beside a rival: in joins, cursors, loops, writes and a queue of jobs under load. The answers were PostgreSQL's. `SKIP LOCKED` above a view with a `LIMIT` is refused, as before.
 
 ## Cost
 
-Such queries lock more rows, as in PostgreSQL. A row of a sorted subquery that a join rejects is not locked. There that depends on the plan.
+Such queries lock more rows, as in PostgreSQL. A row of a sorted subquery that a join rejects is not locked. There that depends on the plan: `tests/bugs/locks/a_lock_above_a_join_takes_all_rows_of_a_sorted_subquery.py` is open.

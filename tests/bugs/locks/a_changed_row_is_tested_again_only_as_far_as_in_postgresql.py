@@ -4,7 +4,7 @@ Seen on 60753cf3. Here the statement runs again, and all of its condition sees t
 Its manual describes few of these results, and those of `NOT EXISTS` and `IN` depend on its plan. No update is lost.
 """
 from rig import *
-from _scenes import queued, read_committed
+from _scenes import blocked, read_committed
 
 CHANGE = "UPDATE t SET n = 2"
 
@@ -13,7 +13,7 @@ def after_a_wait(statement, others="(2)", before=CHANGE, during="SELECT"):
     a.must("DROP TABLE IF EXISTS t, u", "CREATE TABLE t (id int PRIMARY KEY, n int)", "CREATE TABLE u (n int)",
            "INSERT INTO t VALUES (1, 1)", f"INSERT INTO u VALUES {others}", "BEGIN", before)
     b.must("BEGIN")
-    answer = queued(lambda: b.rows(statement), watcher)
+    answer = blocked(b, statement, watcher)
     a.must(during, "COMMIT")
     rows = answer.result(20)
     b.must("ROLLBACK")

@@ -5,15 +5,13 @@ PostgreSQL rejects only the one parent that it was waiting for, and accepts any 
 at once, and does not learn which it has waited for. To reject every parent that was replaced would fail valid rows that PostgreSQL accepts, which is worse.
 """
 from rig import *
-from _scenes import read_committed
+from _scenes import blocked, read_committed
 
 with server() as s:
     a, b, c = read_committed(s, 3)
     a.must("CREATE TABLE halls (id int PRIMARY KEY)", "CREATE TABLE seats (hall int REFERENCES halls)", "INSERT INTO halls VALUES (1)",
            "BEGIN; DELETE FROM halls; INSERT INTO halls VALUES (1)")
     b.must("BEGIN")
-    waiting = b.waiting("INSERT INTO seats VALUES (1)", 0.02)
-    while not waiting.done() and not c("SELECT count(*) FROM pg_locks WHERE NOT granted"):
-        time.sleep(0.02)
+    waiting = blocked(b, "INSERT INTO seats VALUES (1)", c)
     a.must("COMMIT")
     expect(waiting.result(20), "23503")

@@ -85,7 +85,24 @@ impl Transaction {
         Ok(())
     }
 
-    /// The same for rows that the statement wants under whatever keys they get.
+    /// Has the turn at `keys` as [`Self::lock`] would. Until it locks them, which then costs nothing, it may give them back.
+    pub async fn take_turns(&self, keys: &[Key], mode: LockMode, wait: Wait) -> Result<()> {
+        let originals = self.state().staged.originals_of(keys);
+        let keys = originals.as_deref().unwrap_or(keys);
+        if originals.is_some() && self.locks_held() + keys.len() > MOST_LOCKS_OF_BULK_WORK {
+            Box::pin(self.escalate(keys)).await?;
+        }
+        self.await_keys(keys, mode.claim_mode(), mode == LockMode::Write, wait).await
+    }
+
+    /// Gives back the turns at those of `keys` that it has not locked.
+    pub fn give_back_turns(&self, keys: &[Key]) {
+        let state = &mut *self.state();
+        let originals = state.staged.originals_of(keys);
+        self.leave_unwritten_among(state, originals.as_deref().unwrap_or(keys));
+    }
+
+    /// As [`Self::lock`], for rows that the statement wants under whatever keys they get.
     pub async fn lock_found(&self, keys: &[Key], mode: LockMode, wait: Wait) -> Result<()> {
         let found_at = {
             let state = self.state();

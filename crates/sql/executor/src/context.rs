@@ -163,7 +163,12 @@ pub struct Obligation {
     pub constraint: Oid,
     pub side: Side,
     pub keys: BTreeSet<Vec<Value>>,
+    /// For each of a child's `keys`, where it comes among the checks that PostgreSQL would make. Empty if that is of no account.
+    pub turns: Vec<Turn>,
 }
+
+/// How many obligations there were before a table's changes, and the place of a row among those.
+pub type Turn = (usize, usize);
 
 pub struct AheadOfClient<'a>(&'a Context);
 

@@ -16,6 +16,7 @@ use crate::{Error, Isolation, Result, Transaction};
 use protocol::message::check::{Access, ClaimMode, Footprint};
 use protocol::row::Columns;
 use protocol::{Epoch, Key, NodeId, Topology, limits};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 /// Bounds the questions that one transaction has at a checker.
@@ -50,6 +51,8 @@ pub(crate) struct Statements {
     pub(super) lost_track_at: Option<Epoch>,
     /// A row that the running statement had found has been given another key.
     pub(crate) has_met_move: bool,
+    /// See [`Transaction::note_awaited`].
+    awaited: BTreeSet<Key>,
     /// See [`Transaction::pass_others_with_deltas`].
     pub(super) deltas_found_at: Option<Epoch>,
     /// How often the running statement has been started again by [`Transaction::catch_up_with_sharers_of_rows`].
@@ -96,6 +99,7 @@ impl Statements {
     pub(super) fn begin(&mut self) {
         (self.catch_ups, self.reruns, self.found, self.first_run) = (0, 0, None, None);
         self.has_met_move = false;
+        self.awaited.clear();
     }
 
     /// All that was done at earlier snapshots is known to be unchanged at the present one.
@@ -240,6 +244,17 @@ impl Transaction {
     /// An epoch that covers every commit acknowledged before now. The snapshot stays as it is.
     pub async fn present(&self) -> Result<Epoch> {
         Ok(self.database.fresh_epoch(Duration::ZERO).await?.0)
+    }
+
+    /// Lets the later runs of the statement know that it has waited for `key`.
+    pub fn note_awaited(&self, key: &Key) {
+        self.state().statements.awaited.insert(key.clone());
+    }
+
+    /// Whether the statement has [waited](Self::note_awaited) for `key`, and has yet to lock it.
+    pub fn is_awaited(&self, key: &Key) -> bool {
+        let state = self.state();
+        state.statements.awaited.contains(key) && !state.places.is_lock(key)
     }
 
     /// A fresh one, under the same catalog.

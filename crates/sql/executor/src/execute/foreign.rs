@@ -140,6 +140,7 @@ pub(super) async fn enforce(
             let parents = new_parents(context, changes, |key| !context.is_deferred(key))?;
             hold_parents(transaction, &parents, wait).await?;
         }
+        let earlier = context.state.borrow().obligations;
         let as_child = table.foreign_keys.iter().map(|key| (table, key, Side::Child));
         for (child, key, side) in
             as_child.chain(catalog.references_to(table.oid).map(|(child, key)| (child, key, Side::Parent)))
@@ -155,7 +156,11 @@ pub(super) async fn enforce(
                 retire_parents(context, transaction, changes, key)?;
             }
             if !keys.is_empty() && context.is_deferred(key) {
-                context.put_off(Obligation { constraint: key.oid, side, keys });
+                let turns = match side == Side::Child && transaction.isolation() == Isolation::ReadCommitted {
+                    true => replaced::turns(changes, key, &keys, earlier),
+                    false => Vec::new(),
+                };
+                context.put_off(Obligation { constraint: key.oid, side, keys, turns });
                 if leaves_check_pending(changes, key, side) {
                     context.state.borrow_mut().pending_checks.insert((key.oid, table.oid));
                 }
@@ -300,12 +305,14 @@ async fn check_obligations(
         parents.iter().for_each(|parent| transaction.read_ahead(parent.clone()));
     }
     if let Some(wait) = wait {
-        let in_order = obligations.iter().filter(|due| due.side == Side::Child).flat_map(|due| {
-            let check = checks.iter().find(|check| check.1.oid == due.constraint);
-            check
-                .into_iter()
-                .flat_map(|&(child, key, ..)| due.keys.iter().map(move |it| (child, key, it.clone())))
-        });
+        let mut due = Vec::new();
+        for Obligation { constraint, keys, turns, .. } in &obligations {
+            if let Some(&(child, key, ..)) = checks.iter().find(|check| check.1.oid == *constraint) {
+                due.extend(turns.iter().zip(keys).map(|(turn, values)| (turn, child, key, values)));
+            }
+        }
+        due.sort_by_key(|reference| reference.0);
+        let in_order = due.into_iter().map(|(_, child, key, values)| (child, key, values.clone()));
         Box::pin(replaced::await_parents(context, transaction, in_order, wait)).await?;
         hold_parents(transaction, &parents, wait).await?;
     }
@@ -370,7 +377,12 @@ impl<'a> Validation<'a> {
         let put_off = self.is_deferred.then(|| keys.clone());
         match (verify_with(context, transaction, child, key, Side::Child, keys, protection).await, put_off) {
             (Err(Failure::Sql(error)), Some(keys)) if error.code == code::FOREIGN_KEY_VIOLATION => {
-                context.put_off(Obligation { constraint: key.oid, side: Side::Child, keys });
+                context.put_off(Obligation {
+                    constraint: key.oid,
+                    side: Side::Child,
+                    keys,
+                    turns: Vec::new(),
+                });
                 context.state.borrow_mut().pending_checks.insert((key.oid, child.oid));
                 Ok(())
             }
@@ -459,8 +471,13 @@ async fn hold_parents(transaction: &Transaction, parents: &[Key], wait: Wait) ->
 }
 
 /// Where the parents with these values would be, in the index that the foreign key refers to.
-fn parent_keys(context: &Context, key: &ForeignKey, keys: &Keys) -> types::Result<Vec<Key>> {
-    assert!(!keys.iter().flatten().any(Value::is_null), "an entry with a NULL has more to its key");
+fn parent_keys<'k>(
+    context: &Context,
+    key: &ForeignKey,
+    keys: impl IntoIterator<Item = &'k Vec<Value>, IntoIter: Clone>,
+) -> types::Result<Vec<Key>> {
+    let keys = keys.into_iter();
+    assert!(!keys.clone().flatten().any(Value::is_null), "an entry with a NULL has more to its key");
     let catalog = context.catalog();
     let parent = Binder::new(context, &catalog).layout(catalog.table(key.parent))?;
     let index = parent.table.indexes.iter().position(|index| index.oid == key.parent_index);
@@ -469,7 +486,7 @@ fn parent_keys(context: &Context, key: &ForeignKey, keys: &Keys) -> types::Resul
         |part: &Expr| key.parent_columns.iter().position(|&place| Some(place) == part.as_slot());
     let (order, mut scratch): (Vec<_>, _) =
         (index.keys.iter().filter_map(place_in_key).collect(), Vec::new());
-    Ok(keys.iter().map(|values| index.key(order.iter().map(|&place| &values[place]), &mut scratch)).collect())
+    Ok(keys.map(|values| index.key(order.iter().map(|&place| &values[place]), &mut scratch)).collect())
 }
 
 /// An action's error may show a row of `child`, as its owner sees it.
