@@ -42,6 +42,8 @@ No write missed a row or changed one twice. Beside 875,000 moves in a minute, no
 - A checker knows only a key's last deletion. One after the asker's snapshot could hide an untold move before it, so the checker now says that the row only seems to stay, and the asker looks at the marker.
   This was found by reading, and has a test in `crates/commit/checker/src/history.rs`.
 
+Another reader read those changes, ran [further scenes](a-respelled-parent-seemed-deleted.md#attempts-to-break-it), and found no fault in them.
+
 ## Cost
 
 A commit carries the two keys of each move, up to 512 KiB, which is about 10,000 moves of an integer. A checker keeps up to 16 MiB of them, or about 50,000.
