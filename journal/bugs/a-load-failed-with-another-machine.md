@@ -34,6 +34,9 @@ A second reader ran other kinds of load through the same faults. `CREATE TABLE A
 
 `LOCK TABLE` worked in read-only transactions at every level, and so did `pg_dump`. 32 sessions took one table in `SHARE` mode 3,064 times in five seconds, with no error.
 
+Another reader set rivals at the dead gateway against such an `INSERT … SELECT`. They took its primary or unique key by an insert, an upsert or an update, truncated, altered or locked the table,
+or locked a row that the transaction had changed before the load, after it, in a trigger or in a function. The load got 40001 each time, and committed beside a rival with another key.
+
 ## Cost
 
 `LOCK TABLE` in `SHARE` mode or a stronger one waits for a commit for each table. Traces are a new kind of row, at most 4,096 in a cluster.

@@ -13,6 +13,7 @@ A row stayed in storage for ever for each dropped role or database, each dropped
 ## Fix
 
 - After the first lap, roles and databases take their oids from a range of their own, each only once. So no row is needed.
+  Databases get no more than half of it. Then they take ordinary oids again, which every gateway must have said that no session names.
 - The drop lists the rights as retired. They are deleted once every gateway has said that it has no older snapshot. While one is silent, they stay.
   `DROP ROLE` no longer rewrites such rows, so it does not conflict with that.
 - When a transaction ends, its engine deletes the positions of the sequences that it made and did not commit. It looks at the newest catalog first, and leaves them if the commit is in doubt.
@@ -36,8 +37,15 @@ These held:
 - An imported snapshot kept its right to a dropped table after the exporter had ended. A dropped role's session got nothing, not even from a new role of that name.
 - Backups with retired rights and traces restored, and so did one of eaac8eb4 with its tombstones. A slot read on past the deletions.
 
+Another reader found that a role that may create databases could use that range up for good, as it could all oids with tombstones before.
+`databases_can_be_made_for_ever_and_none_gets_the_sessions_of_another` shows the mend. These held:
+
+- A dropped superuser's session got nothing from a schema with its oid: `a_dropped_role_does_not_come_back_with_an_object_that_has_its_oid`.
+- A gateway was frozen for 20 s after a table was dropped. Of its two older snapshots, the one with a grant still read the table, and the other was refused.
+- Sixteen transactions made or altered a sequence and committed while the journals, sequencers or routers were frozen. Eight got 40003 and four lost their client. Each that had committed counted on.
+
 ## Cost
 
 Gateways have a new question, `OldestSnapshot`, and the list of retired storage has a third kind of row. Deleting rights or positions takes a commit in the background.
-After its first 536 million oids, a cluster can create 268 million more roles and databases, and each takes one more commit.
-A role that may create databases can use those up, at one commit after another.
+After its first 536 million oids, each new role or database takes one more commit, and superusers can create at least 134 million more roles.
+Once databases have had their half, `CREATE DATABASE` gets 40001 while a gateway is silent.

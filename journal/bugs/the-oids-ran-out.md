@@ -14,7 +14,7 @@ The counter now runs in laps. At its end it begins again, and passes over every 
 
 The commit that begins a lap fails every change of schema that is under way, and blocks reserved in an earlier lap are not used. So nothing can store an oid that was found free. Three holders outlast their objects, and each is guarded:
 
-- Sessions and slots may still name a dropped role or database, so [no other gets its oid](dropped-roles-and-rights-left-rows.md).
+- Sessions and slots may still name a dropped role or database, so [no other gets its oid while they do](dropped-roles-and-rights-left-rows.md).
 - A lease knows when it began, and so tells itself from a later one on the same oid.
 - Whoever empties retired storage first makes sure that it is still listed.
 

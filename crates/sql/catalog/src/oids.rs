@@ -8,8 +8,8 @@ use super::Oid;
 pub const FIRST_OID: Oid = protocol::TableId::FIRST_FOR_USERS.0;
 /// Each object may define types, whose oids are derived from its own. Those of larger oids would not fit.
 pub const END_OF_OIDS: Oid = 1 << 29;
-/// Sessions and slots outlast their roles and databases, so the oid of one must never mean another. After the first
-/// [`Lap`] they take these, each only once.
+/// Sessions and slots outlast their roles and databases, and must not come to name others. After the first
+/// [`Lap`] those take these oids, each only once. Databases get no more than half, and then ordinary ones that nobody names.
 pub const LATE_SHARED_OIDS: Range<Oid> = 3 << 28..1 << 30;
 
 /// How often the counter of oids has reached the end, and begun again with those that are free.

@@ -310,11 +310,11 @@ impl<'a> Editor<'a> {
         }
     }
 
-    /// The oid for a role or a database, which none of either has ever had.
-    async fn allocate_shared_oid(&mut self) -> Outcome<Oid> {
+    /// One that no role has ever had.
+    async fn allocate_role_oid(&mut self) -> Outcome<Oid> {
         match self.catalog.lap {
             0 => Ok(self.catalog.allocate_oid()),
-            _ => self.context.services.draw_late_shared_oid().await,
+            _ => self.context.services.draw_late_role_oid().await,
         }
     }
 

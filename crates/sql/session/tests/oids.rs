@@ -2,7 +2,7 @@
 
 mod support;
 
-use catalog::{CATALOG, END_OF_OIDS, OID_COUNTER};
+use catalog::{CATALOG, END_OF_OIDS, LATE_SHARED_OIDS, OID_COUNTER};
 use protocol::Key;
 use protocol::row::{self, Cell};
 use support::{Connection, World};
@@ -10,11 +10,15 @@ use transaction::Isolation;
 
 /// As if all the others had been drawn and dropped.
 fn use_up_oids(world: &mut World, connection: &Connection) {
+    set_counter(world, connection, b"", END_OF_OIDS - 1);
+}
+
+fn set_counter(world: &mut World, connection: &Connection, name: &[u8], next: u32) {
     world.cluster.block_on(async {
         let transaction = connection.database.begin(Isolation::Snapshot);
         transaction.snapshot().await.unwrap();
-        let end = row::from_cells([Cell::integer((END_OF_OIDS - 1).into())]);
-        transaction.put(Key::new(0, OID_COUNTER, &[]), end).unwrap();
+        let next = row::from_cells([Cell::integer(next.into())]);
+        transaction.put(Key::new(0, OID_COUNTER, name), next).unwrap();
         transaction.commit().await.unwrap();
     });
 }
@@ -101,6 +105,44 @@ fn a_dropped_database_does_not_come_back_with_an_object_that_has_its_oid() {
     assert_eq!(world.ask(&mut other, "CREATE SCHEMA heir"), "CREATE SCHEMA");
     assert_eq!(world.ask(&mut other, "SELECT 'heir'::regnamespace::oid"), oid);
     assert_eq!(world.ask(&mut left, "SELECT count(*) FROM pg_roles"), "ERROR 3D000");
+}
+
+#[test]
+fn databases_can_be_made_for_ever_and_none_gets_the_sessions_of_another() {
+    let mut world = World::new();
+    let mut founder = world.set_up("CREATE DATABASE shop");
+    let oid = |name| format!("SELECT oid FROM pg_database WHERE datname = '{name}'");
+    let dropped = world.ask(&mut founder, &oid("shop"));
+    let mut left = world.connect_to("shop", "ledgerline").unwrap();
+    assert_eq!(world.ask(&mut founder, "DROP DATABASE shop WITH (FORCE)"), "DROP DATABASE");
+    world.tidy(&[&founder], 10);
+    use_up_oids(&mut world, &founder);
+    set_counter(&mut world, &founder, b"shared", LATE_SHARED_OIDS.end - 1);
+    let mut other = world.connect();
+    for name in ["shop", "bank"] {
+        assert_eq!(world.ask(&mut other, &format!("CREATE DATABASE {name}")), "CREATE DATABASE");
+        assert_ne!(world.ask(&mut other, &oid(name)), dropped);
+        let mut guest = world.connect_to(name, "ledgerline").unwrap();
+        assert_eq!(world.ask(&mut guest, "CREATE TABLE t (id serial)"), "CREATE TABLE");
+    }
+    assert_eq!(world.ask(&mut left, "SELECT count(*) FROM pg_roles"), "ERROR 3D000");
+    assert_eq!(world.ask(&mut other, "CREATE USER eve"), "CREATE ROLE");
+}
+
+#[test]
+fn a_dropped_role_does_not_come_back_with_an_object_that_has_its_oid() {
+    let mut world = World::new();
+    let mut founder = world.set_up("CREATE USER eve SUPERUSER");
+    let oid = world.ask(&mut founder, "SELECT 'eve'::regrole::oid");
+    let mut left = world.connect_to("ledgerline", "eve").unwrap();
+    assert_eq!(world.ask(&mut founder, "DROP USER eve"), "DROP ROLE");
+    world.tidy(&[&founder], 10);
+    use_up_oids(&mut world, &founder);
+    let mut other = world.connect();
+    assert_eq!(world.ask(&mut other, "CREATE SCHEMA heir"), "CREATE SCHEMA");
+    assert_eq!(world.ask(&mut other, "SELECT 'heir'::regnamespace::oid"), oid);
+    assert_eq!(world.ask(&mut other, "CREATE USER eve SUPERUSER"), "CREATE ROLE");
+    assert_eq!(world.ask(&mut left, "SELECT count(*) FROM pg_roles"), "ERROR 42501");
 }
 
 #[test]

@@ -222,7 +222,7 @@ impl Editor<'_> {
         }
         let login = create.stmt_type() == ast::RoleStmtType::RolestmtUser;
         let role = Role {
-            oid: self.allocate_shared_oid().await?,
+            oid: self.allocate_role_oid().await?,
             name: create.role.clone(),
             login,
             ..Role::default()

@@ -51,7 +51,7 @@ impl Editor<'_> {
                 Error::new(code::DUPLICATE_DATABASE, format!("database \"{name}\" already exists")).into()
             );
         }
-        let oid = self.allocate_shared_oid().await?;
+        let oid = self.allocate_database_oid().await?;
         self.catalog.put(Database { oid, name, ..database });
         self.give(oid, owner)?;
         self.edit_role(EVERYONE, |role| _ = role.grants.insert(oid, Privileges::OPEN_DATABASE));
@@ -65,6 +65,34 @@ impl Editor<'_> {
         contents.put(Schema::public(public, oid));
         self.elsewhere.add(&Catalog::empty(oid), &contents);
         Ok("CREATE DATABASE")
+    }
+
+    /// One that no session or slot of a dropped database names.
+    async fn allocate_database_oid(&mut self) -> Outcome<Oid> {
+        if self.catalog.lap == 0 {
+            return Ok(self.catalog.allocate_oid());
+        }
+        if let Some(oid) = self.context.services.draw_late_database_oid().await? {
+            return Ok(oid);
+        }
+        loop {
+            let oid = self.catalog.allocate_oid();
+            if !self.is_still_named(oid).await? {
+                return Ok(oid);
+            }
+        }
+    }
+
+    /// Whether a session or a slot has outlasted a database with this oid.
+    async fn is_still_named(&self, database: Oid) -> Outcome<bool> {
+        let services = &self.context.services;
+        let survey = services.host.survey(&Question::Close { database }).await;
+        if !survey.is_complete() {
+            let message = "a gateway did not answer, and may have sessions of a dropped database";
+            return Err(Error::new(code::SERIALIZATION_FAILURE, message).into());
+        }
+        Ok(survey.answers.iter().any(|answer| matches!(answer, Answer::Count { of_database: 1.., .. }))
+            || services.logical_slots().await?.iter().any(|slot| slot.state.database == database))
     }
 
     fn template(&self, name: &str) -> Result<Database> {

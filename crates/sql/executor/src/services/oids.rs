@@ -88,17 +88,26 @@ impl Services {
         Ok(())
     }
 
-    /// The next of the [`LATE_SHARED_OIDS`].
-    pub(crate) async fn draw_late_shared_oid(&self) -> Outcome<Oid> {
+    pub(crate) async fn draw_late_role_oid(&self) -> Outcome<Oid> {
+        Ok(self.draw_late_shared_oid(LATE_SHARED_OIDS.end).await?.ok_or_else(used_up)?)
+    }
+
+    /// It takes no superuser to create a database, so half are kept for roles.
+    pub(crate) async fn draw_late_database_oid(&self) -> Outcome<Option<Oid>> {
+        self.draw_late_shared_oid(LATE_SHARED_OIDS.start.midpoint(LATE_SHARED_OIDS.end)).await
+    }
+
+    /// The next of the [`LATE_SHARED_OIDS`], if that is before `end`.
+    async fn draw_late_shared_oid(&self, end: Oid) -> Outcome<Option<Oid>> {
         let key = [Key::new(0, OID_COUNTER, b"shared")];
         self.patiently(async |transaction| {
             let stored = transaction.get(&key, Columns::ALL).await?.remove(0);
             let next = stored.map_or(Ok(LATE_SHARED_OIDS.start), |row| counter_in(&row))?;
-            if !LATE_SHARED_OIDS.contains(&next) {
-                return Err(used_up().into());
+            if next >= end {
+                return Ok(None);
             }
             transaction.put(key[0].clone(), row::from_cells([Cell::integer((next + 1).into())]))?;
-            Ok(next)
+            Ok(Some(next))
         })
         .await
     }
