@@ -19,8 +19,9 @@ A query that is rejected is bound again with the sides that PostgreSQL shows (`R
 
 ## Attempts to break it
 
-None yet.
+A second reader compared some 70 statements with PostgreSQL: outer joins, grouping sets, `WITH`, parameters, rights, domains, unions, and a view after renames. None gave another value or skipped a right, and none that eaac8eb4 ran was rejected.
+As before, a column is not taken for its cast with a length under `ROLLUP`.
 
 ## Cost
 
-Such a query is bound twice.
+Such a query is bound twice, and so is a rejected one with such a join. That doubles with each one that it lies within: ten levels took a second. `statement_timeout` and the limit on a statement's size (54001) end it.
