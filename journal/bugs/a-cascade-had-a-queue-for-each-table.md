@@ -26,7 +26,7 @@ Its author compared 1,500 random cascades over up to five tables with PostgreSQL
 All agreed, but for 47 that PostgreSQL failed with 23503. It checks a row's other keys in the middle of a cascade, and we checked them at the end.
 
 A second reader ran 1,776 random cascades with `SET DEFAULT`, deferred keys, and `BEFORE` and `AFTER` triggers that write other children. None left an orphan, and where both succeeded the rows were PostgreSQL's.
-27 succeeded where PostgreSQL fails with 23503, and 5 where it fails with 27000, which was [mended later](keys-were-checked-after-the-cascade.md). In 34 both failed, with those two codes exchanged.
+27 succeeded where PostgreSQL fails with 23503, and 5 where it fails with 27000. The former were [mended later](keys-were-checked-after-the-cascade.md), and the latter are open. In 34 both failed, with those two codes exchanged.
 Under PostgreSQL's READ COMMITTED, 64 cascades beside a rival that changed, moved, added or deleted a child all ended as in PostgreSQL.
 
 ## Cost

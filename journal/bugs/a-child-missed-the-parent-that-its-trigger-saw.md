@@ -23,6 +23,9 @@ A second reader tried six sessions at two gateways that added such children whil
 But if a rival deleted the parent after the insert had begun, and the trigger put it back, the commit failed with 40001. So the snapshot is also renewed if a routine has written the parents' table.
 See `a_child_keeps_the_parent_that_its_trigger_has_put_back.py`.
 
+Another reader tried that with five writers at two gateways whose triggers inserted, upserted or updated parents, or undid their insert, while two rivals deleted them. The keys cascaded or set NULL, and referred
+to primary and to unique keys. No orphan showed, during the run or after it.
+
 ## Cost
 
 Such a statement reads its parents before it locks them, and takes one more snapshot if one is missing or their table has been written.

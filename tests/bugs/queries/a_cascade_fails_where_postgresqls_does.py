@@ -1,7 +1,10 @@
-"""S5: a cascade succeeds where PostgreSQL's fails: with 23503 if a key is broken only in the middle of it, and with 27000 if a trigger rewrites a child with the values that it had. No orphan is left.
+"""S5: a cascade succeeds if a trigger rewrites a later child with the values that it had, where PostgreSQL fails with 27000. No orphan is left.
 
-Seen on 255b9289. PostgreSQL checks a changed row's other keys in its turn, and we check them at the end.
+Seen on 255b9289. To fail at any child that has been written since its parent's action began was tried, and undone. It failed cascades that PostgreSQL runs,
+since its order of rows is not ours: see `a_trigger_may_touch_a_row_that_postgresql_changes_first.py`.
+The other case is fixed, and is also in `a_key_that_is_broken_in_the_middle_fails_a_cascade.py`.
 """
+# Expected to fail until its bug is fixed.
 from rig import *
 
 with server() as s:

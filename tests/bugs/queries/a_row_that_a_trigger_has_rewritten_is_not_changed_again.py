@@ -1,7 +1,10 @@
-"""S5: a statement changes a row that its BEFORE trigger has rewritten with the values that it had, where PostgreSQL fails with 27000.
+"""S5: a statement changes a row that its BEFORE trigger has rewritten with the values that it had, where PostgreSQL fails with 27000. Nothing is lost.
 
 Seen on 41305a9d. A trigger that only locks the row, refers to it or undoes its write must fail neither a statement nor a cascade.
+To fail at any row that has been written since the statement began was tried, and undone. It failed statements that PostgreSQL runs,
+since its order of rows is not ours: see `a_trigger_may_touch_a_row_that_postgresql_changes_first.py`.
 """
+# Expected to fail until its bug is fixed.
 from rig import *
 
 REWRITE = "UPDATE t SET n = n WHERE id = OLD.id;"

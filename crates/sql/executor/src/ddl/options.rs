@@ -30,6 +30,7 @@ impl Values {
             (Some(Btree), "deduplicate_items")
             | (Some(Brin), "autosummarize")
             | (Some(Gin), "fastupdate") => Boolean,
+            (Some(Btree), "vacuum_cleanup_index_scale_factor") => Reals(0., 1e10),
             (Some(Brin), "pages_per_range") => Integers(1., 131_072.),
             (Some(Gin), "gin_pending_list_limit") => Integers(64., LARGEST),
             (Some(_), _) => return None,
@@ -61,11 +62,19 @@ impl Values {
                 words.iter().filter(|word| word.starts_with(&start)).count() == 1
             }
             Values::Integers(least, most) => {
+                let number = in_other_base(value.trim()).or(number);
                 number.is_some_and(|it| (least..=most).contains(&it.round_ties_even()))
             }
             Values::Reals(least, most) => number.is_some_and(|it| (least..=most).contains(&it)),
         }
     }
+}
+
+/// PostgreSQL reads an integer as C does, so `0x50` and `0120` are both 80.
+fn in_other_base(value: &str) -> Option<f64> {
+    let digits = value.trim_start_matches('+').strip_prefix('0')?;
+    let (digits, base) = digits.strip_prefix(['x', 'X']).map_or((digits, 8), |digits| (digits, 16));
+    u32::from_str_radix(digits, base).ok().map(f64::from)
 }
 
 /// Options with these storage parameters, for an index with this `method` or else for a table.

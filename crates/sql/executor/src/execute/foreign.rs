@@ -605,8 +605,7 @@ async fn act(
         write(context, transaction, &changes, wait).await?;
         statement.caller.inspect(|caller| caller.execution.note_written(&changes.layout));
     } else {
-        Box::pin(statement.cascade_through_triggers(&mut changes, &key.columns, moved.len() == 1, wait))
-            .await?;
+        Box::pin(statement.cascade_through_triggers(&mut changes, &key.columns, wait)).await?;
     }
     Ok(Some(changes).filter(|changes| !changes.rows.is_empty()))
 }

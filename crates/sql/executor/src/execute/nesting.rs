@@ -170,7 +170,8 @@ impl<'a> Execution<'a> {
         self.past.as_ref().is_some_and(|past| self.transaction.has_replaced_since(past, key))
     }
 
-    /// Fails if a routine has changed a row that this statement read and is about to change.
+    /// Fails if a routine has changed a row that this statement read and is about to change. One that it has rewritten with
+    /// the same values passes: nothing is lost, and PostgreSQL, whose order of rows is not ours, may have come to it first.
     pub(super) async fn require_unchanged(&self, layout: &Layout, old: &[Value]) -> Outcome<()> {
         if !self.is_disturbed(layout) {
             return Ok(());
@@ -202,7 +203,7 @@ impl<'a> Execution<'a> {
     }
 }
 
-pub(super) fn already_changed() -> Error {
+fn already_changed() -> Error {
     let message = "tuple to be changed was already modified by an operation triggered by the current command";
     let hint =
         "Consider using an AFTER trigger instead of a BEFORE trigger to propagate changes to other rows.";

@@ -15,7 +15,6 @@ use types::{Result, Value};
 
 use super::Execution;
 use super::apply::{self, Change, Changes, complete_update};
-use super::nesting::already_changed;
 use crate::failure::Outcome;
 
 /// How the names of PostgreSQL's triggers for foreign keys begin.
@@ -211,24 +210,6 @@ impl Execution<'_> {
         Ok(Some(Change::Row { old, new }))
     }
 
-    /// [`Self::before_row`], for a row that the statement itself has found. No routine may have written it since the
-    /// statement began, even with the values that it had.
-    pub(super) async fn before_own_row(
-        &self,
-        operation: &Rc<Operation>,
-        old: Vec<Value>,
-        new: Option<Vec<Value>>,
-    ) -> Outcome<Option<Change>> {
-        let (layout, change) = (&operation.layout, self.before_row(operation, Some(old), new).await?);
-        if let Some(Change::Row { old: Some(old), .. }) = &change
-            && self.writes_to(layout.table.oid) > 0
-            && self.is_overtaken_at(&layout.row_key(old, &mut Vec::new()))
-        {
-            return Err(already_changed().into());
-        }
-        Ok(change)
-    }
-
     /// Keeps a change that is going to be made, if an AFTER trigger wants it.
     pub(super) fn after_row(&self, operation: &Rc<Operation>, change: &Change) {
         let layout = &operation.layout;
@@ -294,27 +275,18 @@ impl Execution<'_> {
     }
 
     /// Writes what a foreign key's action does to a table that has triggers, and leaves in `changes` what was written.
-    /// In PostgreSQL the action `is_for_one_parent` at a time, whose children no trigger may write before their turn.
     pub(super) async fn cascade_through_triggers(
         &self,
         changes: &mut Changes,
         columns: &[usize],
-        is_for_one_parent: bool,
         wait: Option<transaction::Wait>,
     ) -> Outcome<()> {
         let layout = changes.layout.clone();
-        let has_before_triggers = layout.table.triggers.iter().any(|it| it.timing == Timing::Before);
-        let past = (is_for_one_parent && has_before_triggers).then(|| self.transaction.past());
         for change in std::mem::take(&mut changes.rows) {
             let Change::Row { old, new } = change else { unreachable!("a cascade makes no deltas") };
             let event = if new.is_some() { Event::Update } else { Event::Delete };
             let operation = Rc::new(Operation { layout: layout.clone(), event, assigned: columns.to_vec() });
             let Some(change) = self.before_row(&operation, old, new).await? else { continue };
-            if let (Some(past), Change::Row { old: Some(old), .. }) = (&past, &change)
-                && self.transaction.has_replaced_since(past, &layout.row_key(old, &mut Vec::new()))
-            {
-                return Err(already_changed().into());
-            }
             self.after_row(&operation, &change);
             // One at a time, since the trigger for the next row may look at this one.
             let one = Changes { layout: layout.clone(), rows: vec![change] };

@@ -239,7 +239,7 @@ impl Execution<'_> {
     /// `None` if a trigger keeps the row.
     pub(super) async fn deleted(&self, operation: Watched<'_>, old: Vec<Value>) -> Outcome<Option<Change>> {
         match operation {
-            Some(operation) => Box::pin(self.before_own_row(operation, old, None)).await,
+            Some(operation) => Box::pin(self.before_row(operation, Some(old), None)).await,
             None => Ok(Some(Change::Row { old: Some(old), new: None })),
         }
     }
@@ -270,7 +270,7 @@ impl Execution<'_> {
         };
         let new = match (new.await, update.counters.is_empty()) {
             (Ok(new @ Some(_)), _) if let Some(operation) = operation => {
-                return Box::pin(self.before_own_row(operation, old, new)).await;
+                return Box::pin(self.before_row(operation, Some(old), new)).await;
             }
             (new, true) => return Ok(new?.map(|new| Change::Row { old: Some(old), new: Some(new) })),
             (Ok(Some(new)), false) => new,
