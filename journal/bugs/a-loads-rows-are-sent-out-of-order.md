@@ -17,15 +17,16 @@ A load that becomes an ordinary write merges its buckets by place, and so leaves
 
 ## Tests
 
-In tests/bugs/feed: `a_huge_loads_rows_are_sent_in_their_order` and `an_ordinary_loads_rows_are_sent_in_their_order`.
-In the session's `replication`: `the_rows_of_a_load_are_sent_in_their_order_whatever_its_size`.
+In tests/bugs/feed: `a_huge_loads_rows_are_sent_in_their_order` and `an_ordinary_loads_rows_are_sent_in_their_order`, and `a_huge_load_is_sent_by_a_gateway_without_room_on_disk`.
+In the session's `replication`: `the_rows_of_a_load_are_sent_in_their_order_whatever_its_size` and `…_whenever_the_disk_is_full`.
 
 ## Attempts to break it
 
 A second reader streamed three million narrow rows, which came in order and took the gateway to 88 MB, and loads that eaac8eb4 had logged.
-With no place for temporary files, a load waits in memory, and ends the stream if it does not fit. The next stream sends it whole, once there is room.
+With no place for temporary files, a load waited in memory, and ended the stream if it did not fit. A third reader made the stream read the log again for each part that fits.
+The stored order would not do there: a consumer that resumes by the LSNs of changes would miss rows if two streams gave them different ones.
 
 ## Cost
 
 A batch grows by two to five bytes a row, with or without a slot. A stream reads all of a load before it sends the first row. Beyond 32 MB the rows wait where the gateway's statements spill,
-[like those of a large epoch](many-keys-stopped-a-stream.md), so that disk needs room for the load. The row log has a new kind of note.
+[like those of a large epoch](many-keys-stopped-a-stream.md), so that disk needs room for the load. Without it, the load is read once for each 48 MB. The row log has a new kind of note.

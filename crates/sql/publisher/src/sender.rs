@@ -238,16 +238,34 @@ impl<'a> Sender<'a> {
         Ok(())
     }
 
-    /// The log has each batch of a load by key, after a note of its rows' places. A row without one comes last.
+    /// If the disk has no room to sort the rows, the log is read once for each part that fits in memory. They cannot come in
+    /// another order instead, since a consumer that resumes by the LSNs of changes would then miss some.
     async fn send_load(
         &mut self,
         table: &Rc<Table>,
         epochs: [Epoch; 2],
         mut lsns: Range<u64>,
     ) -> Result<(), Stop> {
+        let mut next = Some((0, 0));
+        while let Some(first) = next {
+            next = self.send_part_of_load(table, epochs, first, &mut lsns).await?;
+        }
+        Ok(())
+    }
+
+    /// The log has each batch of a load by key, after a note of its rows' places. A row without one comes last.
+    /// `first` is a row's place, and its number in the log. Returns the same of the first row that is left to send.
+    async fn send_part_of_load(
+        &mut self,
+        table: &Rc<Table>,
+        epochs: [Epoch; 2],
+        first: (u64, u64),
+        lsns: &mut Range<u64>,
+    ) -> Result<Option<(u64, u64)>, Stop> {
         let (storage, overflow) =
             (table.indexes[0].storage, Rc::new(Overflow::new(&*self.context.services.host)));
-        let (mut rows, mut arrival) = (Sorter::new(&overflow), 0u64);
+        let (mut rows, mut arrival, mut end) = (Sorter::new(&overflow), 0u64, None);
+        let held_bytes = |sides: &[Option<Image>; 2]| sides.iter().flatten().map(Image::held_bytes).sum();
         let sort = |changes: Vec<RowChange>| {
             let (notes, changes): (Vec<_>, Vec<_>) =
                 changes.into_iter().partition(|it| it.key.table() == Some(TableId::PLACES));
@@ -255,25 +273,28 @@ impl<'a> Sender<'a> {
                 notes.iter().filter_map(|it| Some((it.attempt, it.after.as_deref()?))).collect();
             for RowChange { attempt, before, after, .. } in governor::paced(changes) {
                 let place = places.get_mut(&attempt).and_then(|it| codec::take_varint(it).ok());
+                arrival += 1;
+                let rank = (place.unwrap_or(u64::MAX), arrival);
                 // A batch whose outcome was unknown has been committed a second time.
-                if before != after {
+                if before != after && rank >= first && end.is_none_or(|end| rank < end) {
                     // A slice would keep a whole page in memory.
                     let keep = |row: Bytes| overflow.take(Bytes::copy_from_slice(&row));
                     let sides = [before, after].map(|row| row.map(keep));
-                    let bytes = sides.iter().flatten().map(Image::held_bytes).sum();
-                    arrival += 1;
-                    rows.push((place.unwrap_or(u64::MAX), arrival), sides, bytes);
+                    let bytes = held_bytes(&sides);
+                    rows.push(rank, sides, bytes);
+                    end = rows.give_up_greatest(held_bytes).or(end);
                 }
             }
         };
         self.read_again(vec![TableId(storage), TableId::PLACES], epochs, sort).await?;
+        assert!(end.is_none_or(|end| end > first), "each part of a load has a row");
         let mut rows = rows.finish()?;
-        while let Some((_, [before, after])) = rows.next_if(|_| true)? {
+        while let Some((_, [before, after])) = rows.next_if(|rank| end.is_none_or(|end| *rank < end))? {
             let lsn = Lsn(lsns.next().unwrap_or(lsns.end - 1));
             self.send_row(&Change { table: table.clone(), before, after, is_moved: false }, lsn, &overflow)?;
             self.link.make_room().await?;
         }
-        Ok(())
+        Ok(end)
     }
 
     fn send_row(&mut self, change: &Change, lsn: Lsn, overflow: &Overflow) -> Result<()> {

@@ -15,6 +15,8 @@ use crate::overflow::{Extent, Overflow, unreadable};
 
 /// A run is cut into so many blocks, so a merge holds this part of what was sorted.
 const BLOCKS_PER_RUN: usize = 1024;
+/// So many runs that the disk has refused may wait in memory before some [are given up](Sorter::give_up_greatest).
+const MOST_REFUSED_RUNS: usize = 8;
 
 /// Takes values, each with the key that it is sorted by. Those that tie come out in any order.
 pub struct Sorter<'a, K, V> {
@@ -24,6 +26,8 @@ pub struct Sorter<'a, K, V> {
     bytes: usize,
     budget_bytes: usize,
     runs: Vec<Run<K, V>>,
+    /// How many budgets of records the disk has left in memory.
+    refused_runs: usize,
 }
 
 struct Run<K, V> {
@@ -43,8 +47,8 @@ pub struct Sorted<'a, K, V> {
 
 impl<'a, K: Ord + Serialize + DeserializeOwned, V: Serialize + DeserializeOwned> Sorter<'a, K, V> {
     pub fn new(overflow: &Rc<Overflow<'a>>) -> Self {
-        let budget_bytes = overflow.sort_bytes();
-        Sorter { overflow: overflow.clone(), records: Vec::new(), bytes: 0, budget_bytes, runs: Vec::new() }
+        let (budget_bytes, overflow) = (overflow.sort_bytes(), overflow.clone());
+        Sorter { overflow, records: Vec::new(), bytes: 0, budget_bytes, runs: Vec::new(), refused_runs: 0 }
     }
 
     /// `heap_bytes` is what the two refer to.
@@ -71,7 +75,26 @@ impl<'a, K: Ord + Serialize + DeserializeOwned, V: Serialize + DeserializeOwned>
         if let Some(blocks) = written.collect() {
             self.runs.push(Run { records: Default::default(), blocks, head: None });
             self.records.clear();
+            self.refused_runs = 0;
+        } else {
+            self.refused_runs += 1;
         }
+    }
+
+    /// If the disk has left too much in memory, drops the greatest records there, and returns the least of their keys.
+    /// It is for a caller that can read them again. `heap_bytes` is what a value refers to.
+    pub fn give_up_greatest(&mut self, heap_bytes: impl Fn(&V) -> usize) -> Option<K> {
+        if self.refused_runs <= MOST_REFUSED_RUNS {
+            return None;
+        }
+        self.sort();
+        self.refused_runs = MOST_REFUSED_RUNS - 2;
+        let (room, mut bytes) = (self.refused_runs * self.budget_bytes, 0);
+        let last_kept = self.records.iter().position(|(_, value)| {
+            bytes += size_of::<(K, V)>() + heap_bytes(value);
+            bytes > room
+        })?;
+        self.records.drain(last_kept + 1..).next().map(|(key, _)| key)
     }
 
     pub fn finish(mut self) -> Result<Sorted<'a, K, V>> {

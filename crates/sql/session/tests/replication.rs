@@ -838,6 +838,18 @@ fn the_rows_of_a_load_are_sent_in_their_order_whatever_its_size() {
 }
 
 #[test]
+fn the_rows_of_a_load_are_sent_in_their_order_whenever_the_disk_is_full() {
+    for files_to_refuse in [1, 12, 40, 150, u64::MAX] {
+        let (mut world, mut loader, _) = loading_world();
+        run_all(&mut world, &mut loader, &[CREATE_SLOT, LOAD]);
+        world.files_to_refuse = files_to_refuse;
+        let wanted = Vec::from_iter((1..=300).map(|id| format!("t: INSERT: id:{id} n:0")));
+        let sent = consume(&mut world).unwrap();
+        assert_eq!(sent[1..sent.len() - 1], wanted, "{files_to_refuse}");
+    }
+}
+
+#[test]
 fn a_transaction_that_is_staged_is_sent_as_an_ordinary_one_is() {
     for seed in 1..=12u64 {
         let mut state = seed;
@@ -875,8 +887,8 @@ fn a_transaction_that_is_staged_is_sent_as_an_ordinary_one_is() {
     }
 }
 
-/// The rows of `a` and `b` at a consumer that applies `sent` change by change, and checks both unique columns each time.
-fn applied(sent: &[String]) -> Vec<String> {
+/// The rows of `a` and `b` at a consumer that applies `sent` change by change, and checks the unique columns each time.
+fn applied(sent: &[String], is_n_unique: bool) -> Vec<String> {
     let mut rows = std::collections::BTreeMap::<(&str, i64), [&str; 2]>::new();
     for line in sent.iter().filter(|line| line.starts_with("a:") || line.starts_with("b:")) {
         let (table, words) = (&line[..1], Vec::from_iter(line.split(' ')));
@@ -898,6 +910,10 @@ fn applied(sent: &[String]) -> Vec<String> {
                 code == "null" || rows.iter().all(|(key, row)| key.0 != table || row[1] != code),
                 "{line}"
             );
+            assert!(
+                !is_n_unique || n == "null" || rows.iter().all(|(key, row)| key.0 != table || row[0] != n),
+                "{line}"
+            );
             assert!(rows.insert((table, ids[ids.len() - 1]), [n, code]).is_none(), "{line}");
         }
     }
@@ -916,6 +932,93 @@ fn a_huge_update_whose_rows_take_over_unique_values_is_sent_so_that_each_change_
             "COMMIT".into(),
         ];
         let wanted = Vec::from_iter((1..=300).map(|i| format!("{t} {} 1 {}", 2 * (i + 1), 301 - i)));
-        assert_eq!(applied(&sent_of(&statements, true)), wanted);
+        assert_eq!(applied(&sent_of(&statements, true), false), wanted);
     }
+}
+
+/// Its writer has too little memory for an ordinary update of all 120 rows of `a` or `b`.
+fn world_of_wide_rows(t: &str) -> (World, Connection) {
+    let mut world = World::new();
+    let stride = Stride { batch_bytes: 32 << 10, batches_in_flight: 4 };
+    world.bulk_sizes =
+        BulkSizes { stride, gentle_stride: stride, changed_bytes: 1024, ..BulkSizes::default() };
+    let mut writer = world.set_up(
+        "CREATE TABLE a (id int PRIMARY KEY, n int, code int UNIQUE, filler text); CREATE UNIQUE INDEX ON a ((-n));
+         CREATE TABLE b (LIKE a INCLUDING ALL); ALTER TABLE b REPLICA IDENTITY FULL",
+    );
+    let load = format!("INSERT INTO {t} SELECT i, i, i, repeat('x', 4000) FROM generate_series(0, 119) i");
+    run_all(&mut world, &mut writer, &[CREATE_SLOT, &load, "SET statement_memory_limit = '1MB'"]);
+    (world, writer)
+}
+
+#[test]
+fn random_huge_updates_of_unique_values_leave_a_consumer_with_the_table() {
+    for seed in 1..=8u64 {
+        let mut state = seed;
+        let mut roll = |sides: usize| {
+            state = state.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1_442_695_040_888_963_407);
+            (state >> 33) as usize % sides
+        };
+        let t = ["a", "b"][roll(2)];
+        let (mut world, mut writer) = world_of_wide_rows(t);
+        run_all(&mut world, &mut writer, &["BEGIN", &format!("UPDATE {t} SET code = code + 1")]);
+        for _ in 0..12 {
+            let (column, other) = [("id", "code"), ("code", "n"), ("n", "id")][roll(3)];
+            let new = [" + 1", " # 1", " # 7", " * -1", " - 50"].map(|it| format!("{column}{it}"));
+            let update = format!("UPDATE {t} SET {column} = {}", new[roll(5)]);
+            let choices = [
+                update.clone(),
+                format!("{update}, {other} = {other} # 3"),
+                format!("UPDATE {t} SET {column} = {column} # 1 WHERE {column} & 2 = 0"),
+                format!("UPDATE {t} SET code = nullif(code + 1, {})", roll(100)),
+                format!("UPDATE {t} SET n = n + 1 WHERE n = (SELECT max(n) FROM {t})|{update}"),
+                format!("DELETE FROM {t} WHERE id % 31 = {}|{update}", roll(31)),
+                format!("SAVEPOINT s|{update}|ROLLBACK TO s"),
+                format!("{update}|COMMIT|BEGIN"),
+            ];
+            run_all(&mut world, &mut writer, &Vec::from_iter(choices[roll(choices.len())].split('|')));
+        }
+        run_all(&mut world, &mut writer, &["COMMIT"]);
+        let row = format!("concat_ws(' ', '{t}', id, n, coalesce(code::text, 'null'))");
+        let table = world.ask(&mut writer, &format!("SELECT string_agg({row}, ',' ORDER BY id) FROM {t}"));
+        let sent = consume(&mut world).unwrap();
+        assert!(
+            sent.iter().filter(|line| line.contains("INSERT")).count() >= 120 + 119,
+            "no update was huge"
+        );
+        assert_eq!(applied(&sent, true).join(","), table, "seed {seed}");
+    }
+}
+
+/// A publication may leave out deletes or inserts, so its subscriber could not follow.
+#[test]
+fn a_huge_update_that_is_told_as_deletes_and_inserts_fails_if_its_table_is_published_first() {
+    for members in ["TABLE a", "TABLES IN SCHEMA public", "ALL TABLES"] {
+        for (seconds, new, outcome) in
+            [(0, "id + 1", "ERROR 40001"), (90, "id + 1", "ERROR 40001"), (0, "-id", "COMMIT")]
+        {
+            let (mut world, mut writer) = world_of_wide_rows("a");
+            let mut admin = world.connect();
+            run_all(&mut world, &mut writer, &["BEGIN", &format!("UPDATE a SET id = {new}")]);
+            run_all(&mut world, &mut admin, &[&format!("CREATE PUBLICATION p FOR {members}")]);
+            world.tidy(&[&writer, &admin], seconds);
+            assert_eq!(world.ask(&mut writer, "COMMIT"), outcome, "{members}, {new}, {seconds}");
+        }
+    }
+}
+
+#[test]
+fn a_huge_update_is_not_told_as_deletes_and_inserts_while_a_publication_is_missing() {
+    let (mut world, mut writer) = world_of_wide_rows("a");
+    let slots = [
+        "SELECT pg_drop_replication_slot('s')",
+        "SELECT pg_create_logical_replication_slot('all_tables', 'test_decoding')",
+        "CREATE PUBLICATION p",
+        CREATE_PGOUTPUT_SLOT,
+    ];
+    run_all(&mut world, &mut writer, &slots);
+    count_published(&mut world);
+    run_all(&mut world, &mut writer, &["UPDATE a SET id = id + 1", "DROP PUBLICATION p"]);
+    assert_eq!(world.ask(&mut writer, "UPDATE a SET id = id + 1"), "ERROR 54000");
+    run_all(&mut world, &mut writer, &["UPDATE a SET id = -id"]);
 }

@@ -18,7 +18,7 @@ use crate::context::Context;
 use crate::ddl;
 use crate::execute::{Execution, complete_update, lock_rows_to_write};
 use crate::failure::Outcome;
-use crate::replication::trail::{is_watched, may_stage_steps, unique_keys};
+use crate::replication::trail::{is_watched, may_stage_steps, require_no_subscriber, unique_keys};
 use crate::stage::{Stage, StagedSteps};
 use crate::table_locks::{self, Mode};
 
@@ -182,7 +182,10 @@ impl<'a> Telling<'a> {
             if own.iter().any(Option::is_some) {
                 let late = match &mut self.late_inserts {
                     Some(late) => late,
-                    none => none.insert(StagedSteps::begin(self.context).await?),
+                    none => {
+                        require_no_subscriber(self.context, self.transaction, &self.layout.table)?;
+                        none.insert(StagedSteps::begin(self.context).await?)
+                    }
                 };
                 late.push(&Step::Copied { key: key.clone(), found: None, left: left.take(), is_moved })
                     .await?;

@@ -141,11 +141,34 @@ pub(crate) fn may_stage_steps(context: &Context, transaction: &Transaction, tabl
         && follows(context, transaction, table)
 }
 
-/// Whether `table` is to be rewritten only if one commit cannot hold its changes. A publication that is missing may come
-/// back with any table.
+/// Whether `table` is to be rewritten only if one commit cannot hold its changes.
 pub(crate) fn is_rewritten_reluctantly(context: &Context, transaction: &Transaction, table: &Table) -> bool {
-    is_watched(context, transaction, table)
-        || context.has_slot_without_publication(|name| published(&context.catalog()).1.contains(name))
+    is_watched(context, transaction, table) || is_publication_missing(context)
+}
+
+/// It may come back with any table.
+fn is_publication_missing(context: &Context) -> bool {
+    context.has_slot_without_publication(|name| published(&context.catalog()).1.contains(name))
+}
+
+/// For updates of `table`, which is in no publication, that are told as deletes and inserts. A subscriber may be sent only one
+/// of the two, so the commit fails if the table is published first.
+pub(crate) fn require_no_subscriber(
+    context: &Context,
+    transaction: &Transaction,
+    table: &Table,
+) -> Outcome<()> {
+    if is_publication_missing(context) {
+        return Err(transaction::Error::TOO_MANY_WRITES.into());
+    }
+    require_unpublished(transaction, [table.oid, table.schema, context.catalog().database]);
+    Ok(())
+}
+
+/// The commit fails if a publication gains one of these tables, schemas or databases first.
+fn require_unpublished(transaction: &Transaction, members: impl IntoIterator<Item = Oid>) {
+    let keys = members.into_iter().map(publishing_key);
+    keys.for_each(|key| transaction.require_range(KeyRange::with_prefix(key)));
 }
 
 #[inline]
@@ -178,10 +201,7 @@ pub async fn require_trail(context: &Context, transaction: &Transaction, before:
         }
         require_no_new_slot(true);
         match publishing {
-            Publishing::NotYet(members) => {
-                let keys = members.into_iter().map(publishing_key);
-                keys.for_each(|key| transaction.require_range(KeyRange::with_prefix(key)));
-            }
+            Publishing::NotYet(members) => require_unpublished(transaction, members),
             Publishing::Withheld => {}
             _ if slots.is_empty() => require_no_new_slot(false),
             Publishing::ByAnother => return Err(transaction::Error::SchemaChanged.into()),

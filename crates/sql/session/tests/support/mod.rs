@@ -27,6 +27,7 @@ struct SimulatedHost {
     clock: Clock,
     draws: Cell<u64>,
     bulk_sizes: BulkSizes,
+    files_to_refuse: Cell<u64>,
     thread_bytes: usize,
     engines: Engines,
     silent: Rc<RefCell<Vec<NodeId>>>,
@@ -49,6 +50,13 @@ impl Host for SimulatedHost {
 
     fn bulk_sizes(&self) -> BulkSizes {
         self.bulk_sizes
+    }
+
+    fn temporary_file(&self) -> std::io::Result<std::sync::Arc<dyn session::TemporaryFile>> {
+        if self.files_to_refuse.replace(self.files_to_refuse.get().saturating_sub(1)) > 0 {
+            return Err(std::io::ErrorKind::StorageFull.into());
+        }
+        Ok(std::sync::Arc::new(executor::temporary::InMemory::default()))
     }
 
     fn survey(&self, question: &Question) -> LocalBoxFuture<'static, Survey> {
@@ -209,6 +217,8 @@ pub struct World {
     /// For the gateways of later connections.
     pub bulk_sizes: BulkSizes,
     pub thread_bytes: usize,
+    /// How many temporary files each of them is refused before it gets one.
+    pub files_to_refuse: u64,
     /// Every survey says that these have not answered.
     pub silent_gateways: Rc<RefCell<Vec<NodeId>>>,
     /// No survey reaches anybody, or ends.
@@ -233,6 +243,7 @@ impl World {
             cluster,
             bulk_sizes: BulkSizes::default(),
             thread_bytes: usize::MAX,
+            files_to_refuse: 0,
             silent_gateways: Rc::default(),
             are_surveys_lost: Rc::default(),
             engines: Engines::default(),
@@ -263,6 +274,7 @@ impl World {
             clock: self.cluster.clock(),
             draws: Cell::new(number as u64),
             bulk_sizes: self.bulk_sizes,
+            files_to_refuse: Cell::new(self.files_to_refuse),
             thread_bytes: self.thread_bytes,
             engines: self.engines.clone(),
             silent: self.silent_gateways.clone(),
