@@ -11,12 +11,12 @@ Under PostgreSQL's READ COMMITTED, after a wait:
 
 ## Cause
 
-The statement looks again, and had the changed rows as they were found only for ordinary joins. A wait for a new key or an advisory lock started it afresh.
+The statement looks again, and had the changed rows as they were found only for ordinary joins. A wait for a new key started it afresh.
 
 ## Fix
 
 - PostgreSQL makes joins of a plain `NOT EXISTS` and of an `IN` that depends on no row. So a changed row keeps the verdict of the first, and must seek the same value in the second. Under an `OR`, and in other shapes, both are tested again, as there.
-- A row of which only the key is locked stays as it was found, unless somebody has locked that key too. A query with no other lock keeps to its rows after a wait for an advisory lock as well. Any other statement still sees all that was done under that lock.
+- A row of which only the key is locked stays as it was found, unless somebody has locked that key too. A statement that waits for an advisory lock still starts afresh, since it is [promised](../../docs/sql.md#advisory-locks) all that was done under that lock. PostgreSQL's keeps its old rows.
 - The volatile values of a `SET` are first computed for the changed row as it was, and so is a `nextval` among a locking query's outputs.
 - A `MERGE` locks the unique keys of its new rows as it locks its old rows, and so keeps to what it had found.
 
@@ -25,12 +25,14 @@ Two calls that PostgreSQL makes in vain are still not made: any for a row that i
 
 ## Tests
 
-In `tests/bugs/locks`: `a_changed_row_is_tested_again_only_as_far_as_in_postgresql.py` and `a_second_test_of_any_shape_goes_as_in_postgresql.py`.
+In `tests/bugs/locks`: `a_changed_row_is_tested_again_only_as_far_as_in_postgresql.py`, `a_second_test_of_any_shape_goes_as_in_postgresql.py`
+and `a_query_sees_what_was_done_under_the_advisory_lock_that_it_waited_for.py`.
 
 ## Attempts to break it
 
 A second reader tried 20 shapes of `MERGE`, `FOR KEY SHARE`, `IN` and `NOT EXISTS` beside rivals that moved, deleted and inserted rows. All that are not refused went as in PostgreSQL. Nine clients at two gateways lost no update.
-A query with `FOR KEY SHARE` that waits for an advisory lock does not itself see what was done under that lock, as in PostgreSQL. The transaction's later statements do.
+The first version had a query with `FOR KEY SHARE` keep its old rows after a wait for an advisory lock too. That broke promise D29, and is undone.
+The case that had asked for it contradicted the promise. It now waits for a row and still wants PostgreSQL's old value, and the last test above wants the new one after an advisory lock.
 
 ## Cost
 

@@ -29,6 +29,10 @@ A second reader tried parents that were locked, updated, moved, upserted and rep
 
 The test that first showed the bug now waits until `pg_blocking_pids` names a holder. `pg_locks` also shows a request that is on its way, so the rival could commit too soon.
 
+Another reader tried the mended version with parents that the transaction had locked before: in earlier statements, in the same routine or `WITH`, and around savepoints. None of those locks was given back.
+The answers were PostgreSQL's, and six clients that added children and locked or deleted parents met no deadlock and left no orphan. Both tests whose polling changed still fail without the fix.
+While a child waits, a rival may still take the parents of its earlier rows, as before the fix. PostgreSQL's would wait.
+
 ## Cost
 
 None if the parents are free. A child that has to wait takes about four more round trips before it queues, and more to find the held parent among many. With three clients locking the parents of three others, on a busy machine, a third fewer children were added in one run.

@@ -26,8 +26,7 @@ with server() as s:
     expect_all(
         ("NOT EXISTS", after_a_wait("UPDATE t SET n = n + 10 WHERE NOT EXISTS (SELECT FROM u WHERE u.n = t.n) RETURNING n"), [(12,)]),
         ("IN", after_a_wait("UPDATE t SET n = n + 10 WHERE n IN (SELECT n FROM u) RETURNING n", others="(1), (2)"), []),
-        ("FOR KEY SHARE", after_a_wait("SELECT n FROM t WHERE pg_advisory_xact_lock(1) IS NOT NULL FOR KEY SHARE",
-                                       before="SELECT pg_advisory_xact_lock(1)", during=CHANGE), [(1,)]),
+        ("FOR KEY SHARE", after_a_wait("SELECT t.n FROM t, u FOR KEY SHARE", before="SELECT FROM u FOR UPDATE", during=CHANGE), [(1,)]),
         ("calls of a volatile function", after_a_wait("UPDATE t SET n = nextval('calls') RETURNING n"), [(2,)]),
         ("MERGE", after_a_wait("MERGE INTO t USING (VALUES (2)) v (id) ON t.id = v.id WHEN MATCHED THEN UPDATE SET n = 9 WHEN NOT MATCHED THEN INSERT VALUES (2, 7)",
                                before="INSERT INTO t VALUES (2, 2)"), "23505"),

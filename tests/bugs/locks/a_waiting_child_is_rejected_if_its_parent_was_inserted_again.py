@@ -1,8 +1,7 @@
 """S5: under PostgreSQL's READ COMMITTED, a child that has waited for its parent is accepted if that was deleted and inserted again. PostgreSQL fails it with 23503. It is no orphan.
 
-Seen on 255b9289. The check looks for the parent as it is after the wait.
-PostgreSQL rejects only the one parent that it was waiting for, and accepts any other that was replaced meanwhile. Here a statement asks for all of its parents
-at once, and does not learn which it has waited for. To reject every parent that was replaced would fail valid rows that PostgreSQL accepts, which is worse.
+Seen on 255b9289. The check looked for the parent as it was after the wait.
+PostgreSQL rejects only the one parent that it was waiting for, and accepts any other that was replaced meanwhile.
 """
 from rig import *
 from _scenes import blocked, read_committed

@@ -108,11 +108,7 @@ impl Execution<'_> {
                     database: context.database,
                     lock_timeout,
                 };
-                let call = Box::pin(advisory::call(&caller, self.transaction, request, arguments));
-                let answer = match self.caller.is_none() && self.only_shares_keys() {
-                    true => Box::pin(self.keeping_to_its_rows(call)).await?,
-                    false => call.await?,
-                };
+                let answer = Box::pin(advisory::call(&caller, self.transaction, request, arguments)).await?;
                 if request == AdvisoryRequest::Unlock && answer == Value::Bool(false) {
                     context.warn(code::WARNING, "you don't own a lock of type ExclusiveLock");
                 }

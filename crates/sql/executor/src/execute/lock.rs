@@ -341,12 +341,6 @@ impl Execution<'_> {
         others.any(|key| self.transaction.may_have_missed_sharers(std::slice::from_ref(key)))
     }
 
-    /// Whether it is a query with `FOR KEY SHARE`, and no other lock. That gives its rows as it has found them.
-    pub(super) fn only_shares_keys(&self) -> bool {
-        let Program { nesting, changes_rows, .. } = self.program;
-        !changes_rows && !nesting.shared_keys.is_empty() && nesting.shared_keys.len() == nesting.targets.len()
-    }
-
     /// The keys to lock for these rows. A row's own stands for its contents, and the one beside it for its key.
     pub(super) fn in_scope(&self, rows: Vec<Key>, scope: LockScope) -> Vec<Key> {
         match scope {
