@@ -67,6 +67,8 @@ pub struct Commit {
     pub former: Vec<Definition>,
     /// The tables whose events are what it did. Those of any other are only its net effect.
     pub followed: HashSet<Oid>,
+    /// Those of which some updates come as a delete and an insert, as they were defined then.
+    pub split: Vec<Rc<Table>>,
 }
 
 impl Commit {
@@ -291,9 +293,10 @@ fn load_ended_by(change: &RowChange, database: Oid) -> Result<Option<OpenLoad>> 
 /// `None` for a transaction without events. It has no numbers yet.
 fn commit(Deeds { rank, trail, .. }: Deeds, events: &Arranging) -> Option<Commit> {
     let followed = trail.iter().flat_map(Retracing::followed_tables).collect();
+    let split = trail.iter().flat_map(Retracing::split_tables).collect();
     let (time, former) = trail.map(|trail| (Some(trail.time), trail.former)).unwrap_or_default();
     let width = events.width_of(rank);
-    (width > 0).then(|| Commit { time, former, followed, rank, width, ..Commit::default() })
+    (width > 0).then(|| Commit { time, former, followed, split, rank, width, ..Commit::default() })
 }
 
 /// Gives each change an LSN of its own. Those of a transaction that has more changes than its epoch has room for

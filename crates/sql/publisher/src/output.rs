@@ -46,6 +46,11 @@ pub trait Output {
         Ok(())
     }
 
+    /// For a table of which some updates come as a delete and an insert. Fails if the consumer cannot take them so.
+    fn accept_split(&self, _table: &Table, _former: Option<&Definition>) -> Result<()> {
+        Ok(())
+    }
+
     /// Only for a transaction of which something is wanted.
     fn begin(&mut self, commit: &Commit, time: i64, link: &mut Link) -> Result<()>;
 

@@ -158,6 +158,7 @@ impl<'a> Sender<'a> {
 
     async fn send(&mut self, commit: &Commit, events: &mut Events<'_>) -> Result<(), Stop> {
         let mut lens = Lens::new(self.context, commit);
+        commit.split.iter().try_for_each(|table| self.output.accept_split(table, lens.former(table)))?;
         let reckoned = || self.present.1 - self.present.0.since(commit.epoch).as_micros() as i64;
         let time = commit.time.map_or_else(reckoned, |time| time + calendar::UNIX_EPOCH);
         let (mut next, mut has_begun) = (commit.first_lsn.0 + 1, false);

@@ -1022,3 +1022,100 @@ fn a_huge_update_is_not_told_as_deletes_and_inserts_while_a_publication_is_missi
     assert_eq!(world.ask(&mut writer, "UPDATE a SET id = id + 1"), "ERROR 54000");
     run_all(&mut world, &mut writer, &["UPDATE a SET id = -id"]);
 }
+
+const SWAP: &str = "UPDATE t SET id = 3 - id";
+
+fn world_of_two_rows() -> (World, Connection) {
+    let mut world = World::new();
+    let mut writer =
+        world.set_up("CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 1), (2, 2)");
+    run_all(&mut world, &mut writer, &[CREATE_PGOUTPUT_SLOT]);
+    (world, writer)
+}
+
+#[test]
+fn a_swap_of_keys_fails_if_its_table_is_published_first() {
+    let others = ["CREATE TABLE u (); ALTER PUBLICATION p ADD TABLE u", "CREATE PUBLICATION q"];
+    let own = [
+        "ALTER PUBLICATION p ADD TABLE t",
+        "ALTER PUBLICATION p ADD TABLES IN SCHEMA public",
+        "CREATE PUBLICATION q FOR ALL TABLES",
+    ];
+    for (statement, outcome) in
+        others.map(|it| (it, "COMMIT")).into_iter().chain(own.map(|it| (it, "ERROR 40001")))
+    {
+        for seconds in [0, 90] {
+            let (mut world, mut writer) = world_of_two_rows();
+            let mut admin = world.connect();
+            run_all(&mut world, &mut writer, &["CREATE PUBLICATION p", "BEGIN", SWAP]);
+            run_all(&mut world, &mut admin, &[statement]);
+            world.tidy(&[&writer, &admin], seconds);
+            assert_eq!(world.ask(&mut writer, "COMMIT"), outcome, "{statement}, {seconds}");
+        }
+    }
+}
+
+#[test]
+fn a_swap_of_keys_is_refused_while_a_publication_is_missing() {
+    let (mut world, mut writer) = world_of_two_rows();
+    run_all(&mut world, &mut writer, &["CREATE PUBLICATION p"]);
+    count_published(&mut world);
+    run_all(&mut world, &mut writer, &[SWAP, "DROP PUBLICATION p"]);
+    assert_eq!(world.ask(&mut writer, SWAP), "ERROR 23505");
+}
+
+#[test]
+fn a_swap_of_keys_that_no_subscriber_is_owed_stops_no_stream() {
+    let publish = "CREATE PUBLICATION p FOR TABLE t";
+    let update = "UPDATE t SET n = 0";
+    for story in [
+        &["BEGIN", update, "SAVEPOINT s", SWAP, "ROLLBACK TO s", "COMMIT", publish][..],
+        &["CREATE PUBLICATION p", "BEGIN", SWAP, "ALTER PUBLICATION p ADD TABLE t", update, "COMMIT"],
+        &[
+            "CREATE PUBLICATION p FOR TABLE t",
+            "BEGIN",
+            "ALTER PUBLICATION p DROP TABLE t",
+            SWAP,
+            "ALTER PUBLICATION p ADD TABLE t",
+            update,
+            "COMMIT",
+        ],
+        &["CREATE PUBLICATION p", SWAP, "ALTER PUBLICATION p ADD TABLE t", update],
+    ] {
+        let (mut world, mut writer) = world_of_two_rows();
+        run_all(&mut world, &mut writer, story);
+        assert_eq!(count_published(&mut world), [0, 0, 2, 0], "{story:?}");
+    }
+}
+
+#[test]
+fn a_later_publication_stops_the_stream_at_updates_that_are_told_as_deletes_and_inserts() {
+    for actions in ["insert", "update", "delete", "insert, update", "insert, update, delete"] {
+        let (mut huge, mut writer) = world_of_wide_rows("a");
+        let slots = [
+            "SELECT pg_drop_replication_slot('s')",
+            "SELECT pg_create_logical_replication_slot('all_tables', 'test_decoding')",
+            CREATE_PGOUTPUT_SLOT,
+        ];
+        run_all(&mut huge, &mut writer, &slots);
+        for ((mut world, mut writer), update) in
+            [((huge, writer), "UPDATE a SET id = id # 1"), (world_of_two_rows(), SWAP)]
+        {
+            let publish = format!("CREATE PUBLICATION p FOR ALL TABLES WITH (publish = '{actions}')");
+            run_all(&mut world, &mut writer, &[update, &publish]);
+            let (counts, outcome) = follow_publications(&mut world, "p");
+            assert_eq!(counts, [0; 4], "{actions}, {update}");
+            assert!(outcome.unwrap_err().contains("did not exist at an exchange"), "{actions}, {update}");
+        }
+    }
+}
+
+#[test]
+fn a_swap_of_keys_stops_the_stream_of_a_publication_that_its_transaction_goes_on_to_make() {
+    for start in [&["BEGIN"][..], &["CREATE PUBLICATION p", "BEGIN", "DROP PUBLICATION p"]] {
+        let (mut world, mut writer) = world_of_two_rows();
+        run_all(&mut world, &mut writer, start);
+        run_all(&mut world, &mut writer, &[SWAP, "CREATE PUBLICATION p FOR TABLE t", "COMMIT"]);
+        assert!(follow_publications(&mut world, "p").1.unwrap_err().contains("did not exist at an exchange"));
+    }
+}

@@ -428,6 +428,13 @@ impl Transaction {
         writes.trail.push(table, &step, mark);
     }
 
+    /// Adds a step that is undone with the next write. That must be of the same statement.
+    pub fn add_step_before_write(&self, table: TableId, step: &Step) {
+        let writes = &mut self.state().writes;
+        let mark = writes.mark();
+        writes.trail.push(table, step, mark);
+    }
+
     /// Adds a step that is undone with the last write. That must be of the same statement.
     pub fn add_step_after_write(&self, table: TableId, step: &Step) {
         let writes = &mut self.state().writes;

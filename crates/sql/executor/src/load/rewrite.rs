@@ -18,7 +18,7 @@ use crate::context::Context;
 use crate::ddl;
 use crate::execute::{Execution, complete_update, lock_rows_to_write};
 use crate::failure::Outcome;
-use crate::replication::trail::{is_watched, may_stage_steps, require_no_subscriber, unique_keys};
+use crate::replication::trail::{is_watched, may_stage_steps, split_updates, unique_keys};
 use crate::stage::{Stage, StagedSteps};
 use crate::table_locks::{self, Mode};
 
@@ -183,7 +183,8 @@ impl<'a> Telling<'a> {
                 let late = match &mut self.late_inserts {
                     Some(late) => late,
                     none => {
-                        require_no_subscriber(self.context, self.transaction, &self.layout.table)?;
+                        let remark = split_updates(self.context, self.transaction, &self.layout.table);
+                        self.steps.push(&remark.ok_or(transaction::Error::TOO_MANY_WRITES)?).await?;
                         none.insert(StagedSteps::begin(self.context).await?)
                     }
                 };

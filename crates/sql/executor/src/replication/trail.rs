@@ -41,6 +41,8 @@ pub enum Remark {
         rows: u64,
         copied_after: Epoch,
     },
+    /// Some of its updates are told as a delete and an insert. It was in no publication then.
+    Split,
 }
 
 /// All that a consumer's view of a table depends on.
@@ -151,18 +153,15 @@ fn is_publication_missing(context: &Context) -> bool {
     context.has_slot_without_publication(|name| published(&context.catalog()).1.contains(name))
 }
 
-/// For updates of `table`, which is in no publication, that are told as deletes and inserts. A subscriber may be sent only one
-/// of the two, so the commit fails if the table is published first.
-pub(crate) fn require_no_subscriber(
-    context: &Context,
-    transaction: &Transaction,
-    table: &Table,
-) -> Outcome<()> {
-    if is_publication_missing(context) {
-        return Err(transaction::Error::TOO_MANY_WRITES.into());
+/// For updates of `table` that are to be told as deletes and inserts. A subscriber may be sent only one
+/// of the two, so the commit fails if the table is published first. The step that is returned stops a stream at a publication that is
+/// made later. `None` if a subscriber is waiting for the table already, or may be.
+pub(crate) fn split_updates(context: &Context, transaction: &Transaction, table: &Table) -> Option<Step> {
+    if is_published(&context.catalog(), table.oid) || is_publication_missing(context) {
+        return None;
     }
     require_unpublished(transaction, [table.oid, table.schema, context.catalog().database]);
-    Ok(())
+    Some(Step::Remark(TableId(table.oid), codec::encode(&Remark::Split).into()))
 }
 
 /// The commit fails if a publication gains one of these tables, schemas or databases first.
@@ -377,8 +376,15 @@ fn add_steps(context: &Context, transaction: &Transaction, Changes { layout, row
         transaction.stop_following(TableId(layout.table.oid));
         return Ok(());
     }
-    let mut steps =
-        Steps { context, transaction, layout, rows, parked: HashMap::default(), scratch: Vec::new() };
+    let mut steps = Steps {
+        context,
+        transaction,
+        layout,
+        rows,
+        parked: HashMap::default(),
+        has_split: false,
+        scratch: Vec::new(),
+    };
     let has = |is_new| rows.iter().any(|change| sides(change)[usize::from(is_new)].is_some());
     if rows.len() > 1
         && has(false)
@@ -432,6 +438,7 @@ struct Steps<'a> {
     rows: &'a [Change],
     /// What has become of some of the rows ahead of their own steps, by their places. `None` if they are gone.
     parked: HashMap<usize, Option<Vec<Value>>>,
+    has_split: bool,
     scratch: Vec<u8>,
 }
 
@@ -520,8 +527,10 @@ impl Steps<'_> {
             }
         }
         // To delete the row and insert it again would wipe a subscriber's own columns, or stop one that gets no deletes.
-        if is_published(&context.catalog(), layout.table.oid) {
-            return Err(refuse_swap(layout, key, &row, context));
+        if !std::mem::replace(&mut self.has_split, true) {
+            let remark = split_updates(context, self.transaction, &layout.table)
+                .ok_or_else(|| refuse_swap(layout, key, &row, context))?;
+            self.transaction.add_step_before_write(TableId(layout.table.oid), &remark);
         }
         self.add_change(place, None);
         self.parked.insert(place, None);

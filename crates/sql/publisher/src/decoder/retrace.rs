@@ -37,7 +37,7 @@ pub struct Retracing {
     pub time: i64,
     /// The definitions that the transaction has replaced, in order.
     pub former: Vec<Definition>,
-    /// The truncations and loads, each after its position and table.
+    /// The truncations, loads and splits, each after its position and table.
     remarks: Vec<(u64, Oid, Remark)>,
     followed: HashMap<Oid, History>,
     withheld: Vec<TableId>,
@@ -180,6 +180,12 @@ impl Retracing {
         self.followed.keys().copied()
     }
 
+    /// The tables of which some updates are told as a delete and an insert, as they were defined then.
+    pub fn split_tables(&self) -> impl Iterator<Item = Rc<Table>> {
+        let splits = self.remarks.iter().filter(|it| matches!(it.2, Remark::Split));
+        splits.filter_map(|(position, table, _)| Some(self.followed.get(table)?.at(*position).clone()))
+    }
+
     pub fn has_row_at(&self, key: &Key) -> bool {
         key.table().is_some_and(|storage| self.storages.contains_key(&storage))
     }
@@ -191,6 +197,7 @@ impl Retracing {
             let load = match *remark {
                 Remark::Loaded { storage, rows } => Some((storage, rows, None)),
                 Remark::Appended { storage, rows, copied_after } => Some((storage, rows, Some(copied_after))),
+                Remark::Split => continue,
                 Remark::Truncated | Remark::Redefined(_) => None,
             };
             let event = if let Some((storage, rows, copied_after)) = load {

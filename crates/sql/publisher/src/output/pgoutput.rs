@@ -109,6 +109,12 @@ impl<'a> PgOutput<'a> {
     }
 }
 
+fn too_new(message: String) -> Error {
+    Error::new(code::UNDEFINED_OBJECT, message).with_hint(
+        "Leave the publication out until the slot has passed its creation, and then copy its tables. Or start again with a new slot.",
+    )
+}
+
 impl Output for PgOutput<'_> {
     fn publications(&self) -> &[String] {
         &self.names
@@ -154,9 +160,19 @@ impl Output for PgOutput<'_> {
             "publication \"{}\" did not exist at a very large write to \"{}\"",
             first.name, table.name
         );
-        Err(Error::new(code::UNDEFINED_OBJECT, message).with_hint(
-            "Leave the publication out until the slot has passed its creation, and then copy its tables. Or start again with a new slot.",
-        ))
+        Err(too_new(message))
+    }
+
+    /// The table was in no publication then, so only a later one can want it.
+    fn accept_split(&self, table: &Table, former: Option<&Definition>) -> Result<()> {
+        let actions = [PublishedAction::Insert, PublishedAction::Update, PublishedAction::Delete];
+        if !actions.into_iter().any(|action| self.wants(table, former, action)) {
+            return Ok(());
+        }
+        let name = &table.name;
+        Err(too_new(format!(
+            "a publication of \"{name}\" did not exist at an exchange of unique values there"
+        )))
     }
 
     fn begin(&mut self, commit: &Commit, time: i64, link: &mut Link) -> Result<()> {

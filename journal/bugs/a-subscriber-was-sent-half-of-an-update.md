@@ -1,0 +1,28 @@
+# A subscriber was sent half of an update
+
+## How it showed
+
+`UPDATE t SET id = 3 - id` swapped two keys in a table that was in no publication. The table was then published, before the commit or by a new publication that an older slot asked for.
+Without deletes in `publish`, the subscriber was sent an insert of a row that it had. Without inserts, it silently lost the row. A huge `UPDATE` beside `test_decoding` did the same under a later publication.
+
+## Cause
+
+No order lets a consumer apply such updates, so some are told as a delete and an insert. That was refused only if the table was published at the time of the statement.
+
+## Fix
+
+Both kinds of statement ask `split_updates`. It refuses them while the table is published or a slot's publication is missing, and has the commit fail with 40001 if the table is published first.
+It also leaves a remark in the trail. A stream that wants the change only for a later publication stops there with 42704, as PostgreSQL's does at any change from before a publication.
+
+## Tests
+
+`tests/bugs/feed/a_subscriber_is_not_sent_half_of_an_update.py`. In the session's `replication`: the four `a_swap_of_keys_…`, and
+`a_later_publication_stops_the_stream_at_updates_that_are_told_as_deletes_and_inserts`.
+
+## Attempts to break it
+
+None yet.
+
+## Cost
+
+Those refusals and that stop, for statements that PostgreSQL rejects in most orders. A trail has a new kind of remark. What an older version has logged lacks it, and is sent as before.
