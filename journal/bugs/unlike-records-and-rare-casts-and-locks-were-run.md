@@ -29,7 +29,7 @@ A second reader compared some 100 casts and groupings of records with PostgreSQL
 The casts that only we run convert each field as those of a `ROW(…)` do, or fail. Those and the groupings are open: `rare_records_keys_and_loops_are_judged_as_in_postgresql.py`.
 The false failures are mended: `unlike_records_fail_no_grouping_that_postgresql_leaves_out.py` and `tests/bugs/stored/an_old_backup_keeps_what_a_statement_now_means_otherwise.py`.
 Another reader checked that the case of the undone check has moved unchanged to the marked test, and that this test holds on PostgreSQL.
-A view that casts a record of unknown shape does not restore there, and fails here once its type gets a column. That is open: `tests/bugs/stored/a_view_that_postgresql_rejects_spoils_no_dump.py`.
+A view that casts a record of unknown shape did not restore there, and failed here once its type got a column. [That is mended](views-were-accepted-that-postgresql-rejects.md).
 
 ## Cost
 

@@ -1,8 +1,7 @@
 """S5: three rare kinds of view are accepted that PostgreSQL rejects, so their dump does not restore there. Two cast a record of unknown shape to a table's row type. Once that table gets a column, reading them fails with 42846.
 
-Seen on eaac8eb4. No value is wrong, the tables can still be read, and the dump restores here. `queries/rare_records_keys_and_loops_are_judged_as_in_postgresql.py` says why such statements are run.
+Seen on eaac8eb4. No value is wrong, the tables can still be read, and the dump restores here.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 with server() as s:

@@ -163,6 +163,8 @@ pub struct Binder<'a> {
     unlisted_rows: Vec<(Rc<[Text]>, i32, String)>,
     /// A value has been cast to a domain.
     casts_to_domain: bool,
+    /// A value of a composite type has become a `record`, by a cast or NULLIF. In PostgreSQL it keeps its type.
+    casts_to_record: bool,
     is_in_default_argument: bool,
     /// How many pieces of stored text this binder is within.
     stored_depth: usize,
@@ -301,6 +303,7 @@ impl<'a> Binder<'a> {
             rows: Vec::new(),
             unlisted_rows: Vec::new(),
             casts_to_domain: false,
+            casts_to_record: false,
             is_in_default_argument: false,
             stored_depth: 0,
             tables: Vec::new(),

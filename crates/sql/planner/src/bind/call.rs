@@ -70,6 +70,19 @@ const CONVERTING: &[(&str, &[Type])] = &[
     ("width_bucket", &[Type::NUMERIC, Type::NUMERIC, Type::NUMERIC, Type::INT4]),
 ];
 
+/// PostgreSQL casts no argument of these.
+const TAKING_ANY_TYPE: &[&str] = &[
+    "concat",
+    "to_json",
+    "to_jsonb",
+    "json_build_array",
+    "jsonb_build_array",
+    "json_build_object",
+    "jsonb_build_object",
+    "num_nulls",
+    "num_nonnulls",
+];
+
 pub(super) fn is_converting(name: &str) -> bool {
     CONVERTING.iter().any(|function| function.0 == name)
 }
@@ -196,6 +209,9 @@ impl Binder<'_> {
         }
         let arguments = self.positional_arguments(name, &call.args)?;
         self.note_field_call(call, name, &arguments);
+        if TAKING_ANY_TYPE.contains(&name) {
+            call.args.iter().zip(&arguments).for_each(|(node, value)| self.note_bare_operand(node, value));
+        }
         let expr = self.function(name, arguments)?;
         if kind == Some(Kind::Set) { self.set_call(name, expr, sets_before) } else { Ok(expr) }
     }

@@ -186,6 +186,7 @@ impl Binder<'_> {
 
     fn null_test(&mut self, test: &ast::NullTest) -> Result<Expr> {
         let value = self.operand(&test.arg)?;
+        self.note_bare_operand(required(&test.arg)?, &value);
         let wants_null = test.nulltesttype() == ast::NullTestType::IsNull;
         Ok(match value.ty {
             _ if matches!(value.op, Op::Record(_)) && value.is_volatile() => {
@@ -216,7 +217,7 @@ impl Binder<'_> {
     fn case(&mut self, case: &ast::CaseExpr) -> Result<Expr> {
         let mut subject = case.arg.as_ref().map(|node| self.expression(node)).transpose()?;
         subject.iter_mut().try_for_each(|subject| self.settle(subject))?;
-        let (mut conditions, mut results) = (Vec::new(), Vec::new());
+        let (mut conditions, mut results, mut written) = (Vec::new(), Vec::new(), Vec::<&ast::Node>::new());
         for branch in &case.args {
             let branch = unpack!(branch, CaseWhen)?;
             conditions.push(match &subject {
@@ -227,9 +228,12 @@ impl Binder<'_> {
                 None => self.truth(required(&branch.expr)?, "CASE/WHEN")?,
             });
             results.push(self.operand(&branch.result)?);
+            written.push(required(&branch.result)?);
         }
         let otherwise = case.defresult.as_ref().map(|node| self.expression(node)).transpose()?;
-        let mut otherwise = otherwise.unwrap_or(Expr::null(Type::UNKNOWN));
+        results.push(otherwise.unwrap_or(Expr::null(Type::UNKNOWN)));
+        self.note_bare_branches(written.into_iter().chain(case.defresult.as_deref()), &results);
+        let mut otherwise = results.pop().expect("it has just been pushed");
         let ty = self.unify("CASE", std::iter::once(&mut otherwise).chain(&mut results).collect())?;
         let branches = conditions.into_iter().zip(results).flat_map(<[Expr; 2]>::from);
         let case = Expr::new(Op::Case, branches.chain([otherwise]).collect(), ty);
@@ -241,6 +245,10 @@ impl Binder<'_> {
 
     fn choice(&mut self, construct: &str, op: Op, nodes: &[ast::Node]) -> Result<Expr> {
         let mut choices = self.expressions(nodes)?;
+        // A COALESCE of one value cannot be told from the mark of a cast.
+        if choices.len() > 1 {
+            self.note_bare_branches(nodes.iter(), &choices);
+        }
         let ty = self.unify(construct, choices.iter_mut().collect())?;
         if let Op::Extreme(wanted) = op {
             check_comparable(ty)?;
@@ -265,6 +273,9 @@ impl Binder<'_> {
                 Some(ty) => self.cast(item, ty, NO_MODIFIER)?,
                 None => item,
             });
+        }
+        if element.is_none() {
+            self.note_bare_branches(array.elements.iter(), &items);
         }
         let ty = match element {
             Some(ty) if items.is_empty() => ty,

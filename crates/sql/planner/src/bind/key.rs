@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use catalog::Oid;
-use parser::{ast, refuse};
+use parser::{ast, refuse, unpack};
 use types::{Cast, Category, Coercion, NO_MODIFIER, Result, Type, Volatility};
 
 use super::query::{is_widening, replace_computed};
@@ -36,6 +36,30 @@ impl Binder<'_> {
         }
     }
 
+    /// For an operand that is used as the type that it has. An aggregate's FILTER needs no key.
+    pub(super) fn note_bare_operand(&mut self, written: &ast::Node, value: &Expr) {
+        let needs_key = self.grouping_here() != Grouping::None && self.level().clause != "FILTER";
+        if needs_key && unpack!(written, ColumnRef).is_ok() && value.as_slot().is_some() {
+            self.level().bare_operands.push(value.clone());
+        }
+    }
+
+    /// For operands that are about to get a common type. If they have one already, none is cast.
+    pub(super) fn note_bare_branches<'n>(
+        &mut self,
+        written: impl Iterator<Item = &'n ast::Node>,
+        values: &[Expr],
+    ) {
+        let types = values.iter().map(|value| value.ty).filter(|&ty| ty != Type::UNKNOWN);
+        if self.grouping_here() != Grouping::None && super::declared::common(types).is_some() {
+            for (node, value) in written.zip(values) {
+                if self.domain_of(value).is_none() {
+                    self.note_bare_operand(node, value);
+                }
+            }
+        }
+    }
+
     /// The column that is in `slot`, as its own relation has it. A join may show it as another type.
     fn column_in(&self, slot: Slot) -> Option<&Expr> {
         let relations = self.levels.last()?.relations.iter().filter(|relation| !relation.is_join);
@@ -50,6 +74,8 @@ impl Binder<'_> {
                 |column: &Expr| column.ty != key.ty || self.domain_of(column) != self.domain_of(key);
             let is_cast = !self.was_accepted_before() && self.column_in(slot).is_some_and(differs);
             self.level().column_keys.push((slot, is_cast));
+        } else {
+            key.add_slots_to(&mut self.level().read_by_keys);
         }
     }
 
@@ -60,11 +86,16 @@ impl Binder<'_> {
         &slots(true) - &slots(false)
     }
 
-    /// Those of these `columns` that are outputs or sort keys as they are. Anywhere else PostgreSQL may add the very
-    /// cast that is a key.
+    /// Those of these `columns` that are outputs, sort keys or operands as they are. Anywhere else PostgreSQL may add the
+    /// very cast that is a key. An operand is spared if it may be a part of another key.
     pub(super) fn used_bare(&self, columns: &Slots) -> Vec<Slot> {
-        let bare = self.levels.last().map_or(&[][..], |level| &level.bare_columns);
-        let is_bare = |slot: &Slot| self.column_in(*slot).is_some_and(|column| bare.contains(column));
+        let Some(level) = self.levels.last() else { return Vec::new() };
+        let is_bare = |slot: &Slot| {
+            self.column_in(*slot).is_some_and(|column| {
+                level.bare_columns.contains(column)
+                    || level.bare_operands.contains(column) && !level.read_by_keys.contains(slot)
+            })
+        };
         columns.iter().copied().filter(is_bare).collect()
     }
 

@@ -228,6 +228,7 @@ impl Binder<'_> {
 
     fn null_if(&mut self, left: &ast::Node, right: &ast::Node) -> Result<Expr> {
         let (left, right) = (self.expression(left)?, self.expression(right)?);
+        self.casts_to_record |= left.ty.composite_id().is_some();
         let mut pair =
             self.apply(Function::operator("=", &[left.ty, right.ty])?, vec![left, right])?.arguments;
         let operand = Expr::new(Op::Operand, Vec::new(), pair[0].ty);

@@ -11,7 +11,6 @@ use super::expression::star_qualifier;
 use super::from::aliased;
 use super::resolve::Edit;
 use super::scope::{Relation, only_match};
-use super::shape::Shapes;
 use super::{Binder, Output};
 use crate::plan::expression::{Expr, Op};
 
@@ -164,11 +163,11 @@ impl Binder<'_> {
         record
     }
 
-    /// As in PostgreSQL, an anonymous record, or an array of such, can be cast only where it is spelt out. Otherwise a view
-    /// could not follow its type. One of unknown shape, or a routine's, may have a composite type in PostgreSQL.
+    /// As in PostgreSQL, an anonymous record can be cast only where it is spelt out, and an array of such never. Otherwise
+    /// a view could not follow its type. A routine's record may have a composite type in PostgreSQL.
     pub(super) fn may_cast_record(&self, record: &Expr) -> bool {
-        matches!(record.op, Op::Record(_) | Op::Array | Op::Constant(_) | Op::Parameter(_))
-            || matches!(self.shapes([record]), Shapes::Unknown)
+        matches!(record.op, Op::Record(_) | Op::Parameter(_))
+            || self.casts_to_record
             || self.scope.is_some()
             || self.was_accepted_before()
             || self.within.as_ref().is_some_and(|within| within.is_redraft)

@@ -56,6 +56,10 @@ pub struct Level {
     pub keys_with_subqueries: Vec<Expr>,
     /// If it has a GROUP BY: the outputs and sort keys that are written as a column and no more.
     pub bare_columns: Vec<Expr>,
+    /// Likewise the columns within expressions to which PostgreSQL surely adds no cast.
+    pub bare_operands: Vec<Expr>,
+    /// What is read by the keys that are more than a column or its cast.
+    pub read_by_keys: crate::plan::Slots,
     /// The slot of each column that is a key, or of which a cast is, and whether it is a cast.
     pub column_keys: Vec<(Slot, bool)>,
 }

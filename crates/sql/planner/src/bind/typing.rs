@@ -211,6 +211,8 @@ impl Binder<'_> {
             return Ok(expr);
         }
         let from = expr.ty;
+        self.casts_to_record |=
+            to.element_or_self() == Type::RECORD && from.element_or_self().composite_id().is_some();
         self.try_coerce(expr, to, modifier, Coercion::Explicit)?
             .ok_or_else(|| Error::new(code::CANNOT_COERCE, format!("cannot cast type {from} to {to}")))
     }

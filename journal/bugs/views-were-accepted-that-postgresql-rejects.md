@@ -1,0 +1,31 @@
+# Views were accepted that PostgreSQL rejects
+
+## How it showed
+
+A view could have `pair()::t` for a function that returns `record`, `array_agg((id, v))::t[]`, or `v IS NULL` under `GROUP BY v::text`.
+Its dump did not restore in PostgreSQL. The first two could not be read once `t` got a column.
+
+## Cause
+
+A record of unknown shape was spared in case it had a composite type in PostgreSQL. A column was told from its cast only if it was a whole output or sort key.
+
+## Fix
+
+- Only a row constructor or a whole row can be cast to a composite type, and no array of records (`may_cast_record`). A statement that makes a `record` of a composite value, by a cast or `NULLIF`, is spared, since that changes no type in PostgreSQL. So are routines.
+- A column needs its own key wherever PostgreSQL surely adds no cast (`note_bare_operand`): in a test for NULL, among branches or elements of one type, and in a few functions that take any type. It is spared if another key reads it.
+
+Stored views and those of a dump are spared. Other operands, and records that are passed without a cast, are open: `rare_records_keys_and_loops_are_judged_as_in_postgresql.py`.
+
+## Tests
+
+`tests/bugs/stored/a_view_that_postgresql_rejects_spoils_no_dump.py` and `tests/bugs/queries/a_functions_record_is_not_cast_and_an_operand_needs_its_key.py`.
+
+Some 2,000 casts and groupings were compared once with PostgreSQL 15. None that both had run is rejected.
+
+## Attempts to break it
+
+None yet.
+
+## Cost
+
+Such statements now fail, as in PostgreSQL.
