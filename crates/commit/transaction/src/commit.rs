@@ -107,13 +107,12 @@ impl Transaction {
         self.learn(&mut self.state(), true);
         self.database.cache(|cache| self.state().writes.iter().for_each(|(key, _)| cache.count_write(key)));
         let mut machine = Machine::new(self.state().validation(), knows_all_reads, config);
-        let (lane, mut give_up) = (self.lane(), None);
+        let (lane, mut give_up, mut hurry_until) = (self.lane(), None, None);
         loop {
             self.check_rows_of_deltas().await?;
-            // An attempt that is cut short uses up patience too, so the last ones are given all their time.
-            let may_hurry =
-                give_up.is_none_or(|time| self.database.now() + config.commit_patience / 2 < time);
+            let may_hurry = hurry_until.is_none_or(|time| self.database.now() < time);
             let fate = self.attempt_in_lane(lane.as_ref(), &machine, may_hurry).await?;
+            let was_cut_short = matches!(fate, Fate::CutShort);
             let step = machine.step(fate, &self.state().writes);
             let has_left_turn = turn.take_if(|_| matches!(step, Step::Rebase(_) | Step::Queue(_))).is_some();
             match step {
@@ -135,14 +134,18 @@ impl Transaction {
                     unless_stopped(stop, self.queue_for(key, machine.validation.covers_reads(), wait))
                         .await?;
                     // A lock may be any time in coming.
-                    give_up = None;
+                    (give_up, hurry_until) = (None, None);
                 }
             }
             if has_left_turn {
                 return Err(Error::Interrupted);
             }
             let now = self.database.now();
-            if now >= *give_up.get_or_insert(now + config.commit_patience) {
+            hurry_until.get_or_insert(now + config.commit_patience / 2);
+            if was_cut_short {
+                // It might have committed in its full time, so our hurry must not use up the commit's patience.
+                give_up = None;
+            } else if now >= *give_up.get_or_insert(now + config.commit_patience) {
                 return Err(machine.obstacle);
             }
         }

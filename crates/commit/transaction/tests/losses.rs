@@ -127,6 +127,11 @@ impl Scene {
         }
     }
 
+    /// The time that each entry had when it was sent.
+    fn millis_given(&self) -> Vec<u128> {
+        self.entries.iter().map(|(_, sent, entry)| entry.deadline.since(*sent).as_millis()).collect()
+    }
+
     /// Whether the last check is sent again within 50 ms of `event`.
     fn repeats_check_after(&mut self, event: impl FnOnce(&mut Scene)) -> bool {
         let last = self.checks.pop().unwrap();
@@ -170,10 +175,37 @@ fn slow_checks_do_not_stretch_the_wait_for_an_append_that_is_lost() {
     scene.stretch_deadline();
     scene.grants = true;
     scene.pass(4_000);
-    let given: Vec<_> =
-        scene.entries.iter().map(|(_, sent, entry)| entry.deadline.since(*sent).as_millis()).collect();
+    let given = scene.millis_given();
     // If none is ever ordered, the time may really be too short.
     assert!(matches!(given[..], [..300, ..300, 450..550, 950..1050, ..]), "{given:?}");
+}
+
+#[test]
+fn nor_do_they_with_the_usual_patience() {
+    let mut scene = Scene::new(1);
+    scene.stretch_deadline();
+    scene.grants = true;
+    scene.database.disconnected(scene.checker, &mut scene.context);
+    scene.pass(1_200);
+    let given = scene.millis_given();
+    assert!(matches!(given[..], [..300, ..300, 450..550, ..]), "{given:?}");
+}
+
+#[test]
+fn attempts_that_are_cut_short_use_up_no_patience() {
+    let mut scene = Scene::new(1);
+    scene.grants = true;
+    scene.pass(9_000);
+    let given = scene.millis_given();
+    assert!(given.iter().filter(|millis| **millis > 1_900).count() >= 4, "{given:?}");
+}
+
+#[test]
+#[should_panic(expected = "Err(")]
+fn yet_a_commit_that_is_never_ordered_gives_up() {
+    let mut scene = Scene::new(1);
+    scene.grants = true;
+    scene.pass(13_000);
 }
 
 #[test]

@@ -36,7 +36,7 @@ pub struct Attempt {
     pub changes: Changes,
     /// How many of the transaction's attempts have gone void. Each doubles the time allowed.
     pub voids: u32,
-    /// The commit has the time for more attempts, should [`OrderingTime`] cut this one short.
+    /// The commit is young enough for [`OrderingTime`] to cut this attempt short.
     pub may_hurry: bool,
     pub trace: Trace,
 }
@@ -45,6 +45,8 @@ pub enum Fate {
     Committed(Epoch),
     Refused(Refusal),
     Void,
+    /// Void, at a deadline that [`OrderingTime`] had brought forward.
+    CutShort,
     Unknown,
 }
 
@@ -137,7 +139,8 @@ struct Live {
     is_sent: bool,
     /// Whether [`OrderingTime`] applies to it.
     is_hurried: bool,
-    /// If so: the epoch at which it was sent, and [`OrderingTime::misses`] then.
+    is_cut_short: bool,
+    /// If it is hurried: the epoch at which it was sent, and [`OrderingTime::misses`] then.
     sent_at: Option<(Epoch, u32)>,
     sender: Sender<Fate>,
     trace: Trace,
@@ -347,7 +350,8 @@ impl Attempts {
             Fate::Void => self.voids += 1,
             _ => self.refusals += 1,
         }
-        live.sender.send(fate);
+        let is_cut_short = live.is_cut_short && matches!(fate, Fate::Void);
+        live.sender.send(if is_cut_short { Fate::CutShort } else { fate });
     }
 
     pub fn tick(
@@ -460,6 +464,7 @@ impl Attempts {
                 changes,
                 is_sent: false,
                 is_hurried: may_hurry && for_size < timing::JITTER && voids < OrderingTime::MOST_VOIDS,
+                is_cut_short: false,
                 sent_at: None,
                 sender,
                 trace,
@@ -480,7 +485,9 @@ impl Attempts {
                 assert!(!live.is_sent, "{id:?} would be sent twice");
                 live.is_sent = true;
                 if let Some(present) = stream.present(context.now).filter(|_| live.is_hurried) {
-                    live.deadline = live.deadline.min(present.after(self.ordering_time.allowed()));
+                    let hurried = present.after(self.ordering_time.allowed());
+                    live.is_cut_short = hurried < live.deadline;
+                    live.deadline = live.deadline.min(hurried);
                     live.sent_at = Some((present, self.ordering_time.misses));
                 }
                 let changes = live.changes.clone();

@@ -95,7 +95,7 @@ impl Machine {
         match fate {
             Fate::Committed(epoch) => Step::Finish(Ok(epoch)),
             Fate::Unknown => Step::Finish(Err(Error::OutcomeUnknown)),
-            Fate::Void => {
+            Fate::Void | Fate::CutShort => {
                 self.voids += 1;
                 Step::Attempt
             }
