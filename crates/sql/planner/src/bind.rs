@@ -163,7 +163,8 @@ pub struct Binder<'a> {
     unlisted_rows: Vec<(Rc<[Text]>, i32, String)>,
     /// A value has been cast to a domain.
     casts_to_domain: bool,
-    /// A value of a composite type has become a `record`, by a cast or NULLIF. In PostgreSQL it keeps its type.
+    /// A value of a composite type has become a `record`: by a cast or NULLIF, or as the whole row in a table's own
+    /// expression, such as a trigger's NEW. In PostgreSQL it keeps its type.
     casts_to_record: bool,
     is_in_default_argument: bool,
     /// How many pieces of stored text this binder is within.

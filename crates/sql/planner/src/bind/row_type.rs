@@ -123,6 +123,7 @@ impl Binder<'_> {
 
     /// Likewise for the whole row of a relation that has no row type of its own, such as a subquery.
     pub(super) fn note_whole_row(&mut self, row: &Expr, written: &ast::ColumnRef) {
+        self.casts_to_record |= row.ty == Type::RECORD && self.row_width.is_some();
         let present = if row.op == Op::Case { &row.arguments[row.arguments.len() - 1] } else { row };
         if let (Op::Record(names), Type::RECORD) = (&present.op, row.ty)
             && let Some(name) = star_qualifier(written)
