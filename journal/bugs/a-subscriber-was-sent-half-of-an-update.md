@@ -21,8 +21,14 @@ It also leaves a remark in the trail. A stream that wants the change only for a 
 
 ## Attempts to break it
 
-None yet.
+A second reader tried twenty orders of a swap and changes of its table or publication, and raced four swaps against such a change some 270 times.
+No stream stopped for a publication that was older than the swap, and none was sent half of an update. A stopped stream stops again when it is restarted, and goes on without the later publication or past its creation.
+Neither a role with no grant nor an idle slot whose publications exist made a swap fail.
+
+A role that may create publications could, by naming one `pg_publication member`: the name had the key that marks the publishing of a whole database.
+That key now has a NUL, which no name can have (`tests/bugs/feed/the_name_of_a_publication_fails_no_swap_of_keys.py`).
 
 ## Cost
 
-Those refusals and that stop, for statements that PostgreSQL rejects in most orders. A trail has a new kind of remark. What an older version has logged lacks it, and is sent as before.
+Those refusals and that stop, for statements that PostgreSQL rejects in most orders. The stream also stops for a later publication of all operations, which used to be sent the delete and the insert.
+An abandoned slot whose publication was dropped has such swaps refused in all of its database, until it is dropped too. A trail has a new kind of remark. What an older version has logged lacks it, and is sent as before.

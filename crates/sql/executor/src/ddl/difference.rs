@@ -352,9 +352,9 @@ pub(crate) fn door_key(database: Oid) -> Key {
     name_key(database, "pg_door")
 }
 
-/// Mentioned by whoever adds a table, a schema or a whole database to a publication.
+/// Mentioned by whoever adds a table, a schema or a whole database to a publication. No object's name has a NUL.
 pub(crate) fn publishing_key(member: Oid) -> Key {
-    name_key(member, "pg_publication member")
+    name_key(member, "\0publication member")
 }
 
 /// The tables, schemas and databases that `object` publishes.
