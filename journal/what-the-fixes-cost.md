@@ -17,6 +17,14 @@
 Every audit was clean. The host held up the first run of 95cb781. Earlier in the fixes, b8cf923 had ratios of 0.96 and 0.97, and 46a78cc 0.94 and 0.96.
 Which fix costs how much has not been measured.
 
+Later fixes made a gateway keep a copy of each check, so that it can [repeat a lost one](bugs/a-lost-check-waited-for-its-deadline.md). 7995be48 was therefore measured in the same way, with two gateways.
+**That run shows neither a cost nor its absence.** The host was busy, and held up 95cb781 about three times as long as 7995be48. The ranges overlap, and every audit was clean.
+
+| commits a second | 95cb781 | 7995be48 |
+|---|--:|--:|
+| peak | 6,034 / 6,391 / 5,636 | 8,015 / 7,622 / 5,127 |
+| hot | 10,223 / 10,270 / 8,468 | 8,045 / 8,580 / 11,309 |
+
 The runs were made as the first superuser, with no slot and no switch. So they do not show three costs, which have not been measured:
 the round trip that [a prompt `REVOKE`](bugs/a-revoke-was-late-at-another-gateway.md) adds for other roles, [the trail](bugs/a-subscriber-is-sent-what-nobody-did.md) in entries,
 and [the answers of switches](bugs/a-switch-stopped-all-commits.md).
