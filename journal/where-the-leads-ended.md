@@ -1,7 +1,7 @@
 # Where the leads ended
 
 A review of 95cb781 left nine things that had been seen and had no reproduction, and four caveats that the documents had put in place of a fix.
-This is how each stands on 60753cf3. Runs are those of [the promise check](../tests/promises/RESULTS.md).
+This is how each stood on 60753cf3. What it says of marked tests is as on 95d1de0c. Runs are those of [the promise check](../tests/promises/RESULTS.md).
 
 ## Seen, and not explained
 
@@ -10,9 +10,9 @@ This is how each stands on 60753cf3. Runs are those of [the promise check](../te
 | 1 | Gaps of 1.67, 2.68 and 3.68 s on a shared disk, the last with no fault | **Not seen again, and not proved.** A stall of that disk is the likely cause. Runs 26, 38 and 54 had their data in memory, and no gap of a second after a kill or a freeze. Nor had runs 73, 76 and 81, whose longest gaps were 0.53, 0.84 and 0.56 s |
 | 2 | With 300 subscribers, commits stop every ten seconds beside an old snapshot | **Fixed:** [all storage saved it at once](bugs/all-storage-saved-a-snapshot-at-once.md). Run 43, which still had such gaps, was before the fix. After it, `wide` passed in runs 57 and 68, with `--slowness 4`. The longest gap of run 68 was 0.34 s |
 | 3 | A gap of 4.4 s when the leader's machine lost power | **Not seen again, and not proved.** In that run the recorder itself stood still three times, for 2.7 to 5.9 s. It now [notes such stalls, and fails on a gap without one](bugs/the-fault-test-passed-with-gaps.md). The gaps of 4 s at the leader's switch were [a bug, and are fixed](bugs/a-switch-stopped-all-commits.md) |
-| 4 | "Snapshot too old" in 12 of 20 large transactions, and 23 of 64 rewrites acknowledged | **Fixed** where there is no rival: [a checker's short past](bugs/long-work-failed-without-a-rival.md), and [its lost locks](bugs/a-backfill-failed-with-its-checker.md). A reproduction takes ten transactions of 290 MB through kills and `scale`. So is [a load at PostgreSQL's READ COMMITTED](bugs/a-load-lost-its-tables-lock.md), also [beside an unrelated change of schema](bugs/a-strangers-migration-failed-one-without-checkers.md). The share of rewrites has not been measured again |
+| 4 | "Snapshot too old" in 12 of 20 large transactions, and 23 of 64 rewrites acknowledged | **Fixed** where there is no rival: [a checker's short past](bugs/long-work-failed-without-a-rival.md), and [its lost locks](bugs/a-backfill-failed-with-its-checker.md). A reproduction takes ten transactions of 290 MB through kills and `scale`. So is [a load at PostgreSQL's READ COMMITTED](bugs/a-load-lost-its-tables-lock.md), also [beside an unrelated change of schema](bugs/a-strangers-migration-failed-one-without-checkers.md). A load after a `TRUNCATE` [still fails with another machine](bugs/a-load-failed-with-another-machine.md), and has a marked test. The share of rewrites has not been measured again |
 | 5 | Three hours of `scripts/hostile-statements` failed on time | **Fixed.** [Two loops had no checkpoint](bugs/two-loops-had-no-checkpoint.md). The script also [counted its own waits](bugs/hostile-statements-timed-its-own-threads.md). [An hour has passed since](../docs/limits.md#how-it-is-tested) |
-| 6 | 4% of the regression statements neither agree nor are refused | **Read, and five bugs fixed:** [the rest of the regression scripts](the-rest-of-the-regression-scripts.md) gives the cause of each. Later fixes mended [two forms of later syntax](bugs/later-syntax-was-accepted.md) and [doubtful names and locks](bugs/doubtful-names-and-locks-were-misjudged.md), but the scripts were not run again. Forgotten options and grouping by a cast have marked tests. Most of the 61 errors for rare forms have none, and those where both sides fail with different codes were not sorted |
+| 6 | 4% of the regression statements neither agree nor are refused | **Read, and five bugs fixed:** [the rest of the regression scripts](the-rest-of-the-regression-scripts.md) gives the cause of each. Later fixes mended [two forms of later syntax](bugs/later-syntax-was-accepted.md) and [doubtful names and locks](bugs/doubtful-names-and-locks-were-misjudged.md), but the scripts were not run again. [Forgotten options](bugs/the-catalogs-forget-options-without-effect.md) and [grouping by a cast](bugs/grouping-by-a-cast-grouped-its-column.md) are fixed too, but for rare cases that have marked tests. Most of the 61 errors for rare forms have none, and those where both sides fail with different codes were not sorted |
 | 7 | The lists of what differs, and what the journal calls unmended | **Gone through, and fixed in part.** [Seven admitted differences](bugs/small-differences-were-admitted.md) are fixed, and others went with the fixes of locks, stored SQL and replication. [Below](#lead-7-entry-by-entry) is what the documents still list. Some of it is no choice of design, and has no test |
 | 8 | Two reads of 3.05 and 3.69 s, in a flurry of faults around a `scale` | **Likely fixed, and not proved.** [Each lookup had two seconds](bugs/each-lookup-had-two-seconds.md), which gives just such times. No recorded run from 18 to 81 broke that limit. The record was not kept, and its seed now deals other faults |
 | 9 | With one subscriber frozen, a sale once fell to 0.71 of its rate | **Not seen again, and not explained.** Three further runs had given 1.03 to 1.07, and three with nothing frozen 0.90 to 1.14. [On 782cca0b](#lead-9-measured-again) five gave 1.02 to 1.13 |
@@ -34,12 +34,17 @@ Each entry under "What differs" and "Known shortfalls" in `docs`, and each diffe
 | [Isolation specs](../docs/read-committed.md#postgresqls-isolation-specs) | Stronger levels say 40001 at other times. Queries and upkeep take no lock, a change of a table keeps all writers out, queues are fair, and the youngest is a deadlock's victim |
 | [Shortfalls](../docs/promises.md#known-shortfalls) | A new snapshot waits for a cut that may be committed |
 
-**With a marked test,** and so among the [known issues](../README.md#known-issues)
+**With a marked test,** and so among the [known issues](../README.md#known-issues). Those also list bugs that came from no lead.
 
 | what | in `tests/bugs` |
 |---|---|
 | Some loads of narrow rows replace their table | `schema/any_load_of_narrow_rows_commits_beside_a_writer` |
 | Rare groupings and casts of records, a column beside its cast, and a change of a table in a loop over `WITH` | `queries/rare_records_keys_and_loops_are_judged_as_in_postgresql` |
+| A trigger may rewrite a row with equal values, where PostgreSQL fails with 27000 | `queries/a_cascade_fails_where_postgresqls_does`, `queries/a_row_that_a_trigger_has_rewritten_is_not_changed_again` |
+| Some rows that hold each other are deleted or renumbered together, where PostgreSQL fails with 23503 | `queries/parents_that_hold_each_other_are_not_deleted_together`, `queries/new_rows_that_refer_to_each_other_are_not_renumbered_together` |
+| The catalogs misdescribe an unlogged table's publications, and a sequence that it has given up | `queries/unlogged_tables_and_sequences_are_shown_as_in_postgresql` |
+| After a wait, a volatile function is called less often | `locks/a_volatile_function_is_called_for_a_row_that_is_then_left_out` |
+| A lock above a join takes fewer rows of a sorted subquery than PostgreSQL's | `locks/a_lock_above_a_join_takes_all_rows_of_a_sorted_subquery` |
 | A waiting statement takes new rows once thousands of keys have changed | `locks/a_waiting_statement_takes_no_new_row_after_very_many_keys_have_moved` |
 | `pg_blocking_pids` names only holders, and a deadlock that PostgreSQL ends by reordering a queue gives 40P01 | `locks/a_wait_behind_another_waiter_is_shown_and_reordered` |
 
@@ -48,7 +53,7 @@ Each entry under "What differs" and "Known shortfalls" in `docs`, and each diffe
 - A few missing functions and rare spellings of dates get another SQLSTATE, and a few calls that fail in PostgreSQL have an answer. `scripts/compare-protocol` lists small differences in the protocol.
 - Routines and stored views may have the syntax of later versions. That is now left on purpose, so that old dumps restore.
 - Access lists have the type `text[]`, an empty `"char"` is padded by a cast, and an aggregate of a domain gives the base type.
-- `ALTER SEQUENCE` does not wait for a transaction that has called `nextval`, and `lock_timeout` has another message.
+- `ALTER SEQUENCE` does not wait for a transaction that has called `nextval`, and `lock_timeout` has another message. A query of `pg_sequences` waits for nobody, [on purpose](bugs/pg-sequences-waited-for-a-change.md).
 - A locking cursor locks all its rows at once if its query is volatile, locks in a subquery, or follows a load. A loop with no `EXIT` may take the rest of its rows at once. At 95cb781 every cursor and loop did.
 
 The second group was written down later, as the price of a fix:

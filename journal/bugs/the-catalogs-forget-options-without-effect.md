@@ -27,6 +27,7 @@ so PostgreSQL could not restore the dump. Both fail now as they do there. And a 
 
 Another reader tried 55 parameters and spellings against PostgreSQL, unlogged tables under broad publications, a directory and a backup of eaac8eb4, and dumps of unlogged sequences into both systems.
 The new check rejected integers in base 8 or 16, and a key's `vacuum_cleanup_index_scale_factor`. Both are accepted again: see `every_spelling_of_a_storage_parameter_is_accepted.py`.
+Three small differences are open: `unlogged_tables_and_sequences_are_shown_as_in_postgresql.py`.
 
 ## Cost
 
