@@ -29,6 +29,7 @@ Of 15,000 writes beside a filling crowd, each that got 53200 left no row, and ea
 
 The margin is thin in a small gateway. Before the cache was bounded, and beside 4,000 idle connections, a crowd that went on sending 8 KB statements after its refusals took a gateway of 256 MB to 258 MB.
 Without this fix, the same took it to 516 MB.
+On 95d1de0c, with the cache bounded, three such crowds of 2,000 took it to 254, 254 and 255 MB. Another role's inserts and the idle connections' queries all succeeded.
 
 ## Cost
 
