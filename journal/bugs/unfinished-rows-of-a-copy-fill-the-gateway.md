@@ -9,21 +9,28 @@ That is on 95d1de0c. The joining of short messages is not the cause: the ten ses
 
 ## Cause
 
-From reading the code: the decoder keeps up to 64 MiB of a row (`feed` in `executor/src/copy/format.rs`), and nothing asks for memory until the row is whole.
+The decoder keeps up to 64 MiB of a row (`feed` in `executor/src/copy/format.rs`), and nothing asked for memory until the row was whole.
 The messages are small and complete, so [the bound on unfinished ones](unfinished-messages-added-up.md) does not apply.
 
 ## Fix
 
-**Open.** None has been tried. `copy_in` should reserve what its decoder holds before it adds a piece.
+The decoder asks the governor before it adds each piece to its buffer, in every format. A `COPY` that cannot have the memory fails with 53200.
+The ten sessions now take the gateway of 256 MB to between 194 and 206 MB, and a thousand with 500 KB each to between 225 and 251 MB.
+
+**Still open:** a thousand sessions that send whole rows took it to between 260 and 273 MB, much as before. The cause of that is not known.
 
 ## Tests
 
-`tests/bugs/limits/a_crowd_of_copies_stays_within_the_gateways_memory.py`, which is expected to fail.
+In `tests/bugs/limits`:
+
+- `unfinished_rows_of_copies_stay_within_the_gateways_memory.py`
+- `a_copy_is_refused_before_its_unfinished_row_fills_the_gateway.py`
+- `a_crowd_of_copies_stays_within_the_gateways_memory.py` has the whole rows, and is expected to fail.
 
 ## Attempts to break it
 
-There is no fix to break.
+None yet.
 
 ## Cost
 
-None.
+None known. The buffer grows as it did, and was already counted once its row was whole. A row of 64 MiB still loads on a gateway of 768 MB, in each format.

@@ -1,8 +1,8 @@
-"""S4: a role with no grant takes a gateway far past --gateway-memory, by sending an unfinished row to a COPY on each of a few connections. Each holds up to 64 MiB, and none is refused.
+"""S4: a thousand sessions that each send whole rows to a COPY are refused, but so late that their gateway passes --gateway-memory by a few percent.
 
-Seen on 95d1de0c, and on 95cb781 too. A thousand sessions that send whole rows are refused, but so late that they pass the limit by a few percent.
-The cause seems to be that `copy_in` (crates/sql/executor/src/copy.rs) asks for memory only once a row is whole, while its decoder keeps all that has arrived.
-No fix has been tried. Fix: reserve what the decoder holds before each piece of data is added to it.
+Seen on 95d1de0c, where a gateway of 256 MB took 259 to 272 MB. The decoder now asks for memory before it keeps each piece of data.
+That bounds unfinished rows, but this case still took 260 to 273 MB. Its cause is not known. The next place to look is what each connection
+reads before its statement can ask, and after the statement has been refused.
 """
 # Expected to fail until its bug is fixed.
 # Slow set: takes long, takes gigabytes.
@@ -38,6 +38,4 @@ def case(count, what, data):
         return f"whether {count} sessions with {what} stay within {LIMIT} MB (they took {peak})", peak <= LIMIT, True
 
 
-expect_all(case(10, "an unfinished row of 60 MB", message(b"x" * 1000) * 60_000),
-           case(1000, "an unfinished row of 500 KB", message(b"x" * 1000) * 500),
-           case(1000, "500 whole rows of 1 KB", message(b"x" * 999 + b"\n") * 500))
+expect_all(case(1000, "500 whole rows of 1 KB", message(b"x" * 999 + b"\n") * 500))

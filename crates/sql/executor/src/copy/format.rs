@@ -312,7 +312,7 @@ impl<'a> Decoder<'a> {
         self.is_complete = data.is_none();
         match data {
             _ if self.saw_end => {}
-            Some(data) => self.buffer.extend_from_slice(data),
+            Some(data) => self.keep(data),
             None if !self.format.is_binary() && self.buffer.last().is_some_and(|&last| last != b'\n') => {
                 self.buffer.push(b'\n');
                 self.endings.has_own_newline = true;
@@ -320,6 +320,15 @@ impl<'a> Decoder<'a> {
             None => {}
         }
         Ok(())
+    }
+
+    /// Asks for the memory first, since a row that never ends would meet no other checkpoint.
+    fn keep(&mut self, data: &[u8]) {
+        let (needed, capacity) = (self.buffer.len() + data.len(), self.buffer.capacity());
+        let wanted = if needed > capacity { needed.max(2 * capacity) } else { capacity };
+        governor::reserve(wanted - capacity);
+        self.buffer.reserve_exact(wanted - self.buffer.len());
+        self.buffer.extend_from_slice(data);
     }
 
     /// Whether there was a whole row, which is then in `row`.
