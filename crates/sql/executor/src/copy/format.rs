@@ -347,7 +347,8 @@ impl<'a> Decoder<'a> {
                 _ => self.line(&mut input, row, environment)?,
             };
             if !is_whole {
-                self.awaited = 2 * (self.buffer.len() - self.used);
+                // It must be tried once more before `feed` takes all that has arrived for one row.
+                self.awaited = (2 * (self.buffer.len() - self.used)).min(LONGEST_ROW_BYTES + 1);
                 return if self.is_complete {
                     Err(bad_data("COPY data ends in the middle of a row"))
                 } else {
