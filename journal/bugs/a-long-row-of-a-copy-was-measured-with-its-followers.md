@@ -19,7 +19,7 @@ The decoder waits for no more than one byte past the bound, so a row is always t
 
 ## Attempts to break it
 
-None yet.
+A second reader went through the change, by reading only. A row that is cut short is still tried a logarithmic number of times, and one over the limit is refused at the next piece.
 
 ## Cost
 
