@@ -188,6 +188,13 @@ impl Transaction {
         self.state().statements.first_run = first_run;
     }
 
+    /// As [`Self::restart_statement`], but the next run keeps to nothing that the earlier ones have found.
+    pub fn restart_statement_afresh(&self) -> Error {
+        self.set_first_run(None);
+        self.swap_found_rows(None);
+        self.restart_statement()
+    }
+
     #[inline]
     pub fn first_run(&self) -> Option<FirstRun> {
         self.state().statements.first_run.clone()

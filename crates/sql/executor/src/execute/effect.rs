@@ -107,6 +107,7 @@ impl Execution<'_> {
                     locks: &context.locks,
                     database: context.database,
                     lock_timeout,
+                    reads_at: self.snapshot_before_waits(),
                 };
                 let answer = Box::pin(advisory::call(&caller, self.transaction, request, arguments)).await?;
                 if request == AdvisoryRequest::Unlock && answer == Value::Bool(false) {

@@ -243,6 +243,14 @@ impl Execution<'_> {
         }
     }
 
+    /// The snapshot at which it goes on reading other rows, if it has waited for one.
+    pub(super) fn snapshot_before_waits(&self) -> Option<Epoch> {
+        let of_clients_statement = || self.transaction.first_run().map(|run| run.snapshot);
+        let of_first_run =
+            self.repeated_statement().and_then(|it| it.snapshot_kept_to().or_else(of_clients_statement));
+        of_first_run.into_iter().chain(self.snapshot_of_first_look()).min()
+    }
+
     fn snapshot_of_first_look(&self) -> Option<Epoch> {
         let of_caller = || self.caller.filter(|it| !it.is_volatile)?.execution.snapshot_of_first_look();
         self.second_look.get().map(|(_, snapshot)| snapshot).or_else(of_caller)

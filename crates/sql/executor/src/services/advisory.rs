@@ -174,6 +174,8 @@ pub struct Caller<'a> {
     pub locks: &'a Rc<Locks>,
     pub database: Oid,
     pub lock_timeout: Option<Duration>,
+    /// Its statement has waited for a row, and reads the others at this snapshot, which the transaction has left.
+    pub reads_at: Option<Epoch>,
 }
 
 pub async fn call(
@@ -252,6 +254,11 @@ async fn acquire(
     let keys = [row_key(key), key.clone()];
     // To run the statement again for what it has itself done to the row would never end.
     let freed_at = locks.freed.borrow().get(key).copied().unwrap_or_default();
+    if let Some(earlier) = caller.reads_at
+        && transaction.may_have_changed(&keys, earlier.max(freed_at), free_at).await?
+    {
+        return Err(transaction.restart_statement_afresh().into());
+    }
     if kind == Kind::Session {
         transaction.catch_up_if_changed_after(&keys, freed_at, free_at).await?;
         let taken = async {
