@@ -28,6 +28,8 @@ Neither a role with no grant nor an idle slot whose publications exist made a sw
 A role that may create publications could, by naming one `pg_publication member`: the name had the key that marks the publishing of a whole database.
 That key now has a NUL, which no name can have (`tests/bugs/feed/the_name_of_a_publication_fails_no_swap_of_keys.py`).
 
+Another reader found no name that still fails a swap, and each of six ways to publish its table still did. But a publication's name [could hold up a migration](a-publication-had-the-key-of-a-schemas-name.md).
+
 ## Cost
 
 Those refusals and that stop, for statements that PostgreSQL rejects in most orders. The stream also stops for a later publication of all operations, which used to be sent the delete and the insert.

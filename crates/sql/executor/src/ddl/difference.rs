@@ -372,6 +372,8 @@ fn extension_key(catalog: &Catalog, extension: &str) -> Key {
 pub(super) fn key_of_name(catalog: &Catalog, oid: Oid) -> Option<Key> {
     Some(match catalog.get(oid)? {
         Object::Schema(schema) => name_key(schema.database, &schema.name),
+        // Its name is free of those of the database's schemas and extensions.
+        Object::Publication(it) => name_key(it.database, &format!("pg_publication {}", it.name)),
         object => name_key(object.identity().1, object.identity().2),
     })
 }

@@ -1,0 +1,26 @@
+# A publication had the key of a schema's name
+
+## How it showed
+
+On 4f9b8974, a role with `CREATE` on the database left `CREATE PUBLICATION private` uncommitted. Nobody could then make a table in the schema `private`, to which she had no right.
+A publication named `pg_extension pgcrypto` failed the commit of a migration that used that extension, with 40001.
+
+## Cause
+
+Changes of schema lock and touch a key for each name. Those of a database's publications, schemas and extensions were all made of its oid and the name.
+
+## Fix
+
+The key of a publication's name has a prefix that no schema's name can have (`key_of_name`). These keys are never stored.
+
+## Tests
+
+`tests/bugs/limits/the_name_of_a_publication_holds_up_no_migration.py`
+
+## Attempts to break it
+
+Its author checked that two publications still cannot take one name. It has had no second reader.
+
+## Cost
+
+None.
