@@ -29,6 +29,9 @@ Another reader tried 55 parameters and spellings against PostgreSQL, unlogged ta
 The new check rejected integers in base 8 or 16, and a key's `vacuum_cleanup_index_scale_factor`. Both are accepted again: see `every_spelling_of_a_storage_parameter_is_accepted.py`.
 Three small differences are open: `unlogged_tables_and_sequences_are_shown_as_in_postgresql.py`.
 
+A further reader tried 38 spellings of numbers. Some were kept that PostgreSQL could not restore, such as `'080'` and `'0x+50'`, and `'-0x1'` was rejected. An integer is now read by PostgreSQL's rule
+(`an_integer_parameter_is_read_as_postgresql_reads_it.py`). A real in base 16 is still rejected.
+
 ## Cost
 
 A stored form has grown. To alter one of these options is now a change of the table, as a comment on it is. Options that were given before this fix stay forgotten.

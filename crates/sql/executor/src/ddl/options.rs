@@ -53,7 +53,6 @@ impl Values {
     }
 
     fn include(self, value: &str) -> bool {
-        let number = value.trim().parse::<f64>().ok();
         match self {
             // Any beginning of a word will do, if no other word has it.
             Values::Boolean => {
@@ -62,19 +61,30 @@ impl Values {
                 words.iter().filter(|word| word.starts_with(&start)).count() == 1
             }
             Values::Integers(least, most) => {
-                let number = in_other_base(value.trim()).or(number);
-                number.is_some_and(|it| (least..=most).contains(&it.round_ties_even()))
+                integer(value.trim()).is_some_and(|it| (least..=most).contains(&it.round_ties_even()))
             }
-            Values::Reals(least, most) => number.is_some_and(|it| (least..=most).contains(&it)),
+            Values::Reals(least, most) => value.trim().parse().is_ok_and(|it| (least..=most).contains(&it)),
         }
     }
 }
 
-/// PostgreSQL reads an integer as C does, so `0x50` and `0120` are both 80.
-fn in_other_base(value: &str) -> Option<f64> {
-    let digits = value.trim_start_matches('+').strip_prefix('0')?;
-    let (digits, base) = digits.strip_prefix(['x', 'X']).map_or((digits, 8), |digits| (digits, 16));
-    u32::from_str_radix(digits, base).ok().map(f64::from)
+/// PostgreSQL reads an integer as C does, so `0x50` and `0120` are both 80, and `080` is none. If a point or an exponent
+/// follows the digits, it reads all of it again as a real.
+fn integer(value: &str) -> Option<f64> {
+    let unsigned = value.strip_prefix(['+', '-']).unwrap_or(value);
+    let (digits, base) = match unsigned.as_bytes() {
+        [b'0', b'x' | b'X', ..] => (&unsigned[2..], 16),
+        [b'0', ..] => (unsigned, 8),
+        _ => (unsigned, 10),
+    };
+    match digits.chars().find(|it| !it.is_digit(base)) {
+        Some('.' | 'e' | 'E') => value.parse().ok(),
+        Some(_) => None,
+        None => {
+            let size = f64::from(u32::from_str_radix(digits, base).ok()?);
+            Some(if value.starts_with('-') { -size } else { size })
+        }
+    }
 }
 
 /// Options with these storage parameters, for an index with this `method` or else for a table.
