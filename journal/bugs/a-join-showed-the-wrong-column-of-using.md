@@ -27,6 +27,9 @@ Another reader made 44 views with 782cca0b and read them after the upgrade, and 
 One gave a wrong answer: a rejected subquery left its `WITH` in sight, and the second binding read that in place of an outer one of the same name. Those names are now forgotten first
 (`tests/bugs/stored/a_stored_view_that_is_bound_again_reads_the_same_with_query.py`). A further reader checked that mend (0cf942af) by reading only, and found nothing.
 
+A further reader compared 240 queries with PostgreSQL, and those that ran as views too. An inner `WITH` hid an outer one or a table, in a recursion or beside a volatile one, under four ways of joining.
+Each that PostgreSQL runs gave its rows. Twenty that it rejects for their grouping or order are run here.
+
 ## Cost
 
 Such a query can no longer group by the left side's column and show the joined one, or the reverse. It fails with 42803, as in PostgreSQL, also in a function whose body is a string. Stored views go on working.

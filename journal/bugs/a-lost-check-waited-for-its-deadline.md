@@ -36,6 +36,9 @@ Hence the rule about half of the patience. With syncs of 500 and 650 ms, 8 of 43
 A third reader removed the rest, by having the patience begin anew. Under the same syncs none of 205 updates failed then, against 7 of 165 before the fix, all seven at 650 ms.
 It also checked that each rule's test fails without that rule. The test of slow checks had been given 10 s of patience, so it added one with the usual settings.
 
+A fourth reader tried the renewed patience with eight clients at two gateways, while all journals, sequencers, routers or checkers were frozen in pulses of 0.3 and 0.7 s, and for 16 s. Journals also had pulses of 1.2 and 2.5 s.
+Of some 17,000 transactions none was lost, doubled, or stored after a 40001, and none took over 8 s. Pulses of up to 1.2 s failed none. Patience begins anew at most eight times, since no later attempt is hurried.
+
 ## Cost
 
 A gateway copies the footprint of each check that it makes at `COMMIT`. An entry that takes over 250 ms, and three times as long as usual, now goes void where it might have committed. No message has changed.

@@ -31,6 +31,9 @@ A third reader checked that mend by reading only: storage that her session has n
 
 Her write still failed such a cascade with 40001, which was [mended later](a-temporary-write-failed-a-cascade.md).
 
+A fourth ran it, with six kinds of index and ten things that her session did next: other changes of schema, rebuilds and truncations that were rolled back, and a transaction that was open during the cascade.
+No cascade failed, no read missed a row, no duplicate got in, and `REINDEX` mended each.
+
 ## Cost
 
 A temporary index that another session's change used to refill now waits for a `REINDEX`. When in doubt it counts as stale: after a new label of an enum that it turns into text,

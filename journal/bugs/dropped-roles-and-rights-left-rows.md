@@ -44,6 +44,8 @@ Another reader found that a role that may create databases could use that range 
 - A gateway was frozen for 20 s after a table was dropped. Of its two older snapshots, the one with a grant still read the table, and the other was refused.
 - Sixteen transactions made or altered a sequence and committed while the journals, sequencers or routers were frozen. Eight got 40003 and four lost their client. Each that had committed counted on.
 
+A further reader had a new database take the ordinary oid of a dropped one. It got none of that one's tables, publications, grants, settings or advisory locks: `a_database_inherits_nothing_with_the_oid_of_another`.
+
 ## Cost
 
 Gateways have a new question, `OldestSnapshot`, and the list of retired storage has a third kind of row. Deleting rights or positions takes a commit in the background.

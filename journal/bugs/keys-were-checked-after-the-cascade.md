@@ -34,6 +34,10 @@ and `a_row_that_a_trigger_has_rewritten_is_not_changed_again.py` are open.
 About one in 300 succeeded where PostgreSQL fails. Nearly all of those succeed there too with the keys made, or the rows stored, in another order, which its documentation leaves open.
 One failed there in every order, and **is open**: `parents_that_hold_each_other_are_not_deleted_together.py`.
 
+A further reader compared that undoing with PostgreSQL in 196 pairs of a trigger and a statement, under both kinds of READ COMMITTED. The triggers changed a row and changed it back, deleted and inserted it, moved it,
+or gave it values that are equal and not the same, such as `1.0` and `1.00`. None failed that PostgreSQL runs, lost a change, or left an orphan or a wrong index.
+Those that end with the very values that they began with succeed, where PostgreSQL fails with 27000 or 23503. That is the open case.
+
 ## Cost
 
 A table's keys are checked twice if it has an AFTER trigger whose name sorts before `RI_`. A cascade searches a table of children once more, if that has one key with an action and another without.

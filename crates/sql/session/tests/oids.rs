@@ -130,6 +130,38 @@ fn databases_can_be_made_for_ever_and_none_gets_the_sessions_of_another() {
 }
 
 #[test]
+fn a_database_inherits_nothing_with_the_oid_of_another() {
+    const OWN_OID: &str = "SELECT oid FROM pg_database WHERE datname = current_database()";
+    let mut world = World::new();
+    let mut founder = world.set_up("CREATE DATABASE shop");
+    let mut left = world.connect_to("shop", "ledgerline").unwrap();
+    for text in [
+        "CREATE TABLE t AS SELECT 1 AS secret",
+        "CREATE PUBLICATION p FOR ALL TABLES",
+        "CREATE USER eve; GRANT CREATE ON DATABASE shop TO eve; GRANT ALL ON t TO eve",
+        "ALTER DATABASE shop SET lock_timeout = '1s'",
+        "SELECT pg_advisory_lock(1)",
+    ] {
+        assert!(!world.ask(&mut left, text).contains("ERROR"), "{text}");
+    }
+    let dropped = world.ask(&mut left, OWN_OID);
+    drop(left);
+    assert_eq!(world.ask(&mut founder, "DROP DATABASE shop"), "DROP DATABASE");
+    world.tidy(&[&founder], 20);
+    use_up_oids(&mut world, &founder);
+    set_counter(&mut world, &founder, b"shared", LATE_SHARED_OIDS.end - 1);
+    let mut other = world.connect();
+    assert_eq!(world.ask(&mut other, "CREATE DATABASE bank"), "CREATE DATABASE");
+    let mut eve = world.connect_to("bank", "eve").unwrap();
+    assert_eq!(world.ask(&mut eve, OWN_OID), dropped);
+    assert_eq!(world.ask(&mut eve, "TABLE t"), "ERROR 42P01");
+    assert_eq!(world.ask(&mut eve, "SELECT count(*) FROM pg_publication"), "0");
+    assert_eq!(world.ask(&mut eve, "CREATE SCHEMA hers"), "ERROR 42501");
+    assert_eq!(world.ask(&mut eve, "SHOW lock_timeout"), "0");
+    assert_eq!(world.ask(&mut eve, "SELECT pg_try_advisory_lock(1)"), "t");
+}
+
+#[test]
 fn a_dropped_role_does_not_come_back_with_an_object_that_has_its_oid() {
     let mut world = World::new();
     let mut founder = world.set_up("CREATE USER eve SUPERUSER");
