@@ -17,7 +17,7 @@ The messages are small and complete, so [the bound on unfinished ones](unfinishe
 The decoder asks the governor before it adds each piece to its buffer, in every format. A `COPY` that cannot have the memory fails with 53200.
 The ten sessions now take the gateway of 256 MB to between 194 and 206 MB, and a thousand with 500 KB each to between 225 and 251 MB.
 
-**Still open:** a thousand sessions that send whole rows took it to between 260 and 273 MB, much as before. The cause of that is not known.
+A thousand sessions that send whole rows still took it to between 260 and 273 MB. That had [another cause](the-allocators-waste-was-ignored-below-half.md).
 
 ## Tests
 
@@ -25,7 +25,6 @@ In `tests/bugs/limits`:
 
 - `unfinished_rows_of_copies_stay_within_the_gateways_memory.py`
 - `a_copy_is_refused_before_its_unfinished_row_fills_the_gateway.py`
-- `a_crowd_of_copies_stays_within_the_gateways_memory.py` has the whole rows, and is expected to fail.
 
 ## Attempts to break it
 

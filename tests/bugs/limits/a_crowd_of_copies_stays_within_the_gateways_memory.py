@@ -4,7 +4,6 @@ Seen on 95d1de0c, where a gateway of 256 MB took 259 to 272 MB. The decoder now 
 That bounds unfinished rows, but this case still took 260 to 273 MB. Its cause is not known. The next place to look is what each connection
 reads before its statement can ask, and after the statement has been refused.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long, takes gigabytes.
 import struct
 

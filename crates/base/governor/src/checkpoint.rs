@@ -60,6 +60,12 @@ pub fn memory_left() -> usize {
     fiber::with_running(left).unwrap_or(usize::MAX)
 }
 
+/// False if the running session is one of a crowd that has nearly filled the process, and must not take `bytes`.
+/// This is for what it would hold before it reaches any checkpoint.
+pub fn crowd_has_room(bytes: usize) -> bool {
+    fiber::with_running(|running| running.governor.account.allows(bytes)).unwrap_or(true)
+}
+
 /// Returns what `code` returns, and about how much memory that holds.
 pub fn measured<T>(code: impl FnOnce() -> T) -> (T, usize) {
     let before = memory_left();

@@ -38,8 +38,8 @@ use std::sync::Weak;
 use std::time::Duration;
 
 pub use checkpoint::{
-    contained, is_beside_traffic, is_governed, measured, memory_left, paced, reserve, stoppable, uncharged,
-    work, work_on_bytes,
+    contained, crowd_has_room, is_beside_traffic, is_governed, measured, memory_left, paced, reserve,
+    stoppable, uncharged, work, work_on_bytes,
 };
 pub use fiber::STACK_BYTES;
 pub use helper::{allow_helper_threads, discard, offload};

@@ -164,6 +164,7 @@ pub fn release_free_memory() {
         HIGHEST_SEEN.set(now);
         // SAFETY: it has no preconditions.
         unsafe { libmimalloc_sys::mi_collect(true) };
+        resident::measure();
     } else {
         HIGHEST_SEEN.set(highest.max(now));
     }
@@ -206,6 +207,7 @@ fn publish() {
 
 pub(crate) fn count_for_process(bytes: isize) {
     PROCESS_BYTES.fetch_add(bytes, Ordering::Relaxed);
+    resident::note_change(bytes);
 }
 
 /// What this thread has allocated, less what it has freed.
@@ -242,27 +244,33 @@ pub fn set_process_limit(bytes: usize, resident_bytes: fn() -> usize) {
 #[inline]
 pub fn process_has_room(bytes: usize) -> bool {
     let limit = PROCESS_LIMIT.load(Ordering::Relaxed);
-    process_bytes().saturating_add(bytes) <= limit / 4 * 3
-        && filled_bytes().saturating_add(bytes) <= limit / 16 * 13
+    // With less than half in use, much of what the system counts is free, and may well be used again.
+    let fits = match process_is_half_full() {
+        true => filled_bytes().saturating_add(bytes) <= limit / 16 * 13,
+        false => filled_bytes() <= limit / 8 * 7,
+    };
+    fits && process_bytes().saturating_add(bytes) <= limit / 4 * 3
 }
 
-/// As [`process_bytes`], and once that is half of the limit, as the system counts. Below that the difference may be
-/// large and harmless, since what has been freed will be used again.
+/// The size of the process as the system counts it. Sessions that end leave holes among the blocks of those that go
+/// on, so this can be more than twice [`process_bytes`]. It is left out only while there is too little for any crowd.
 #[inline]
 fn filled_bytes() -> usize {
-    if process_is_half_full() { resident::estimate() } else { process_bytes() }
+    let holds_little = process_bytes() <= PROCESS_LIMIT.load(Ordering::Relaxed) / LARGE_CROWD_SHARE;
+    if holds_little { process_bytes() } else { resident::estimate() }
 }
 
-/// Until then nothing is refused for the process's sake.
+/// Until then nothing is refused for the process's sake, unless the allocator's waste has nearly filled it.
 #[inline]
 pub fn process_is_half_full() -> bool {
     process_bytes() > PROCESS_LIMIT.load(Ordering::Relaxed) / 2
 }
 
-/// Whether large sessions must not grow at all.
+/// Whether sessions must count what they hold, so that a crowd is known by the time that it has to be refused.
 #[inline]
 pub(crate) fn is_scarce() -> bool {
-    !process_has_room(0)
+    let limit = PROCESS_LIMIT.load(Ordering::Relaxed);
+    process_bytes() > limit / 4 * 3 || filled_bytes() > limit / 16 * 13
 }
 
 /// How much a statement holds, and how much its session does.
@@ -299,7 +307,7 @@ impl Usage {
         let is_large_session = self.session_bytes.saturating_add(more) > most_session_bytes;
         let is_half_full = process_bytes().saturating_add(more) > process_limit / 2;
         if is_large_statement && (is_half_full || IS_BLOATED.load(Ordering::Relaxed))
-            || is_large_session && is_scarce()
+            || is_large_session && !process_has_room(0)
         {
             return Err(Stop::ProcessMemory);
         }
@@ -343,8 +351,12 @@ impl Account {
     pub fn check(&self, more: usize, limit_bytes: usize) -> Result<(), Stop> {
         self.usage().check(more, limit_bytes)?;
         let taken = self.usage.get().session_bytes.saturating_add(more);
-        let is_over = self.allowance(false).is_some_and(|bytes| taken >= bytes);
-        if is_over && !self.is_spared.get() { Err(Stop::ProcessMemory) } else { Ok(()) }
+        if self.allows(taken) { Ok(()) } else { Err(Stop::ProcessMemory) }
+    }
+
+    /// Whether `bytes` are within the session's [allowance](Self::allowance).
+    pub fn allows(&self, bytes: usize) -> bool {
+        self.is_spared.get() || self.allowance(false).is_none_or(|allowance| bytes < allowance)
     }
 
     pub fn may_log_in(&self) -> bool {

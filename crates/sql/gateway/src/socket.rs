@@ -12,7 +12,7 @@ use std::rc::Rc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use bytes::{Buf, Bytes, BytesMut};
+use bytes::{Buf, BufMut, Bytes, BytesMut};
 use futures_util::future::poll_immediate;
 use runtime::Transport;
 use tokio::io::{AsyncReadExt, AsyncWrite};
@@ -27,8 +27,10 @@ use crate::{TlsAcceptor, frontend};
 const FULL_BYTES: usize = limits::FULL_BUFFER_BYTES;
 /// While the gateway is short of memory, a longer message is refused.
 const LARGE_MESSAGE_BYTES: usize = limits::BYTES_PER_TURN;
-/// A shorter one counts among the [`Unfinished`] while it arrives, unless it is no longer than this.
+/// A shorter one counts among the [`Unfinished`] while it arrives. Up to this length it does only while memory is scarce.
 const TINY_MESSAGE_BYTES: usize = 2 * limits::SHORT_MESSAGE_BYTES;
+/// A connection always has room for a message of this length. A longer one takes its buffer along when it is received.
+const IDLE_BYTES: usize = limits::IDLE_BUFFER_BYTES;
 /// Short messages of COPY data are joined up to about this size.
 const COPY_PIECE_BYTES: usize = 4 * FULL_BYTES;
 /// How long answers that nobody has asked for yet are kept back, while the rest of their pipeline is awaited.
@@ -217,14 +219,14 @@ impl Socket {
                 }
                 if self.input.len() >= tag_bytes + length {
                     let frame = self.input.split_to(tag_bytes + length).freeze();
-                    if length > FULL_BYTES {
-                        // Lets the large buffer go with the frame.
+                    if length > IDLE_BYTES {
+                        // Nobody would count the buffer once the session is idle.
                         self.input = BytesMut::from(&self.input[..]);
                     }
                     self.place = None;
                     return Ok(frame);
                 }
-                if length > TINY_MESSAGE_BYTES && !self.make_room(length) {
+                if length > IDLE_BYTES && !self.make_room(length) {
                     self.refused = Some(Refused {
                         tag: self.input[0],
                         unread_bytes: tag_bytes + length - self.input.len(),
@@ -262,6 +264,13 @@ impl Socket {
         if length > LARGE_MESSAGE_BYTES {
             return governor::process_has_room(bytes);
         }
+        // Whole messages add up too, while their sessions wait for a turn.
+        if !governor::crowd_has_room(length) {
+            return false;
+        }
+        if length <= TINY_MESSAGE_BYTES && self.place.is_none() && governor::process_has_room(0) {
+            return true;
+        }
         self.place.get_or_insert_with(|| self.unfinished.join(self.role)).resize(bytes)
     }
 
@@ -275,12 +284,31 @@ impl Socket {
     }
 
     async fn fill(&mut self) -> Result<()> {
-        self.input.reserve(self.input.len().max(limits::IDLE_BUFFER_BYTES));
-        let read = poll_fn(|task| pin!(self.stream.0.borrow_mut().read_buf(&mut self.input)).poll(task));
+        let most_bytes = self.prepare_to_read();
+        let mut input = (&mut self.input).limit(most_bytes);
+        let read = poll_fn(|task| pin!(self.stream.0.borrow_mut().read_buf(&mut input)).poll(task));
         match read.await.map_err(lost)? {
             0 => Err(lost(io::ErrorKind::UnexpectedEof.into())),
             _ => Ok(()),
         }
+    }
+
+    /// Gives the buffer room, and returns how much may be read. A buffer grows beyond twice [`IDLE_BYTES`] only for
+    /// one long message, and little is read behind that. So a connection that waits for anything else holds no more.
+    fn prepare_to_read(&mut self) -> usize {
+        let held_bytes = self.input.len();
+        if held_bytes > IDLE_BYTES {
+            self.input.reserve(held_bytes);
+            // This is wrong for a connection's first message, which has no type. But that is never very long.
+            let length = (&self.input[1..]).get_u32() as usize;
+            return length.saturating_sub(held_bytes) + IDLE_BYTES;
+        }
+        if !self.input.try_reclaim(IDLE_BYTES) {
+            let room = BytesMut::with_capacity(held_bytes + IDLE_BYTES);
+            let held = std::mem::replace(&mut self.input, room);
+            self.input.extend_from_slice(&held);
+        }
+        usize::MAX
     }
 
     /// As [`Self::receive`], but it listens even while the client is not taking our output.
@@ -319,7 +347,7 @@ impl Socket {
         }
         poll_fn(|task| Pin::new(&mut *self.stream.0.borrow_mut()).poll_flush(task)).await.map_err(lost)?;
         // A buffer that was full is likely to fill again at once.
-        let keep = if self.is_full() { 2 * FULL_BYTES } else { limits::IDLE_BUFFER_BYTES };
+        let keep = if self.is_full() { 2 * FULL_BYTES } else { IDLE_BYTES };
         self.retired += std::mem::take(&mut self.sent) as u64;
         self.output.clear();
         self.output.shrink_to(keep);

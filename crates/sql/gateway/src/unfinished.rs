@@ -55,10 +55,10 @@ impl Unfinished {
     }
 
     fn most_bytes(&self) -> usize {
-        if !governor::process_is_half_full() {
-            return usize::MAX;
+        if !governor::process_has_room(0) {
+            return self.thread_bytes / SCARCE_MEMORY_SHARE;
         }
-        self.thread_bytes / if governor::process_has_room(0) { MEMORY_SHARE } else { SCARCE_MEMORY_SHARE }
+        if governor::process_is_half_full() { self.thread_bytes / MEMORY_SHARE } else { usize::MAX }
     }
 }
 

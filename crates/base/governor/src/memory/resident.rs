@@ -5,33 +5,36 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use super::{PROCESS_LIMIT, process_bytes};
 
-/// It is measured again when the process's count has moved by one part in this many of the limit.
+/// It is measured again when the process's count has moved by one part in this many of the limit. Steps up and down
+/// both count, since a block that one thread frees need not serve another.
 const STEPS: usize = 256;
 
 static MEASURE: OnceLock<fn() -> usize> = OnceLock::new();
-/// The process's count at the last measurement, and how much more the system counted.
-static COUNTED_BYTES: AtomicUsize = AtomicUsize::new(0);
+/// How far the process's count has moved since the last measurement, and how much more the system counted then.
+static MOVED_BYTES: AtomicUsize = AtomicUsize::new(0);
 static UNCOUNTED_BYTES: AtomicUsize = AtomicUsize::new(0);
 
 pub(super) fn measure_with(resident_bytes: fn() -> usize) {
     MEASURE.get_or_init(|| resident_bytes);
 }
 
+pub(super) fn note_change(bytes: isize) {
+    MOVED_BYTES.fetch_add(bytes.unsigned_abs(), Ordering::Relaxed);
+}
+
 /// Asks the system, which takes some microseconds.
+#[cold]
 pub(super) fn measure() -> usize {
+    MOVED_BYTES.store(0, Ordering::Relaxed);
     let (resident, counted) = (MEASURE.get().map_or(0, |measure| measure()), process_bytes());
-    COUNTED_BYTES.store(counted, Ordering::Relaxed);
     UNCOUNTED_BYTES.store(resident.saturating_sub(counted), Ordering::Relaxed);
     resident
 }
 
 /// Never less than the process's count.
-#[cold]
 pub(super) fn estimate() -> usize {
-    let counted = process_bytes();
-    if counted.abs_diff(COUNTED_BYTES.load(Ordering::Relaxed)) > PROCESS_LIMIT.load(Ordering::Relaxed) / STEPS
-    {
+    if MOVED_BYTES.load(Ordering::Relaxed) > PROCESS_LIMIT.load(Ordering::Relaxed) / STEPS {
         measure();
     }
-    counted + UNCOUNTED_BYTES.load(Ordering::Relaxed)
+    process_bytes() + UNCOUNTED_BYTES.load(Ordering::Relaxed)
 }
