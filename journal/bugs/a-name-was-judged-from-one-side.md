@@ -17,16 +17,7 @@ The call names the node, so no other answers it.
 A machine without a log also asks a node on each of the next three machines to make that call. If two find the same process, their word counts, and otherwise its own.
 Two rivals ask the same three, so only one of them is found.
 
-Two machines that both answer for one address on one network are still not told apart. A neighbour talks with one at a time, and finds that one.
-The other hears nothing from it, just like a sound machine that is cut off, which must not stop.
-This is a known issue: `tests/bugs/cluster/one_of_two_machines_without_a_log_at_one_address_stops.py`.
-
-In that test the old machine received no IP packet in 80 s, so no message of ours can reach it. With the neighbours' tables of addresses left free, the address changed
-sides about every 30 s. In three minutes of that, three gateways always showed all of 25,957 commits, none took over 0.13 s, and `verify` passed.
-A neighbour could notice that a life comes back after another, and have that machine stop. We did not build it: the stopped machine's kernel would still take the address
-half of the time, and then refuse what is now answered. Only switching it off mends that.
-The old machine can still send, so it could ask by a datagram and be answered by a broadcast. We did not build that either. Many networks carry no broadcasts,
-and a message that stops a machine would come from outside TLS.
+That left [two machines that answer for one address](two-machines-at-one-address-both-ran-on.md) on one network.
 
 ## Tests
 

@@ -6,7 +6,6 @@ This describes commit 52085ce. Each finds itself under its name. A neighbour tal
 No fix is known. Counted at its interface, the old machine received no IP packet in 80 s. So it cannot be told from a sound machine that is
 cut off, which must run on. To stop the new one instead would stop the only one that can be reached. journal/bugs/a-name-was-judged-from-one-side.md has more.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 from rig import *
 from _twins import *

@@ -2,42 +2,65 @@
 //!
 //! A machine that hangs may be replaced, and then wake. Tenures keep its replicas from doing harm, but each group
 //! judges alone, and the other roles have none. The name decides for the whole machine, and alike for both rivals.
+//!
+//! Rivals may even have one address on one network. The neighbours then talk with one, and the other hears nothing, as if
+//! it were cut off. So a machine that hears nothing asks on its own links whether the neighbours find another there.
+//!
+//! Invariant: a machine stops only for a rival that is running, and has just been found under the name.
 
-use crate::directory::Site;
+use crate::directory::{Directory, Site};
 use crate::ports;
 use anyhow::Result;
 use console::Monitor;
 use futures_util::future::join_all;
 use protocol::message::admin::Admin;
 use protocol::{Message, Node, NodeId, Role, Topology, timing};
-use runtime::{Access, Call};
+use runtime::{Access, Call, Nearby};
 use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::io;
 use std::time::Duration;
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
 const CHECK_INTERVAL: Duration = timing::MAX_DELAY;
 /// How many other machines are asked where the name leads.
 const NEIGHBOURS: usize = 3;
+/// An address that two machines hold changes sides every half minute or so, and it is the replaced one that should stop.
+/// So a machine yields to a rival at its own address that is no newer only after so many checks, which take five minutes.
+const CHECKS_OF_PATIENCE: u32 = 100;
 
-#[derive(PartialEq)]
+#[derive(Clone, Copy, PartialEq)]
 enum Holder {
-    ThisMachine,
+    ThisMachine(Witness),
     Another,
     Nobody,
 }
 
+/// Who has found that the name leads here.
+#[derive(Clone, Copy, PartialEq)]
+enum Witness {
+    Neighbours,
+    Ourselves,
+}
+
 pub struct Name {
     host: String,
+    /// Absent on loopback, and without IPv6.
+    nearby: Option<Nearby>,
+    /// It only decides which of two rivals is patient, so a wrong clock stops no machine that the neighbours find.
+    seated_at: u64,
     access: Access,
     /// Behind some kinds of address translation it never does.
     has_led_here: Cell<bool>,
 }
 
 impl Name {
-    pub fn of(site: &Site) -> Result<Name> {
-        Ok(Name { host: site.host().to_owned(), access: site.access()?, has_led_here: Cell::new(false) })
+    pub fn of(site: &Site, directory: &Directory) -> Result<Name> {
+        let (host, access) = (site.host().to_owned(), site.access()?);
+        let switch = site.switch().filter(|_| !ports::is_loopback(&host));
+        let nearby = switch.and_then(|switch| Nearby::open(switch.port, access.security.clone()).ok());
+        let seated_at = directory.seated_at().unwrap_or_default();
+        Ok(Name { host, nearby, seated_at, access, has_led_here: Cell::new(false) })
     }
 
     pub fn has_led_here(&self) -> bool {
@@ -46,13 +69,36 @@ impl Name {
 
     /// Whether it once led here, and now does not.
     pub async fn is_lost(&self, topology: &Topology) -> bool {
-        self.has_led_here() && self.holder(topology).await.is_some_and(|it| it != Holder::ThisMachine)
+        self.has_led_here() && matches!(self.holder(topology).await, Some(Holder::Another | Holder::Nobody))
     }
 
     /// Returns once another machine answers under it.
     pub async fn await_rival(&self, monitor: &Monitor) {
-        while self.holder(&monitor.topology()).await != Some(Holder::Another) {
-            tokio::time::sleep(if self.has_led_here() { CHECK_INTERVAL } else { CHECK_INTERVAL / 4 }).await;
+        let mut checks_lost = 0;
+        loop {
+            let topology = monitor.topology();
+            let holder = self.holder(&topology).await;
+            let next = Instant::now() + if self.has_led_here() { CHECK_INTERVAL } else { CHECK_INTERVAL / 4 };
+            let subject = format!("{:016x} {}", topology.cluster, self.host);
+            // A machine that asks gives no answers meanwhile, so two cannot yield to each other.
+            match (holder, &self.nearby) {
+                (Some(Holder::Another), _) => return,
+                (Some(Holder::ThisMachine(Witness::Neighbours)), Some(nearby)) => {
+                    checks_lost = 0;
+                    let answer = async || (self.holder(&topology).await == holder).then_some(self.seated_at);
+                    nearby.serve(&subject, next, answer).await;
+                }
+                (Some(_), Some(nearby)) if self.asks_neighbours(&topology) => {
+                    if let Ok(Ok(rival_seated_at)) = timeout_at(next, nearby.ask(&subject)).await {
+                        checks_lost += 1;
+                        if rival_seated_at > self.seated_at || checks_lost > CHECKS_OF_PATIENCE {
+                            return;
+                        }
+                    }
+                }
+                _ => {}
+            }
+            sleep_until(next).await;
         }
     }
 
@@ -65,14 +111,16 @@ impl Name {
             let local_life =
                 || life(Call::dial_address(topology.cluster, &local, &self.access), Admin::GetLife, topology);
             let Some(ours) = local_life().await else { continue };
-            let named = match self.life_for_neighbours(*node, topology).await {
+            let agreed = self.life_for_neighbours(*node, topology).await;
+            let witness = if agreed.is_some() { Witness::Neighbours } else { Witness::Ourselves };
+            let named = match agreed {
                 // Only the same node is a rival. A name may also stray to a machine that has another at that port.
                 None => life(Call::dial(topology, *node, &self.access), Admin::GetLife, topology).await,
                 agreed => agreed,
             };
             if named == Some(ours) {
                 self.has_led_here.set(true);
-                return Some(Holder::ThisMachine);
+                return Some(Holder::ThisMachine(witness));
             }
             // Ours may have restarted in between.
             if local_life().await == Some(ours) {
@@ -83,16 +131,21 @@ impl Name {
     }
 
     /// The life of `node` that most of our neighbours find. Our own name may lead us here, wherever it leads them.
-    /// A machine with a log does not ask, since its replicas decide that case, and might decide otherwise.
     async fn life_for_neighbours(&self, node: NodeId, topology: &Topology) -> Option<u64> {
-        let mut here = topology.nodes.values().filter(|it| it.machine == self.host);
-        if here.any(|it| matches!(it.role, Role::Journal | Role::Sequencer)) {
+        if !self.asks_neighbours(topology) {
             return None;
         }
         let ask = |other| life(Call::dial(topology, other, &self.access), Admin::GetLifeOf(node), topology);
         let lives = join_all(self.neighbours(topology).into_iter().map(ask)).await;
         let votes = |life: &u64| lives.iter().filter(|it| **it == Some(*life)).count();
         lives.iter().flatten().copied().find(|life| 2 * votes(life) > NEIGHBOURS)
+    }
+
+    /// A machine with a log does not, since its replicas decide that case, and might decide otherwise.
+    fn asks_neighbours(&self, topology: &Topology) -> bool {
+        let mut here = topology.nodes.values().filter(|it| it.machine == self.host);
+        !here.any(|it| matches!(it.role, Role::Journal | Role::Sequencer))
+            && 2 * self.neighbours(topology).len() > NEIGHBOURS
     }
 
     /// A node on each of the machines whose names follow ours. So two rivals ask the same, and nobody is asked by many.

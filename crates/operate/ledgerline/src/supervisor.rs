@@ -100,7 +100,7 @@ impl Supervisor {
         let mut interrupts = signal(SignalKind::interrupt())?;
         let mut terminations = signal(SignalKind::terminate())?;
         let mut deaths = signal(SignalKind::child())?;
-        let name = Name::of(&self.running.site)?;
+        let name = Name::of(&self.running.site, &self.directory)?;
         let mut rival = pin!(name.await_rival(monitor));
         loop {
             // A full disk or a taken port must not bring down the children that are well.

@@ -107,6 +107,12 @@ impl Directory {
         serde_json::from_slice(&fs::read(self.root.join(SEAT_FILE)).ok()?).ok()
     }
 
+    /// When this became a machine's directory, in milliseconds by that machine's clock.
+    pub fn seated_at(&self) -> Option<u64> {
+        let written = fs::metadata(self.root.join(SEAT_FILE)).ok()?.modified().ok()?;
+        written.duration_since(std::time::UNIX_EPOCH).ok()?.as_millis().try_into().ok()
+    }
+
     pub fn ensure_seat(&self, seat: &Seat) -> Result<()> {
         let (Some(Seat { host, first_port }), path) = (self.seat(), self.root.display()) else {
             return Ok(());
