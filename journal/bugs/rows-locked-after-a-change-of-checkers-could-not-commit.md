@@ -16,8 +16,7 @@ left the row alone and written elsewhere. The transaction would then have gone j
 
 The checkers still answer for the system's own keys, and for whether each lock has lasted. A transaction that writes is judged as before.
 
-One case is still open. If something else that the transaction has read did change, nobody can tell whether a holder of its rows changed it, and it gets 40001:
-`tests/bugs/locks/a_late_lock_outlasts_a_change_of_checkers_whatever_else_was_read.py`.
+If something else that the transaction has read did change, storage cannot tell whether a holder of its rows changed it. [The last checker now tells](a-late-lock-failed-for-what-else-was-read.md).
 
 ## Tests
 

@@ -5,7 +5,6 @@ Cause: the new checker does not know who held the rows before, and storage keeps
 by an earlier holder, whose work this transaction has missed (crates/commit/transaction/src/state/vouching.rs).
 Fix: have the old checker hand over when it last saw a commit to each key, and not only to those that are locked.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 import time
 

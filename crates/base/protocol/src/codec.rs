@@ -7,7 +7,7 @@ use serde::de::DeserializeOwned;
 pub const FORMAT_VERSION: u16 = 7;
 
 /// Of the messages between nodes. It rises with any change to them, and peers of another are refused.
-pub const PROTOCOL_VERSION: u16 = 12;
+pub const PROTOCOL_VERSION: u16 = 13;
 
 /// The most that one transaction may write, as encoded.
 pub const MAX_WRITE_SET_BYTES: usize = 256 << 20;

@@ -88,7 +88,7 @@ impl Message {
                 | FromSequencer(_)
                 | FromRouter(_)
                 | FromChecker(_)
-                | ToChecker(check::ToChecker::Transfer(_))
+                | ToChecker(check::ToChecker::Transfer(_) | check::ToChecker::Legacy(_))
                 | AppendReply(_)
                 | Detour(detour::Detour::Passed { .. })
                 | ReadReply(_)

@@ -51,6 +51,8 @@ impl Checker {
             self.prospect =
                 Some(Prospect { ranges: self.followed.clone(), until: context.now + LAPSE, asker: None });
         } else {
+            let known = self.history.sum_up(&self.ranges, &self.keys);
+            self.history.legacy.add(known);
             (self.followed, self.prospect) = (KeyRange::coalesce(self.ranges.clone()), None);
             self.restart_history(self.generation.first_epoch().before(self.config.takeover_history));
         }

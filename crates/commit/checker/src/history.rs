@@ -2,19 +2,22 @@
 //!
 //! Invariant: every change up to `position` is either remembered, or no later than the floor of its
 //! table in its bucket. A snapshot below a floor is refused, never guessed at, unless a single key is
-//! asked about and [`Traces`] reach back far enough.
+//! asked about and [`Traces`] or the [`Legacy`] reach back far enough.
 //!
 //! Invariant: nothing is said of a key for a time in which the stream did not bring its changes.
 
 use crate::Config;
 use crate::keys::{Footprint, Keys, Prefix, Slot};
+use crate::legacy::{ENTRY_BYTES, Legacy, MOST_SUMMED_BYTES};
 use crate::moves::Moves;
 use crate::recent::Recent;
 use crate::traces::Traces;
 use bytes::Bytes;
-use protocol::message::check::{Access, Allowance, Counter, Fate, RangeRead, Refusal, Unchanged};
+use protocol::message::check::{
+    Access, Allowance, Counter, Fate, LastChanges, RangeRead, Refusal, Unchanged,
+};
 use protocol::row::Columns;
-use protocol::{Epoch, Key, KeyRange, Operation, RangeMap, limits};
+use protocol::{Epoch, HashMap, Key, KeyRange, Operation, RangeMap, limits};
 use smallvec::SmallVec;
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
@@ -41,6 +44,7 @@ pub struct History {
     /// behind, and must not make the snapshots of other tables too old.
     table_floors: BTreeMap<u32, Epoch>,
     pub recent: Recent,
+    pub legacy: Legacy,
     moves: Moves,
     highest_floor: Epoch,
     traces: Traces,
@@ -139,6 +143,7 @@ impl History {
             floors: BTreeMap::new(),
             table_floors: BTreeMap::new(),
             recent: Recent::default(),
+            legacy: Legacy::default(),
             moves: Moves::default(),
             highest_floor: start,
             traces: Traces::starting_after(start),
@@ -150,7 +155,7 @@ impl History {
 
     pub fn restart_after(&mut self, start: Epoch) {
         self.changes.drain(..).for_each(|(_, slot)| drop(slot.record.take()));
-        *self = History::starting_after(start);
+        *self = History { legacy: std::mem::take(&mut self.legacy), ..History::starting_after(start) };
     }
 
     /// From `position` on, the stream brings the changes of just these keys.
@@ -359,9 +364,51 @@ impl History {
         Some(Unchanged { after: after.max(slot.record.borrow().changed), through: self.position })
     }
 
+    /// When each key in `ranges` last changed, as far as that is known. Only the newest changes are told key by key.
+    pub fn sum_up(&self, ranges: &[KeyRange], keys: &Keys) -> Vec<LastChanges> {
+        let pieces = ranges.iter().flat_map(|range| self.followed_after.divide(range));
+        let mut parts = Vec::from_iter(pieces.filter_map(|(range, after)| {
+            let (start, through) = (self.start.max((*after)?), self.position);
+            let (keys, tables) = Default::default();
+            (start < through).then_some(LastChanges { range, through, keys, tables, start })
+        }));
+        if parts.is_empty() {
+            return parts;
+        }
+        let (mut bytes, mut untold) = (0, Epoch::default());
+        for (epoch, slot) in self.changes.iter().rev() {
+            bytes += ENTRY_BYTES + slot.key.len();
+            if bytes > MOST_SUMMED_BYTES {
+                untold = *epoch;
+                break;
+            }
+            if let Some(part) = parts.iter_mut().find(|part| part.range.contains(&slot.key)) {
+                part.keys.entry(slot.key.clone()).or_insert(*epoch);
+            }
+        }
+        for part in &mut parts {
+            // Merged floors are rare, and would have to be repeated for each bucket.
+            part.start = self.table_floors.values().copied().fold(part.start, Epoch::max);
+            let forgotten =
+                self.floors.range(Prefix::all_in(&part.range)).map(|(prefix, floor)| (*prefix, *floor));
+            let remembered = keys.tables(&part.range).map(|it| (it.prefix, it.changed.get().min(untold)));
+            let mut tables = HashMap::<u64, Epoch>::default();
+            for (prefix, epoch) in forgotten.chain(remembered).filter(|(_, epoch)| *epoch > part.start) {
+                let last = tables.entry(prefix.number()).or_default();
+                *last = epoch.max(*last);
+            }
+            part.tables = tables;
+        }
+        parts
+    }
+
     /// A forgotten change of the key itself counts as a change of all of it.
     fn remembers_key(&self, slot: &Slot, snapshot: Epoch) -> Result<(), Refusal> {
         let earlier = slot.queue.borrow().unchanged.as_deref().copied();
+        let snapshot = match self.has_followed_key(&slot.key, snapshot) {
+            true => snapshot,
+            false => self.legacy.unchanged_through(slot, snapshot),
+        };
         let snapshot =
             earlier.filter(|it| it.after <= snapshot).map_or(snapshot, |it| it.through.max(snapshot));
         self.has_followed_key(&slot.key, snapshot).then_some(()).ok_or(Refusal::TooOld)?;
@@ -407,6 +454,34 @@ mod tests {
         }
         let mut fate = |from, to| history.fate(&key, Epoch(from), Epoch(to), &mut keys);
         assert_eq!([fate(5, 20), fate(5, 30), fate(30, 30)], [Fate::SeemsToStay, Fate::Deleted, Fate::Stays]);
+    }
+
+    #[test]
+    fn a_summary_hides_no_change_however_old() {
+        let (mut history, mut keys) = (History::starting_after(Epoch(1)), Keys::default());
+        let key = |table, number: u64| Key::new(0, TableId(table), &number.to_be_bytes());
+        history.follow(&[KeyRange::all()]);
+        // The first is forgotten, and the second too far back to be told by itself.
+        for (epoch, table, count) in [(10, 100, 1), (20, 101, 1), (30, 102, 100_000), (40, 102, 1)] {
+            for number in 0..count {
+                history.record(Epoch(epoch), &keys.slot(&key(table, number)), Operation::Touch, 0);
+            }
+            history.advance(Epoch(epoch));
+        }
+        history.forget_oldest(&Config::default());
+        let mut legacy = Legacy::default();
+        legacy.add(history.sum_up(&[KeyRange::all()], &keys));
+        for (table, number, last_change) in
+            [(99, 0, 1), (100, 0, 10), (101, 0, 20), (102, 1, 30), (102, 99_999, 30)]
+        {
+            let through = |epoch| legacy.unchanged_through(&keys.slot(&key(table, number)), Epoch(epoch)).0;
+            assert_eq!(
+                [last_change - 1, last_change].map(through),
+                [last_change - 1, 40],
+                "{table}, {number}"
+            );
+        }
+        assert_eq!(legacy.unchanged_through(&keys.slot(&key(102, 0)), Epoch(39)), Epoch(39));
     }
 
     #[test]

@@ -59,6 +59,15 @@ impl Prefix {
         first..=Prefix(end.0 - u64::from(stops_short))
     }
 
+    pub fn number(self) -> u64 {
+        self.0
+    }
+
+    pub fn numbers_in(range: &KeyRange) -> RangeInclusive<u64> {
+        let prefixes = Prefix::all_in(range);
+        prefixes.start().0..=prefixes.end().0
+    }
+
     pub fn table(self) -> u32 {
         self.0 as u32
     }
@@ -139,7 +148,7 @@ impl Keys {
         Ok(())
     }
 
-    fn tables(&self, range: &KeyRange) -> impl Iterator<Item = &Table> {
+    pub fn tables(&self, range: &KeyRange) -> impl Iterator<Item = &Table> {
         self.tables.range(Prefix::all_in(range)).map(|(_, table)| &**table)
     }
 

@@ -11,6 +11,7 @@ mod history;
 mod huge;
 mod intents;
 mod keys;
+mod legacy;
 mod lock_transfer;
 mod moves;
 mod recent;
@@ -515,6 +516,7 @@ impl Node for Checker {
             }
             ToChecker::Downgrade { transaction, keys, .. } => self.claims.downgrade(transaction, keys),
             ToChecker::Transfer(transfer) => self.receive_locks(from, transfer, context),
+            ToChecker::Legacy(parts) => self.history.legacy.add(parts),
             ToChecker::Renew(leases) => self.claims.renew(leases, context.now),
         }
     }

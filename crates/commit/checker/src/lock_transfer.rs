@@ -2,6 +2,7 @@
 //!
 //! The checker that loses keys sends their queues to the one that gains them. That one grants nothing on those keys
 //! until the queues have come. If they do not come within a lease, the locks are lost, as they are in a fault.
+//! After them goes a [summary](crate::legacy) of the keys' history, for those who lock one later.
 //! Very many locks take longer to send and to adopt, so their checker has asked for grace, which goes to both.
 //! A checker that is unseated for being hard to reach may only have stalled, so it is waited for too, but briefly.
 //!
@@ -10,7 +11,7 @@
 
 use crate::Checker;
 use crate::claims::tables;
-use protocol::message::check::{FromChecker, LockQueue, LockTransfer, ToChecker};
+use protocol::message::check::{FromChecker, LastChanges, LockQueue, LockTransfer, ToChecker};
 use protocol::{
     CheckerSeat, Context, Generation, Key, KeyRange, NodeId, Succession, Time, Topology, TransactionId,
     timing,
@@ -75,6 +76,26 @@ impl Checker {
             tell_gateways(&queues, heir, context);
             context.send(heir, ToChecker::Transfer(LockTransfer { generation: new.generation, queues }));
         }
+        // One that is hard to reach would only make its link worse.
+        if new.succession.well.iter().any(|seat| seat.node == context.me) {
+            for (heir, legacy) in self.legacies_for(new, context.me) {
+                context.send(heir, ToChecker::Legacy(legacy));
+            }
+        }
+    }
+
+    /// What is known of the past of the keys that go to each other checker.
+    fn legacies_for(&self, new: &Topology, me: NodeId) -> BTreeMap<NodeId, Vec<LastChanges>> {
+        let heir_of =
+            |range: &KeyRange| new.checkers.get(&range.start).1.map(|it| it.node).filter(|it| *it != me);
+        let pieces = self.ranges.iter().flat_map(|range| new.checkers.divide(range)).map(|(range, _)| range);
+        let ceded = Vec::from_iter(pieces.filter(|range| heir_of(range).is_some()));
+        let mut legacies = BTreeMap::<NodeId, Vec<_>>::new();
+        let inherited = ceded.iter().flat_map(|range| self.history.legacy.of(range));
+        for part in inherited.chain(self.history.sum_up(&ceded, &self.keys)) {
+            legacies.entry(heir_of(&part.range).expect("it is ceded")).or_default().push(part);
+        }
+        legacies
     }
 
     /// Notes which of our new keys come from a checker that is alive. To wait for any other would prolong a failover.

@@ -227,6 +227,42 @@ fn rows_that_are_locked_after_their_keys_have_moved_are_judged_by_storage() {
 }
 
 #[test]
+fn a_late_lock_is_judged_by_what_earlier_checkers_have_handed_over() {
+    let lock = "SELECT FROM jobs WHERE id = 1 FOR UPDATE";
+    for write in ["", "; UPDATE jobs SET n = 7 WHERE id = 1"] {
+        for (rivals_lock, answer) in [("SELECT 1", "COMMIT"), (lock, "ERROR 40001")] {
+            let mut world = World::new();
+            let mut rival = world.set_up(SETUP);
+            let mut holder = world.connect();
+            world.cluster.block_on(rival.wait(1000));
+            world.ask(&mut holder, "BEGIN; SELECT * FROM jobs");
+            world.ask(
+                &mut rival,
+                &format!("BEGIN; {rivals_lock}; UPDATE jobs SET n = 5 WHERE id = 2; COMMIT"),
+            );
+            for checker in [1, 2, 0] {
+                world.cluster.block_on(rival.wait(2000));
+                world.cluster.rearrange(give_all_keys_to_checker(checker));
+            }
+            assert!(!world.ask(&mut holder, &format!("{lock}{write}")).contains("ERROR"));
+            assert_eq!(world.ask(&mut holder, "COMMIT"), answer, "{rivals_lock}{write}");
+        }
+    }
+}
+
+#[test]
+fn storage_vouches_for_a_late_lock_if_the_last_checker_has_died() {
+    let mut world = World::new();
+    let mut holder = world.set_up(SETUP);
+    world.ask(&mut holder, "BEGIN; SELECT * FROM jobs");
+    world.cluster.block_on(holder.wait(2000));
+    world.cluster.restart(Role::Checker);
+    world.cluster.block_on(holder.wait(1000));
+    assert_eq!(world.ask(&mut holder, "SELECT id FROM jobs ORDER BY id FOR UPDATE"), "1; 2");
+    assert_eq!(world.ask(&mut holder, "COMMIT"), "COMMIT");
+}
+
+#[test]
 fn storage_vouches_for_no_late_lock_on_a_stale_row_at_any_level() {
     let (update, delete) = ("UPDATE jobs SET n = n + 1 WHERE id = 1", "DELETE FROM jobs WHERE id = 1");
     for level in ["REPEATABLE READ", "SERIALIZABLE"] {

@@ -2,7 +2,7 @@
 
 use crate::message::append::Appended;
 use crate::row::{Columns, Filter};
-use crate::{AttemptId, Epoch, Generation, Key, KeyRange, NodeId, TransactionId};
+use crate::{AttemptId, Epoch, Generation, HashMap, Key, KeyRange, NodeId, TransactionId};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -41,6 +41,8 @@ pub enum ToChecker {
     },
     /// From the checker that had some of the receiver's keys until now.
     Transfer(LockTransfer),
+    /// Follows a transfer, for whoever comes to those keys later with an older snapshot. Nobody waits for it.
+    Legacy(Vec<LastChanges>),
 }
 
 /// A stretch of time in which one checker takes none of a transaction's places away. Every turn and every grant names
@@ -61,6 +63,19 @@ pub struct LockQueue {
 pub struct Unchanged {
     pub after: Epoch,
     pub through: Epoch,
+}
+
+/// When each key in a range had last changed by `through`, at the latest. A lock's commit counts as a change.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LastChanges {
+    pub range: KeyRange,
+    pub through: Epoch,
+    /// The keys that changed last.
+    pub keys: HashMap<Key, Epoch>,
+    /// For the others, by their bucket and table.
+    pub tables: HashMap<u64, Epoch>,
+    /// For all the rest. Nothing is known of the time up to this.
+    pub start: Epoch,
 }
 
 /// The locks on keys that have moved to another checker.

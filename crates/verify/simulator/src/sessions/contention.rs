@@ -451,7 +451,7 @@ impl Tally {
                     ToChecker::Ask { question: Question::Claim { .. }, .. } => "claims",
                     ToChecker::Ask { .. } => "other questions",
                     ToChecker::Release { .. } | ToChecker::Downgrade { .. } => "releases",
-                    ToChecker::Transfer(_) => "transfers of locks",
+                    ToChecker::Transfer(_) | ToChecker::Legacy(_) => "transfers of locks",
                     ToChecker::Renew(_) => "renewals",
                     ToChecker::Preview { .. } => "previews",
                 };
