@@ -4,7 +4,6 @@ Seen on 782cca0b and 8e534399. They wait until the transaction ends. There are n
 Cause: a lock of its own would queue behind the waiter, so the transaction borrows the session's, which has only one mode (`share_at_once`, crates/sql/executor/src/services/advisory.rs).
 Fix: let a checker grant a shared lock ahead of a turn that it has already given.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 from _scenes import until
 

@@ -2,7 +2,6 @@
 
 Seen on 60753cf3. Only holders are reported, and a queue keeps its order.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 from _scenes import queued, read_committed
 

@@ -181,6 +181,7 @@ impl World {
                             holds_contested_row: false,
                             passes_hints: false,
                             is_errand: false,
+                            precedence: protocol::message::check::Precedence::None,
                         },
                         Patience::UntilChanged,
                     );

@@ -1,8 +1,8 @@
 //! Fair queues for contested rows.
 //!
 //! A place has its turn when no conflicting place is ahead of it and no pending attempt could still
-//! change the row. Places are taken in the order of arrival, with two exceptions: see [`Queue::overtake`] and
-//! [`Queue::put_hints_last`]. A place goes when its gateway gives it back, or else as [`tenure`] says.
+//! change the row. Places are taken in the order of arrival, with three exceptions: see [`Queue::overtake`],
+//! [`Queue::put_hints_last`] and [`Queue::advance_sharer`]. A place goes when its gateway gives it back, or else as [`tenure`] says.
 
 pub mod tables;
 mod tenure;
@@ -11,8 +11,8 @@ use crate::history::History;
 use crate::intents::{Intent, Intents};
 use crate::keys::{Keys, Slot};
 use protocol::message::check::{
-    self, Access, Check, ClaimMode, FromChecker, News, Patience, Pick, Preview, Refusal, Reply, Tenure,
-    Unchanged, Waiter,
+    self, Access, Check, ClaimMode, FromChecker, News, Patience, Pick, Precedence, Preview, Refusal, Reply,
+    Tenure, Unchanged, Waiter,
 };
 use protocol::{AttemptId, Context, Epoch, HashMap, HashSet, Key, Time, TransactionId, limits, timing};
 use smallvec::SmallVec;
@@ -85,6 +85,7 @@ pub struct Claim {
     holds_contested_row: bool,
     passes_hints: bool,
     is_errand: bool,
+    precedence: Precedence,
     /// To be judged when the turn comes.
     pub check: Option<Box<Check>>,
     /// The epoch at which it began to wait, if it has had to.
@@ -171,6 +172,36 @@ impl Queue {
         false
     }
 
+    /// Moves a shared place forward as far as its [`Precedence`] allows.
+    ///
+    /// Whoever is behind another's shared place that it conflicts with has not been told that its turn has come, nor that
+    /// it is next. So to join those sharers takes nothing from anybody but time.
+    fn advance_sharer(&mut self, place: (TransactionId, ClaimMode), precedence: Precedence) {
+        if precedence == Precedence::None || !place.1.is_shared() {
+            return;
+        }
+        let sharers = self.places.iter().take_while(|(_, mode)| *mode == place.1).count();
+        let Some(own) = self.places.iter().position(|other| *other == place).filter(|own| *own > sharers)
+        else {
+            return;
+        };
+        let next_waits = self.places.range(..sharers).any(|(sharer, _)| *sharer != self.places[sharers].0);
+        if next_waits || precedence == Precedence::OverAll {
+            self.places.remove(own);
+            self.places.insert(sharers, place);
+        }
+    }
+
+    /// Whether nobody can come between `holder` and `transaction`.
+    fn is_next_for_sure(&self, holder: TransactionId, transaction: TransactionId) -> bool {
+        let last_ahead = self.places.iter().take_while(|(other, _)| *other != transaction).last();
+        self.has_only(holder, transaction) && last_ahead.is_none_or(|(_, mode)| !mode.is_shared())
+    }
+
+    pub fn places(&self) -> Vec<(TransactionId, ClaimMode)> {
+        self.places.iter().copied().collect()
+    }
+
     /// Leaves the transaction only its first position, in `mode`.
     fn downgrade(&mut self, transaction: TransactionId, mode: ClaimMode) {
         if let Some(first) = self.places.iter().position(|(other, _)| *other == transaction) {
@@ -214,7 +245,14 @@ impl Queue {
 impl Claim {
     pub fn look_up(claim: &check::Claim, keys: &mut Keys) -> Claim {
         let check::Claim {
-            transaction, snapshot, mode, holds_contested_row, passes_hints, is_errand, ..
+            transaction,
+            snapshot,
+            mode,
+            holds_contested_row,
+            passes_hints,
+            is_errand,
+            precedence,
+            ..
         } = *claim;
         Claim {
             transaction,
@@ -224,6 +262,7 @@ impl Claim {
             holds_contested_row,
             passes_hints,
             is_errand,
+            precedence,
             check: None,
             waits_from: None,
             previewer: None,
@@ -369,6 +408,8 @@ impl Claimant {
             if claim.holds_contested_row {
                 queue.overtake();
             }
+        } else {
+            queue.advance_sharer((claim.transaction, claim.mode), claim.precedence);
         }
         drop(queue);
         if claim.passes_hints && claim.blocker(slot).is_none() {
@@ -474,6 +515,10 @@ impl Claims {
         context: &mut Context,
     ) {
         let transaction = claim.transaction;
+        if self.has_claimed_after(transaction, id) {
+            // It has come late, and its reason for passing others may be gone.
+            claim.precedence = Precedence::None;
+        }
         let claimant = self.admit(id, transaction, context.now);
         claimant.waiting = None;
         // Whoever is in an heir's way has committed already, and the stream is about to say so.
@@ -518,7 +563,7 @@ impl Claims {
         let Some(waiting) = claimant.waiting.take_if(|waiting| waiting.0 == id) else { return };
         let (_, claim, wait) = &*waiting;
         let is_replaced = |slot: &Rc<Slot>| preview.rows.iter().any(|(key, _)| *key == slot.key);
-        let is_next = |slot: &Rc<Slot>| slot.queue.borrow().has_only(holder, waiter);
+        let is_next = |slot: &Rc<Slot>| slot.queue.borrow().is_next_for_sure(holder, waiter);
         let has_turn = claim.slots.iter().all(|slot| is_replaced(slot) && is_next(slot));
         if has_turn {
             // The holder has all of these rows already, so to join out of order can block nobody who is ahead.

@@ -461,6 +461,9 @@ impl Checker {
                 return self.put_off.push((from, id, question));
             }
             Question::Deleted { .. } | Question::Fates { .. } => Reply::Moved,
+            Question::Queues { keys } => {
+                Reply::Queues(keys.iter().map(|key| self.keys.slot(key).queue.borrow().places()).collect())
+            }
             Question::Ping => Reply::Pong { is_behind: self.backlog.is_standing(context) },
         };
         context.send(from, FromChecker::Reply { id, reply });

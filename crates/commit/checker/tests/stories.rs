@@ -8,6 +8,7 @@
 //! | `refresh a@10 11 scan:p-t` | asks whether it may move to epoch 11 |
 //! | `claim a@10 x` | `share` and `poll` are the shared and the impatient kinds |
 //! | `return a@10 x` | the claim of one that has seen a change already; with `hurry`, it holds a contested row |
+//! | `pass a@10 x` | a shared claim that may pass waiters; `barge` may pass the holder too |
 //! | `lock a@10 x` | a claim that carries a check of its row |
 //! | `hint a@10 x` | a claim that no client has asked for; `try` is one that will not wait, and `pick` is `SKIP LOCKED` |
 //! | `holds a@8 x` | asks whether it has held `x` since tenure 8, which is the first |
@@ -315,6 +316,48 @@ fn sharers_go_together_and_an_upgrade_waits_only_for_them() {
         claim c@10 x            =>
         claim a@10 x            =>
         release b               => a turn
+    ",
+    );
+}
+
+#[test]
+fn a_sharer_in_a_cycle_passes_those_who_wait_and_no_holder() {
+    check(
+        "
+        share a@10 x            => a turn
+        claim b@10 x            =>
+        share c@10 x            =>
+        pass c@10 x             => c turn
+        release a               =>
+        claim c@10 x            => c turn
+        share d@10 x            =>
+        pass d@10 x             =>
+        release c               => b turn
+        pass d@10 x             =>
+        release b               => d turn
+    ",
+    );
+}
+
+#[test]
+fn nobody_is_promised_the_turn_after_a_sharer() {
+    check(
+        "
+        share a@10 x            => a turn
+        claim b@10 x            => a wanted by b
+        preview b a x           => b previews
+    ",
+    );
+}
+
+#[test]
+fn only_a_sharer_that_has_queued_goes_ahead_of_a_turn() {
+    check(
+        "
+        claim a@10 x            => a turn
+        barge b@10 x            =>
+        barge b@10 x            => b turn
+        poll a@10 x             => a blocked by b
     ",
     );
 }
@@ -840,6 +883,11 @@ impl World {
                 holds_contested_row: words[0] == "hurry",
                 passes_hints: ["try", "pick"].contains(&words[0]),
                 is_errand: false,
+                precedence: match words[0] {
+                    "pass" => Precedence::OverWaiters,
+                    "barge" => Precedence::OverAll,
+                    _ => Precedence::None,
+                },
             };
             ToChecker::Ask { id: attempt.number, question: Question::Claim { claim, wait, check } }
         };
@@ -850,7 +898,7 @@ impl World {
                 let check = check(0, footprint(snapshot, &[&format!("write:{}", words[2])]));
                 claim(ClaimMode::Exclusive, Patience::UntilChanged, Some(Box::new(check)))
             }
-            "share" => claim(ClaimMode::Share, Patience::UntilChanged, None),
+            "share" | "pass" | "barge" => claim(ClaimMode::Share, Patience::UntilChanged, None),
             "poll" | "try" => claim(ClaimMode::Exclusive, Patience::None, None),
             "hint" => claim(ClaimMode::Hint, Patience::UntilChanged, None),
             "pick" => {

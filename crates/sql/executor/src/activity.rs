@@ -15,7 +15,7 @@ use protocol::Epoch;
 use transaction::{Database, LockMode, Wait};
 use types::{Error, Result, code};
 
-pub(crate) use self::locks::blockers;
+pub(crate) use self::locks::Waits;
 pub(crate) use self::stop::stop;
 use crate::client::Canceller;
 use crate::context::Context;

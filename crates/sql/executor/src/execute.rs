@@ -97,7 +97,7 @@ pub struct Execution<'a> {
     /// Computed once, since tools read them again for each row of another.
     system_rows: RefCell<HashMap<&'static str, Rc<Vec<Vec<Value>>>>>,
     /// For `pg_blocking_pids`, which is as a rule called for every session.
-    all_locks: std::cell::OnceCell<Vec<crate::survey::LockReport>>,
+    waits: std::cell::OnceCell<crate::activity::Waits>,
     /// By the oid of the function.
     unfinished_sets: RefCell<HashMap<catalog::Oid, routine::UnfinishedSet>>,
     generations: Cell<i64>,
@@ -199,7 +199,7 @@ impl<'a> Execution<'a> {
             answers: RefCell::default(),
             ctes: RefCell::default(),
             system_rows: RefCell::default(),
-            all_locks: Default::default(),
+            waits: Default::default(),
             unfinished_sets: RefCell::default(),
             generations: Cell::new(0),
             rescans: RefCell::default(),

@@ -210,6 +210,8 @@ pub struct SlotUse {
 pub struct LockReport {
     pub process_id: i32,
     pub database: Oid,
+    /// The one that its session has open.
+    pub transaction: Option<protocol::TransactionId>,
     pub key: Key,
     pub target: LockTarget,
     pub mode: ClaimMode,

@@ -373,6 +373,8 @@ pub enum Question {
     Deleted { keys: Vec<Key>, from: Epoch, to: Epoch },
     /// What first became of the row that was at each key at its epoch in `from`, by `to`? It is answered as late.
     Fates { keys: Vec<Key>, from: Vec<Epoch>, to: Epoch },
+    /// Who holds or waits for each key, in order? It is only for showing.
+    Queues { keys: Vec<Key> },
 }
 
 impl Question {
@@ -383,7 +385,7 @@ impl Question {
             Question::Holds { keys, .. } | Question::Deleted { keys, .. } | Question::Fates { keys, .. } => {
                 keys
             }
-            Question::Refresh { .. } | Question::Ping => &[],
+            Question::Refresh { .. } | Question::Ping | Question::Queues { .. } => &[],
         }
     }
 }
@@ -400,6 +402,17 @@ pub struct Claim {
     pub passes_hints: bool,
     /// It is a gateway's own work, for which a client's transaction may be waiting.
     pub is_errand: bool,
+    pub precedence: Precedence,
+}
+
+/// Whom a shared claim may pass, once it has its place in a queue.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Precedence {
+    None,
+    /// Those who wait for holders with which it could share the key. It seems to be in a cycle of waits.
+    OverWaiters,
+    /// Everybody. Its session has the lock in a durable form, so whoever has the turn is waiting for that, and will ask again.
+    OverAll,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -417,6 +430,10 @@ pub enum ClaimMode {
 impl ClaimMode {
     pub fn conflicts_with(self, other: ClaimMode) -> bool {
         self != other || matches!(self, ClaimMode::Exclusive | ClaimMode::Hint | ClaimMode::Table)
+    }
+
+    pub fn is_shared(self) -> bool {
+        !self.conflicts_with(self)
     }
 
     /// Whether one who holds a key in this mode need not ask for it in the `other`.
@@ -460,6 +477,7 @@ pub enum Reply {
     Moved,
     Deleted(Vec<Key>),
     Fates(Vec<Fate>),
+    Queues(Vec<Vec<(TransactionId, ClaimMode)>>),
 }
 
 /// What has become of a row.

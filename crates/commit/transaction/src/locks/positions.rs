@@ -7,7 +7,7 @@ use crate::Transaction;
 use crate::locks::request::Inquiry;
 use crate::state::State;
 use crate::state::buffer::Write;
-use protocol::message::check::{Claim, ClaimMode, Tenure};
+use protocol::message::check::{Claim, ClaimMode, Precedence, Tenure};
 use protocol::{Epoch, Key, NodeId, TableId};
 use smallvec::SmallVec;
 use std::collections::{BTreeMap, BTreeSet};
@@ -352,6 +352,17 @@ impl Places {
         (place.checker, place.wanted) = (checker, wanted);
     }
 
+    /// Keeps only its position at `key`, unless it has come to rely on the turn. The next claim is then a real question.
+    pub fn doubt_turn(&mut self, key: &Key) {
+        self.ahead.take_if(|ahead| ahead.has(key));
+        let Some(place) = self.places.get_mut(key) else { return };
+        if place.hold.take_if(|hold| hold.standing == Standing::Provisional).is_some() {
+            self.queued += 1;
+            self.held_of_system -= usize::from(is_of_system(key));
+            self.asked.push(key.clone());
+        }
+    }
+
     fn hold(&mut self, key: &Key, mode: ClaimMode, tenure: Tenure, snapshot: Epoch) {
         if self.holds(key, mode) {
             return;
@@ -480,6 +491,7 @@ impl Transaction {
             holds_contested_row,
             passes_hints: false,
             is_errand: state.is_errand,
+            precedence: Precedence::None,
         }
     }
 

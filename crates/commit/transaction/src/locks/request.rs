@@ -9,9 +9,10 @@ use crate::{Config, Database, Error, Result};
 use flow::Backoff;
 use futures_util::FutureExt;
 use futures_util::future::{Either, join_all, select};
-use protocol::message::check::{Footprint, Question, Reply};
-use protocol::{Generation, Key, Node, NodeId, timing};
+use protocol::message::check::{ClaimMode, Footprint, Question, Reply};
+use protocol::{Generation, Key, Node, NodeId, TransactionId, limits, timing};
 use smallvec::{SmallVec, smallvec};
+use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::pin::pin;
 use std::task::Poll;
@@ -102,6 +103,21 @@ impl Database {
         };
         let checkers = self.checkers(|checkers| checkers.with_unread_releases());
         join_all(checkers.into_iter().filter(is_seated).map(ping)).await;
+    }
+
+    /// For operators: who holds or waits for each of `keys`, in order. A checker that does not answer is left out.
+    pub async fn lock_queues(&self, keys: &[Key]) -> BTreeMap<Key, Vec<(TransactionId, ClaimMode)>> {
+        let topology = self.topology();
+        let ask = async |keys: &[Key]| {
+            let checker = topology.checkers.get(&keys[0]).1.as_ref()?.node;
+            match self.inquire(checker, Question::Queues { keys: keys.to_vec() }).await? {
+                Reply::Queues(queues) => Some(Vec::from_iter(keys.iter().cloned().zip(queues))),
+                _ => None,
+            }
+        };
+        let by_seat = keys.chunk_by(|first, next| topology.checkers.get(first).0.contains(next));
+        let answers = join_all(by_seat.flat_map(|keys| keys.chunks(limits::KEYS_PER_TURN)).map(ask)).await;
+        answers.into_iter().flatten().flatten().collect()
     }
 
     /// Waits before a question that met [`Reply::Moved`] is asked again, and adds that to the time `paused` so far.

@@ -3,17 +3,47 @@
 //! Such a lock is a row, and is in no queue. To let the search for deadlocks pass through its holder all the same, the
 //! holder's transactions claim a key that names the holder, their *presence*, whenever they wait. Whoever waits for the
 //! lock queues for that key.
+//!
+//! The holder may also [go ahead](Transaction::share_ahead_of_turn) of whoever has the turn at the lock's key. So an
+//! exclusive turn is worth something only if nobody has had the row since a snapshot that is older than the turn.
 
 use crate::locks::positions::Standing;
 use crate::locks::request::Inquiry;
 use crate::{Error, LockMode, Result, Transaction, Wait};
-use protocol::message::check::{Access, ClaimMode, Patience, Question, Refusal, Tenure};
+use protocol::message::check::{
+    Access, Claim, ClaimMode, Patience, Precedence, Question, Refusal, Reply, Tenure,
+};
 use protocol::{Epoch, Key, Node};
 
 impl Transaction {
     /// Waits as [`Self::lock`] does, and keeps the keys until the statement ends, unless it goes on to lock them.
     pub async fn take_turn(&self, keys: &[Key], mode: LockMode, wait: Wait) -> Result<()> {
         self.await_keys(keys, mode.claim_mode(), false, wait).await
+    }
+
+    /// The same, where an exclusive turn must have been the transaction's at some moment after its snapshot.
+    pub async fn take_fresh_turn(&self, key: &Key, mode: LockMode, wait: Wait) -> Result<()> {
+        if !mode.claim_mode().is_shared() {
+            self.snapshot().await?;
+            self.state().places.doubt_turn(key);
+        }
+        self.take_turn(std::slice::from_ref(key), mode, wait).await
+    }
+
+    /// For the holder of the row: tries to get to the head of the queue at `key`, so that it can share that without waiting.
+    pub async fn share_ahead_of_turn(&self, key: &Key, mode: LockMode) -> Result<()> {
+        self.snapshot().await?;
+        // It takes two steps, so that a claim which arrives after the place has been left passes nobody.
+        for precedence in [Precedence::None, Precedence::OverAll] {
+            let checker = self.database.checker_of(key).await?;
+            let claim = Claim { precedence, ..self.enter_queues(checker, &[key], mode.claim_mode()) };
+            let question = Question::Claim { claim, wait: Patience::None, check: None };
+            let reply = self.database.inquire(checker, question).await;
+            if !matches!(reply, Some(Reply::Blocked { .. } | Reply::Changed(_))) {
+                break;
+            }
+        }
+        Ok(())
     }
 
     /// Fails unless the turn at `key` has been the transaction's ever since it was taken.

@@ -14,7 +14,7 @@ use crate::locks::request::{self, Inquiry};
 use crate::state::buffer::Write;
 use crate::{Config, Database, Error, Result, Transaction, Wait};
 use futures_util::future::select;
-use protocol::message::check::{Claim, ClaimMode, News, Patience, Question, Reply, Tenure};
+use protocol::message::check::{Claim, ClaimMode, News, Patience, Precedence, Question, Reply, Tenure};
 use protocol::{Key, Node, TableId, TransactionId, limits};
 use std::future::pending;
 use std::pin::pin;
@@ -315,7 +315,8 @@ impl Transaction {
         let checker = self.database.checker_of(keys[0]).await?;
         let (claim, check) =
             (self.enter_queues(checker, keys, mode), self.check_with_claim(checker, keys, mode));
-        let claim = Claim { passes_hints: vigil.wait == Wait::No, ..claim };
+        let precedence = vigil.suspicious_from.map_or(Precedence::None, |_| Precedence::OverWaiters);
+        let claim = Claim { passes_hints: vigil.wait == Wait::No, precedence, ..claim };
         let question = Question::Claim { claim, wait, check };
         vigil.inquiry.ask(&self.database, checker, question);
         Ok(())

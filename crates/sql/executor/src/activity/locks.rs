@@ -1,10 +1,10 @@
-//! The locks that sessions hold and wait for, as their own gateways know them. No checker is asked.
+//! The locks that sessions hold and wait for, as their own gateways know them. Only the order of waiters comes from the checkers.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use catalog::{Index, Oid};
 use protocol::message::check::ClaimMode;
-use protocol::{Key, TableId};
+use protocol::{Key, TableId, TransactionId};
 use transaction::RowLock;
 use types::code;
 
@@ -77,6 +77,7 @@ pub(super) fn answer<'a>(sessions: impl Iterator<Item = &'a Listed>) -> Answer {
     let (mut reports, mut are_all, mut targets) = (Vec::new(), true, Targets::default());
     for (context, locks) in sessions {
         let mut has_shown_wait = false;
+        let transaction = context.activity.transaction.borrow().upgrade().map(|it| it.id());
         for RowLock { key, mode, is_granted } in locks {
             // However many there are, a session that waits is seen to.
             let is_first_wait = !is_granted && !std::mem::replace(&mut has_shown_wait, true);
@@ -88,6 +89,7 @@ pub(super) fn answer<'a>(sessions: impl Iterator<Item = &'a Listed>) -> Answer {
             reports.push(LockReport {
                 process_id: context.process_id,
                 database: context.database,
+                transaction,
                 key,
                 target,
                 mode,
@@ -115,14 +117,52 @@ impl Context {
     }
 }
 
-/// The sessions that hold a lock for which this one waits.
-pub fn blockers(process_id: i32, locks: &[LockReport]) -> BTreeSet<i32> {
-    governor::work(locks.len());
-    let (own, others): (Vec<_>, Vec<_>) = locks.iter().partition(|lock| lock.process_id == process_id);
-    let awaited: BTreeMap<_, _> =
-        own.iter().filter(|lock| !lock.is_granted).map(|lock| (&lock.key, lock.mode)).collect();
-    let is_in_the_way =
-        |lock: &LockReport| awaited.get(&lock.key).is_some_and(|mode| mode.conflicts_with(lock.mode));
-    let holders = others.iter().filter(|lock| lock.is_granted && is_in_the_way(lock));
-    holders.map(|lock| lock.process_id).collect()
+/// Who waits for whom.
+pub struct Waits {
+    locks: Vec<LockReport>,
+    /// For the keys that several wait for: the last place of each transaction in the queue, and its mode.
+    queues: BTreeMap<Key, BTreeMap<TransactionId, (usize, ClaimMode)>>,
+}
+
+impl Waits {
+    pub async fn of_all_gateways(context: &Context) -> Waits {
+        let (locks, mut waiters) = (context.all_locks().await, BTreeMap::<Key, usize>::new());
+        for lock in governor::paced(&locks).filter(|lock| !lock.is_granted) {
+            *waiters.entry(lock.key.clone()).or_default() += 1;
+        }
+        let contested = Vec::from_iter(waiters.into_iter().filter(|it| it.1 > 1).map(|it| it.0));
+        let numbered = |(key, queue): (Key, Vec<_>)| {
+            (key, queue.into_iter().enumerate().map(|(place, (who, mode))| (who, (place, mode))).collect())
+        };
+        let queues = context.services.database.lock_queues(&contested).await;
+        Waits { locks, queues: queues.into_iter().map(numbered).collect() }
+    }
+
+    fn place_of(&self, lock: &LockReport) -> Option<(usize, ClaimMode)> {
+        self.queues.get(&lock.key)?.get(&lock.transaction?).copied()
+    }
+
+    /// The sessions that hold a lock for which this one waits, or wait for it ahead of this one in a mode that conflicts.
+    pub fn blockers(&self, process_id: i32) -> BTreeSet<i32> {
+        governor::work(self.locks.len());
+        let (own, others): (Vec<_>, Vec<_>) =
+            self.locks.iter().partition(|lock| lock.process_id == process_id);
+        let awaited: BTreeMap<_, _> =
+            own.iter().filter(|lock| !lock.is_granted).map(|lock| (&lock.key, lock)).collect();
+        let held: BTreeMap<_, _> =
+            own.iter().filter(|lock| lock.is_granted).map(|it| (&it.key, it.mode)).collect();
+        let waits_for_it = |lock: &&&LockReport| {
+            !lock.is_granted && held.get(&lock.key).is_some_and(|mode| mode.conflicts_with(lock.mode))
+        };
+        // These are about to give way to it, or to be passed.
+        let behind = BTreeSet::from_iter(others.iter().filter(waits_for_it).map(|lock| lock.process_id));
+        let is_in_the_way = |lock: &&&LockReport| match awaited.get(&lock.key) {
+            Some(own) if lock.is_granted => own.mode.conflicts_with(lock.mode),
+            Some(_) if behind.contains(&lock.process_id) => false,
+            Some(own) => (self.place_of(own).zip(self.place_of(lock)))
+                .is_some_and(|(own, other)| other.0 < own.0 && own.1.conflicts_with(other.1)),
+            None => false,
+        };
+        others.iter().filter(is_in_the_way).map(|lock| lock.process_id).collect()
+    }
 }

@@ -125,11 +125,10 @@ impl Execution<'_> {
                 Box::pin(stop).await?.into()
             }
             Effect::BlockingPids | Effect::IsBlockedBy => {
-                if self.all_locks.get().is_none() {
-                    _ = self.all_locks.set(Box::pin(context.all_locks()).await);
+                if self.waits.get().is_none() {
+                    _ = self.waits.set(Box::pin(activity::Waits::of_all_gateways(context)).await);
                 }
-                let locks = self.all_locks.get().map_or(&[][..], Vec::as_slice);
-                let blockers = activity::blockers(arguments[0].int() as i32, locks);
+                let blockers = self.waits.get().expect("it has been set").blockers(arguments[0].int() as i32);
                 let is_blocker = |pid: &Value| !pid.is_null() && blockers.contains(&(pid.int() as i32));
                 match arguments.get(1) {
                     Some(suspects) => suspects.elements().iter().any(is_blocker).into(),

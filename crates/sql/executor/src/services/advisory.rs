@@ -250,7 +250,7 @@ async fn acquire(
         free_at => free_at?,
     };
     // The snapshot must show what earlier holders did. A turn proves nothing of that, since a new checker gives turns
-    // before it has heard of any change.
+    // before it has heard of any change. And a session that has had the row since the snapshot may have passed the turn.
     let keys = [row_key(key), key.clone()];
     // To run the statement again for what it has itself done to the row would never end.
     let freed_at = locks.freed.borrow().get(key).copied().unwrap_or_default();
@@ -286,9 +286,12 @@ async fn acquire(
     Ok(true)
 }
 
-/// Gives the transaction a shared lock of its own, unless that means waiting. Unlike the session's lock, which it would
-/// otherwise borrow, that keeps out no other sharer once the session has unlocked.
+/// Gives the transaction a shared lock of its own, ahead of those who wait for its session. Unlike the session's lock,
+/// which it would otherwise borrow, that keeps out no other sharer once the session has unlocked.
 async fn share_at_once(transaction: &Transaction, key: &Key) -> Outcome<bool> {
+    if !transaction.has_locked(key) {
+        transaction.share_ahead_of_turn(key, LockMode::SharedUpdate).await?;
+    }
     let locked = transaction.lock(std::slice::from_ref(key), LockMode::SharedUpdate, Wait::No).await;
     match locked.map_err(Failure::from) {
         Err(failure) if failure.is_lock_not_available() => {
@@ -315,7 +318,7 @@ async fn await_freedom(
     };
     locks.awaited.replace(Some(key.clone()));
     let _awaiting = Awaiting(locks);
-    transaction.take_turn(std::slice::from_ref(key), mode, wait()).await?;
+    transaction.take_fresh_turn(key, mode, wait()).await?;
     loop {
         let look = services.aside(async |look| {
             let holder = locks.holder(look, key).await?;
