@@ -31,8 +31,7 @@ The test that first showed the bug now waits until `pg_blocking_pids` names a ho
 
 Another reader tried the mended version with parents that the transaction had locked before: in earlier statements, in the same routine or `WITH`, and around savepoints. None of those locks was given back.
 The answers were PostgreSQL's, and six clients that added children and locked or deleted parents met no deadlock and left no orphan. Both tests whose polling changed still fail without the fix.
-While a child waits, a rival may still take the parents of its earlier rows, as before the fix. PostgreSQL's would wait.
-That is open: `a_waiting_insert_holds_the_parents_of_its_earlier_rows.py`.
+While a child waited, a rival could still take the parents of its earlier rows. That was [mended later](a-waiting-insert-held-no-earlier-parents.md).
 
 ## Cost
 

@@ -3,7 +3,6 @@ rival would wait. After such a delete the insert fails with 23503, so no orphan 
 
 Seen on 95d1de0c. The statement waits for that one parent alone, and locks the others afterwards: see journal/bugs/a-child-was-accepted-under-a-replaced-parent.md.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 from _scenes import blocked, read_committed, until
 

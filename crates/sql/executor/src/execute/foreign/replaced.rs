@@ -4,7 +4,8 @@
 //! found, and so fails. Any other finds the new row. Nothing is locked here: the caller goes on to lock all the parents.
 //!
 //! Invariants: a child is rejected here only if its parent's row lost its key after somebody was seen to hold it.
-//! And it waits with no turn at another of these parents, since the order of its rows may be none that the client asked for.
+//! And it waits with its turns at the parents of earlier rows alone. It gives those up in a cycle of waits, since the order
+//! of its rows may be none that the client asked for.
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
@@ -81,11 +82,11 @@ pub(super) async fn await_parents(
     }
     let (mut done, mut has_changed) = (0, false);
     while let Some(free) = count_free(transaction, &locks[done..]).await? {
-        let (lock, place) = (&locks[done + free], places[done + free]);
-        transaction.give_back_turns(&locks);
-        transaction.note_awaited(lock);
+        let ((so_far, later), place) = (locks.split_at(done + free + 1), places[done + free]);
+        transaction.give_back_turns(later);
+        transaction.note_awaited(&locks[done + free]);
         has_changed |=
-            await_parent(context, transaction, &references[place], &parents[place], lock, wait).await?;
+            await_parent(context, transaction, &references[place], &parents[place], so_far, wait).await?;
         done += free + 1;
     }
     if has_changed { Err(transaction.restart_statement().into()) } else { Ok(()) }
@@ -153,19 +154,19 @@ async fn count_free(transaction: &Transaction, locks: &[Key]) -> Outcome<Option<
     Ok(None)
 }
 
-/// Returns whether the snapshot has had to move, so that the statement must run again.
+/// Waits for the last of `locks`. Returns whether the snapshot has had to move, so that the statement must run again.
 async fn await_parent(
     context: &Context,
     transaction: &Transaction,
     (child, key, values): &Reference<'_>,
     parent: &Key,
-    lock: &Key,
+    locks: &[Key],
     wait: Wait,
 ) -> Outcome<bool> {
     let (catalog, is_row) = (context.catalog(), names_rows(context, key));
     let first_look = transaction.first_run_at(transaction.present().await?);
     let began = first_look.snapshot;
-    match transaction.lock_apart(take_turns(transaction, std::slice::from_ref(lock), wait)).await {
+    match transaction.lock_apart(take_turns(transaction, locks, wait)).await {
         Err(failure) if failure.is_rerun() => {}
         taken => return taken.map(|()| false),
     }
