@@ -22,6 +22,8 @@ The statement looks again, and had the changed rows as they were found only for 
 
 Two calls that PostgreSQL makes in vain are still not made: any for a row that is then left out, and those of other functions among a query's outputs. They would act on a row that is never returned in that form.
 `tests/bugs/locks/a_volatile_function_is_called_for_a_row_that_is_then_left_out.py` is open.
+A statement that looks again by itself still has the rows of its first look, and could make these calls. One that is run again whole does not, so that would mend only some shapes.
+And it would repeat the effects of a function such as `SELECT send(id) … FOR UPDATE` for a row that a rival has taken, where today there are none. So it was left.
 
 ## Tests
 

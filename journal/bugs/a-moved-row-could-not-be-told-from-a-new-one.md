@@ -29,6 +29,22 @@ and `each_write_changes_each_row_once_while_keys_keep_moving.py`. The checker's 
 
 `a_waiting_statement_takes_no_new_row_after_very_many_keys_have_moved.py` shows what is still open.
 
+## Why the rest cannot be mended here
+
+The statement must know, for each row that it found, which row that is now. The rows themselves do not tell: a transaction that moves row 1 to key 2 and inserts row 3 may leave the same bytes
+as one that moves it to 3 and inserts 2. So somebody has to keep a link for each move, and the time of each deletion, for as long as a statement may wait. That has no bound in size or in time. These could keep it:
+
+| who | why not |
+|---|---|
+| Checkers | They have only memory, and a fault empties it. All tables share their room for moves, so to tell them more of one transaction makes them forget the others' sooner |
+| The mover's gateway | It would hold a finished transaction's keys for any older snapshot in the cluster, for up to a day, and may die first. It knows nothing of who else deleted a row |
+| Journals and routers | They are trimmed as storage catches up, whoever is waiting. And an entry has no room for all of the notes |
+| The row log | It exists only while there is a slot |
+| Storage | It does keep what a snapshot needs. But each deletion would have to be stored with its row's new key, kept even where no snapshot can see it, and carried through copies, loads and rewrites. That is a new stored form |
+
+Without the links there are three choices. To leave out the unknown rows loses updates. To fail breaks the promise that this level needs no retry, in a case that succeeds today.
+To start afresh gives what PostgreSQL would, had the statement arrived just after the rival's commit. That does the least harm, and is what happens.
+
 ## Attempts to break it
 
 A second reader compared about 1,100 seeded scenes with PostgreSQL: 23 statements and cursors, on eight shapes of table, beside rivals that moved rows through upserts, `MERGE`, cascades, triggers and savepoints.
