@@ -87,6 +87,6 @@ No request failed in those nine. A tenth sale, with nothing frozen, ran out of s
 | the caveat | its end |
 |---|---|
 | The gap of under a second "is missed", a read may take 3.1 s, and large transactions fail with no fault | The first has left the documents: the cause was [a switch](bugs/a-switch-stopped-all-commits.md), and [lost packets](bugs/a-machine-that-lost-packets-stopped-commits.md) gave such gaps too. The second has left the shortfalls, with lead 8. The third is lead 4 |
-| A transaction that has only locked rows "has sometimes failed" | **Fixed,** and gone: [fewer checkers freed locks](bugs/fewer-checkers-free-locks.md), [a late holder was too old](bugs/a-late-holder-is-too-old.md), [very many locks were lost](bugs/many-locks-are-lost-in-a-hand-over.md), and so were [some between two quick generations](bugs/locks-were-lost-between-two-quick-generations.md). [Rows that are locked after a change of checkers](bugs/rows-locked-after-a-change-of-checkers-could-not-commit.md) can be committed, [whatever else was read](bugs/a-late-lock-failed-for-what-else-was-read.md) |
+| A transaction that has only locked rows "has sometimes failed" | **Fixed but for one case,** and gone: [fewer checkers freed locks](bugs/fewer-checkers-free-locks.md), [a late holder was too old](bugs/a-late-holder-is-too-old.md), [very many locks were lost](bugs/many-locks-are-lost-in-a-hand-over.md), and so were [some between two quick generations](bugs/locks-were-lost-between-two-quick-generations.md). [Rows that are locked after a change of checkers](bugs/rows-locked-after-a-change-of-checkers-could-not-commit.md) can be committed, [whatever else was read](bugs/a-late-lock-failed-for-what-else-was-read.md), unless their table has been very busy, which has a marked test |
 | A slot is lost when three disks are replaced one at a time | **Fixed,** and gone: [the row log is repaired like rows](bugs/a-slot-is-lost-with-moves-and-repairs.md) |
 | A transaction locks no more than 16,384 rows | **Fixed,** and gone: [every row is locked](bugs/rows-beyond-a-limit-are-not-locked.md). Beyond 2,097,152, `FOR UPDATE` fails with 54000. The 16,384 that remains in docs/isolation.md bounds only what is confirmed in the background |

@@ -28,3 +28,4 @@ None by a second reader yet.
 
 There is a new message between checkers, with up to 1 MiB of keys for each move that it tells of, and a checker keeps up to 4 MiB of those. It follows the locks, so that a slow link does not make those late.
 A commit that comes before it is judged as it used to be. So is one after a fault, when nothing is handed over. And a transaction that has sat through more than those 25,000 changes is still judged by storage, if one of the older was in its row's table and bucket.
+That much is open: `tests/bugs/locks/a_late_lock_outlasts_a_change_of_checkers_in_a_very_busy_table.py`.
