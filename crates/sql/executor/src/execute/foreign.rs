@@ -455,11 +455,14 @@ async fn verify_with(
         .collect();
     let (layout, orphans) = children(context, transaction, child, key, &missing).await?;
     let Some(orphan) = orphans.first() else { return Ok(()) };
+    let values = key_of(&key.columns, orphan);
+    // The error tells that there is no such parent, and a savepoint lets the transaction act on that.
+    transaction.get(&parent_keys(context, key, [&values])?, Columns::NONE).await?;
     if let Protection::EachParent { wait: Some(wait) } = protection {
         // Somebody may be about to delete it.
         transaction.lock(&[layout.row_key(orphan, &mut Vec::new())], LockMode::Share, wait).await?;
     }
-    Err(violation(context, &catalog, child, key, side, &key_of(&key.columns, orphan)).into())
+    Err(violation(context, &catalog, child, key, side, &values).into())
 }
 
 /// Keeps others from removing `parents`. Those of several constraints take one round trip if they are asked for together.
