@@ -36,7 +36,7 @@ mod unsteady;
 mod user_type;
 mod widening;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use catalog::{
@@ -64,7 +64,7 @@ use self::difference::Difference;
 use self::rewrite::Rewriting;
 use crate::context::{Context, OnCommit};
 use crate::failure::{Failure, Outcome};
-use crate::replication::trail;
+use crate::replication::{Truncation, trail};
 use crate::services::leases::{Lease, Part};
 use crate::settings::READ_COMMITTED;
 use crate::table_locks::{self, Mode};
@@ -91,7 +91,7 @@ struct Editor<'a> {
     /// The indexes that it has added only to rebuild others.
     stand_ins: Vec<Oid>,
     /// The tables whose new storage is meant to stay empty.
-    truncated: Vec<Oid>,
+    truncated: BTreeMap<Oid, Truncation>,
     /// The routine that the statement has defined, until its body has been checked.
     unchecked_routine: Option<Oid>,
     /// The temporary table that the statement has made, if it does not simply keep its rows.
@@ -301,7 +301,7 @@ impl<'a> Editor<'a> {
             continued_sequences: HashSet::default(),
             tasks: Vec::new(),
             online: false,
-            truncated: Vec::new(),
+            truncated: BTreeMap::new(),
             rewriting: Rewriting::Offline,
             stand_ins: Vec::new(),
             unchecked_routine: None,
@@ -335,7 +335,7 @@ impl<'a> Editor<'a> {
         for table in before.tables() {
             if !self.catalog.exists(table.oid) {
                 self.require_idle(table, "DROP TABLE")?;
-            } else if self.truncated.contains(&table.oid) {
+            } else if self.truncated.contains_key(&table.oid) {
                 self.require_idle(table, "TRUNCATE")?;
             }
         }

@@ -23,7 +23,7 @@ use transaction::{LogQuery, Tables, Transaction};
 use types::{Error, Lsn, Result, code};
 
 pub use self::past::{OpenLoad, Past};
-pub use self::trail::{Definition, Remark, require_trail};
+pub use self::trail::{Definition, Remark, Truncation, require_trail};
 use crate::context::Context;
 use crate::failure::Outcome;
 use crate::services::Services;

@@ -26,7 +26,7 @@ use std::rc::Rc;
 
 use catalog::{CATALOG, Catalog, LEASES, Object, Oid, Table};
 use executor::context::Context;
-use executor::replication::{Definition, LSN_BITS_WITHIN_EPOCH, OpenLoad, Past};
+use executor::replication::{Definition, LSN_BITS_WITHIN_EPOCH, OpenLoad, Past, Truncation};
 use protocol::{AttemptId, Epoch, HashMap, HashSet, Key, TableId};
 use transaction::RowChange;
 use types::{Lsn, Result};
@@ -79,7 +79,7 @@ impl Commit {
 
 pub enum Event {
     /// A table may be there several times, under different publications.
-    Truncate(Vec<Rc<Table>>),
+    Truncate(Vec<Rc<Table>>, Truncation),
     /// Up to so many rows were loaded in bulk. The log has them after the epoch `began`, and anything else in their storage after `copied_after`.
     Load {
         table: Rc<Table>,
@@ -93,7 +93,7 @@ pub enum Event {
 impl Event {
     pub fn tables(&self) -> &[Rc<Table>] {
         match self {
-            Event::Truncate(tables) => tables,
+            Event::Truncate(tables, _) => tables,
             Event::Load { table, .. } | Event::Row(Change { table, .. }) => std::slice::from_ref(table),
         }
     }
@@ -208,7 +208,7 @@ impl<'a> Decoder<'a> {
         let replaced = deeds.replaced.iter().filter(|table| !deeds.is_told_by_trail(table));
         for table in replaced {
             let place = (Phase::Replaced, table.oid.into());
-            events.add_whole(deeds.rank, place, Event::Truncate(vec![table.clone()]));
+            events.add_whole(deeds.rank, place, Event::Truncate(vec![table.clone()], Truncation::default()));
         }
         for &(storage, began) in &deeds.staged {
             if let Some(Contents::Rows(table)) = self.storages.get(&TableId(storage))

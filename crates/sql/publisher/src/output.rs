@@ -7,7 +7,7 @@ use std::rc::Rc;
 
 use catalog::{Catalog, IndexKind, PublishedAction, Table};
 use executor::context::Context;
-use executor::replication::Definition;
+use executor::replication::{Definition, Truncation};
 use types::{Error, Lsn, Result, Value, code};
 
 use crate::command::Options;
@@ -54,7 +54,7 @@ pub trait Output {
     /// Only for a transaction of which something is wanted.
     fn begin(&mut self, commit: &Commit, time: i64, link: &mut Link) -> Result<()>;
 
-    fn truncate(&mut self, tables: &[Rc<Table>], lsn: Lsn, link: &mut Link) -> Result<()>;
+    fn truncate(&mut self, tables: &[Rc<Table>], how: Truncation, lsn: Lsn, link: &mut Link) -> Result<()>;
 
     fn row(&mut self, row: Row, link: &mut Link) -> Result<()>;
 

@@ -167,7 +167,7 @@ impl<'a> Sender<'a> {
             next = lsns.end;
             lens.show(event);
             let action = match event {
-                Event::Truncate(_) => PublishedAction::Truncate,
+                Event::Truncate(..) => PublishedAction::Truncate,
                 Event::Load { .. } => PublishedAction::Insert,
                 Event::Row(change) => action(&change.before, &change.after),
             };
@@ -188,7 +188,9 @@ impl<'a> Sender<'a> {
                 self.output.begin(commit, time, &mut self.link)?;
             }
             match event {
-                Event::Truncate(_) => self.output.truncate(&truncated, Lsn(lsns.start), &mut self.link)?,
+                Event::Truncate(_, how) => {
+                    self.output.truncate(&truncated, *how, Lsn(lsns.start), &mut self.link)?
+                }
                 Event::Load { table, began, copied_after, .. } => {
                     let through = copied_after.unwrap_or(Epoch(commit.epoch.0 - 1));
                     assert!(through < commit.epoch, "a load's rows are staged before its commit");

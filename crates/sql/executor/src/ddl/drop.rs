@@ -12,6 +12,7 @@ use types::{Error, Result, Type, code};
 use super::routine::is_routine_kind;
 use super::trigger::drop_dependent_triggers;
 use super::{Editor, wrong_kind};
+use crate::replication::Truncation;
 
 /// Kinds of object that nobody can create here, and of which PostgreSQL has none built in. Each with the tag of its DROP.
 const NEVER_THERE: [(ast::ObjectType, &str); 9] = [
@@ -436,8 +437,12 @@ impl Editor<'_> {
                 .find(|(child, _)| !tables.contains(&child.oid))
                 .map(|(child, key)| (child.clone(), key.clone()))
         };
+        let how = Truncation {
+            cascades: truncate.behavior() == ast::DropBehavior::DropCascade,
+            restarts_identity: truncate.restart_seqs,
+        };
         while let Some((child, key)) = unlisted(&tables) {
-            if truncate.behavior() != ast::DropBehavior::DropCascade {
+            if !how.cascades {
                 let error = Error::new(
                     code::FEATURE_NOT_SUPPORTED,
                     "cannot truncate a table referenced in a foreign key constraint",
@@ -454,8 +459,8 @@ impl Editor<'_> {
             tables.push(child.oid);
         }
         for oid in tables {
-            self.give_empty_storage(oid);
-            for sequence in self.owned_sequences(oid, None).into_iter().filter(|_| truncate.restart_seqs) {
+            self.give_empty_storage(oid, how);
+            for sequence in self.owned_sequences(oid, None).into_iter().filter(|_| how.restarts_identity) {
                 let incarnation = self.context.services.host.random();
                 self.catalog.put(Sequence {
                     incarnation,
@@ -467,8 +472,8 @@ impl Editor<'_> {
         Ok("TRUNCATE TABLE")
     }
 
-    pub(super) fn give_empty_storage(&mut self, table: Oid) {
-        self.truncated.push(table);
+    pub(super) fn give_empty_storage(&mut self, table: Oid, how: Truncation) {
+        self.truncated.insert(table, how);
         let mut table = Table::clone(self.catalog.table(table));
         table.indexes.iter_mut().for_each(|index| index.storage = self.catalog.allocate_oid());
         self.catalog.put(table);

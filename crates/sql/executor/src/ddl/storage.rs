@@ -16,7 +16,7 @@ impl Editor<'_> {
             let is_rewrite =
                 |task: &Task| matches!(task, Task::Rewrite { old: from, .. } if from.table.oid == old.oid);
             if storage == old.indexes[0].storage
-                || self.truncated.contains(&old.oid)
+                || self.truncated.contains_key(&old.oid)
                 || self.tasks.iter().any(is_rewrite)
                 || old.successor.as_ref().is_some_and(|it| it.table.indexes[0].storage == storage)
             {

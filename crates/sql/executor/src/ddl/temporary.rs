@@ -16,6 +16,7 @@ use super::difference::Difference;
 use crate::context::{Context, OnCommit, TemporarySchema};
 use crate::failure::Outcome;
 use crate::load::first_key;
+use crate::replication::Truncation;
 use crate::services::leases::{Part, Purpose};
 
 /// How the parser marks a relation that is to be temporary.
@@ -129,7 +130,10 @@ pub async fn prepare_commit(context: &Context, transaction: &Transaction) -> Out
         "this combination of ON COMMIT and a foreign key",
     )])?;
     drop(children);
-    tables.into_iter().filter(|_| is_any_filled).for_each(|table| editor.give_empty_storage(table));
+    tables
+        .into_iter()
+        .filter(|_| is_any_filled)
+        .for_each(|table| editor.give_empty_storage(table, Truncation::default()));
     editor.publish().await
 }
 

@@ -43,6 +43,15 @@ pub enum Remark {
     },
     /// Some of its updates are told as a delete and an insert. It was in no publication then.
     Split,
+    /// As `Truncated`, by a statement that has one of these options.
+    TruncatedWith(Truncation),
+}
+
+/// The options of a `TRUNCATE`, which consumers are told. A subscriber restarts its own sequences by them.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub struct Truncation {
+    pub cascades: bool,
+    pub restarts_identity: bool,
 }
 
 /// All that a consumer's view of a table depends on.
@@ -279,7 +288,7 @@ pub(crate) fn note_schema_change(
     context: &Context,
     transaction: &Transaction,
     [before, after]: [&Catalog; 2],
-    truncated: &[Oid],
+    truncated: &BTreeMap<Oid, Truncation>,
 ) {
     let replaced: Vec<_> = replaced(before, after).filter(|it| follows(context, transaction, it.0)).collect();
     let is_around = |it: &&Object| matches!(it, Object::Schema(_) | Object::Type(_) | Object::Publication(_));
@@ -289,8 +298,12 @@ pub(crate) fn note_schema_change(
             note_redefinition(transaction, [before, after], table);
         }
     }
-    for (old, _) in replaced.into_iter().filter(|it| truncated.contains(&it.0.oid)) {
-        remark(transaction, old.oid, &Remark::Truncated);
+    for (old, _) in replaced {
+        match truncated.get(&old.oid) {
+            None => {}
+            Some(&how) if how == Truncation::default() => remark(transaction, old.oid, &Remark::Truncated),
+            Some(&how) => remark(transaction, old.oid, &Remark::TruncatedWith(how)),
+        }
     }
     let [was, is] = [before, after].map(published);
     if was.0.symmetric_difference(&is.0).any(|&table| before.get(table).and(after.get(table)).is_some()) {

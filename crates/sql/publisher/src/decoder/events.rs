@@ -114,10 +114,10 @@ impl<'a> Events<'a> {
         let Some(((phase, first), mut event)) = self.take(commit.rank)? else { return Ok(None) };
         // Tables that refer to each other can only be truncated together. In a trail, the truncations of one statement
         // are adjacent, and come after the definitions that it replaced. Without a trail, any may belong together.
-        while let Event::Truncate(tables) = &mut event {
+        while let Event::Truncate(tables, _) = &mut event {
             let adjacent = (phase, first + tables.len() as u64);
             match self.take(commit.rank)? {
-                Some((place, Event::Truncate(more))) if phase != Phase::Trail || place == adjacent => {
+                Some((place, Event::Truncate(more, _))) if phase != Phase::Trail || place == adjacent => {
                     tables.extend(more)
                 }
                 other => {

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use catalog::{Catalog, Object, Oid, Table, corrupt};
-use executor::replication::{Definition, Remark};
+use executor::replication::{Definition, Remark, Truncation};
 use protocol::{AttemptId, HashMap, Key, TableId, codec, row};
 use transaction::{Found, Step, Trail, TrailReader};
 use types::Result;
@@ -198,14 +198,15 @@ impl Retracing {
                 Remark::Loaded { storage, rows } => Some((storage, rows, None)),
                 Remark::Appended { storage, rows, copied_after } => Some((storage, rows, Some(copied_after))),
                 Remark::Split => continue,
-                Remark::Truncated | Remark::Redefined(_) => None,
+                Remark::Truncated | Remark::TruncatedWith(_) | Remark::Redefined(_) => None,
             };
             let event = if let Some((storage, rows, copied_after)) = load {
                 let Some(&(_, began)) = deeds.staged.iter().find(|it| it.0 == storage) else { continue };
                 let history = self.storages.get(&TableId(storage)).ok_or_else(|| unreadable(()))?;
                 Event::Load { table: history.at(*position).clone(), began, copied_after, rows }
             } else {
-                Event::Truncate(vec![history.at(*position).clone()])
+                let how = if let Remark::TruncatedWith(how) = *remark { how } else { Truncation::default() };
+                Event::Truncate(vec![history.at(*position).clone()], how)
             };
             events.add_whole(deeds.rank, (Phase::Trail, *position), event);
         }

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use bytes::BufMut;
 use catalog::{Catalog, Column, Generated, Object, Oid, Publication, PublishedAction, Table};
 use executor::context::Context;
-use executor::replication::Definition;
+use executor::replication::{Definition, Truncation};
 use parser::split_identifiers;
 use protocol::HashMap;
 use types::{Error, Lsn, Result, Value, code};
@@ -185,13 +185,12 @@ impl Output for PgOutput<'_> {
         })
     }
 
-    fn truncate(&mut self, tables: &[Rc<Table>], lsn: Lsn, link: &mut Link) -> Result<()> {
+    fn truncate(&mut self, tables: &[Rc<Table>], how: Truncation, lsn: Lsn, link: &mut Link) -> Result<()> {
         tables.iter().try_for_each(|table| self.describe(table, link))?;
         link.send(lsn, |out| {
             out.put_u8(b'T');
             out.put_u32(tables.len() as u32);
-            // Neither CASCADE nor RESTART IDENTITY. The tables that a cascade reached are in the list.
-            out.put_u8(0);
+            out.put_u8(u8::from(how.cascades) | u8::from(how.restarts_identity) << 1);
             tables.iter().for_each(|table| out.put_u32(table.oid));
             Ok(())
         })

@@ -4,6 +4,7 @@ use std::rc::Rc;
 
 use catalog::{PublishedAction, Table};
 use executor::context::Context;
+use executor::replication::Truncation;
 use types::{Environment, Lsn, Result, Type, Value, quote_identifier, to_text};
 
 use super::{Output, Row, invalid_option, is_identifying};
@@ -75,9 +76,15 @@ impl Output for TestDecoding<'_> {
         send(self.with_id("BEGIN", commit), commit.first_lsn, link)
     }
 
-    fn truncate(&mut self, tables: &[Rc<Table>], lsn: Lsn, link: &mut Link) -> Result<()> {
+    fn truncate(&mut self, tables: &[Rc<Table>], how: Truncation, lsn: Lsn, link: &mut Link) -> Result<()> {
         let names: Vec<_> = tables.iter().map(|table| self.name(table)).collect();
-        send(format!("table {}: TRUNCATE: (no-flags)", names.join(", ")), lsn, link)
+        let flags = match (how.restarts_identity, how.cascades) {
+            (false, false) => "(no-flags)",
+            (false, true) => "cascade",
+            (true, false) => "restart_seqs",
+            (true, true) => "restart_seqs cascade",
+        };
+        send(format!("table {}: TRUNCATE: {flags}", names.join(", ")), lsn, link)
     }
 
     fn row(&mut self, Row { table, lsn, old, new, action }: Row, link: &mut Link) -> Result<()> {
