@@ -2,7 +2,6 @@
 
 Seen on 95d1de0c.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 FUNCTIONS = {

@@ -150,6 +150,11 @@ impl Routine {
         self.parameters.iter().filter(|parameter| parameter.mode != Mode::In)
     }
 
+    /// The table, view or composite type whose rows it returns, whether it says so itself or by its only output.
+    pub fn row_type(&self) -> Option<Oid> {
+        self.row_of.or(self.result.composite_id())
+    }
+
     /// Those that a call gives arguments for. A procedure's outputs take one too, which is ignored.
     pub fn passed(&self) -> impl Iterator<Item = &Parameter> {
         self.parameters.iter().filter(|parameter| parameter.is_input() || self.is_procedure)

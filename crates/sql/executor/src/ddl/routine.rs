@@ -127,7 +127,9 @@ impl Editor<'_> {
         };
         let (binder, element) = (self.binder(), ast::TypeName { setof: false, ..written.clone() });
         routine.returns_set = written.setof;
+        // A lone output has said which row type it is.
         routine.row_of = binder.relation_as_type(&element)?.map(Object::oid);
+        routine.row_of.take_if(|oid| implied == Some(Type::composite(*oid)));
         routine.result = match strings(&element.names)?[..] {
             _ if routine.row_of.is_some() => Type::RECORD,
             ["trigger"] | ["pg_catalog", "trigger"] if !written.setof => Type::TRIGGER,

@@ -270,7 +270,7 @@ pub fn language_named(name: &str) -> Result<Language> {
 
 /// The fields of a routine's result, if that is a record of a known shape.
 pub fn result_columns(catalog: &Catalog, routine: &Routine) -> Option<Rc<[OutputColumn]>> {
-    if let Some(relation) = routine.row_of {
+    if let Some(relation) = routine.row_type() {
         return row_type(catalog.get(relation)?);
     }
     let column = |(number, parameter): (usize, &Parameter)| match parameter.name.as_str() {

@@ -254,10 +254,14 @@ impl<'a> Activation<'a> {
 
     /// Adds a row of a query to what the routine returns.
     pub fn give_row(&mut self, columns: &[OutputColumn], mut row: Vec<Value>) -> Result<()> {
+        let is_only_field = |ty| matches!(self.result_fields.as_deref(), Some([field]) if field.ty == ty);
         match columns {
-            [only] if self.code.routine.result != Type::RECORD || only.ty.is_record() => {
+            [only]
+                if !self.code.routine.result.is_record()
+                    || only.ty.is_record() && !is_only_field(only.ty) =>
+            {
                 // ROW(…) is converted field by field if the result has a composite type.
-                if self.code.routine.row_of.is_none() && only.ty.is_record() {
+                if self.code.routine.row_type().is_none() && only.ty.is_record() {
                     self.check_shape(&row[0])?;
                 }
                 self.give(Typed { value: row.remove(0), ty: only.ty })
@@ -266,13 +270,21 @@ impl<'a> Activation<'a> {
         }
     }
 
+    /// In PL/pgSQL a set of rows cannot hold a NULL, so that becomes a row of NULLs.
+    pub fn as_member_of_set(&self, value: Value) -> Value {
+        match (self.code.routine.returns_set, value, &self.result_fields) {
+            (true, Value::Null, Some(fields)) => record(fields, std::iter::repeat(Value::Null)),
+            (_, value, _) => value,
+        }
+    }
+
     /// Adds the present values of the output parameters to what the routine returns.
     pub fn give_outputs(&mut self) -> Result<()> {
         let parameters = self.code.routine.parameters.iter().zip(&self.values);
         let mut outputs = parameters.filter(|it| it.0.mode != catalog::Mode::In).map(|it| it.1.clone());
         let value = match &self.result_fields {
-            Some(fields) => record(fields, outputs),
-            None => outputs.next().unwrap_or_default(),
+            Some(fields) if self.code.routine.result == Type::RECORD => record(fields, outputs),
+            _ => self.as_member_of_set(outputs.next().unwrap_or_default()),
         };
         self.give(Typed { value, ty: self.code.routine.result })
     }

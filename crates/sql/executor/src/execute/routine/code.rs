@@ -153,6 +153,7 @@ pub fn check_final_columns(
     let is_right = match (routine.result, fields, given) {
         (Type::VOID, ..) | (Type::RECORD, None, Some(_)) => true,
         (Type::RECORD, Some(_), Some([only])) if only.ty.is_record() => true,
+        (result, Some(_), Some([only])) if fits(only, result) => true,
         (_, Some(fields), Some(given)) => {
             fields.len() == given.len()
                 && given.iter().zip(fields).all(|(given, field)| fits(given, field.ty))

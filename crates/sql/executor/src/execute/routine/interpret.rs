@@ -313,12 +313,7 @@ impl<'a> Activation<'a> {
 
     async fn give_value(&mut self, value: &Sql) -> Outcome<()> {
         let mut given = self.evaluate(value).await?;
-        // A set of rows cannot hold a NULL, so that becomes a row of NULLs.
-        if let (true, Value::Null, Some(fields)) =
-            (self.code.routine.returns_set, &given.value, &self.result_fields)
-        {
-            given.value = super::activation::record(fields, std::iter::repeat(Value::Null));
-        }
+        given.value = self.as_member_of_set(given.value);
         self.check_shape(&given.value)?;
         Ok(self.give(given)?)
     }
