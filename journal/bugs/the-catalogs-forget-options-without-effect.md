@@ -14,7 +14,7 @@ They change nothing here, and were not stored.
 Tables, indexes and checks have `Options`. A table that has any stores them in a third cell of its row in the catalog, so older rows are read as before.
 As in PostgreSQL, which could not restore such a dump, a permanent table cannot refer to an unlogged one.
 
-A sequence that a table owns shows as unlogged if that is. Any other has a third cell of its own. Parameters that begin with `toast.` belong to a relation that we do not have.
+An identity's sequence shows as unlogged if its table is. Any other has a third cell of its own. Parameters that begin with `toast.` belong to a relation that we do not have.
 
 ## Tests
 
@@ -27,7 +27,7 @@ so PostgreSQL could not restore the dump. Both fail now as they do there. And a 
 
 Another reader tried 55 parameters and spellings against PostgreSQL, unlogged tables under broad publications, a directory and a backup of eaac8eb4, and dumps of unlogged sequences into both systems.
 The new check rejected integers in base 8 or 16, and a key's `vacuum_cleanup_index_scale_factor`. Both are accepted again: see `every_spelling_of_a_storage_parameter_is_accepted.py`.
-Three small differences are open: `unlogged_tables_and_sequences_are_shown_as_in_postgresql.py`.
+Three small differences [were mended later](unlogged-tables-were-published.md).
 
 A further reader tried 38 spellings of numbers. Some were kept that PostgreSQL could not restore, such as `'080'` and `'0x+50'`, and `'-0x1'` was rejected. An integer is now read by PostgreSQL's rule
 (`an_integer_parameter_is_read_as_postgresql_reads_it.py`). A real in base 16 is still rejected.

@@ -2,7 +2,6 @@
 
 Seen on 95d1de0c. `UNLOGGED` has no effect here: such a table and its sequence are as durable as any other.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 with server() as s:

@@ -11,7 +11,7 @@ use super::Table;
 pub struct Options {
     /// The storage parameters of a table or an index, with their values.
     pub parameters: Vec<(String, String)>,
-    /// A table is `UNLOGGED`, or a sequence that no table owns.
+    /// A table or a sequence is `UNLOGGED`. An identity's sequence goes by its table.
     pub is_unlogged: bool,
     /// An index is the one that `CLUSTER ON` has named.
     pub is_clustered: bool,

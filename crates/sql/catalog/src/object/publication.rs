@@ -45,6 +45,11 @@ impl Publication {
     pub fn includes(&self, table: &Table) -> bool {
         self.has_all_tables || self.tables.contains(&table.oid) || self.schemas.contains(&table.schema)
     }
+
+    /// As in PostgreSQL, an unlogged table is neither listed nor sent. Its writers still act as if it might be.
+    pub fn sends(&self, table: &Table) -> bool {
+        self.includes(table) && !table.options.is_unlogged
+    }
 }
 
 impl Catalog {

@@ -133,8 +133,14 @@ pub fn cluster_on(table: &mut Table, name: Option<&str>) {
 }
 
 impl Editor<'_> {
-    pub(super) fn set_unlogged(&self, table: &mut Table, is_unlogged: bool) -> Result<()> {
-        table.options.is_unlogged = is_unlogged;
+    pub(super) fn set_unlogged(&mut self, table: &mut Table, is_unlogged: bool) -> Result<()> {
+        if std::mem::replace(&mut table.options.is_unlogged, is_unlogged) != is_unlogged {
+            for sequence in self.owned_sequences(table.oid, None) {
+                let mut sequence = catalog::Sequence::clone(&sequence);
+                sequence.options.is_unlogged = is_unlogged;
+                self.catalog.put(sequence);
+            }
+        }
         if is_unlogged && self.catalog.publications().any(|it| it.tables.contains(&table.oid)) {
             let message = format!(
                 "cannot change table \"{}\" to unlogged because it is part of a publication",

@@ -21,7 +21,7 @@ impl Editor<'_> {
             self.require_superuser("create FOR ALL TABLES publication")?;
         }
         self.check_publication_is_new(&create.pubname)?;
-        let Members { tables, schemas } = self.members(&create.pubobjects)?;
+        let Members { tables, schemas } = self.members(&create.pubobjects, false)?;
         let mut publication = Publication {
             oid: self.catalog.allocate_oid(),
             database: self.catalog.database,
@@ -53,7 +53,8 @@ impl Editor<'_> {
             let message = format!("publication \"{name}\" is defined as FOR ALL TABLES");
             return Err(Error::new(code::OBJECT_NOT_IN_PREREQUISITE_STATE, message));
         }
-        let listed = self.members(&alter.pubobjects)?;
+        let is_dropping = alter.action() == ast::AlterPublicationAction::ApDropObjects;
+        let listed = self.members(&alter.pubobjects, is_dropping)?;
         for (kind, members, listed) in [
             ("relation", &mut publication.tables, listed.tables),
             ("schema", &mut publication.schemas, listed.schemas),
@@ -61,7 +62,6 @@ impl Editor<'_> {
             if alter.action() == ast::AlterPublicationAction::ApSetObjects {
                 members.clear();
             }
-            let is_dropping = alter.action() == ast::AlterPublicationAction::ApDropObjects;
             for oid in listed {
                 let (code, complaint) = match is_dropping {
                     true if !members.remove(&oid) => (code::UNDEFINED_OBJECT, "is not part of"),
@@ -128,7 +128,7 @@ impl Editor<'_> {
     }
 
     /// A table may be published only by its owner, and a whole schema only by a superuser.
-    fn members(&self, listed: &[ast::Node]) -> Result<Members> {
+    fn members(&self, listed: &[ast::Node], is_dropping: bool) -> Result<Members> {
         let mut members = Members::default();
         for member in listed {
             let member = unpack!(member, PublicationObjSpec)?;
@@ -139,7 +139,7 @@ impl Editor<'_> {
                 ])?;
                 let table = self.own_table(required(&table.relation)?)?;
                 // PostgreSQL could not restore a dump in which a publication names an unlogged table.
-                if self.catalog.is_temporary(table.schema) || table.options.is_unlogged {
+                if !is_dropping && (self.catalog.is_temporary(table.schema) || table.options.is_unlogged) {
                     let kind = if table.options.is_unlogged { "unlogged" } else { "temporary" };
                     let message = format!("cannot add {kind} table \"{}\" to a publication", table.name);
                     return Err(Error::new(code::INVALID_PARAMETER_VALUE, message));

@@ -225,7 +225,8 @@ impl Editor<'_> {
         options: &[ast::Node],
     ) -> Result<()> {
         let name = self.invent_name(table, &[&table.columns[place].name], "seq");
-        let sequence = self.new_sequence(table.schema, name, table.columns[place].ty, options)?;
+        let mut sequence = self.new_sequence(table.schema, name, table.columns[place].ty, options)?;
+        sequence.options.is_unlogged = table.options.is_unlogged;
         self.is_free(table.schema, &sequence.name, false)?;
         let column = &mut table.columns[place];
         let name = catalog::Meaning::literal(&sequence.oid.into(), Type::REGCLASS);

@@ -212,13 +212,14 @@ impl Sight<'_> {
         }
     }
 
-    /// Indexes and sequences follow their table.
+    /// Indexes and the sequences of identities follow their table.
     fn is_unlogged(&self, relation: Relation) -> bool {
         match relation {
             Relation::Table(table) | Relation::Index(table, _) => table.options.is_unlogged,
             Relation::Sequence(sequence) => {
                 sequence
                     .owner
+                    .filter(|_| self.catalog.identity_column(sequence).is_some())
                     .map_or(&sequence.options, |(table, _)| &self.catalog.table(table).options)
                     .is_unlogged
             }

@@ -47,7 +47,7 @@ impl Sight<'_> {
         self.catalog
             .tables()
             .map(|table| &**table)
-            .filter(|table| publication.includes(table) && !self.catalog.is_temporary(table.schema))
+            .filter(|table| publication.sends(table) && !self.catalog.is_temporary(table.schema))
     }
 
     pub(super) fn inquire_about_replication(&self, function: &str, argument: &Value) -> Result<Value> {
@@ -62,7 +62,7 @@ impl Sight<'_> {
             _ => None,
         };
         if function == "pg_relation_is_publishable" {
-            return Ok(table.is_some().into());
+            return Ok(table.is_some_and(|table| !table.options.is_unlogged).into());
         }
         let index = table.filter(|table| !table.has_full_identity).map(|table| &table.indexes[0]);
         Ok(index.filter(|index| index.kind == IndexKind::PrimaryKey).map(|index| index.oid).into())

@@ -143,7 +143,7 @@ impl Output for PgOutput<'_> {
         self.names.iter().zip(&self.publications).any(|(name, last)| {
             let named = changed().find(|it| it.name == *name);
             let then = named.or_else(|| changed().find(|it| it.oid == last.oid)).unwrap_or(last);
-            then.actions.contains(&action) && then.includes(table)
+            then.actions.contains(&action) && then.sends(table)
         })
     }
 
@@ -151,7 +151,7 @@ impl Output for PgOutput<'_> {
     /// not what the application did.
     fn require_foreseen(&self, table: &Table, action: PublishedAction) -> Result<()> {
         let mut wanting =
-            self.publications.iter().filter(|it| it.actions.contains(&action) && it.includes(table));
+            self.publications.iter().filter(|it| it.actions.contains(&action) && it.sends(table));
         let is_unmade = |it: &Publication| self.unmade.contains(&it.oid);
         let Some(first) = wanting.next().filter(|first| is_unmade(first) && wanting.all(is_unmade)) else {
             return Ok(());
