@@ -4,7 +4,6 @@ Seen on 41305a9d. A trigger that only locks the row, refers to it or undoes its 
 To fail at any row that has been written since the statement began was tried, and undone. It failed statements that PostgreSQL runs,
 since its order of rows is not ours: see `a_trigger_may_touch_a_row_that_postgresql_changes_first.py`.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 REWRITE = "UPDATE t SET n = n WHERE id = OLD.id;"

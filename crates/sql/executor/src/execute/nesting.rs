@@ -203,7 +203,7 @@ impl<'a> Execution<'a> {
     }
 }
 
-fn already_changed() -> Error {
+pub(super) fn already_changed() -> Error {
     let message = "tuple to be changed was already modified by an operation triggered by the current command";
     let hint =
         "Consider using an AFTER trigger instead of a BEFORE trigger to propagate changes to other rows.";

@@ -15,6 +15,7 @@ use types::{Result, Value};
 
 use super::Execution;
 use super::apply::{self, Change, Changes, complete_update};
+use super::nesting::already_changed;
 use crate::failure::Outcome;
 
 /// How the names of PostgreSQL's triggers for foreign keys begin.
@@ -183,6 +184,10 @@ impl Execution<'_> {
         mut new: Option<Vec<Value>>,
     ) -> Outcome<Option<Change>> {
         let layout = &operation.layout;
+        let has_triggers = operation.triggers(Timing::Before, true).next().is_some();
+        let watched = old.as_ref().filter(|_| has_triggers);
+        let version = watched.map(|old| self.transaction.version_of(layout.row_key(old, &mut Vec::new())));
+        let writes_before = self.writes_to(layout.table.oid);
         for place in operation.triggers(Timing::Before, true) {
             if let Some(new) = &mut new {
                 let computed = layout.table.visible().filter(|(_, it)| it.generated == Generated::Stored);
@@ -197,12 +202,18 @@ impl Execution<'_> {
                 layout.table.visible().zip(fields).for_each(|((place, _), value)| new[place] = value);
             }
         }
+        // Whatever the order of the rows, a row's own triggers come just before its change.
+        if self.writes_to(layout.table.oid) > writes_before
+            && version.is_some_and(|version| self.transaction.has_replaced(&version))
+        {
+            return Err(already_changed().into());
+        }
         if let Some(old) = &old {
             self.require_unchanged(layout, old).await?;
         }
         if let Some(new) = &mut new {
             // A trigger may have set any column.
-            let is_all_new = old.is_none() || operation.triggers(Timing::Before, true).next().is_some();
+            let is_all_new = old.is_none() || has_triggers;
             complete_update(layout, new, self.context, |place| {
                 is_all_new || operation.assigned.contains(&place)
             })?;
