@@ -28,11 +28,11 @@ A second reader tried 5,000 random cascades against PostgreSQL, cascades of 8,00
 
 For a while, a row counted as changed if it had been written at all since the statement or the parent's action began. Another reader found valid work that this failed: a tree whose trigger sets a flag
 that the parent already has. PostgreSQL comes to the parent first, which was stored first, and we come to whichever key sorts first (`a_trigger_may_touch_a_row_that_postgresql_changes_first.py`).
-We do not know PostgreSQL's order, and a row with equal values loses nothing. So only values count again, and `a_cascade_fails_where_postgresqls_does.py`
-and `a_row_that_a_trigger_has_rewritten_is_not_changed_again.py` are open.
+We do not know PostgreSQL's order, and a row with equal values loses nothing. So only values count again, unless [the row's own trigger has rewritten it](a-trigger-rewrote-its-own-row.md).
+`a_cascade_fails_where_postgresqls_does.py` is open.
 
 About one in 300 succeeded where PostgreSQL fails. Nearly all of those succeed there too with the keys made, or the rows stored, in another order, which its documentation leaves open.
-One failed there in every order, and **is open**: `parents_that_hold_each_other_are_not_deleted_together.py`.
+One failed there in every order, and [was mended later](rows-that-held-each-other-were-changed.md).
 
 A further reader compared that undoing with PostgreSQL in 196 pairs of a trigger and a statement, under both kinds of READ COMMITTED. The triggers changed a row and changed it back, deleted and inserted it, moved it,
 or gave it values that are equal and not the same, such as `1.0` and `1.00`. None failed that PostgreSQL runs, lost a change, or left an orphan or a wrong index.

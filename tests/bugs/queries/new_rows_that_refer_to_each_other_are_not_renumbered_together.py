@@ -5,7 +5,6 @@ It accepts the same statement once the rows are committed.
 
 Not tried: that needs to know which rows the transaction has written, in PostgreSQL's order. A wider check would fail statements that PostgreSQL runs.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 with server() as s:

@@ -3,7 +3,6 @@
 Seen on 41305a9d. We check a key once all the rows of a round have had their actions. To check it in each row's turn would fail statements
 that PostgreSQL accepts, since its order of rows and of keys need not be ours. A fix would have to find out that no order works, and has not been tried.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 with server() as s:

@@ -15,6 +15,11 @@ impl Transaction {
         RowVersion { write: self.state().writes.get(&key).cloned(), key }
     }
 
+    /// Whether the transaction has changed the row at `key` at all.
+    pub fn has_written(&self, key: &Key) -> bool {
+        replaces(self.state().writes.get(key), None)
+    }
+
     /// A write that has been rolled back does not count, and one that leaves the same values does.
     pub fn has_replaced(&self, version: &RowVersion) -> bool {
         replaces(self.state().writes.get(&version.key), version.write.as_ref())

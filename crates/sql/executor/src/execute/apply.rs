@@ -132,6 +132,7 @@ pub async fn apply(statement: &Execution<'_>, changes: Vec<Changes>, wait: Optio
     if changes.len() > 1 || changes.iter().any(is_related) || uses_sequences {
         Box::pin(prefetch_probes(context, transaction, &changes)).await?;
     }
+    let written_before = foreign::written_before(statement, &changes);
     let mut related = statement.interference.unchecked.take();
     for mut changes in changes {
         match statement.has_borders() {
@@ -143,7 +144,11 @@ pub async fn apply(statement: &Execution<'_>, changes: Vec<Changes>, wait: Optio
             related.push(changes);
         }
     }
-    if related.is_empty() { Ok(()) } else { Box::pin(foreign::enforce(statement, related, wait)).await }
+    if related.is_empty() {
+        Ok(())
+    } else {
+        Box::pin(foreign::enforce(statement, related, written_before, wait)).await
+    }
 }
 
 /// Each table's unique keys, and each foreign key's parents, are looked up in turn. This starts all of those

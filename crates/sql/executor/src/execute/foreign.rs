@@ -7,6 +7,7 @@
 //! Where [keys are locked](Context::locks_keys), a child also shares a lock on its parent's existence, which
 //! the parent's removal takes for itself. One side then waits, instead of failing at commit.
 
+mod circle;
 mod replaced;
 mod turns;
 
@@ -23,6 +24,7 @@ use protocol::{Key, TableId};
 use transaction::{Isolation, LockMode, Reading, Transaction, Wait, existence_key};
 use types::{Error, Type, Value, code};
 
+pub(super) use self::circle::written_before;
 use super::Execution;
 use super::apply::{Change, Changes, MOST_PREFETCHED, complete_update, write};
 use super::lock::lock_rows;
@@ -107,6 +109,7 @@ fn retire_parents(
 pub(super) async fn enforce(
     statement: &Execution<'_>,
     mut changes: Vec<Changes>,
+    written_before: BTreeSet<Key>,
     wait: Option<Wait>,
 ) -> Outcome<()> {
     let Execution { context, transaction, .. } = *statement;
@@ -123,6 +126,7 @@ pub(super) async fn enforce(
             changes.extend(cascaded);
         }
         done = round.end;
+        circle::check(statement, &changes[round.clone()], &changes[done..], &written_before)?;
         // A trigger that has been held back might have mended a key.
         if done < changes.len() && !statement.agenda.has_due() {
             Box::pin(turns::check_round(statement, &changes[round], wait)).await?;
