@@ -51,7 +51,7 @@ believes an entry only after it has looked at the row. A unique one adopts the s
 
 ## What remains
 
-- A view may have one of the rare queries that we run and PostgreSQL rejects: `tests/bugs/queries/rare_records_keys_and_loops_are_judged_as_in_postgresql.py`.
+- A view may have one of the rare queries that we run and PostgreSQL rejects: `tests/bugs/queries/the_rarest_statements_that_postgresql_rejects_are_rejected.py`.
 - `CASCADE` does not reach what names a column as a field of its table's row type, unless that is a view which selects the field. The drop is refused.
 - A new overload that would fit a stored call as well as the function that it means is refused, because a dump could not tell them apart.
   Printing casts on the arguments would lift that.

@@ -39,10 +39,8 @@ Each entry under "What differs" and "Known shortfalls" in `docs`, and each diffe
 | what | in `tests/bugs` |
 |---|---|
 | Some loads of narrow rows replace their table | `schema/any_load_of_narrow_rows_commits_beside_a_writer` |
-| Rare groupings and casts of records, a column beside its cast, and a change of a table in a loop over `WITH` | `queries/rare_records_keys_and_loops_are_judged_as_in_postgresql` |
-| A trigger may rewrite a row with equal values, where PostgreSQL fails with 27000 | `queries/a_cascade_fails_where_postgresqls_does`, `queries/a_row_that_a_trigger_has_rewritten_is_not_changed_again` |
-| Some rows that hold each other are deleted or renumbered together, where PostgreSQL fails with 23503 | `queries/parents_that_hold_each_other_are_not_deleted_together`, `queries/new_rows_that_refer_to_each_other_are_not_renumbered_together` |
-| The catalogs misdescribe an unlogged table's publications, and a sequence that it has given up | `queries/unlogged_tables_and_sequences_are_shown_as_in_postgresql` |
+| The rarest groupings and casts of records, a change of a table in a loop over a join, and rows with triggers that hold each other | `queries/the_rarest_statements_that_postgresql_rejects_are_rejected` |
+| A trigger may rewrite another row with equal values, where PostgreSQL fails with 27000 | `queries/a_cascade_fails_where_postgresqls_does` |
 | After a wait, a volatile function is called less often | `locks/a_volatile_function_is_called_for_a_row_that_is_then_left_out` |
 | A lock above a join takes fewer rows of a sorted subquery than PostgreSQL's | `locks/a_lock_above_a_join_takes_all_rows_of_a_sorted_subquery` |
 | A waiting statement takes new rows once thousands of keys have changed | `locks/a_waiting_statement_takes_no_new_row_after_very_many_keys_have_moved` |

@@ -14,7 +14,7 @@ A record of unknown shape was spared in case it had a composite type in PostgreS
 - Only a row constructor or a whole row can be cast to a composite type, and no array of records (`may_cast_record`). A statement that makes a `record` of a composite value, by a cast or `NULLIF`, is spared, since that changes no type in PostgreSQL. So are routines.
 - A column needs its own key wherever PostgreSQL surely adds no cast (`note_bare_operand`): in a test for NULL, among branches or elements of one type, and in a few functions that take any type. It is spared if another key reads it.
 
-Stored views and those of a dump are spared. Other operands, and records that are passed without a cast, are open: `rare_records_keys_and_loops_are_judged_as_in_postgresql.py`.
+Stored views and those of a dump are spared. Other operands, and records that are passed without a cast, [came later](rare-keys-records-and-loops-were-run.md).
 
 ## Tests
 

@@ -9,7 +9,6 @@ Seen on 4ba9788d. A wider check would fail statements that PostgreSQL runs:
 
 A view with such a query restores here, but not in PostgreSQL.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 with server() as s:

@@ -109,6 +109,8 @@ pub struct Execution<'a> {
     changed: RefCell<HashSet<Key>>,
     /// How many rows some operators have locked at a time, since their consumers may stop early.
     lock_steps: RefCell<HashMap<*const Plan, usize>>,
+    /// A routine's loop fetches its rows.
+    is_looped_over: bool,
     /// Present if it is a loop's query that looks again by itself after a wait.
     loop_may_end_early: Option<bool>,
     /// Present if it is one that tests a changed row again instead: how many rows are made before the first round.
@@ -207,6 +209,7 @@ impl<'a> Execution<'a> {
             changes: RefCell::default(),
             changed: RefCell::default(),
             lock_steps: RefCell::default(),
+            is_looped_over: false,
             loop_may_end_early: None,
             loop_first_batch: None,
             retested: RefCell::default(),

@@ -14,7 +14,9 @@ impl Execution<'_> {
     pub(super) async fn distinct(&self, keys: &[Slot], input: &Plan) -> Outcome<()> {
         let (mut cursor, mut seen, mut key) = (self.open(input), HashSet::default(), Vec::new());
         let (mut memory, mut overflow, mut number) = (self.reservation(), None, 0);
+        let (sorted_key, mut leading_type) = (self.key_that_postgresql_sorts_by(keys, input), None);
         while cursor.next().await? {
+            self.require_like_records(sorted_key, &mut leading_type)?;
             key.clear();
             self.save(keys, &mut key);
             if seen.contains(&key) {

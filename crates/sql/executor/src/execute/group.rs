@@ -235,8 +235,10 @@ impl Execution<'_> {
         if let (Some(source), Some(folding)) = (&source, &folding) {
             Box::pin(groups.add_folded(source, folding)).await?;
         } else {
-            let mut cursor = self.open(input);
+            let (mut cursor, mut leading_type) = (self.open(input), None);
+            let sorted_key = self.key_that_postgresql_sorts_by(slots, input);
             while cursor.next().await? {
+                self.require_like_records(sorted_key, &mut leading_type)?;
                 groups.add_row().await?;
             }
         }

@@ -139,6 +139,22 @@ impl Execution<'_> {
         self.leads_to(&self.program.plan, cte, self.loop_first_batch.is_some())
     }
 
+    /// Whether a loop that locks nothing takes its rows from a WITH query, one for one or filtered.
+    fn is_looped_through(&self, wanted: usize) -> bool {
+        let mut plan = &self.program.plan;
+        while self.is_looped_over && self.program.nesting.targets.is_empty() {
+            governor::work(1);
+            plan = match plan.node {
+                Node::CteScan { cte, .. } if self.program.ctes[cte].references != 1 => break,
+                Node::CteScan { cte, .. } if cte == wanted => return true,
+                Node::CteScan { cte, .. } => &self.program.ctes[cte].plan,
+                Node::Project(_) | Node::Filter(_) | Node::With { .. } | Node::Limit(_) => &plan.inputs[0],
+                _ => break,
+            };
+        }
+        false
+    }
+
     pub(super) fn leads_to(&self, plan: &Plan, wanted: usize, is_limited: bool) -> bool {
         governor::work(1);
         let inputs = match plan.node {
@@ -158,7 +174,7 @@ impl Execution<'_> {
     }
 
     pub(super) async fn cte_scan(&self, cte: usize, slots: &[Slot]) -> Outcome<()> {
-        if self.is_read_in_part(cte) {
+        if self.is_read_in_part(cte) || self.is_looped_through(cte) {
             // It makes only the rows that are asked for, which matters if it locks, has effects or has no end.
             let body = &self.program.ctes[cte];
             let (mut cursor, mut row) = (self.open(&body.plan), Vec::new());

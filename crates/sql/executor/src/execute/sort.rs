@@ -3,7 +3,7 @@
 use std::cmp::Ordering;
 
 use planner::expression::Slot;
-use planner::plan::{Limit, Plan, SortKey};
+use planner::plan::{Limit, Node, Plan, SortKey};
 use types::{Error, Result, Type, Value, code};
 
 use super::sorter::Sorter;
@@ -22,17 +22,20 @@ impl Execution<'_> {
         let mut rows = self.sorter(among(keys, &input.live), input.live.len()).keeping(keep);
         let mut leading_type = None;
         while cursor.next().await? {
-            self.require_like_records(keys, &mut leading_type)?;
+            self.require_like_records(keys.first().map(|key| key.slot), &mut leading_type)?;
             rows.push([], &input.live)?;
         }
         self.emit_sorted(rows, &input.live).await
     }
 
     /// Records in the first key cannot be ordered if their first fields differ in type. `known` is that of earlier rows.
-    fn require_like_records(&self, keys: &[SortKey], known: &mut Option<Type>) -> Result<()> {
+    #[inline]
+    pub(super) fn require_like_records(&self, key: Option<Slot>, known: &mut Option<Type>) -> Result<()> {
         let frame = self.frame.borrow();
-        let Some(Value::Record(fields)) = keys.first().map(|key| &frame[key.slot]) else { return Ok(()) };
-        let ty = fields.first().map(|field| field.ty).filter(|&ty| ty != Type::UNKNOWN);
+        let Some(Value::Record(fields)) = key.map(|slot| &frame[slot]) else { return Ok(()) };
+        // A `record` may have a composite type in PostgreSQL.
+        let ty =
+            fields.first().map(|field| field.ty).filter(|ty| ![Type::UNKNOWN, Type::RECORD].contains(ty));
         if ty.is_some_and(|ty| *known.get_or_insert(ty) != ty) {
             return Err(Error::new(
                 code::DATATYPE_MISMATCH,
@@ -40,6 +43,29 @@ impl Execution<'_> {
             ));
         }
         Ok(())
+    }
+
+    /// The first of the `keys` by which the rows of `input` are grouped, if PostgreSQL surely sorts them all by it, as it
+    /// does with records. Under a join, a condition or a subquery it may skip the grouping, or some of its rows.
+    pub(super) fn key_that_postgresql_sorts_by(&self, keys: &[Slot], input: &Plan) -> Option<Slot> {
+        let (mut plan, mut is_reordered) = (&self.program.plan, matches!(input.node, Node::Sort { .. }));
+        while !std::ptr::eq(plan, input) {
+            governor::work(1);
+            match plan.node {
+                Node::CteScan { cte, .. } => {
+                    plan = &self.program.ctes[cte].plan;
+                    continue;
+                }
+                Node::Sort { .. } => is_reordered = true,
+                Node::Project(_) | Node::Limit(_) | Node::With { .. } => {}
+                Node::Aggregate { .. } | Node::Distinct(_) | Node::Write(_) => {}
+                _ => return None,
+            }
+            plan = plan.inputs.first()?;
+        }
+        // The query of any other function may become a part of its caller's.
+        let is_whole_query = self.caller.is_none_or(|caller| caller.is_volatile);
+        keys.first().copied().filter(|_| is_whole_query && (keys.len() == 1 || !is_reordered))
     }
 
     /// A row that a rival has changed keeps the place that it had [when it was found](super::as_found).

@@ -352,6 +352,8 @@ impl Binder<'_> {
                 Ok(field.value)
             }
             (Err(_), Some(ty)) if arguments.len() == 1 && !arguments[0].ty.is_record() => {
+                // PostgreSQL may call a function, and cast the argument for that first.
+                self.note_two_casts(&arguments[0]);
                 self.cast(arguments.remove(0), ty, NO_MODIFIER)
             }
             (Err(error), _) => Err(error),

@@ -9,7 +9,7 @@ use catalog::Oid;
 use parser::{ast, refuse, unpack};
 use types::{Cast, Category, Coercion, NO_MODIFIER, Result, Type, Volatility};
 
-use super::query::{is_widening, replace_computed};
+use super::query::{Selection, is_widening, replace_computed};
 use super::scope::{AGGREGATES_ARGUMENTS, Grouping, Level};
 use super::{Binder, Output};
 use crate::plan::expression::{Expr, Op, Slot, Subquery};
@@ -67,43 +67,81 @@ impl Binder<'_> {
         columns.map(|column| &column.value).find(|value| value.as_slot() == Some(slot))
     }
 
+    /// For a value that gets a cast which leaves no trace but its type.
+    pub(super) fn note_relabelling(&mut self, value: &Expr) {
+        let was_cast = |slot| self.column_in(slot).is_some_and(|column| column.ty != value.ty);
+        if self.grouping_here() != Grouping::None
+            && (value.is_noop_cast() || is_mark(value) || value.as_slot().is_some_and(was_cast))
+        {
+            self.note_two_casts(value);
+        }
+    }
+
+    /// For a value, or the elements of an `ARRAY[…]`, that PostgreSQL may cast in two steps where we show one.
+    pub(super) fn note_two_casts(&mut self, value: &Expr) {
+        if self.grouping_here() == Grouping::None {
+            return;
+        }
+        governor::work(1);
+        if value.is_noop_cast() || is_mark(value) || matches!(value.op, Op::Array | Op::Collate(_)) {
+            value.arguments.iter().for_each(|part| self.note_two_casts(part));
+        }
+        self.level().recast_columns.extend(value.as_slot());
+    }
+
     /// For a key of GROUP BY that still has its casts.
     pub(super) fn note_column_key(&mut self, key: &Expr) {
-        if let Some(slot) = unmarked(key.clone()).without_noop_casts().as_slot() {
-            let differs =
-                |column: &Expr| column.ty != key.ty || self.domain_of(column) != self.domain_of(key);
-            let is_cast = !self.was_accepted_before() && self.column_in(slot).is_some_and(differs);
-            self.level().column_keys.push((slot, is_cast));
-        } else {
-            key.add_slots_to(&mut self.level().read_by_keys);
-        }
+        let plain = unmarked(key.clone()).without_noop_casts();
+        let Some(slot) = plain.as_slot() else { return self.level().computed_keys.push(plain) };
+        // A column of USING may have lost its modifier in PostgreSQL, and so may one of a subquery.
+        let mut relations = self.levels.last().into_iter().flat_map(|level| &level.relations);
+        let has_only_tables = relations.all(|relation| relation.table.is_some());
+        let declaration =
+            |value: &Expr| (value.ty, self.domain_of(value), has_only_tables.then(|| self.modifier(value)));
+        let differs = |column: &Expr| declaration(column) != declaration(key);
+        let is_cast = !self.was_accepted_before() && self.column_in(slot).is_some_and(differs);
+        self.level().column_keys.push((slot, is_cast.then_some(key.ty)));
     }
 
     /// The columns that are no keys, although casts of them are.
     pub(super) fn columns_grouped_by_casts(&mut self) -> Slots {
         let keys = &self.level().column_keys;
-        let slots = |is_cast| Slots::from_iter(keys.iter().filter(|key| key.1 == is_cast).map(|key| key.0));
+        let slots =
+            |is_cast| Slots::from_iter(keys.iter().filter(|key| key.1.is_some() == is_cast).map(|key| key.0));
         &slots(true) - &slots(false)
     }
 
-    /// Those of these `columns` that are outputs, sort keys or operands as they are. Anywhere else PostgreSQL may add the
-    /// very cast that is a key. An operand is spared if it may be a part of another key.
-    pub(super) fn used_bare(&self, columns: &Slots) -> Vec<Slot> {
-        let Some(level) = self.levels.last() else { return Vec::new() };
-        let is_bare = |slot: &Slot| {
-            self.column_in(*slot).is_some_and(|column| {
-                level.bare_columns.contains(column)
-                    || level.bare_operands.contains(column) && !level.read_by_keys.contains(slot)
-            })
-        };
-        columns.iter().copied().filter(is_bare).collect()
+    /// Those of these `columns` that the query uses after grouping, but not through a cast that is a key.
+    pub(super) fn used_uncast(
+        &mut self,
+        columns: &Slots,
+        selection: &mut Selection,
+        having: Option<&Expr>,
+    ) -> Slots {
+        let mut found = Slots::new();
+        if columns.is_empty() {
+            return found;
+        }
+        let late = selection.late_expressions(self.level()).map(|expr| &*expr).chain(having);
+        let late: Vec<_> = late.map(|expr| unmarked(expr.clone())).collect();
+        let level = self.levels.last().expect("a SELECT has a level");
+        for &slot in columns {
+            let Some(column) = self.column_in(slot) else { continue };
+            let is_within_key = level.computed_keys.iter().any(|key| key.reads(|read| read == slot));
+            if level.bare_columns.contains(column)
+                || level.bare_operands.contains(column) && !is_within_key
+                || late.iter().any(|expr| has_uncast(expr, column, level))
+            {
+                found.insert(slot);
+            }
+        }
+        found
     }
 
     /// Whether this cast only repeats how a table's column is declared, and so is that column to GROUP BY.
     pub(super) fn repeats_declaration(&self, expr: &Expr, to: Type, modifier: i32) -> bool {
         let is_column = |slot: Slot| self.slots[slot].origin.0 != 0 && self.column_in(slot) == Some(expr);
-        self.grouping_here() == Grouping::Keys
-            && modifier != NO_MODIFIER
+        modifier != NO_MODIFIER
             && (expr.ty, self.modifier(expr), self.domain_of(expr)) == (to, modifier, None)
             && expr.as_slot().is_some_and(is_column)
     }
@@ -235,6 +273,43 @@ impl Binder<'_> {
             });
         }
         (sources, expressions)
+    }
+}
+
+/// Whether `expr` uses a `column` outside the keys of `level`, which has only casts of it among those.
+///
+/// A column has the type of its last cast here. One that only drops a domain or a modifier does not show in that way.
+fn has_uncast(expr: &Expr, column: &Expr, level: &Level) -> bool {
+    governor::work(1);
+    let is_column = |part: &Expr| part.op == column.op;
+    let mut value = expr;
+    while value.is_noop_cast() {
+        value = &value.arguments[0];
+    }
+    let slot = column.as_slot().expect("only a slot is grouped by its cast");
+    if is_column(value) {
+        return !level.column_keys.contains(&(slot, Some(expr.ty))) && !level.recast_columns.contains(&slot);
+    }
+    // PostgreSQL compares what two subqueries mean, so any that reads the column might be a key's copy.
+    let may_be_key = |key: &Expr| {
+        key.is_same(value)
+            || value.has_subquery() && key.has_subquery() && key.any(&mut |part| is_column(part))
+    };
+    if level.computed_keys.iter().any(may_be_key) {
+        return false;
+    }
+    match value.op {
+        // Within a subquery, only a column can be a key.
+        Op::Subquery(_) => value.arguments.iter().any(is_column),
+        Op::Record(_) if value.ty == Type::RECORD && value.arguments.contains(column) => {
+            !level.recast_columns.contains(&slot)
+        }
+        // The fields of a row that is compared have been cast.
+        Op::Quantified { ref test, .. } if matches!(**test, Op::CompareRows(_)) => {
+            let mut parts = value.arguments[0].arguments.iter().chain(&value.arguments[1..]);
+            parts.any(|part| has_uncast(part, column, level))
+        }
+        _ => value.arguments.iter().any(|argument| has_uncast(argument, column, level)),
     }
 }
 

@@ -354,13 +354,13 @@ impl Binder<'_> {
             key_columns.extend(key.as_slot().map(|slot| (slot, key.ty)));
         }
         let (is_strict, cast_columns) = (!self.was_accepted_before(), self.columns_grouped_by_casts());
-        let used_bare = self.used_bare(&cast_columns);
+        let uncast = self.used_uncast(&cast_columns, selection, having.as_ref());
         let level = self.levels.last_mut().expect("a SELECT has a level");
         let tables = level.relations.iter().filter_map(|relation| relation.table.as_ref());
         let is_key = |slot| keys.contains(&slot) && !cast_columns.contains(&slot);
         let determined = tables.filter(|(layout, first)| layout.key_slots(*first).all(is_key));
         let determined: Slots = determined.flat_map(|(layout, first)| layout.slots(*first)).collect();
-        if let Some(&slot) = used_bare.iter().find(|slot| !determined.contains(slot)) {
+        if let Some(&slot) = uncast.difference(&determined).next() {
             return Err(ungrouped(&self.slots[slot].name));
         }
         let is_grouped = |row: &&super::scope::Relation| {

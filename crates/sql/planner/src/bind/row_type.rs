@@ -164,14 +164,19 @@ impl Binder<'_> {
         record
     }
 
-    /// As in PostgreSQL, an anonymous record can be cast only where it is spelt out, and an array of such never. Otherwise
-    /// a view could not follow its type. A routine's record may have a composite type in PostgreSQL.
+    /// As in PostgreSQL, an anonymous record can get a composite type only where it is spelt out, and an array of such
+    /// never. Otherwise a view could not follow its type.
     pub(super) fn may_cast_record(&self, record: &Expr) -> bool {
-        matches!(record.op, Op::Record(_) | Op::Parameter(_))
-            || self.casts_to_record
-            || self.scope.is_some()
+        matches!(record.op, Op::Record(_))
+            || self.records_may_have_types()
             || self.was_accepted_before()
             || self.within.as_ref().is_some_and(|within| within.is_redraft)
+    }
+
+    /// Whether a `record` here may have a composite type in PostgreSQL, as one from a variable or a parameter often has.
+    pub(super) fn records_may_have_types(&self) -> bool {
+        self.casts_to_record
+            || governor::paced(&self.parameters).any(|ty| ty.element_or_self() == Type::RECORD)
     }
 
     /// The values of a record that is given the type `ty`. If it is a `ROW(…)` of stored SQL, they are for the fields

@@ -58,10 +58,12 @@ pub struct Level {
     pub bare_columns: Vec<Expr>,
     /// Likewise the columns within expressions to which PostgreSQL surely adds no cast.
     pub bare_operands: Vec<Expr>,
-    /// What is read by the keys that are more than a column or its cast.
-    pub read_by_keys: crate::plan::Slots,
-    /// The slot of each column that is a key, or of which a cast is, and whether it is a cast.
-    pub column_keys: Vec<(Slot, bool)>,
+    /// The columns that are cast twice in a row, so that their type in the end tells nothing of the first cast.
+    pub recast_columns: crate::plan::Slots,
+    /// The keys that are more than a column or its cast.
+    pub computed_keys: Vec<Expr>,
+    /// The slot of each column that is a key, or of which a cast is, and then the type of that cast.
+    pub column_keys: Vec<(Slot, Option<Type>)>,
 }
 
 /// A [clause](Level::clause).

@@ -94,14 +94,18 @@ impl Binder<'_> {
         }
         let gains_type =
             expr.ty.element_or_self() == Type::RECORD && to.element_or_self().composite_id().is_some();
-        if gains_type && how == Coercion::Explicit && !self.may_cast_record(&expr) {
-            return Ok(None);
+        if gains_type && !self.may_cast_record(&expr) {
+            // PostgreSQL finds a cast for a record, and then cannot make it.
+            return if expr.ty == Type::RECORD { Err(cannot_cast(expr.ty, to)) } else { Ok(None) };
         }
         if let (Op::Record(_), Type::RECORD, Some(oid)) = (&expr.op, expr.ty, to.composite_id()) {
             let values = self.values_for(expr, to);
             return self.coerce_fields(values, oid, how).map(Some);
         }
         let Some(cast) = Cast::find(expr.ty, to, how) else { return Ok(None) };
+        if modifier != NO_MODIFIER {
+            self.note_two_casts(&expr);
+        }
         let cast = cast.with_modifier(modifier);
         if let Some(value) = expr.as_constant()
             && let Some(value) = self.cast_now(&cast, value)?
@@ -118,6 +122,9 @@ impl Binder<'_> {
         }
         let loses_declaration = how == Coercion::Explicit && !self.is_undeclared(&expr);
         let is_relabelled = cast.is_noop() && (expr.ty != to || loses_declaration);
+        if is_relabelled {
+            self.note_relabelling(&expr);
+        }
         if is_relabelled && self.must_mark(&expr) {
             expr = self.mark_cast(expr, to);
         }
@@ -143,6 +150,7 @@ impl Binder<'_> {
         if mixes_widths && is_arithmetic {
             Ok(expr)
         } else if mixes_widths || (expr.ty, to, function.result) == (Type::NAME, Type::TEXT, Type::BOOL) {
+            self.note_relabelling(&expr);
             Ok(Expr { ty: to, ..expr })
         } else {
             self.coerce(expr, to)
@@ -207,14 +215,13 @@ impl Binder<'_> {
     }
 
     pub(super) fn cast(&mut self, expr: Expr, to: Type, modifier: i32) -> Result<Expr> {
-        if self.repeats_declaration(&expr, to, modifier) {
+        if self.grouping_here() == Grouping::Keys && self.repeats_declaration(&expr, to, modifier) {
             return Ok(expr);
         }
         let from = expr.ty;
         self.casts_to_record |=
             to.element_or_self() == Type::RECORD && from.element_or_self().composite_id().is_some();
-        self.try_coerce(expr, to, modifier, Coercion::Explicit)?
-            .ok_or_else(|| Error::new(code::CANNOT_COERCE, format!("cannot cast type {from} to {to}")))
+        self.try_coerce(expr, to, modifier, Coercion::Explicit)?.ok_or_else(|| cannot_cast(from, to))
     }
 
     /// An implicit cast, which resolving a call or finding a common type has said to exist.
@@ -254,7 +261,11 @@ impl Binder<'_> {
 
     /// Coerces the branches of a `construct` to their common type, which it returns.
     pub(super) fn unify(&mut self, construct: &str, mut branches: Vec<&mut Expr>) -> Result<Type> {
-        let ty = common_type(construct, &branches.iter().map(|branch| branch.ty).collect::<Vec<_>>())?;
+        let mut types: Vec<_> = branches.iter().map(|branch| branch.ty).collect();
+        if types.iter().any(|ty| ty.composite_id().is_some()) && self.records_may_have_types() {
+            types.retain(|&ty| ty != Type::RECORD);
+        }
+        let ty = common_type(construct, &types)?;
         if self.grouping_here() == Grouping::Sets
             && self.common_domain(branches.iter().map(|it| &**it)).is_none()
         {
@@ -268,6 +279,10 @@ impl Binder<'_> {
         }
         Ok(ty)
     }
+}
+
+fn cannot_cast(from: Type, to: Type) -> Error {
+    Error::new(code::CANNOT_COERCE, format!("cannot cast type {from} to {to}"))
 }
 
 pub fn array_of(element: Type) -> Result<Type> {

@@ -87,6 +87,7 @@ impl<'a> Activation<'a> {
         let mut execution = self.begin(program, parameters, true).await?;
         let _looping =
             Looping::over(program.nesting.tables.iter().map(|layout| layout.table.oid), execution.context);
+        execution.is_looped_over = true;
         execution.lock_for_loop(may_leave(each.body), first);
         let (mut cursor, mut has_run) = (execution.start(), false);
         loop {
@@ -107,7 +108,7 @@ impl<'a> Activation<'a> {
             let mut unfinished = Vec::from_iter(
                 execution.unfinished_sets.borrow().values().flat_map(|set| set.tables.clone()),
             );
-            if !unfinished.is_empty() && may_read_ahead(&program.plan) {
+            if !unfinished.is_empty() && may_read_ahead(&program.plan, program) {
                 unfinished.clear();
             }
             let _functions = Looping::over(unfinished.into_iter(), execution.context);
@@ -141,14 +142,19 @@ impl<'a> Activation<'a> {
 }
 
 /// Whether PostgreSQL may use up a function's values before it gives the first row, or leave the call out.
-fn may_read_ahead(plan: &Plan) -> bool {
+fn may_read_ahead(plan: &Plan, program: &Program) -> bool {
     governor::work(1);
     let gathers = match &plan.node {
         Node::Join(join) => !join.condition.is_empty() || !matches!(join.method, JoinMethod::Loop),
         Node::Filter(conjuncts) => conjuncts.iter().any(|conjunct| !conjunct.reads(|_| true)),
+        // Only one with a single reader can be unfinished.
+        Node::CteScan { cte, .. } => {
+            let body = &program.ctes[*cte];
+            body.references == 1 && may_read_ahead(&body.plan, program)
+        }
         node => matches!(node, Node::Distinct(_) | Node::Compare { .. }),
     };
-    gathers || plan.inputs.iter().any(may_read_ahead)
+    gathers || plan.inputs.iter().any(|input| may_read_ahead(input, program))
 }
 
 /// Whether a loop with this body might end early, other than by an error.

@@ -1,0 +1,41 @@
+# Rare keys, records and loops were run
+
+## How it showed
+
+We ran statements that PostgreSQL rejects. A view with one of the first two kinds made a dump that did not restore there.
+
+- `ROW(v)`, `(SELECT v)` or `coalesce(v, 'z'::text)` under `GROUP BY v::text`.
+- An anonymous record that is passed or stored as a composite type, or cast in a routine.
+- Grouping by records whose fields differ in type.
+- A change of a table in a loop over a `WITH` query whose function still reads it.
+
+The comparisons also found two valid statements that failed: `coalesce(column, variable)` of one row type in a routine, and `w` under `ROLLUP (w::varchar(9))` for a column of that very type.
+
+## Cause
+
+A column was told from its cast only in a list of constructs. Records were judged only in explicit casts, and never in a routine. [A check of each grouping](unlike-records-and-rare-casts-and-locks-were-run.md) had been undone.
+A loop made all the rows of a `WITH` query at once.
+
+## Fix
+
+- A column has the type of its last cast. So outside the keys it must have the type of a cast that is a key, and no subquery may read it (`has_uncast`). A column that is cast twice is spared.
+- `may_cast_record` judges every coercion. It spares a routine's statement only if that uses a record variable, which may also take the row type of the branches beside it.
+- The first key of a grouping or of `DISTINCT` is checked as that of a sort is, if no join, condition or subquery is above it. There PostgreSQL surely sorts all the rows.
+- A loop that locks nothing makes the rows of its `WITH` query as it comes to them.
+
+Stored views and those of a dump are spared. What is left is open, with the reasons: `the_rarest_statements_that_postgresql_rejects_are_rejected.py`.
+
+## Tests
+
+`rare_records_keys_and_loops_are_judged_as_in_postgresql.py`, `a_column_is_grouped_only_through_the_cast_that_is_a_key.py` and `a_record_gets_a_row_type_only_where_it_has_one_in_postgresql.py` in `tests/bugs/queries`.
+
+Some 75,000 groupings, with each of PostgreSQL's functions and operators, 11,000 uses of records and 1,200 loops were compared with PostgreSQL 15 and 4f9b8974.
+The first drafts rejected a few that both run: casts to a length, casts written as calls, and columns of `USING`. The last rejected none.
+
+## Attempts to break it
+
+None yet.
+
+## Cost
+
+Such statements now fail, as in PostgreSQL, also in routines that were stored before. A loop over a `WITH` query with a join in it no longer holds its function's tables, since PostgreSQL's may have ended.
