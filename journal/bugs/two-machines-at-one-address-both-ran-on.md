@@ -12,8 +12,8 @@ just like a sound machine that is cut off, which must run on.
 
 ## Fix
 
-The two share a link, or there would be no such contest, and on it each has a link-local IPv6 address of its own. So a machine that its neighbours do not confirm sends a datagram to everybody on its links,
-which names its cluster and its host. A machine of that name that they do confirm calls back, under the nodes' TLS. It then asks its neighbours once more, and only if two of them still find it does it say so.
+The two share a link, or there would be no such contest, and on it each has a link-local IPv6 address of its own. So a machine that its neighbours do not confirm sends a datagram to everybody on that link,
+which names its cluster, its host and its address. A machine of that name that they do confirm calls back, under the nodes' TLS. It then asks its neighbours once more, and only if two of them still find it does it say so.
 Silence stops nobody, and neither does a datagram.
 
 The one whose directory is older stops at that answer. The other stops only after a hundred such answers, five minutes, without being confirmed in between: a machine that wakes often takes the address
@@ -21,19 +21,27 @@ for a while, and it is not the successor that should go. The directories' ages c
 
 We did not have the neighbours answer by broadcast. They are often on other networks, and the answer would come from outside TLS.
 
-**What is left:** where IPv6 is switched off or filtered, both run on as before. And a machine's kernel answers for its address until it is switched off.
+**Still open:** where IPv6 is switched off or filtered, both run on as before. Over IPv4 each would drop what the other sends, since it comes from its own address.
+They also run on if a machine's name leads it only to loopback, or to an address that none of its interfaces bears. And a machine's kernel answers for its address until it is switched off.
 
 ## Tests
 
 In `tests/bugs/cluster`: `one_of_two_machines_without_a_log_at_one_address_stops.py` and `of_two_machines_at_one_address_the_replaced_one_stops.py`.
 `a_sound_machine_without_a_log_is_not_stopped_by_its_neighbours.py` has the cuts and crashes that must stop nobody.
+`a_machine_asks_for_its_rival_on_the_clusters_network_only.py` has a second network. `one_of_two_machines_at_one_address_stops_without_ipv6.py` is expected to fail.
 
 ## Attempts to break it
 
 Its author tried it with TLS, also with one neighbour frozen, and the old machine stopped. With free tables it stopped after 51 s, and the cluster was healthy.
 With the tables held to the old machine, the new one stopped once its patience had run out.
 
+A second reader found that the question went out on every interface, and that a stranger on any of them was called back. Both sockets are now bound to the interface that bears the machine's address.
+The address is now part of the question too, or a copy of the cluster with the same number, keys and names at other addresses could have stopped a machine that was cut off.
+
+By reading, a stranger without the nodes' TLS can delay an answer, but make none. Nor can it lead a machine's call back to that machine, which never asks and answers at once.
+Under `--insecure`, anybody on the link can stop a machine that is cut off.
+
 ## Cost
 
-A supervisor listens on the switch's port for UDP over IPv6, and heeds only link-local senders. While its neighbours do not confirm it, a machine without a log sends a datagram
-on each link every few seconds, which shows the cluster's number and the host's name. No message between nodes has changed.
+A machine without a log listens on the switch's port for UDP over IPv6, on that interface alone, and heeds only link-local senders. While its neighbours do not confirm it, it sends a datagram
+there every few seconds, which shows the cluster's number, and its name and address. Before Linux 5.7, binding to an interface needs `CAP_NET_RAW`, and without that nothing is asked. No message between nodes has changed.

@@ -5,40 +5,48 @@
 //!
 //! Invariant: an answer comes over a connection that is protected as those between nodes are, and was worked out after
 //! that had been opened. So neither a stranger nor an old datagram can produce one.
+//!
+//! Invariant: nothing is sent or heard on any interface but the one that bears the machine's address.
 
 use crate::Security;
 use protocol::timing;
 use socket2::{Domain, Socket, Type};
 use std::io;
-use std::net::{Ipv6Addr, SocketAddr, SocketAddrV6};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, SocketAddrV6};
+use std::num::NonZeroU32;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::{TcpListener, TcpStream, UdpSocket};
+use tokio::net::{TcpListener, TcpStream, UdpSocket, lookup_host};
 use tokio::time::{Instant, timeout, timeout_at};
 
 const EVERYONE_ON_THE_LINK: Ipv6Addr = Ipv6Addr::new(0xff02, 0, 0, 0, 0, 0, 0, 1);
 
 pub struct Nearby {
+    /// What the machine's name stands for.
+    pub address: Ipv4Addr,
+    link: NonZeroU32,
     datagrams: UdpSocket,
     port: u16,
     security: Security,
 }
 
 impl Nearby {
-    /// Fails on a machine without IPv6. The same port of IPv4 stays free.
-    pub fn open(port: u16, security: Security) -> io::Result<Nearby> {
-        Ok(Nearby { datagrams: UdpSocket::from_std(bind(Type::DGRAM, port)?.into())?, port, security })
+    /// `None` without IPv6, and if `host` leads only to loopback or elsewhere. The same port of IPv4 stays free.
+    pub async fn open(host: &str, port: u16, security: Security) -> Option<Nearby> {
+        let (address, link) = lookup_host((host, port)).await.ok()?.find_map(|it| match it.ip() {
+            IpAddr::V4(address) if !address.is_loopback() => Some((address, interface_with(address)?)),
+            _ => None,
+        })?;
+        let datagrams = UdpSocket::from_std(bind(Type::DGRAM, link, port).ok()?.into()).ok()?;
+        Some(Nearby { address, link, datagrams, port, security })
     }
 
     /// Asks once, and waits for ever.
     pub async fn ask(&self, subject: &str) -> io::Result<u64> {
-        let listener = bind(Type::STREAM, self.port)?;
+        let listener = bind(Type::STREAM, self.link, self.port)?;
         listener.listen(8)?;
         let listener = TcpListener::from_std(listener.into())?;
-        for link in links(&std::fs::read_to_string("/proc/net/if_inet6")?) {
-            let everyone = SocketAddrV6::new(EVERYONE_ON_THE_LINK, self.port, 0, link);
-            // One link may be down.
-            _ = self.datagrams.send_to(subject.as_bytes(), everyone).await;
-        }
+        let everyone = SocketAddrV6::new(EVERYONE_ON_THE_LINK, self.port, 0, self.link.get());
+        self.datagrams.send_to(subject.as_bytes(), everyone).await?;
         loop {
             let (socket, caller) = listener.accept().await?;
             if is_on_link(caller)
@@ -77,9 +85,10 @@ impl Nearby {
     }
 }
 
-fn bind(kind: Type, port: u16) -> io::Result<Socket> {
+fn bind(kind: Type, link: NonZeroU32, port: u16) -> io::Result<Socket> {
     let socket = Socket::new(Domain::IPV6, kind, None)?;
     socket.set_only_v6(true)?;
+    socket.bind_device_by_index_v6(Some(link))?;
     socket.set_reuse_address(kind == Type::STREAM)?;
     socket.set_nonblocking(true)?;
     socket.bind(&SocketAddr::from((Ipv6Addr::UNSPECIFIED, port)).into())?;
@@ -90,18 +99,22 @@ fn is_on_link(peer: SocketAddr) -> bool {
     matches!(peer, SocketAddr::V6(peer) if peer.ip().is_unicast_link_local())
 }
 
-/// The interfaces that have a link-local address, from the kernel's list of addresses.
-fn links(addresses: &str) -> Vec<u32> {
-    let local = addresses.lines().filter(|line| line.starts_with("fe80"));
-    local.filter_map(|line| u32::from_str_radix(line.split_whitespace().nth(1)?, 16).ok()).collect()
-}
-
-#[cfg(test)]
-mod tests {
-    #[test]
-    fn only_interfaces_with_a_link_local_address_are_asked() {
-        let addresses = "fe800000000000000000000000000001 1a 40 20 80     eth0\n\
-                         00000000000000000000000000000001 01 80 10 80       lo\n";
-        assert_eq!(super::links(addresses), [26]);
+/// The index of the interface that bears `address`.
+#[expect(unsafe_code, reason = "the standard library does not list interfaces")]
+fn interface_with(address: Ipv4Addr) -> Option<NonZeroU32> {
+    let mut list = std::ptr::null_mut();
+    // SAFETY: the list is read only if it was made, and before it is freed. An address is read as what its family says.
+    unsafe {
+        if libc::getifaddrs(&mut list) != 0 {
+            return None;
+        }
+        let bearer = std::iter::successors(list.as_ref(), |entry| entry.ifa_next.as_ref()).find(|entry| {
+            entry.ifa_addr.as_ref().is_some_and(|it| i32::from(it.sa_family) == libc::AF_INET)
+                && (*entry.ifa_addr.cast::<libc::sockaddr_in>()).sin_addr.s_addr.to_ne_bytes()
+                    == address.octets()
+        });
+        let index = bearer.map(|entry| libc::if_nametoindex(entry.ifa_name));
+        libc::freeifaddrs(list);
+        NonZeroU32::new(index?)
     }
 }

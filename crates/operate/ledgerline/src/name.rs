@@ -4,7 +4,7 @@
 //! judges alone, and the other roles have none. The name decides for the whole machine, and alike for both rivals.
 //!
 //! Rivals may even have one address on one network. The neighbours then talk with one, and the other hears nothing, as if
-//! it were cut off. So a machine that hears nothing asks on its own links whether the neighbours find another there.
+//! it were cut off. So a machine that hears nothing asks on its own link whether the neighbours find another there.
 //!
 //! Invariant: a machine stops only for a rival that is running, and has just been found under the name.
 
@@ -45,8 +45,8 @@ enum Witness {
 
 pub struct Name {
     host: String,
-    /// Absent on loopback, and without IPv6.
-    nearby: Option<Nearby>,
+    /// The switch's port, on which rivals at one address meet. Absent on loopback.
+    meeting_port: Option<u16>,
     /// It only decides which of two rivals is patient, so a wrong clock stops no machine that the neighbours find.
     seated_at: u64,
     access: Access,
@@ -57,10 +57,9 @@ pub struct Name {
 impl Name {
     pub fn of(site: &Site, directory: &Directory) -> Result<Name> {
         let (host, access) = (site.host().to_owned(), site.access()?);
-        let switch = site.switch().filter(|_| !ports::is_loopback(&host));
-        let nearby = switch.and_then(|switch| Nearby::open(switch.port, access.security.clone()).ok());
+        let meeting_port = site.switch().filter(|_| !ports::is_loopback(&host)).map(|switch| switch.port);
         let seated_at = directory.seated_at().unwrap_or_default();
-        Ok(Name { host, nearby, seated_at, access, has_led_here: Cell::new(false) })
+        Ok(Name { host, meeting_port, seated_at, access, has_led_here: Cell::new(false) })
     }
 
     pub fn has_led_here(&self) -> bool {
@@ -74,22 +73,28 @@ impl Name {
 
     /// Returns once another machine answers under it.
     pub async fn await_rival(&self, monitor: &Monitor) {
-        let mut checks_lost = 0;
+        let (mut checks_lost, mut nearby) = (0, None);
         loop {
             let topology = monitor.topology();
             let holder = self.holder(&topology).await;
             let next = Instant::now() + if self.has_led_here() { CHECK_INTERVAL } else { CHECK_INTERVAL / 4 };
-            let subject = format!("{:016x} {}", topology.cluster, self.host);
+            // The name may come to lead here only later.
+            if nearby.is_none() && holder != Some(Holder::Another) {
+                nearby = timeout_at(next, self.open_nearby(&topology)).await.ok().flatten();
+            }
+            // A copy of the cluster may have the same number and names at other addresses.
+            let subject =
+                |nearby: &Nearby| format!("{:016x} {} {}", topology.cluster, self.host, nearby.address);
             // A machine that asks gives no answers meanwhile, so two cannot yield to each other.
-            match (holder, &self.nearby) {
+            match (holder, &nearby) {
                 (Some(Holder::Another), _) => return,
                 (Some(Holder::ThisMachine(Witness::Neighbours)), Some(nearby)) => {
                     checks_lost = 0;
                     let answer = async || (self.holder(&topology).await == holder).then_some(self.seated_at);
-                    nearby.serve(&subject, next, answer).await;
+                    nearby.serve(&subject(nearby), next, answer).await;
                 }
                 (Some(_), Some(nearby)) if self.asks_neighbours(&topology) => {
-                    if let Ok(Ok(rival_seated_at)) = timeout_at(next, nearby.ask(&subject)).await {
+                    if let Ok(Ok(rival_seated_at)) = timeout_at(next, nearby.ask(&subject(nearby))).await {
                         checks_lost += 1;
                         if rival_seated_at > self.seated_at || checks_lost > CHECKS_OF_PATIENCE {
                             return;
@@ -100,6 +105,11 @@ impl Name {
             }
             sleep_until(next).await;
         }
+    }
+
+    async fn open_nearby(&self, topology: &Topology) -> Option<Nearby> {
+        let port = self.meeting_port.filter(|_| self.asks_neighbours(topology))?;
+        Nearby::open(&self.host, port, self.access.security.clone()).await
     }
 
     /// Calls one of our nodes on loopback and by the name. `None` if no node here answers.
