@@ -38,7 +38,6 @@ Each entry under "What differs" and "Known shortfalls" in `docs`, and each diffe
 
 | what | in `tests/bugs` |
 |---|---|
-| Some loads of narrow rows replace their table | `schema/any_load_of_narrow_rows_commits_beside_a_writer` |
 | The rarest groupings and casts of records, a change of a table in a loop over a join, and rows with triggers that hold each other | `queries/the_rarest_statements_that_postgresql_rejects_are_rejected` |
 | A trigger may rewrite another row with equal values, where PostgreSQL fails with 27000 | `queries/a_cascade_fails_where_postgresqls_does` |
 | After a wait, a volatile function is called less often | `locks/a_volatile_function_is_called_for_a_row_that_is_then_left_out` |

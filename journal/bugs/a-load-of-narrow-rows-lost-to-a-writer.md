@@ -14,9 +14,9 @@ More than half of that was the read that found the key free, and the record by w
 A key now takes under 192 bytes. A load's writes stand for its reads of the same keys, which become reads again if it is rolled back to a savepoint.
 The record for a new key is half as large, and the list of them grows in small steps. `INSERT … SELECT` makes its writes in batches, once its query has ended.
 
-So 200 MiB of the narrowest rows fit in the default limit. The old bound stays where each row leaves more behind: for a table with a foreign key or one that is being rewritten,
+So 200 MiB of the narrowest rows fit in the default limit. The old bound stayed where each row leaves more behind: for a table with a foreign key or one that is being rewritten,
 for a published table or beside a logical slot, and for `INSERT … SELECT` under PostgreSQL's READ COMMITTED.
-That still breaks the promise: `tests/bugs/schema/any_load_of_narrow_rows_commits_beside_a_writer.py` is expected to fail.
+[A later fix](some-loads-of-narrow-rows-replaced-their-table.md) mended those.
 
 ## Tests
 

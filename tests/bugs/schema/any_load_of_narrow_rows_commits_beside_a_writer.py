@@ -5,7 +5,6 @@ Here both the rows and the memory are a quarter of the real ones. Halving what a
 with a few percent to spare. These also keep a parent, a step or a lock for each row. Not to count that against the statement's
 memory would let any role pass its limit. Fix: a write set that packs a load's rows.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 from rig import *
 

@@ -252,6 +252,12 @@ pub fn process_has_room(bytes: usize) -> bool {
     fits && process_bytes().saturating_add(bytes) <= limit / 4 * 3
 }
 
+/// Whether one statement could take `bytes` more before it is stopped for the process's sake.
+pub fn process_has_room_for_statement(bytes: usize) -> bool {
+    bytes <= LARGE_STATEMENT_BYTES
+        || process_bytes().saturating_add(bytes) <= PROCESS_LIMIT.load(Ordering::Relaxed) / 2
+}
+
 /// The size of the process as the system counts it. Sessions that end leave holes among the blocks of those that go
 /// on, so this can be more than twice [`process_bytes`]. It is left out only while there is too little for any crowd.
 #[inline]

@@ -38,7 +38,7 @@ pub use state::moves::Departures;
 pub use state::nesting::Outer;
 pub use state::past::Past;
 pub use state::staged::KnownChanges;
-pub use state::trail::{Following, Found, Step, Trail, TrailReader};
+pub use state::trail::{Following, Found, MOST_OPTIONAL_STEP_BYTES, Step, Trail, TrailReader};
 pub use state::versions::RowVersion;
 pub use state::{Isolation, Savepoint, Transaction, existence_key};
 pub use stream::notifications::{Listener, Notification, Room};

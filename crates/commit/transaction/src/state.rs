@@ -481,6 +481,11 @@ impl Transaction {
         writes.bytes() - writes.trail.bytes()
     }
 
+    /// How much more would fit in one entry of a journal.
+    pub fn spare_bytes(&self) -> usize {
+        MOST_WRITTEN_BYTES.saturating_sub(self.state().writes.bytes())
+    }
+
     /// Fails if the write set would not fit in one entry of a journal.
     pub fn check_size(&self) -> Result<()> {
         if self.state().writes.bytes() > MOST_WRITTEN_BYTES { Err(Error::TOO_MANY_WRITES) } else { Ok(()) }

@@ -165,6 +165,8 @@ pub struct Obligation {
     pub keys: BTreeSet<Vec<Value>>,
     /// For each of a child's `keys`, where it comes among the checks that PostgreSQL would make. Empty if that is of no account.
     pub turns: Vec<Turn>,
+    /// Further `keys`, of which a load may have millions.
+    pub packed: Option<Rc<crate::execute::PackedKeys>>,
 }
 
 /// How many obligations there were before a table's changes, and the place of a row among those.

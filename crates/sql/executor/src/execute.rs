@@ -56,10 +56,10 @@ use types::Value;
 
 pub use apply::{
     Change, Changes, apply, complete_copy, complete_row, complete_update, duplicate_in_new_index,
-    duplicate_key, unique_violation,
+    duplicate_key, unique_violation, write,
 };
 pub use candidates::{Candidate, Candidates, LockingQuery};
-pub use foreign::{Validation, check_deferred, verify};
+pub use foreign::{PackedKeys, Parents, Validation, check_deferred, verify};
 pub(crate) use lock::lock_rows_to_write;
 pub use memory::Reservation;
 pub(crate) use mirror::{carried_values, checks_of_copies, copy_old_rows, is_carried, successor_values};

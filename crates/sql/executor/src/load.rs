@@ -7,6 +7,7 @@
 //! written since. So no row of another transaction is lost with it.
 
 mod commit;
+mod narrow;
 mod rewrite;
 mod spill;
 
@@ -22,6 +23,7 @@ use types::Value;
 
 pub(crate) use self::commit::explain_loss;
 pub use self::commit::{check_fit, commit, may_catch_up};
+use self::narrow::Room;
 pub use self::rewrite::rewrite_table;
 pub use self::spill::Spill;
 use crate::context::Context;
@@ -36,10 +38,6 @@ use crate::table_locks;
 const BATCH_ROWS: usize = 8192;
 /// The rows that are held back may take one part in this many of the memory that the statement has left.
 const HELD_SHARE_OF_MEMORY: usize = 3;
-/// The memory that an ordinary write may take for each key, however narrow its row is.
-const MEMORY_PER_KEY: usize = 384;
-/// What a [plain](Load::is_plain) one takes beside its write set: one batch, and the beginning of a trail.
-const MEMORY_BESIDE_WRITES: usize = 24 << 20;
 
 /// When a load that is not staged makes its writes.
 #[derive(Clone, Copy)]
@@ -80,9 +78,8 @@ struct Replacement<'a> {
     catalog: Catalog,
     /// The stage holds back its rows until they take this much.
     held_bytes: usize,
-    /// Or until they are so many, and their write set would take this much.
-    held_rows: u64,
-    held_memory: usize,
+    /// Or until they are many, and outgrow this.
+    room: Room,
     /// `None` while it holds them back.
     old_rows: Option<OldRows>,
 }
@@ -118,8 +115,8 @@ impl<'a> Load<'a> {
         self.count += 1;
         if let Route::Replacing(replacement) = &mut self.route {
             replacement.stage.push(&row).await?;
-            let Replacement { stage, held_bytes, held_rows, held_memory, old_rows, .. } = &**replacement;
-            let are_too_many = self.count >= *held_rows && stage.memory_as_writes() >= *held_memory;
+            let Replacement { stage, held_bytes, room, old_rows, .. } = &**replacement;
+            let are_too_many = self.count >= room.few_rows && !room.holds(stage);
             if old_rows.is_none() && (stage.unsent_bytes() >= *held_bytes || are_too_many) {
                 Box::pin(self.stop_holding_back()).await?;
             }
@@ -143,9 +140,23 @@ impl<'a> Load<'a> {
     }
 
     pub async fn finish(mut self) -> Outcome<()> {
+        let mut parents = None;
+        if let Route::Replacing(held) = &self.route
+            && held.old_rows.is_none()
+            && self.count >= held.room.few_rows
+        {
+            parents = Box::pin(self.find_parents(&held.stage, &held.room)).await?;
+            if parents.is_none() {
+                self.is_read_whole = true;
+                Box::pin(self.stop_holding_back()).await?;
+            }
+        }
         if let Route::Replacing(replacement) = std::mem::replace(&mut self.route, Route::Ordinary) {
             if replacement.old_rows.is_some() {
                 return Box::pin(self.replace_storage(*replacement)).await;
+            }
+            if let Some(parents) = parents {
+                return Box::pin(self.write_narrow_rows(replacement.stage, parents)).await;
             }
             self.is_read_whole = true;
             Box::pin(self.take_back(replacement.stage)).await?;
@@ -261,9 +272,7 @@ impl<'a> Load<'a> {
         } else {
             context.services.bulk.shared_table_bytes.min(governor::memory_left() / HELD_SHARE_OF_MEMORY)
         };
-        let held_rows = (governor::memory_left() / MEMORY_PER_KEY / layout.indexes.len()) as u64;
-        let held_memory =
-            if self.is_plain() { governor::memory_left().saturating_sub(MEMORY_BESIDE_WRITES) } else { 0 };
+        let room = Room::of(self);
         let indexes = 0..layout.indexes.len();
         let mut stage = Stage::new(context, transaction, layout, indexes);
         stage.is_holding_back = true;
@@ -273,14 +282,7 @@ impl<'a> Load<'a> {
         }
         self.memory.clear();
         let held_bytes = held_bytes.max(context.services.bulk.stride.batch_bytes);
-        Ok(Route::Replacing(Box::new(Replacement {
-            stage,
-            catalog,
-            held_bytes,
-            held_rows,
-            held_memory,
-            old_rows: None,
-        })))
+        Ok(Route::Replacing(Box::new(Replacement { stage, catalog, held_bytes, room, old_rows: None })))
     }
 
     async fn replace_storage(&self, replacement: Replacement<'_>) -> Outcome<()> {

@@ -100,6 +100,21 @@ impl<'a> Stage<'a> {
         self.buffer.memory_as_writes
     }
 
+    /// What the new rows so far would add to a transaction's trail.
+    pub fn step_bytes(&self) -> usize {
+        self.buffer.step_bytes
+    }
+
+    /// The memory that the rows take here.
+    pub fn memory(&self) -> usize {
+        self.buffer.memory()
+    }
+
+    /// The encoded new rows that have not been staged, in no order.
+    pub fn held_rows(&self) -> impl Iterator<Item = &[u8]> {
+        self.buffer.rows()
+    }
+
     /// Whether the rows so far are too many to become ordinary writes.
     fn is_large(&self) -> bool {
         self.pipeline.is_some() || self.buffer.bytes() >= self.context.services.bulk.stride.batch_bytes

@@ -96,8 +96,8 @@ struct Details {
     previous: Option<Write>,
 }
 
-/// From this many writes on, the room for more grows by a sixteenth, and does not double.
-const MANY_WRITES: usize = 1 << 16;
+/// From this many writes or reads on, the room for more grows by a sixteenth, and does not double.
+const MANY_ENTRIES: usize = 1 << 16;
 
 #[derive(Default)]
 pub struct Writes {
@@ -153,7 +153,7 @@ impl Writes {
         let is_shared = matches!(write, Write::SharedTouch);
         let previous = self.replace(key.clone(), Some(write));
         let details = (is_shared || previous.is_some()).then(|| Box::new(Details { is_shared, previous }));
-        if self.undo.len() == self.undo.capacity() && self.undo.len() >= MANY_WRITES {
+        if self.undo.len() == self.undo.capacity() && self.undo.len() >= MANY_ENTRIES {
             self.undo.reserve_exact(self.undo.len() / 16);
         }
         self.undo.push(Undo { key, details });
@@ -373,6 +373,9 @@ impl ReadSet {
 
     pub fn push(&mut self, read: Read) {
         if read.required || self.reads.len() < Self::LIMIT {
+            if self.reads.len() == self.reads.capacity() && self.reads.len() >= MANY_ENTRIES {
+                self.reads.reserve_exact(self.reads.len() / 16);
+            }
             self.reads.push(read);
         } else {
             self.incomplete = true;

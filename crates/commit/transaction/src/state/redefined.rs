@@ -64,6 +64,11 @@ impl State {
 }
 
 impl Transaction {
+    /// Counts an [uncounted](Reading::Schema) read of `key` after all, if the transaction has redefined its table.
+    pub fn require_if_redefined(&self, key: Key) {
+        self.state().note_if_redefined(Reading::Untracked, Target::Key(key));
+    }
+
     /// Goes with a [change](Self::change_schema) of `table`, whose rows and index entries others write in `storages`.
     /// All that the transaction has read there, or goes on to read, is required at its commit.
     pub fn require_reads_of(&self, table: TableId, storages: &[TableId]) {

@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 /// A table that is followed [if that is cheap](Following::IfCheap) is given up once the trail is this long.
-const MOST_OPTIONAL_BYTES: usize = 8 << 20;
+pub const MOST_OPTIONAL_STEP_BYTES: usize = 8 << 20;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Step {
@@ -50,6 +50,11 @@ pub enum Step {
 }
 
 impl Step {
+    /// What [`Step::Insert`] of `key` takes in a trail: its length, its kind, the key's length, and the key.
+    pub fn bytes_of_insert(key: &[u8]) -> usize {
+        size_of::<u32>() + 1 + (key.len().max(1).ilog2() as usize / 7 + 1) + key.len()
+    }
+
     /// Appends it to a trail.
     pub fn write(&self, out: &mut Vec<u8>) {
         put_frame(out, self);
@@ -177,6 +182,8 @@ pub struct Recording {
     staged: Option<(TableId, u32)>,
     /// The others, each after its length.
     steps: Vec<u8>,
+    /// Up to this length, `steps` has [room](Transaction::expect_steps) that a statement has allowed for.
+    expected_bytes: usize,
     /// They divide `steps`, in order.
     runs: SmallVec<[Run; 4]>,
     /// One moment, by the time of day and by the node's clock.
@@ -239,7 +246,9 @@ impl Recording {
 
     fn push(&mut self, table: TableId, step: &Step, mark: usize) {
         match self.following(table) {
-            Some(Following::IfCheap) if self.steps.len() > MOST_OPTIONAL_BYTES => return self.give_up(table),
+            Some(Following::IfCheap) if self.steps.len() > MOST_OPTIONAL_STEP_BYTES => {
+                return self.give_up(table);
+            }
             Some(following) if following.is_followed() => {}
             _ => return,
         }
@@ -397,7 +406,7 @@ impl Transaction {
     ) {
         let writes = &mut self.state().writes;
         let bytes = writes.trail.steps.len();
-        if bytes > MOST_OPTIONAL_BYTES
+        if bytes > MOST_OPTIONAL_STEP_BYTES.max(writes.trail.expected_bytes)
             && writes.trail.following(table) == Some(Following::WhileItFits)
             && bytes > MOST_WRITTEN_BYTES.min(memory_left() / 2)
         {
@@ -428,6 +437,17 @@ impl Transaction {
         writes.trail.push(table, &step, mark);
     }
 
+    /// Makes just enough room for `bytes` of steps of `table`, or gives it up now if it would be on the way.
+    pub fn expect_steps(&self, table: TableId, bytes: usize) {
+        let trail = &mut self.state().writes.trail;
+        let total = trail.steps.len() + bytes;
+        if trail.following(table) == Some(Following::IfCheap) && total > MOST_OPTIONAL_STEP_BYTES {
+            return trail.give_up(table);
+        }
+        trail.steps.reserve_exact(bytes);
+        trail.expected_bytes = total;
+    }
+
     /// Adds a step that is undone with the next write. That must be of the same statement.
     pub fn add_step_before_write(&self, table: TableId, step: &Step) {
         let writes = &mut self.state().writes;
@@ -446,6 +466,7 @@ impl Transaction {
     /// else not commit. No earlier savepoint may be rolled back to.
     pub fn take_steps(&self) -> Vec<u8> {
         let trail = &mut self.state().writes.trail;
+        trail.expected_bytes = 0;
         let (mut steps, mut read, mut kept) = (std::mem::take(&mut trail.steps), 0, 0);
         for run in std::mem::take(&mut trail.runs) {
             if trail.following(run.table).is_some_and(Following::is_followed) {
@@ -471,5 +492,19 @@ impl Transaction {
         assert!(trail.steps.is_empty(), "steps were added while the earlier ones were being staged");
         trail.staged = Some((storage, pieces));
         trail.storages.retain(|it| !settled.contains(&it.0));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_size_of_an_insert_is_foreseen_exactly() {
+        for length in [5, 10, 127, 128, 16_383, 16_384] {
+            let (key, mut written) = (vec![1; length], Vec::new());
+            Step::Insert(key[..].into()).write(&mut written);
+            assert_eq!(Step::bytes_of_insert(&key), written.len(), "for a key of {length} bytes");
+        }
     }
 }

@@ -8,6 +8,7 @@
 //! the parent's removal takes for itself. One side then waits, instead of failing at commit.
 
 mod circle;
+mod loaded;
 mod replaced;
 mod turns;
 
@@ -25,6 +26,7 @@ use transaction::{Isolation, LockMode, Reading, Transaction, Wait, existence_key
 use types::{Error, Type, Value, code};
 
 pub(super) use self::circle::written_before;
+pub use self::loaded::{PackedKeys, Parents};
 use super::Execution;
 use super::apply::{Change, Changes, MOST_PREFETCHED, complete_update, write};
 use super::lock::lock_rows;
@@ -164,7 +166,7 @@ pub(super) async fn enforce(
                     true => replaced::turns(changes, key, &keys, earlier),
                     false => Vec::new(),
                 };
-                context.put_off(Obligation { constraint: key.oid, side, keys, turns });
+                context.put_off(Obligation { constraint: key.oid, side, keys, turns, packed: None });
                 if leaves_check_pending(changes, key, side) {
                     context.state.borrow_mut().pending_checks.insert((key.oid, table.oid));
                 }
@@ -296,7 +298,8 @@ async fn check_obligations(
             let due = obligations
                 .iter()
                 .filter(|obligation| obligation.constraint == key.oid && obligation.side == side);
-            let keys: Keys = due.flat_map(|due| due.keys.iter().cloned()).collect();
+            let mut keys: Keys = due.clone().flat_map(|due| due.keys.iter().cloned()).collect();
+            due.filter_map(|due| due.packed.as_ref()).try_for_each(|packed| packed.add_to(&mut keys))?;
             checks.extend((!keys.is_empty()).then_some((child, key, side, keys)));
         }
     }
@@ -367,10 +370,7 @@ impl<'a> Validation<'a> {
     ) -> Outcome<()> {
         let key = self.key;
         if self.required.take_if(|required| required.len() > MOST_REQUIRED_PARENTS).is_some() {
-            let catalog = context.catalog();
-            let mut indexes = catalog.table(key.parent).indexes.iter();
-            let index = indexes.find(|index| index.oid == key.parent_index).expect("it cannot be dropped");
-            transaction.require_table(TableId(index.storage));
+            require_all_parents(context, transaction, key);
         }
         let mut keys: Keys = rows.iter().map(|row| key_of(&key.columns, row)).collect();
         let mut protection = Protection::WholeIndex;
@@ -381,18 +381,30 @@ impl<'a> Validation<'a> {
         let put_off = self.is_deferred.then(|| keys.clone());
         match (verify_with(context, transaction, child, key, Side::Child, keys, protection).await, put_off) {
             (Err(Failure::Sql(error)), Some(keys)) if error.code == code::FOREIGN_KEY_VIOLATION => {
-                context.put_off(Obligation {
-                    constraint: key.oid,
-                    side: Side::Child,
-                    keys,
-                    turns: Vec::new(),
-                });
-                context.state.borrow_mut().pending_checks.insert((key.oid, child.oid));
+                put_off_children(context, child, key, keys, None);
                 Ok(())
             }
             (verified, _) => verified,
         }
     }
+}
+
+fn require_all_parents(context: &Context, transaction: &Transaction, key: &ForeignKey) {
+    let catalog = context.catalog();
+    let mut indexes = catalog.table(key.parent).indexes.iter();
+    let index = indexes.find(|index| index.oid == key.parent_index).expect("it cannot be dropped");
+    transaction.require_table(TableId(index.storage));
+}
+
+fn put_off_children(
+    context: &Context,
+    child: &Table,
+    key: &ForeignKey,
+    keys: Keys,
+    packed: Option<Rc<PackedKeys>>,
+) {
+    context.put_off(Obligation { constraint: key.oid, side: Side::Child, keys, turns: Vec::new(), packed });
+    context.state.borrow_mut().pending_checks.insert((key.oid, child.oid));
 }
 
 /// With a `wait` it locks what it relies on, and the caller must be ready to run the statement again.

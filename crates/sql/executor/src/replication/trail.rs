@@ -135,6 +135,11 @@ pub(crate) fn is_cheap(context: &Context, transaction: &Transaction, table: &Tab
     !matches!(following, Following::Always | Following::WhileItFits)
 }
 
+/// How much the steps of `table` may take before they are given up.
+pub(crate) fn most_bytes(context: &Context, transaction: &Transaction, table: &Table) -> usize {
+    if is_cheap(context, transaction, table) { transaction::MOST_OPTIONAL_STEP_BYTES } else { usize::MAX }
+}
+
 /// Whether a consumer is owed each change of `table`.
 pub(crate) fn is_watched(context: &Context, transaction: &Transaction, table: &Table) -> bool {
     match transaction.following(TableId(table.oid)) {
@@ -180,7 +185,7 @@ fn require_unpublished(transaction: &Transaction, members: impl IntoIterator<Ite
 }
 
 #[inline]
-fn follows(context: &Context, transaction: &Transaction, table: &Table) -> bool {
+pub(crate) fn follows(context: &Context, transaction: &Transaction, table: &Table) -> bool {
     transaction.follows(TableId(table.oid), || decide(context, table), || context.services.host.now_micros())
 }
 

@@ -189,6 +189,8 @@ pub struct Buffer {
     bytes: usize,
     /// What all the records so far would take as ordinary writes.
     pub memory_as_writes: usize,
+    /// What the new rows among them would add to a trail.
+    pub step_bytes: usize,
 }
 
 impl Default for Buffer {
@@ -198,6 +200,7 @@ impl Default for Buffer {
             hand: 0,
             bytes: 0,
             memory_as_writes: 0,
+            step_bytes: 0,
         }
     }
 }
@@ -208,9 +211,23 @@ impl Buffer {
         self.bytes
     }
 
+    pub fn memory(&self) -> usize {
+        self.buckets.iter().map(|bucket| bucket.packed.capacity()).sum()
+    }
+
+    /// The new rows, bucket by bucket.
+    pub fn rows(&self) -> impl Iterator<Item = &[u8]> {
+        let records = self.buckets.iter().flat_map(|bucket| {
+            let mut rest = &bucket.packed[bucket.taken..];
+            std::iter::from_fn(move || Record::take(&mut rest))
+        });
+        records.filter(|record| record.place.is_some()).map(|record| record.value)
+    }
+
     pub fn push(&mut self, record: Record) {
         self.bytes += record.bytes();
         self.memory_as_writes += record.memory();
+        self.step_bytes += record.place.map_or(0, |_| transaction::Step::bytes_of_insert(record.key));
         record.write(&mut self.buckets[usize::from(record.key[0])].packed);
     }
 

@@ -1,0 +1,116 @@
+//! An ordinary load of rows that are so many that their keys take most of the statement's memory.
+//!
+//! Any other write keeps several things for each row: a lock on its key, a read of its parent, and room for a trail that
+//! may double. This one locks no row, as a staged load would not, keeps each parent once, and knows its trail's size.
+//!
+//! Invariant: nothing is written or required until all is known to fit. So the load can still be staged instead.
+
+use planner::plan::Layout;
+use protocol::TableId;
+
+use super::{BATCH_ROWS, Load, Writing};
+use crate::execute::{Change, Changes, Parents, write};
+use crate::failure::Outcome;
+use crate::replication::trail;
+use crate::stage::Stage;
+use crate::table_locks;
+
+/// The memory that any other write may take for each key, however narrow its row is.
+const MEMORY_PER_KEY: usize = 384;
+/// What each key takes while its batch is being written.
+const MEMORY_PER_KEY_OF_BATCH: usize = 256;
+const SPARE_MEMORY: usize = 4 << 20;
+
+/// What a load may take as an ordinary write.
+pub(super) struct Room {
+    /// Fewer rows than this fit, however they are written.
+    pub few_rows: u64,
+    memory: usize,
+    /// The part of that which one batch takes.
+    batch_memory: usize,
+    /// Of the transaction's one commit, if the trail counts against that.
+    entry_bytes: usize,
+    /// A longer trail is given up.
+    trail_bytes: usize,
+}
+
+impl Room {
+    /// For a load that has gathered its first rows.
+    pub fn of(load: &Load) -> Room {
+        let Load { context, transaction, layout, .. } = load;
+        let (table, memory) = (&layout.table, governor::memory_left());
+        let row_bytes = load.memory.bytes() / load.rows.len();
+        Room {
+            few_rows: (memory / MEMORY_PER_KEY / layout.indexes.len()) as u64,
+            // Each row is written again for a successor, with a read and an entry that leads there.
+            memory: if table.successor.is_some() { 0 } else { memory },
+            batch_memory: BATCH_ROWS * (2 * row_bytes + MEMORY_PER_KEY_OF_BATCH * layout.indexes.len()),
+            entry_bytes: match trail::is_watched(context, transaction, table) {
+                true => transaction.spare_bytes(),
+                false => usize::MAX,
+            },
+            trail_bytes: trail::most_bytes(context, transaction, table),
+        }
+    }
+
+    /// Whether the rows of `stage` fit, but for their parents.
+    pub fn holds(&self, stage: &Stage) -> bool {
+        self.memory_for(stage) < self.memory && stage.unsent_bytes() + stage.step_bytes() < self.entry_bytes
+    }
+
+    fn memory_for(&self, stage: &Stage) -> usize {
+        let trail_bytes = Some(stage.step_bytes()).filter(|bytes| *bytes <= self.trail_bytes);
+        stage.memory_as_writes() + trail_bytes.unwrap_or(0) + self.batch_memory + SPARE_MEMORY
+    }
+}
+
+impl Load<'_> {
+    /// The parents of all rows of `stage`, by foreign key. `None` if the load does not fit beside those, or lacks one.
+    pub(super) async fn find_parents(&self, stage: &Stage<'_>, room: &Room) -> Outcome<Option<Vec<Parents>>> {
+        let (Load { context, transaction, layout, .. }, table) = (self, &self.layout.table);
+        if matches!(self.writing, Writing::AtTheEnd(_)) && table_locks::is_due(context, table.oid) {
+            table_locks::lock_for_writing(context, transaction, table.oid).await?;
+        }
+        // The query may have taken more since the load began. The stage's own goes as its rows are written.
+        let (left, needed) = (governor::memory_left().saturating_add(stage.memory()), room.memory_for(stage));
+        let fits =
+            |more: usize| needed + more < left && governor::process_has_room_for_statement(needed + more);
+        let (mut all, mut keys) = (Vec::new(), table.foreign_keys.iter());
+        while Parents::make_fit(&mut all, fits) {
+            let Some(key) = keys.next() else { return Ok(Some(all)) };
+            let found =
+                Parents::find(context, transaction, table, key, || batches(layout, stage.held_rows()))
+                    .await?;
+            let Some(parents) = found else { break };
+            all.push(parents);
+        }
+        Ok(None)
+    }
+
+    pub(super) async fn write_narrow_rows(&self, stage: Stage<'_>, parents: Vec<Parents>) -> Outcome<()> {
+        let (Load { context, transaction, layout, .. }, table) = (self, &self.layout.table);
+        for (key, parents) in table.foreign_keys.iter().zip(parents) {
+            parents.require(context, transaction, table, key);
+        }
+        if trail::follows(context, transaction, table) {
+            transaction.expect_steps(TableId(table.oid), stage.step_bytes());
+        }
+        for rows in batches(layout, stage.into_rows()) {
+            let rows = rows?.into_iter().map(|row| Change::Row { old: None, new: Some(row) }).collect();
+            let changes = Changes { layout: layout.clone(), rows };
+            transaction.fold_reads_into_writes(write(context, transaction, &changes, None)).await?;
+        }
+        Ok(())
+    }
+}
+
+fn batches(
+    layout: &Layout,
+    mut stored: impl Iterator<Item: AsRef<[u8]>>,
+) -> impl Iterator<Item = types::Result<Vec<Vec<types::Value>>>> {
+    std::iter::from_fn(move || {
+        let rows =
+            governor::paced(stored.by_ref().take(BATCH_ROWS)).map(|row| layout.decode_all(row.as_ref()));
+        Some(rows.collect::<types::Result<Vec<_>>>()).filter(|rows| !rows.as_ref().is_ok_and(Vec::is_empty))
+    })
+}

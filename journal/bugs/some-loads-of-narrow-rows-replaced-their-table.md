@@ -1,0 +1,39 @@
+# Some loads of narrow rows replaced their table
+
+## How it showed
+
+A load of over 2.7 million narrow rows, though under 200 MiB, got 40001 if anybody else wrote its table. That was so with a foreign key, a publication or a logical slot,
+and for `INSERT … SELECT` under PostgreSQL's READ COMMITTED. [An earlier fix](a-load-of-narrow-rows-lost-to-a-writer.md) had mended the others.
+
+## Cause
+
+Beside its write, each row left a read of its parent, a lock on its key, or a step in a trail whose room doubled. That did not fit in the statement's memory, so the load was staged.
+
+## Fix
+
+A load of that many rows is still held back whole, and then written in a way of its own, in `load/narrow.rs`. The write set is as it was.
+
+- It locks no keys and no parents, just as it did not when it was staged. A rival who takes one conflicts with it at the commit.
+- Its parents are looked up before anything is written, and each is required once. Beyond a million their whole index is, as for a staged load. Parents among its own rows need nothing.
+  Those that a deferred constraint may yet get are kept as packed cells.
+- Its trail's size is known, so it gets exactly that room, or is given up at once if nobody could want it.
+
+All of this is counted against the statement's limit and the gateway's before the first write. A load that does not fit is staged, as before. So is one whose parent is missing, which reports the error.
+
+The default limit has room for 200 MiB of rows, their trail and a million parents. Where several keys together have more and they do not fit, whole indexes are required.
+A table that is being rewritten keeps the old bound, at which its three writes for each row exceed one commit anyway.
+
+## Tests
+
+- `tests/bugs/schema/any_load_of_narrow_rows_commits_beside_a_writer.py`
+- `tests/bugs/schema/a_load_of_narrow_rows_keeps_its_foreign_keys.py`: orphans, deferred keys, keys to the same table, and rivals that delete a parent or take a key, at three levels
+
+## Attempts to break it
+
+None yet by a second reader. Its author loaded 15 sizes around the bound of a limit of 64 MB into nine kinds of table, and none ran out of memory.
+With the default limit, 3.7 million rows committed beside a writer, with a foreign key and a publication under READ COMMITTED.
+
+## Cost
+
+Such a load is one large commit again, where it was many small ones. It takes up to 1 GB of the gateway, and a query of its table may time out while storage applies it.
+In a published table it counts against the transaction's 255 MiB, as a load of wider rows does.
