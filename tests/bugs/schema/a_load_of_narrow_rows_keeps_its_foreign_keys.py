@@ -1,6 +1,6 @@
-"""S1: A load whose keys take most of its memory checks its foreign keys in a way of its own, which must leave no orphan and reject no valid row.
+"""S5: A load whose keys take most of its memory loses to a writer of its table if it has a foreign key.
 
-It guards the fix of `any_load_of_narrow_rows_commits_beside_a_writer`. Such a load used to replace its table, and so lost to the writer here.
+Such a load no longer replaces its table, and checks its foreign keys in a way of its own. That must leave no orphan and reject no valid row.
 """
 # Slow set: takes long.
 from rig import *

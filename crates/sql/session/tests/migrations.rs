@@ -558,28 +558,30 @@ fn storage_shows_whether_a_writer_at_a_dead_gateway_has_passed_a_change_of_its_t
         format!("ALTER TABLE notes ADD n int; {load}"),
         "DROP TABLE notes".into(),
     ] {
-        for ((deed, outcome), is_restarted) in deeds.into_iter().flat_map(|it| [(it, false), (it, true)]) {
-            let mut world = World::new();
-            let stride = session::Stride { batch_bytes: 16 << 10, batches_in_flight: 4 };
-            world.bulk_sizes = BulkSizes { stride, shared_table_bytes: 32 << 10, ..BulkSizes::default() };
-            world.set_up(
-                "CREATE TABLE notes (id int PRIMARY KEY, note text); INSERT INTO notes VALUES (0, '')",
-            );
-            world.set_up(&format!(
-                "{SHOP}; ALTER DATABASE ledgerline SET ledgerline.read_committed = 'postgresql'"
-            ));
-            let (mut loader, mut other) = (world.connect(), world.set_up("UPDATE notes SET note = 'early'"));
-            world.cluster.block_on(other.wait(500));
-            assert!(!world.ask(&mut loader, &format!("BEGIN; {work}")).contains("ERROR"));
-            lose_checkers(&mut world);
-            assert!(!world.ask(&mut other, deed).contains("ERROR"), "{deed}");
-            drop(other);
-            lose_checkers(&mut world);
-            let _restarted = is_restarted.then(|| world.connect());
-            world.silent_gateways.borrow_mut().extend((!is_restarted).then_some(protocol::NodeId(1)));
-            assert_eq!(world.ask(&mut loader, "COMMIT"), outcome, "{work}, beside {deed}");
+        for (deed, outcome) in deeds {
+            let [silent, restarted] = [false, true].map(|it| commit_after_another_machine(&work, deed, it));
+            assert_eq!([silent, restarted], [outcome; 2], "{work}, beside {deed}");
         }
     }
+}
+
+/// The answer to the COMMIT of `work`, once the gateway that did `deed` while its locks were lost has gone too.
+fn commit_after_another_machine(work: &str, deed: &str, is_restarted: bool) -> String {
+    let mut world = World::new();
+    world.bulk_sizes.stride = session::Stride { batch_bytes: 16 << 10, batches_in_flight: 4 };
+    world.bulk_sizes.shared_table_bytes = 32 << 10;
+    world.set_up("CREATE TABLE notes (id int PRIMARY KEY, note text); INSERT INTO notes VALUES (0, '')");
+    world.set_up(&format!("{SHOP}; ALTER DATABASE ledgerline SET ledgerline.read_committed = 'postgresql'"));
+    let (mut loader, mut other) = (world.connect(), world.set_up("UPDATE notes SET note = 'early'"));
+    world.cluster.block_on(other.wait(500));
+    for (connection, statement) in [(&mut loader, &*format!("BEGIN; {work}")), (&mut other, deed)] {
+        assert!(!world.ask(connection, statement).contains("ERROR"), "{statement}");
+        lose_checkers(&mut world);
+    }
+    drop(other);
+    let _restarted = is_restarted.then(|| world.connect());
+    world.silent_gateways.borrow_mut().extend((!is_restarted).then_some(protocol::NodeId(1)));
+    world.ask(&mut loader, "COMMIT")
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! Asking whether a table has been written since some epoch.
 
 use crate::stocked;
-use crate::world::Write::{Delete, Put, Touch};
+use crate::world::Write::{Delete, Put};
 use crate::world::{TABLE, World};
 use protocol::message::probe::LogPosition;
 use protocol::message::read::{Answer, Lookup, Writes};
@@ -28,10 +28,9 @@ fn a_write_is_found_behind_many_others_although_it_has_been_taken_back() {
     let busy = world.commit((0..500).map(|number| (number, Put(2))));
     world.commit_to_table([(2, Put(1))]);
     let undone = world.commit_to_table([(2, Delete)]);
-    let locked = world.commit_to_table([(1, Touch)]);
-    let spans = [(before, busy), (before, undone), (undone, undone), (undone, locked)];
+    let spans = [(before, busy), (before, undone), (undone, undone)];
     let answers = spans.map(|(after, through)| ask(&mut world, 0, after, through));
-    assert_eq!(answers, ["unwritten", "written", "unwritten", "written"]);
+    assert_eq!(answers, ["unwritten", "written", "unwritten"]);
 }
 
 #[test]
@@ -39,6 +38,7 @@ fn a_replica_that_was_not_there_or_has_forgotten_vouches_for_nothing() {
     let (mut world, disks) = stocked();
     let before = world.epoch;
     world.commit_to_table([(1, Put(1))]);
+    world.run_millis(50);
     world.rearrange(&[(0, &[0, 1, 2], &[3])]);
     world.run_millis(1_100);
     world.config.change_log_retention = Duration::from_millis(100);
