@@ -1,13 +1,14 @@
 """The faults of the scenario `damage`. Each gives None, or what went wrong for the operator."""
 import contextlib
 import json
+import os
 import shutil
 import subprocess
 import time
 from signal import SIGKILL
 from time import monotonic as now
 
-from cluster import send, shell
+from cluster import await_death, send, shell
 
 BLOCK, GIVEN_UP = 4096, 35  # seconds, after which placement would have replaced a machine
 
@@ -98,3 +99,27 @@ def force_rejoin(victim, random, seconds):
         time.sleep(seconds)
         shutil.rmtree(victim.data())
     return done.stdout + done.stderr if waiting and done.returncode else None
+
+
+def put_back(victim, _random, seconds):
+    """A running machine is put back to a snapshot: of its logs' and storage's directories, and of the memory in which the logs' witnesses are kept."""
+    fleet, [host], shelf = victim.fleet, victim.hosts, victim.fleet.root / "shelf"
+    nodes = [one for one in fleet.having(machine=host) if one["role"] in ("journal", "sequencer", "storage")]
+    names = ["{role}-{node}".format(**one) for one in nodes]
+    with contextlib.ExitStack() as files:
+        witnesses = [files.enter_context(open(f"/proc/{one['pid']}/fd/0", "r+b", buffering=0)) for one in nodes if one["role"] != "storage"]
+        with victim.frozen():
+            time.sleep(0.05)
+            memory = [os.pread(witness.fileno(), BLOCK, 0) for witness in witnesses]
+            for name in names:
+                shutil.copytree(victim.data() / name, shelf / name)
+        time.sleep(seconds)
+        with victim.frozen():
+            send(SIGKILL, [one["pid"] for one in nodes])
+            await_death([one["pid"] for one in nodes])
+            for name in names:
+                shutil.rmtree(victim.data() / name)
+                (shelf / name).rename(victim.data() / name)
+            for witness, words in zip(witnesses, memory):
+                os.pwrite(witness.fileno(), words, 0)
+    shelf.rmdir()

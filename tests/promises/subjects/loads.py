@@ -1,8 +1,9 @@
-"""Bulk loads, and writes that lock tens of thousands of rows."""
+"""Bulk loads, rows of 40 MB, and writes that lock tens of thousands of rows."""
 import asyncio
 
 from clients import BULK_PATIENCE, MAIN
 from records import calm, ok
+from . import scrolls
 
 CARGO, CROWD = 40_000, 20_000
 SCHEMA = [(MAIN, text) for text in [
@@ -45,7 +46,7 @@ async def lock_a_crowd(c):
     await c.rest(4)
 
 
-JOBS = [(0, load, ()), (1, weigh, ()), (2, lock_a_crowd, ())]
+JOBS = [(0, load, ()), (1, weigh, ()), (2, lock_a_crowd, ()), (0, scrolls.copy_scrolls, (scrolls.HUGE,))]
 
 
 def judge(j):

@@ -18,13 +18,15 @@ SECOND = "van = {van} AND id = 2"
 # What the holder does to the second parcel, and what a waiter then gets for it.
 CHANGES = dict(heavier=(f"UPDATE parcels SET weight = 99 WHERE {SECOND}", [[2, 99]]), kept=(f"SELECT 1 FROM parcels WHERE {SECOND}", [[2, 20]]),
                delivered=(f"UPDATE parcels SET due = false WHERE {SECOND}", []), gone=(f"DELETE FROM parcels WHERE {SECOND}", []))
+MOVES = dict(moved=(f"UPDATE parcels SET id = 7 WHERE {SECOND}", [[7, 20]]), replaced=(f"DELETE FROM parcels WHERE {SECOND}; INSERT INTO parcels VALUES ({{van}}, 2, 21, true)", []),
+             succeeded=(f"UPDATE parcels SET id = 7 WHERE {SECOND}; INSERT INTO parcels VALUES ({{van}}, 2, 21, true)", [[7, 20]]))
 MORE = "UPDATE parcels SET due = true WHERE van = {van} AND id = 4; INSERT INTO parcels VALUES ({van}, 5, 5, true)"
 
 
-async def wait_for_a_parcel(c):
+async def wait_for_a_parcel(c, changes):
     """Once the waiter is seen to wait, the holder changes that row, and makes two more meet the condition."""
     holder, waiter = c.helper("holder", database=COMMITTED), c.helper("waiter", c.random.randrange(3), database=COMMITTED)
-    way, change, is_held = c.random.choice(list(WAITS)), c.random.choice(list(CHANGES)), asyncio.Event()
+    way, change, is_held = c.random.choice(list(WAITS)), c.random.choice(list(changes)), asyncio.Event()
 
     async def hold():
         async with holder.operation("hold-parcel", van=van, change=change) as op:
@@ -36,7 +38,7 @@ async def wait_for_a_parcel(c):
                 if now() > op["t0"] + 3:
                     raise Rollback
                 await asyncio.sleep(0.03)
-            await holder.simple(f"{CHANGES[change][0]}; {MORE}".format(van=van))
+            await holder.simple(f"{changes[change][0]}; {MORE}".format(van=van))
             await holder.commit()
 
     async def wait():
@@ -71,7 +73,7 @@ async def hold_all_lockers(c):
     await c.rest(1)
 
 
-JOBS = [(0, wait_for_a_parcel, ()), (2, wait_for_a_parcel, ()), (1, hold_all_lockers, ())]
+JOBS = [(0, wait_for_a_parcel, (CHANGES,)), (2, wait_for_a_parcel, (CHANGES,)), (1, wait_for_a_parcel, (MOVES,)), (1, hold_all_lockers, ())]
 
 
 def as_told(way, rows):
@@ -85,7 +87,7 @@ def judge(j):
         if weather == "quiet":
             j.require("D39", op["outcome"] == "ok", f"a waiter ({op['way']}) got {op.get('code')} with no fault: {op.get('message')}", op)
         if "rows" in op and holder and (op["outcome"] == "ok" or weather == "quiet"):
-            found = [[1, 10], *CHANGES[holder["change"]][1], [3, 30]]
+            found = [[1, 10], *(CHANGES | MOVES)[holder["change"]][1], [3, 30]]
             rows = sorted(op["rows"]) if op["way"] in ("update", "delete") else op["rows"]
             j.require("D116", rows == as_told(op["way"], found), f"a waiter ({op['way']}, {holder['change']}) got {rows}", op, holder)
     winners = {op["id"]: op for op in j.ok("hold-lockers")}

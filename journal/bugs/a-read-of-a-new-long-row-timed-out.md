@@ -1,0 +1,21 @@
+# A read of a new long row timed out
+
+**This bug is open.**
+
+## How it showed
+
+With no fault, a read of a row of 60 MB that came straight after its commit failed with 40001. Three seconds later the same read worked.
+On saturated processors, [a row of 40 MB](../../tests/promises/RESULTS.md#on-4f9b8974) also stopped everybody for up to 3 s, and bystanders got 40001 or lost their locks. Nothing was lost, and no answer was wrong.
+
+## Cause
+
+Only measured, on eight idle cores and with 70 MB. A read takes 0.5 s once the commit is applied, 0.9 s straight after it, and 1.3 to 1.8 s if the database has a slot.
+So the wait for storage seems to use up the read's 2 s. Bystanders wait 0.3 s for the commit alone, and at times 1.4 s beside such a read, perhaps since [its rows are sent several times](a-few-long-rows-made-a-read-long.md#attempts-to-break-it).
+
+## Fix
+
+None was tried. Such a reader can try again, or set `ledgerline.patient_reads`.
+
+## Tests
+
+`tests/bugs/limits/a_read_of_a_new_long_row_needs_no_retry.py`.
