@@ -10,6 +10,7 @@ We ran statements that PostgreSQL rejects. A view with one of the first two kind
 - A change of a table in a loop over a `WITH` query whose function still reads it.
 
 The comparisons also found two valid statements that failed: `coalesce(column, variable)` of one row type in a routine, and `w` under `ROLLUP (w::varchar(9))` for a column of that very type.
+Beside `w`, that cast was a second key, which gave wrong subtotals.
 
 ## Cause
 
@@ -19,6 +20,7 @@ A loop made all the rows of a `WITH` query at once.
 ## Fix
 
 - A column has the type of its last cast. So outside the keys it must have the type of a cast that is a key, and no subquery may read it (`has_uncast`). A column that is cast twice is spared.
+- Under grouping sets too, a cast to a column's own type and length is that column. A query that this makes us refuse is bound again with the cast, unless it calls `GROUPING`.
 - `may_cast_record` judges every coercion. It spares a routine's statement only if that uses a record variable, which may also take the row type of the branches beside it.
 - The first key of a grouping or of `DISTINCT` is checked as that of a sort is, if no join, condition or subquery is above it. There PostgreSQL surely sorts all the rows.
 - A loop that locks nothing makes the rows of its `WITH` query as it comes to them.
@@ -27,10 +29,11 @@ Stored views and those of a dump are spared. What is left is open, with the reas
 
 ## Tests
 
-`rare_records_keys_and_loops_are_judged_as_in_postgresql.py`, `a_column_is_grouped_only_through_the_cast_that_is_a_key.py` and `a_record_gets_a_row_type_only_where_it_has_one_in_postgresql.py` in `tests/bugs/queries`.
+`rare_records_keys_and_loops_are_judged_as_in_postgresql.py`, `a_rollup_takes_a_cast_to_its_own_length_for_the_column.py`, `a_column_is_grouped_only_through_the_cast_that_is_a_key.py` and `a_record_gets_a_row_type_only_where_it_has_one_in_postgresql.py` in `tests/bugs/queries`.
 
 Some 75,000 groupings, with each of PostgreSQL's functions and operators, 11,000 uses of records and 1,200 loops were compared with PostgreSQL 15 and 4f9b8974.
 The first drafts rejected a few that both run: casts to a length, casts written as calls, and columns of `USING`. The last rejected none.
+Under `ROLLUP`, some totals differ as they did before: where PostgreSQL folds a key away, as in `v::text::varchar` or `ROW(v) IS NULL`, it computes from the last row that it has read, and we from NULL.
 
 ## Attempts to break it
 
@@ -38,4 +41,4 @@ None yet.
 
 ## Cost
 
-Such statements now fail, as in PostgreSQL, also in routines that were stored before. A loop over a `WITH` query with a join in it no longer holds its function's tables, since PostgreSQL's may have ended.
+Such statements now fail, as in PostgreSQL, also in routines that were stored before. Grouping sets that call `GROUPING` and name both `w` and its repeating cast as outputs are refused with 0A000. A loop over a `WITH` query with a join in it no longer holds its function's tables, since PostgreSQL's may have ended.

@@ -12,8 +12,7 @@ with server() as c:
     s.must("INSERT INTO quiet VALUES (1)", "ALTER TABLE quiet SET LOGGED", "INSERT INTO quiet VALUES (2)",
            "INSERT INTO quiet VALUES (3); ALTER TABLE quiet SET UNLOGGED", "INSERT INTO quiet VALUES (4)",
            "ALTER TABLE quiet SET LOGGED; INSERT INTO quiet VALUES (5)", "INSERT INTO loud VALUES (9)")
-    stream, ids = Stream(c.url, "s", options="(proto_version '1', publication_names 'p')"), b""
-    while not ids.endswith(b"9"):
-        message = stream.next(60)[1] or b""
-        ids += message[-1:] * message.startswith(b"I")
-    expect(ids, b"2359", what="the rows that were sent")
+    stream = Stream(c.url, "s", options="(proto_version '1', publication_names 'p')")
+    messages = iter(lambda: stream.next(60)[1] or b"", None)
+    digits = (message[-1:] for message in messages if message.startswith(b"I"))
+    expect(b"".join(iter(digits.__next__, b"9")), b"235", what="the rows that were sent before the last")

@@ -105,15 +105,6 @@ impl Binder<'_> {
             masked.push((shown, Expr::new(Op::Case, branches, key.ty)));
             replacements.push((shown, key));
         }
-        // Beside its column such a cast is a key of its own. Otherwise it stands for the column too.
-        for (shown, key) in replacements.clone() {
-            if let (Op::Cast(cast), [column]) = (&key.op, &key.arguments[..])
-                && self.repeats_declaration(column, key.ty, cast.modifier)
-                && !self.level().column_keys.iter().any(|key| Some(key.0) == column.as_slot())
-            {
-                replacements.push((shown, column.clone()));
-            }
-        }
         let (is_strict, cast_columns) = (!self.was_accepted_before(), self.columns_grouped_by_casts());
         let mut read = self.used_uncast(&cast_columns, selection, having.as_ref());
         let level = self.levels.last_mut().expect("a SELECT has a level");

@@ -141,7 +141,8 @@ impl Binder<'_> {
     /// Whether this cast only repeats how a table's column is declared, and so is that column to GROUP BY.
     pub(super) fn repeats_declaration(&self, expr: &Expr, to: Type, modifier: i32) -> bool {
         let is_column = |slot: Slot| self.slots[slot].origin.0 != 0 && self.column_in(slot) == Some(expr);
-        modifier != NO_MODIFIER
+        self.grouping_here() != Grouping::None
+            && modifier != NO_MODIFIER
             && (expr.ty, self.modifier(expr), self.domain_of(expr)) == (to, modifier, None)
             && expr.as_slot().is_some_and(is_column)
     }

@@ -61,7 +61,7 @@ impl Binder<'_> {
     }
 
     /// A query may group or sort as if a column of USING were one side's. If it is rejected, it is bound again with the
-    /// sides that PostgreSQL shows, and a stored one also with those that earlier releases did.
+    /// sides that PostgreSQL shows, and a stored one also with those that earlier releases did. Last, it is bound with all its casts.
     fn simple_select_of_any_release(&mut self, select: &ast::SelectStmt) -> Result<Query> {
         let references: Vec<_> = self.ctes.iter().map(|cte| cte.references).collect();
         let (visible, recursing) = (self.cte_names.len(), self.recursing.len());
@@ -70,8 +70,14 @@ impl Binder<'_> {
             self.level().has_right_side_hidden.then_some(RightSides::Everywhere),
             (self.level().has_right_side_shown && self.was_accepted_before()).then_some(RightSides::Nowhere),
         ];
+        // GROUPING would then tell a column from such a cast, as PostgreSQL's does not.
+        let may_keep_casts = self.level().groupings.is_empty() || self.was_accepted_before();
+        let with_casts =
+            (self.level().has_dropped_cast && may_keep_casts).then_some((RightSides::default(), true));
         let codes = [code::GROUPING_ERROR, code::INVALID_COLUMN_REFERENCE, code::FEATURE_NOT_SUPPORTED];
-        for right_sides in others.into_iter().flatten() {
+        for (right_sides, keeps_repeating_casts) in
+            others.into_iter().flatten().map(|it| (it, false)).chain(with_casts)
+        {
             if !bound.as_ref().is_err_and(|error| codes.iter().any(|&code| error.code == code)) {
                 break;
             }
@@ -79,7 +85,12 @@ impl Binder<'_> {
             // A subquery that was rejected has left its WITH in sight.
             self.cte_names.truncate(visible);
             self.recursing.truncate(recursing);
-            *self.level() = Level { first_slot: self.slots.len(), right_sides, ..Level::default() };
+            *self.level() = Level {
+                first_slot: self.slots.len(),
+                right_sides,
+                keeps_repeating_casts,
+                ..Level::default()
+            };
             bound = self.simple_select(select);
         }
         bound

@@ -215,7 +215,8 @@ impl Binder<'_> {
     }
 
     pub(super) fn cast(&mut self, expr: Expr, to: Type, modifier: i32) -> Result<Expr> {
-        if self.grouping_here() == Grouping::Keys && self.repeats_declaration(&expr, to, modifier) {
+        if self.repeats_declaration(&expr, to, modifier) && !self.level().keeps_repeating_casts {
+            self.level().has_dropped_cast |= self.grouping_here() == Grouping::Sets;
             return Ok(expr);
         }
         let from = expr.ty;
