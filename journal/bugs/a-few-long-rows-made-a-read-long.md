@@ -1,19 +1,20 @@
 # A few long rows made a read long
 
-**This bug is open.** Three fixes were undone, since each failed reads that had worked, and that is worse than a late answer.
-
 ## How it showed
 
 A read of six rows of 1 MB met two stalls of storage, and was answered after nearly 3 s.
 
 ## Cause
 
-Any page that storage has cut short [counts as over 1,000 rows](each-lookup-had-two-seconds.md), since it may have filtered or folded that many. But a page also ends for its bytes.
+Any page that storage had cut short [counted as over 1,000 rows](each-lookup-had-two-seconds.md), since it may have filtered or folded that many. But a page also ends for its bytes.
 
 ## Fix
 
-None. Each attempt had a page say how many rows and bytes were looked at to make it, so that a scan of a few long rows had 2 s in all.
-The time that its bytes need must then be told from a stall:
+A page says how many rows storage has examined, and those are counted. A page that is cut short no longer makes its statement long for good, but only until that scan has ended (`state/short_read.rs`).
+If few rows have been read by then, the statement is short again, and has what was left of its 2 s. The time in which [answers are arriving](every-replica-sent-each-long-row.md) is never counted.
+
+**While such a scan is under way, each exchange still has 2 s to itself.** Until the last page, a gateway sees the same of a scan of three long rows as of a dump of a million, which must outlast a few stalls.
+And storage that is slow looks the same as storage that stands still. Three earlier fixes tried to tell those apart, and were undone:
 
 | What was not counted as a stall | What then failed with 40001 |
 |---|---|
@@ -21,20 +22,20 @@ The time that its bytes need must then be told from a stall:
 | Four times the median pace of the read's large pages | A scan whose link slowed down. And a read was still late if most of its pages stalled |
 | The time in which bytes were arriving, and a second for each 16 MiB | A scan of 28 rows while storage had the processor only every 0.2 s. And a stall could still hide among rows of 30 MB |
 
-To a gateway, storage that is slow looks the same as storage that stands still.
+The last of these scans waits for over 8 s in fewer than 32 exchanges. So no rule that goes by rows and exchanges alone lets it pass. Version 0.3 promised 2 s "for any one exchange with storage, so a long scan may take longer".
 
 ## Tests
 
-In `tests/bugs/outcomes`, `a_read_of_a_few_long_rows_ends_within_two_seconds.py` shows the bug. A fix must also pass one test for each attempt:
+In `tests/bugs/outcomes`, `a_read_of_a_few_long_rows_ends_within_two_seconds.py`, and one test for each attempt that was undone:
 `a_read_of_long_rows_outlasts_a_slow_link.py`, `a_read_of_long_rows_outlasts_a_link_that_slows_down.py` and `a_read_of_long_rows_outlasts_crowded_storage.py`.
+In `crates/sql/session/tests/patience.rs`, `only_a_short_read_has_one_limit_for_all_of_its_lookups` has long rows that are returned, long rows that are folded, and lookups within a scan.
 
 ## Attempts to break it
 
-One reader broke the second fix, and another the third.
+One reader broke the second of the earlier fixes, and another the third.
 
-The test of the slow link fails now and then, with these fixes and without them. All three replicas send each long row, so a scan of 19 MB moves 57 MB, and an exchange takes 1 s instead of 0.3 s.
-Beside inserted rows that are still on their way to storage, or after a lost packet, one can take over 2 s: eaac8eb4 failed so in 2 of 12 runs. That is open too: `a_long_row_crosses_a_slow_link_once.py`.
+At a load average of over 80, the test of crowded storage fails now and then, with this fix and without it. Storage then may not get the processor at all in the 4 ms that the test gives it.
 
 ## Cost
 
-None.
+A statement of several small scans of long rows now fails with 40001 if the stalls between them add up to 2 s, as one of short rows does. A page has one more field.

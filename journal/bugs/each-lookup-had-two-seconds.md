@@ -25,7 +25,7 @@ Now only rows count, or a page at which storage has stopped folding or filtering
 
 A third paused all storage processes twice during eleven kinds of read. Nine short ones failed in time: by key, through an index, scans that filter, count, rank or go backwards, and lookups
 within functions. A scan of 3,000 rows went on, as it should. But a page that ends for its bytes also makes a read long, so one of a few rows of 1 MB is still late.
-That is [open](a-few-long-rows-made-a-read-long.md).
+That has [a page of its own](a-few-long-rows-made-a-read-long.md).
 
 ## Cost
 

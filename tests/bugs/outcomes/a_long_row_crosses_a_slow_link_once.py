@@ -5,7 +5,6 @@ Here one copy needs 0.8 s, and three need 2.4 s.
 
 Not tried: asking nobody else while bytes arrive. One replica behind a bad link would then fail reads that now go around it.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: judges a time.
 from rig import *
 from _machines import *

@@ -7,7 +7,6 @@ Here each of two scans of three rows meets a stall of 1.4 s.
 
 Tried three times: having the page say how many rows storage has seen. Each attempt failed honest reads, and was undone (journal/bugs/a-few-long-rows-made-a-read-long.md).
 """
-# Expected to fail until its bug is fixed.
 # Slow set: judges a time.
 from rig import *
 

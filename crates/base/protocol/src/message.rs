@@ -32,6 +32,12 @@ macro_rules! messages {
             $($variant($body),)*
         }
 
+        /// How the encoding of a message begins.
+        #[derive(Deserialize)]
+        enum Kind {
+            $($variant,)*
+        }
+
         $(impl From<$body> for Message {
             fn from(body: $body) -> Message {
                 Message::$variant(body)
@@ -77,6 +83,12 @@ messages! {
 }
 
 impl Message {
+    /// The id of the [`read::ReadReply`] whose encoding begins with these bytes, if it is one.
+    pub fn answered_read(beginning: &[u8]) -> Option<u64> {
+        let ((kind, id), _) = postcard::take_from_bytes(beginning).ok()?;
+        matches!(kind, Kind::ReadReply).then_some(id)
+    }
+
     /// Drivers drop the rest. What members say is believed, so a visitor must not speak as one.
     pub fn may_come_from(&self, sender: crate::NodeId) -> bool {
         use Message::*;

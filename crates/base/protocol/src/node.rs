@@ -25,6 +25,10 @@ pub trait Node {
     /// A peer that is frozen or cut off gives no such hint.
     fn disconnected(&mut self, _peer: NodeId, _context: &mut Context) {}
 
+    /// A hint that so many more `bytes` have come of a long answer from `peer` to the read with this `id`. It is given
+    /// before the answer's checksum has been seen.
+    fn answer_is_arriving(&mut self, _peer: NodeId, _id: u64, _bytes: usize, _context: &mut Context) {}
+
     /// Until this time, messages from other threads of its process need not wake it, because it would not act on
     /// them sooner. It gets a turn then.
     fn ignores_siblings_until(&self) -> Time {

@@ -41,8 +41,10 @@ impl Call {
             if let Some(message) = received.pop_front() {
                 return Ok(message);
             }
-            poll_fn(|context| connection.poll_receive(context, |message| received.push_back(message)))
-                .await?;
+            poll_fn(|context| {
+                connection.poll_receive(context, |_, _| {}, |message| received.push_back(message))
+            })
+            .await?;
         }
     }
 

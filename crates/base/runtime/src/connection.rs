@@ -213,10 +213,12 @@ impl Connection {
         Ok(Connection { round_trip: Some(began.elapsed()), ..Connection::new(stream) })
     }
 
-    /// Reads once, and delivers the messages that this completes.
+    /// Reads once, and delivers the messages that this completes. If it has read a piece of a long answer, it first
+    /// gives `note_piece` the answer's id and the number of bytes.
     pub fn poll_receive(
         &mut self,
         context: &mut Context,
+        note_piece: impl FnOnce(u64, usize),
         mut deliver: impl FnMut(Message),
     ) -> Poll<io::Result<()>> {
         if let Some(decoding) = &mut self.decoding {
@@ -226,6 +228,9 @@ impl Connection {
             return Poll::Ready(Ok(()));
         }
         let filled = ready!(self.poll_fill(context))?;
+        if let Some(id) = frame::long_answer(&self.input[..filled]) {
+            note_piece(id, filled - self.received);
+        }
         if let Some(length) = frame::length(&self.input[..filled]).filter(|length| *length > HUGE_BYTES) {
             self.receive_huge(filled, length);
             return Poll::Ready(Ok(()));

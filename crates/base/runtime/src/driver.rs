@@ -227,6 +227,7 @@ impl<N: Node> Driver<N> {
                 }
                 Event::Received(from, message) if !message.may_come_from(from) => {}
                 Event::Received(from, message) => node.receive(from, message, context),
+                Event::Arriving { peer, id, bytes } => node.answer_is_arriving(peer, id, bytes, context),
                 Event::Disconnected(peer) => node.disconnected(peer, context),
                 Event::WantsReport(asker) => drop(asker.send(report(node, incoming_metrics))),
             }

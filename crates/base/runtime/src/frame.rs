@@ -1,7 +1,7 @@
 //! One message on the wire: its length, a checksum, and its encoding.
 
-use protocol::Message;
 use protocol::codec::{self, MAX_WRITE_SET_BYTES};
+use protocol::{Message, limits};
 use std::io;
 
 const HEADER_BYTES: usize = 8;
@@ -21,6 +21,12 @@ pub fn put(message: &Message, out: &mut Vec<u8>) {
 pub fn length(input: &[u8]) -> Option<usize> {
     let length = u32::from_le_bytes(*input.first_chunk()?) as usize;
     (length <= MAX_BODY_BYTES).then_some(HEADER_BYTES + length)
+}
+
+/// The id of the read whose answer `input` starts with, if that is a long one.
+pub fn long_answer(input: &[u8]) -> Option<u64> {
+    length(input).filter(|length| *length > limits::FULL_BUFFER_BYTES)?;
+    Message::answered_read(input.get(HEADER_BYTES..)?)
 }
 
 /// Takes the first message from `input`, unless part of it is yet to come.

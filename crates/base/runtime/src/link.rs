@@ -24,6 +24,12 @@ const MAX_QUEUE_BYTES: usize = limits::UNREAD_BYTES;
 
 pub enum Event {
     Received(NodeId, Message),
+    /// See [`protocol::Node::answer_is_arriving`].
+    Arriving {
+        peer: NodeId,
+        id: u64,
+        bytes: usize,
+    },
     Disconnected(NodeId),
     WantsReport(oneshot::Sender<Report>),
 }
@@ -277,9 +283,10 @@ impl Tender {
         if let Poll::Ready(Err(error)) = connection.poll_send(context, &mut link.queue) {
             return Poll::Ready(error);
         }
+        let note_piece = |id, bytes| self.network.notify(Event::Arriving { peer: self.peer, id, bytes });
         let deliver = |message| self.network.notify(Event::Received(self.peer, message));
         loop {
-            if let Err(error) = std::task::ready!(connection.poll_receive(context, deliver)) {
+            if let Err(error) = std::task::ready!(connection.poll_receive(context, note_piece, deliver)) {
                 return Poll::Ready(error);
             }
         }

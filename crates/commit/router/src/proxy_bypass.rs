@@ -97,6 +97,10 @@ impl<N: Node> Node for ProxyBypass<N> {
         Ok(next)
     }
 
+    fn answer_is_arriving(&mut self, peer: NodeId, id: u64, bytes: usize, context: &mut Context) {
+        self.node.answer_is_arriving(peer, id, bytes, context);
+    }
+
     fn disconnected(&mut self, peer: NodeId, context: &mut Context) {
         self.node.disconnected(peer, context);
     }

@@ -86,12 +86,14 @@ impl Asker {
 
     /// Replies with as much as the scan has got.
     fn finish(self, cursor: Cursor, context: &mut Context) {
-        let rest = cursor.rest();
+        let (rest, examined) = (cursor.rest(), cursor.examined);
         match cursor.sink {
-            Sink::Rows(rows) => self.answer(Answer::Page(Page { rows, groups: Vec::new(), rest }), context),
+            Sink::Rows(rows) => {
+                self.answer(Answer::Page(Page { rows, groups: Vec::new(), rest, examined }), context)
+            }
             Sink::Reduced(reducer) => {
                 let (rows, groups) = reducer.finish();
-                self.answer(Answer::Page(Page { rows, groups, rest }), context);
+                self.answer(Answer::Page(Page { rows, groups, rest, examined }), context);
             }
             Sink::Checksum(contents) => self.tell(Some(Finding::Contents { contents, rest }), context),
         }

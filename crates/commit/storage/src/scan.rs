@@ -29,6 +29,8 @@ pub struct Cursor {
     pub sink: Sink,
     pub seen_rows: usize,
     pub seen_bytes: usize,
+    /// Unlike `seen_rows`, this counts each row in full.
+    pub examined: usize,
     failures: usize,
     /// Rows that passed the filters, and failed the reduction's condition.
     rejections: usize,
@@ -50,6 +52,7 @@ impl Cursor {
             sink,
             seen_rows: 0,
             seen_bytes: 0,
+            examined: 0,
             failures: 0,
             rejections: 0,
             failures_before_pass: None,
@@ -119,6 +122,7 @@ impl Cursor {
     }
 
     fn see(&mut self, key: &[u8], row: &[u8]) {
+        self.examined += 1;
         if !passes(&self.scan.filters, row) {
             self.failures += 1;
             self.seen_rows += usize::from(self.failures.is_multiple_of(FAILURES_PER_ROW));

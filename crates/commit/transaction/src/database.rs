@@ -16,6 +16,7 @@ use crate::oneshot::{self, Receiver, Sender};
 use crate::poison::{Guard, PoisonCell};
 use crate::read::cached::Cached;
 use crate::read::holds::{Holds, InUse};
+use crate::read::inflow::SharedInflow;
 use crate::read::lookups::Reads;
 use crate::slots::Questions;
 use crate::state::precision::FilteredTables;
@@ -338,9 +339,12 @@ impl Database {
         lookup: Lookup,
         waited: Duration,
         blocks_others: bool,
+        inflow: &SharedInflow,
     ) -> Receiver<Result<Answer>> {
         let patience = self.config().read_patience.saturating_sub(waited);
-        self.request(|parts, sender| parts.reads.start(snapshot, lookup, patience, blocks_others, sender))
+        self.request(|parts, sender| {
+            parts.reads.start(snapshot, lookup, patience, blocks_others, inflow, sender)
+        })
     }
 
     pub(crate) fn probe(
@@ -556,6 +560,10 @@ impl Node for Database {
             parts.scout.tick(parts.stream.topology(), context),
         ];
         Ok(next.into_iter().fold(Time::NEVER, Time::min))
+    }
+
+    fn answer_is_arriving(&mut self, _: NodeId, id: u64, bytes: usize, context: &mut Context) {
+        self.parts().reads.note_piece(id, bytes, context.now);
     }
 
     fn disconnected(&mut self, peer: NodeId, context: &mut Context) {

@@ -3,5 +3,6 @@
 pub(crate) mod cached;
 pub(crate) mod holds;
 mod homes;
+pub(crate) mod inflow;
 pub(crate) mod lookups;
 pub(crate) mod prefetch;

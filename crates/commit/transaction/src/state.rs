@@ -32,6 +32,7 @@ use crate::locks::intention::Intentions;
 use crate::locks::positions::{Locked, Places};
 use crate::predict::Predictor;
 use crate::read::holds::InUse;
+use crate::read::inflow::SharedInflow;
 use crate::read::lookups::STORAGE_IS_SLOW;
 use crate::read::prefetch::{self, Nearby};
 use crate::state::buffer::{Addition, Read, ReadSet, Target, Write, Writes};
@@ -116,6 +117,7 @@ pub(crate) struct State {
     pub waited: Duration,
     /// Present while a statement runs that has read little so far.
     short_read: Option<ShortRead>,
+    inflow: SharedInflow,
     /// It waited long for admission, so its thread is overloaded. To save a round trip by a tentative snapshot, or by a
     /// check with its first lock, would then only add work, and lengthen the queues for contested rows.
     pub was_held_back: bool,
@@ -595,7 +597,8 @@ impl Transaction {
         if let Some(snapshot) = state.snapshot.filter(|_| !is_known) {
             let lookup = Lookup::Key(key.clone());
             let epoch = state.staged.epoch_for(&lookup, snapshot);
-            let answer = self.database.read(epoch, lookup, state.waited, state.may_block_others());
+            let answer =
+                self.database.read(epoch, lookup, state.waited, state.may_block_others(), &state.inflow);
             state.nearby.expect(key, answer);
         }
     }
@@ -635,6 +638,7 @@ impl Transaction {
                     pages.push(Page::default());
                     continue;
                 };
+                state.count_page(scan, &page);
                 let covered = covered(scan, &page);
                 if state.statement_is_writing {
                     page.rows.iter().for_each(|(key, row)| state.row_sizes.note(key, row));
@@ -697,12 +701,10 @@ impl Transaction {
                 continue;
             };
             let (asked, began) = (missing.len(), self.database.now());
-            let limit =
-                |lookup: &Lookup| if let Lookup::Scan(scan) = lookup { Some(scan.limit) } else { None };
-            let page_rows = missing.iter().filter_map(|(_, lookup)| limit(lookup)).min().unwrap_or(0);
+            let inflow_time_before = self.state().inflow.borrow().time;
             let pending: SmallVec<[_; 2]> = {
                 let blocks_others = self.state().may_block_others();
-                let State { nearby, waited, staged, .. } = &mut *self.state();
+                let State { nearby, waited, staged, inflow, .. } = &mut *self.state();
                 let mut read = |lookup| {
                     let known = match &lookup {
                         Lookup::Key(key) if items.len() <= prefetch::MOST_ROWS && earlier.is_none() => {
@@ -712,7 +714,7 @@ impl Transaction {
                     };
                     known.unwrap_or_else(|| {
                         let epoch = staged.epoch_for(&lookup, earlier.unwrap_or(snapshot));
-                        self.database.read(epoch, lookup, *waited, blocks_others)
+                        self.database.read(epoch, lookup, *waited, blocks_others, inflow)
                     })
                 };
                 missing.into_iter().map(|(place, lookup)| (place, read(lookup))).collect()
@@ -728,7 +730,8 @@ impl Transaction {
             // A cursor may have been left waiting here while later statements ran.
             let mut state = self.state();
             if asked > 0 {
-                state.count_exchange(began..self.database.now(), &answers, page_rows);
+                let arriving = state.inflow.borrow().time - inflow_time_before;
+                state.count_exchange(began..self.database.now(), arriving, &answers);
             }
             let source = if asked == 0 { "the gateway" } else { "storage" };
             state.trace.note(format_args!("{source} has answered {} lookups at {snapshot}", items.len()));

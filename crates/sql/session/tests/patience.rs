@@ -120,7 +120,15 @@ fn only_a_short_read_has_one_limit_for_all_of_its_lookups() {
     // The second page of a scan is asked for as bulk if the first was slow.
     let short_scans =
         lookups.replace("n FROM t WHERE a = wanted", "max(n * random()) FROM few WHERE wanted > random()");
+    // Each of its rows fills a page.
+    let long_rows = |what| {
+        lookups.replace("n FROM t WHERE a = wanted", &format!("{what} FROM wide WHERE a = 1 + 0 * wanted"))
+    };
+    let within_a_scan = "(SELECT n FROM t WHERE a = wide.n) FROM wide WHERE a = 1 AND body > '' AND pg_sleep(1) IS NOT NULL LIMIT 2";
     for (query, outcome) in [
+        (format!("SELECT {}", long_rows("max(length(body) * random())")), "ERROR 40001"),
+        (format!("SELECT {}", long_rows("count(*)")), "ERROR 40001"),
+        (format!("SELECT {within_a_scan}"), "1; 2"),
         (format!("SELECT {lookups}"), "ERROR 40001"),
         (format!("SELECT {short_scans}"), "ERROR 40001"),
         (format!("SELECT {after_a_scan}"), "1; 2"),
@@ -131,7 +139,9 @@ fn only_a_short_read_has_one_limit_for_all_of_its_lookups() {
         let mut reader = world.set_up(&format!(
             "{TABLE}; CREATE TABLE many AS SELECT generate_series(1, 2000) n;
             CREATE TABLE few (a int, n int, PRIMARY KEY (a, n)); INSERT INTO few SELECT 1, generate_series(1, 300);
-            CREATE TABLE most (LIKE few INCLUDING ALL); INSERT INTO most SELECT 1, generate_series(1, 10000)"
+            CREATE TABLE most (LIKE few INCLUDING ALL); INSERT INTO most SELECT 1, generate_series(1, 10000);
+            CREATE TABLE wide (a int, n int, body text, PRIMARY KEY (a, n));
+            INSERT INTO wide SELECT 1, generate_series(1, 3), repeat('x', 1100000)"
         ));
         let (clock, storage) =
             (world.cluster.clock(), Vec::from_iter(world.cluster.topology().nodes_in(Role::Storage)));

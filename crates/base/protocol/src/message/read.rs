@@ -73,10 +73,13 @@ pub struct Page {
     pub groups: Vec<Group>,
     /// What is still to be scanned. Always smaller than what was asked for.
     pub rest: Option<KeyRange>,
+    /// How many rows storage has looked at to make it, with those that it has filtered out or folded.
+    pub examined: usize,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadReply {
+    /// It comes first, for [`Message::answered_read`](crate::Message::answered_read).
     pub id: u64,
     pub answer: Answer,
 }

@@ -1,7 +1,7 @@
 //! Gets each lookup answered by some replica, going around those that are slow.
 //!
 //! A lookup at an epoch has one right answer, whoever gives it. So identical lookups share a
-//! request, and asking a second replica is always safe.
+//! request, and asking a second replica is always safe. While [long answers are arriving](super::inflow), it is not always wise.
 //!
 //! Invariant: a replica is the first choice of only so many unanswered lookups. The others are *held* here, where they
 //! cost storage nothing, and where those are dropped that nobody waits for any more.
@@ -9,6 +9,7 @@
 use crate::oneshot::Sender;
 use crate::read::holds::Holds;
 use crate::read::homes::homes;
+use crate::read::inflow::{SharedInflow, Standing};
 use crate::stopwatch::Stopwatch;
 use crate::{Config, Error, Result};
 use flow::{Backoff, ReplicaSelector};
@@ -33,6 +34,9 @@ const WINDOW: usize = limits::KEYS_PER_TURN;
 /// While lookups are held, all replicas have queues. One that is answering then has this many times as long.
 const CROWDED_PATIENCE: u32 = 5;
 
+/// Many answers of this size fill a link too, so each counts as a piece. The driver tells of the pieces of long ones.
+const SMALLEST_PIECE_BYTES: usize = 4 << 10;
+
 #[derive(Default)]
 pub struct Reads {
     /// Bounded by the number of transactions, each of which has a bounded number in flight.
@@ -48,6 +52,10 @@ pub struct Reads {
     next_sweep: Time,
     /// How much of each replica's window is in use.
     under_way: HashMap<NodeId, usize>,
+    /// Reads of which a spare copy may yet arrive, each with when it ended. Beyond the most, the oldest is forgotten.
+    spare: VecDeque<(u64, Time, SharedInflow)>,
+    /// The ids of trials, oldest first, each with that of the read that it is for. Beyond the most, the oldest is forgotten.
+    trials: VecDeque<(u64, u64, SharedInflow)>,
     selector: ReplicaSelector<NodeId>,
     homes: HashMap<RangeId, NodeId>,
     /// Oldest first. Beyond the most, only those of the oldest snapshots in use are kept.
@@ -69,6 +77,10 @@ struct Pending {
     /// Whether all its waiters may be holding up other transactions.
     blocks_others: bool,
     began: Option<Time>,
+    /// That of its first waiter.
+    inflow: SharedInflow,
+    /// The inflow's time when it `began`.
+    inflow_time_before: Duration,
     /// The replica in whose window it counts. `None` until it has been sent.
     first_choice: Option<NodeId>,
     waiters: SmallVec<[Sender<Result<Answer>>; 1]>,
@@ -83,6 +95,15 @@ struct Ask {
 }
 
 impl Pending {
+    fn begin(&mut self, now: Time) {
+        (self.began, self.inflow_time_before) = (Some(now), self.inflow.borrow().time);
+    }
+
+    fn is_late(&self, now: Time) -> bool {
+        let arriving = self.inflow.borrow().time - self.inflow_time_before;
+        self.began.is_some_and(|began| now - began >= self.patience + arriving)
+    }
+
     fn is_abandoned(&self) -> bool {
         self.waiters.iter().all(Sender::is_abandoned)
     }
@@ -120,6 +141,7 @@ impl Reads {
         lookup: Lookup,
         patience: Duration,
         blocks_others: bool,
+        inflow: &SharedInflow,
         sender: Sender<Result<Answer>>,
     ) {
         let hash = self.by_hash.hasher().hash_one((snapshot, &lookup));
@@ -141,6 +163,8 @@ impl Reads {
             patience,
             blocks_others,
             began: None,
+            inflow: inflow.clone(),
+            inflow_time_before: Duration::ZERO,
             first_choice: None,
             waiters,
             asks,
@@ -150,12 +174,25 @@ impl Reads {
         self.to_send.push(self.last_id);
     }
 
+    pub fn note_piece(&mut self, id: u64, bytes: usize, now: Time) {
+        if let Some(read) = self.pending.get(&id) {
+            read.inflow.borrow_mut().note_piece(bytes, read.began, now);
+        } else if let Some((_, ended, inflow)) = self.spare.iter().rfind(|(spare, ..)| *spare == id) {
+            // The transaction's next lookup may have to queue behind a copy, but a backlog of them must hide no outage.
+            let excuses_since = Some(*ended).filter(|ended| now - *ended < timing::MAX_DELAY);
+            inflow.borrow_mut().note_piece(bytes, excuses_since, now);
+        }
+    }
+
     pub fn receive(&mut self, from: NodeId, ReadReply { id, answer }: ReadReply, now: Time) {
         match answer {
             Answer::Elsewhere => self.selector.failed(from),
             _ => self.selector.answered(from, id, now),
         }
-        let Some(pending) = self.pending.get_mut(&id) else { return };
+        if let bytes @ SMALLEST_PIECE_BYTES..=limits::FULL_BUFFER_BYTES = row_bytes(&answer) {
+            self.note_piece(id, bytes, now);
+        }
+        let Some(pending) = self.pending.get_mut(&id) else { return self.end_trial(id, now) };
         let Some(ask) = pending.asks.iter_mut().find(|ask| ask.node == from) else { return };
         let state = match (&answer, &pending.lookup) {
             (Answer::Row(_), Lookup::Key(_))
@@ -163,12 +200,16 @@ impl Reads {
             | (Answer::Size { .. }, Lookup::Size(_))
             | (Answer::Written(_) | Answer::Unwritten { .. }, Lookup::Writes(_)) => {
                 self.stopwatch.add(now - pending.began.unwrap_or(now));
+                if pending.asks.len() > 1 && pending.inflow.borrow().is_flowing(now) {
+                    self.spare.drain(..self.spare.len().saturating_sub(limits::BACKLOG - 1));
+                    self.spare.push_back((id, now, pending.inflow.clone()));
+                }
                 return self.finish(id, Ok(answer));
             }
             (Answer::AskAgain, _) => {
                 // That was a whole exchange with a replica that is working for us, so the time limit starts anew.
                 pending.asks.retain(|ask| ask.node != from);
-                pending.began = Some(now);
+                pending.begin(now);
                 return self.to_send.push(id);
             }
             (Answer::TooOld, _) => AskState::TooOld,
@@ -209,7 +250,7 @@ impl Reads {
         if read.first_choice.is_some() {
             return self.send(id, topology, config, context);
         }
-        read.began = Some(context.now);
+        read.begin(context.now);
         let (give_up, range) = (context.now + read.patience, range_for(&read.lookup, topology).id);
         if self.held.contains_key(&range) || !self.send_first(id, topology, config, context) {
             self.held.entry(range).or_default().push_back((give_up, id));
@@ -270,7 +311,7 @@ impl Reads {
     /// A replica that is answering others is busy, not frozen, and hedging would only add load.
     fn review(&mut self, id: u64, topology: &Topology, config: &Config, context: &mut Context) {
         let (now, read) = (context.now, &self.pending[&id]);
-        if read.began.is_some_and(|began| now - began >= read.patience) || read.is_abandoned() {
+        if read.is_late(now) || read.is_abandoned() {
             return self.finish(id, Err(STORAGE_IS_SLOW));
         }
         if read.blocks_others && self.is_hopeless(read, topology, config, now) {
@@ -321,10 +362,16 @@ impl Reads {
             // Every replica is asked before any is asked again.
             replicas
                 .retain(|node| ask_of(*node).is_none_or(|ask| now - ask.sent >= ask.pause(began, config)));
+            if read.asks.iter().any(|ask| ask.state == AskState::Waiting) {
+                self.try_out(id, &mut replicas, topology, context);
+            }
+            let asks = &self.pending[&id].asks;
+            let ask_of = |node: NodeId| asks.iter().find(|ask| ask.node == node);
             let last_asked = |node: NodeId| ask_of(node).map(|ask| ask.sent);
             let longest_ago = replicas.iter().map(|node| last_asked(*node)).min();
             replicas.retain(|node| Some(last_asked(*node)) == longest_ago);
         }
+        let read = &self.pending[&id];
         if read.first_choice.is_none() {
             replicas.retain(|node| self.under_way.get(node).is_none_or(|count| *count < WINDOW));
         }
@@ -359,6 +406,40 @@ impl Reads {
         }
         asks.retain(|ask| ask.node != node);
         asks.push(Ask { node, sent: now, state: AskState::Waiting });
+    }
+
+    /// Keeps those of the `replicas` that may be asked for what another still owes, and gives the rest a trial.
+    fn try_out(
+        &mut self,
+        id: u64,
+        replicas: &mut SmallVec<[NodeId; 8]>,
+        topology: &Topology,
+        context: &mut Context,
+    ) {
+        let Pending { snapshot, lookup, inflow, .. } = &self.pending[&id];
+        replicas.retain(|&mut node| {
+            let standing = inflow.borrow().standing(node, context.now);
+            if standing == Standing::Untried {
+                self.last_id += 1;
+                inflow.borrow_mut().begin_trial(node, self.last_id, context.now);
+                self.trials.drain(..self.trials.len().saturating_sub(limits::SHORT_QUEUE - 1));
+                self.trials.push_back((self.last_id, id, inflow.clone()));
+                let lookup = Lookup::Size(KeyRange::only(piece_for(lookup, topology).0.start.clone()));
+                context
+                    .send(node, Read { id: self.last_id, era: topology.era(), snapshot: *snapshot, lookup });
+            }
+            standing == Standing::Fit
+        });
+    }
+
+    fn end_trial(&mut self, id: u64, now: Time) {
+        if let Ok(place) = self.trials.binary_search_by_key(&id, |(trial, ..)| *trial)
+            && let Some((_, read, inflow)) = self.trials.remove(place)
+            && inflow.borrow_mut().end_trial(id, now)
+            && !self.to_send.contains(&read)
+        {
+            self.to_send.push(read);
+        }
     }
 
     /// Our home comes first. The others are in an order that is the same for a whole turn, so that its reads share
@@ -451,6 +532,14 @@ impl Reads {
             ("gateway_lookups_hedged_total", self.hedged),
             ("gateway_lookups_pending", self.pending.len() as u64),
         ]
+    }
+}
+
+fn row_bytes(answer: &Answer) -> usize {
+    match answer {
+        Answer::Row(Some(row)) => row.len(),
+        Answer::Page(page) => page.rows.iter().map(|(key, row)| key.len() + row.len()).sum(),
+        _ => 0,
     }
 }
 

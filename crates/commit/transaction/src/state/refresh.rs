@@ -127,8 +127,9 @@ impl Transaction {
     async fn compare(&self, key: &Key, to: Epoch) -> Result<Option<Vec<Counter>>> {
         let Some((reads, counters)) = self.state().dependence_on(key) else { return Ok(None) };
         let rows = [self.working_snapshot().await?, to];
-        let [old, new] =
-            rows.map(|at| self.database.read(at, Lookup::Key(key.clone()), Duration::ZERO, true));
+        let [old, new] = rows.map(|at| {
+            self.database.read(at, Lookup::Key(key.clone()), Duration::ZERO, true, &self.state().inflow)
+        });
         let (Answer::Row(Some(old)), Answer::Row(Some(new))) = (old.await?, new.await?) else {
             return Ok(None);
         };

@@ -1,0 +1,46 @@
+# Every replica sent each long row
+
+## How it showed
+
+Over a link of 16 Mbit/s, a scan of rows of 1.6 MB failed with 40001, although one row needs 0.8 s. At 40 Mbit/s it moved 57 MB for 19 MB of rows, and failed in 2 of 12 runs.
+
+## Cause
+
+A gateway knew nothing of an answer until its last byte had come. So it took a replica that was sending for silent, and asked the other two as well.
+Their copies shared the link, and the lookup's 2 s ran out while its bytes were arriving.
+
+## Fix
+
+The driver now tells a node of each piece of an answer of over 64 KiB (`Node::answer_is_arriving`), and a shorter answer of 4 KiB or more counts as one piece. Two rules follow, both in `read/inflow.rs` of the `transaction` crate.
+
+- **Time in which a transaction's answers are arriving is not silence.** It counts against none of its lookups, since those queue behind each other. Other transactions get nothing from it.
+  Of a gap between two pieces 250 ms are excused at most, and no more than a second for each 128 KiB. So a stall or a trickle still ends in 40001.
+- **Meanwhile a second replica is asked only if it passes a trial,** which is a question with a short answer. It fails if 128 KiB arrive before that answer does: the link is then full, or the sender is fast enough.
+  A sender that is dead, frozen or behind a bad link of its own loses the trial in one round trip. A failure stands for up to a second, as long as pieces keep their pace.
+
+A replica that has sent nothing yet is gone around as before. So if storage needs over 10 ms to begin an answer, a second copy may still be sent. The time of such a copy is excused too, for 2 s after the lookup has been answered.
+
+## Tests
+
+In `tests/bugs/outcomes`: `a_long_row_crosses_a_slow_link_once`, `long_rows_that_are_asked_for_together_outlast_a_slow_link` and `a_read_of_long_rows_outlasts_a_slow_link`.
+`a_read_of_long_rows_goes_around_one_bad_link` shows what the fix must not cost. `inflow.rs` has tests of both rules. The simulator delivers messages whole, so it hardly exercises them.
+
+## Attempts to break it
+
+Its author read long rows by a scan of many buckets, by a list of keys and one by one. The last failed with a first version, which took no notice of the copies of an answered lookup.
+A second version still sent 1.75 copies, since a trial was repeated until it was passed by luck, and it failed a scan of 40,000 ordinary rows.
+
+At 24 Mbit/s, on a crowded machine:
+
+| read | copies before | copies now |
+|---|---|---|
+| A scan of 12 rows of 1.6 MB | 2.9 | 1.0 |
+| One row of 12.8 MB | 40001 | 1.0 |
+| Six rows of 1.6 MB in different buckets | 40001 | 1.1 to 1.5 |
+| A scan of 40,000 rows of 330 bytes | 40001 | 2.6 |
+
+With all replicas frozen in the middle of an answer, the error came 1.98 s later.
+
+## Cost
+
+While a transaction's long answers are arriving, and for 250 ms after, going around a replica takes one more round trip. On a link that is full, one that freezes halfway is gone around after up to 100 ms. A read whose bytes need over 2 s is now answered, where it failed.
