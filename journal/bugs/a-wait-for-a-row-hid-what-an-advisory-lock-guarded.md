@@ -21,9 +21,11 @@ Only the statement that takes the lock counts. One whose trigger or volatile rou
 ## Attempts to break it
 
 Its author had eight clients at two gateways contend for three rows and one lock of each kind, in statements, loops, procedures and triggers. None failed, no update was lost, and no number came twice.
-It has had no second reader.
+
+A second reader ran 22 statements, loops, handlers and savepoints behind such a wait. No write, notice, setting or count of a session's lock came twice, and no lock was left.
+But beside new rows the statement [could start afresh without end, or deadlock](a-statement-started-afresh-without-end.md).
 
 ## Cost
 
-Such a statement asks the checkers once more. If the lock has been held meanwhile, even by a sharer, it is run once more, and may meet rows that were inserted during its wait.
+Such a statement asks the checkers once more. If the lock has been held meanwhile in a mode that keeps its own out, it is run once more, and may meet rows that were inserted during its wait.
 Those eight clients committed up to a quarter fewer such statements, in one run on a busy machine.

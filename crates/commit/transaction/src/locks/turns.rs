@@ -85,13 +85,24 @@ impl Transaction {
 
     /// False if the checkers know that nobody wrote or touched any of the keys between the two epochs.
     pub async fn may_have_changed(&self, keys: &[Key], from: Epoch, to: Epoch) -> Result<bool> {
+        self.may_have_conflicted(keys, Access::EXCLUSIVE, from, to).await
+    }
+
+    /// The same, where only what conflicts with `access` counts.
+    pub(crate) async fn may_have_conflicted(
+        &self,
+        keys: &[Key],
+        access: Access,
+        from: Epoch,
+        to: Epoch,
+    ) -> Result<bool> {
         let give_up = self.database.now() + self.database.config().read_patience;
         if from >= to || keys.is_empty() {
             return Ok(false);
         }
         loop {
             let topology = self.database.seated_topology().await?;
-            let reads = keys.iter().map(|key| (key.clone(), Access::EXCLUSIVE)).collect();
+            let reads = keys.iter().map(|key| (key.clone(), access)).collect();
             let footprints = self.state().footprints_since(from, reads, &[], &topology);
             match self.database.confirm_footprints(footprints, to).await {
                 Ok(()) => return Ok(false),

@@ -16,7 +16,7 @@ use std::ops::{Range, RangeInclusive};
 use std::rc::{Rc, Weak};
 
 /// A shared lock is judged as a delta is, which passes others of its kind and no exclusive write.
-const SHARED: Access = Access { reads: Columns::NONE, adds: Columns::ALL, exclusive: false };
+pub(crate) const SHARED: Access = Access { reads: Columns::NONE, adds: Columns::ALL, exclusive: false };
 
 /// `SET column = column + amount`, in mantissas of the stored cell's scale.
 #[derive(Clone, Debug)]

@@ -6,12 +6,12 @@
 //!
 //! Invariant: a statement does not go on finding new rows without end.
 
-use super::buffer::Write;
+use super::buffer::{SHARED, Write};
 use super::{existence_key, row_beside};
 use crate::locks::positions::MOST_KEYS_AT_ONCE;
 use crate::read::holds::InUse;
-use crate::{Error, Isolation, Result, Transaction};
-use protocol::message::check::{Question, Reply};
+use crate::{Error, Isolation, LockMode, Result, Transaction};
+use protocol::message::check::{Access, Question, Reply};
 use protocol::{Epoch, Key, Node};
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
@@ -19,6 +19,8 @@ use std::time::Duration;
 
 /// A statement that has found new rows in this many runs is up against a stream of them, and fails.
 const MOST_GROWTHS: u32 = 32;
+/// Likewise for one that has started afresh. It is more, since a routine may do so once for each row of a loop.
+const MOST_FRESH_STARTS: u32 = 128;
 
 /// The rows of a statement's last look.
 pub struct FoundRows {
@@ -188,11 +190,26 @@ impl Transaction {
         self.state().statements.first_run = first_run;
     }
 
-    /// As [`Self::restart_statement`], but the next run keeps to nothing that the earlier ones have found.
-    pub fn restart_statement_afresh(&self) -> Error {
+    /// Fails with [`Error::Rerun`] if, between the two epochs, another may have had a lock of these `keys` that keeps
+    /// out one in `mode`. The next run then keeps to nothing that the earlier ones have found.
+    pub async fn start_afresh_if_held(
+        &self,
+        keys: &[Key],
+        mode: LockMode,
+        from: Epoch,
+        to: Epoch,
+    ) -> Result<()> {
+        let access = if mode == LockMode::SharedUpdate { SHARED } else { Access::EXCLUSIVE };
+        if !self.may_have_conflicted(keys, access, from, to).await? {
+            return Ok(());
+        }
+        self.state().statements.fresh_starts += 1;
+        if self.state().statements.fresh_starts > MOST_FRESH_STARTS {
+            return Err(Error::Conflict(keys[0].clone()));
+        }
         self.set_first_run(None);
         self.swap_found_rows(None);
-        self.restart_statement()
+        Err(self.restart_statement())
     }
 
     #[inline]

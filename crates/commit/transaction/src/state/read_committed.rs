@@ -57,6 +57,8 @@ pub(crate) struct Statements {
     pub(super) deltas_found_at: Option<Epoch>,
     /// How often the running statement has been started again by [`Transaction::catch_up_with_sharers_of_rows`].
     catch_ups: u32,
+    /// See [`Transaction::start_afresh_if_held`].
+    pub(super) fresh_starts: u32,
     /// See [`Transaction::reruns`].
     pub(super) reruns: u32,
     /// How often writes or reads have been undone, after which a mark may stand for others than it did.
@@ -98,7 +100,7 @@ impl Statements {
 
     pub(super) fn begin(&mut self) {
         (self.catch_ups, self.reruns, self.found, self.first_run) = (0, 0, None, None);
-        self.has_met_move = false;
+        (self.has_met_move, self.fresh_starts) = (false, 0);
         self.awaited.clear();
     }
 

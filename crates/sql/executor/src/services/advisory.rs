@@ -254,10 +254,10 @@ async fn acquire(
     let keys = [row_key(key), key.clone()];
     // To run the statement again for what it has itself done to the row would never end.
     let freed_at = locks.freed.borrow().get(key).copied().unwrap_or_default();
-    if let Some(earlier) = caller.reads_at
-        && transaction.may_have_changed(&keys, earlier.max(freed_at), free_at).await?
-    {
-        return Err(transaction.restart_statement_afresh().into());
+    if let Some(earlier) = caller.reads_at {
+        let kept = transaction.start_afresh_if_held(&keys, mode, earlier.max(freed_at), free_at).await;
+        // The next run may wait for a new row, whose holder has still to take this lock.
+        kept.inspect_err(|_| transaction.give_turn_back(key))?;
     }
     if kind == Kind::Session {
         transaction.catch_up_if_changed_after(&keys, freed_at, free_at).await?;
