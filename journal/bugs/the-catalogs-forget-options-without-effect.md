@@ -30,7 +30,7 @@ The new check rejected integers in base 8 or 16, and a key's `vacuum_cleanup_ind
 Three small differences [were mended later](unlogged-tables-were-published.md).
 
 A further reader tried 38 spellings of numbers. Some were kept that PostgreSQL could not restore, such as `'080'` and `'0x+50'`, and `'-0x1'` was rejected. An integer is now read by PostgreSQL's rule
-(`an_integer_parameter_is_read_as_postgresql_reads_it.py`). A real in base 16 is still rejected.
+(`an_integer_parameter_is_read_as_postgresql_reads_it.py`). So is [a real](a-real-parameter-was-not-read-as-c-reads-it.md).
 
 ## Cost
 

@@ -61,16 +61,17 @@ impl Values {
                 words.iter().filter(|word| word.starts_with(&start)).count() == 1
             }
             Values::Integers(least, most) => {
-                integer(value.trim()).is_some_and(|it| (least..=most).contains(&it.round_ties_even()))
+                integer(value).is_some_and(|it| (least..=most).contains(&it.round_ties_even()))
             }
-            Values::Reals(least, most) => value.trim().parse().is_ok_and(|it| (least..=most).contains(&it)),
+            Values::Reals(least, most) => real(value).is_some_and(|it| (least..=most).contains(&it)),
         }
     }
 }
 
 /// PostgreSQL reads an integer as C does, so `0x50` and `0120` are both 80, and `080` is none. If a point or an exponent
 /// follows the digits, it reads all of it again as a real.
-fn integer(value: &str) -> Option<f64> {
+fn integer(written: &str) -> Option<f64> {
+    let value = written.trim_matches(is_blank);
     let unsigned = value.strip_prefix(['+', '-']).unwrap_or(value);
     let (digits, base) = match unsigned.as_bytes() {
         [b'0', b'x' | b'X', ..] => (&unsigned[2..], 16),
@@ -78,13 +79,42 @@ fn integer(value: &str) -> Option<f64> {
         _ => (unsigned, 10),
     };
     match digits.chars().find(|it| !it.is_digit(base)) {
-        Some('.' | 'e' | 'E') => value.parse().ok(),
+        // With no digits, nothing has been read: not even a blank, a sign or a prefix.
+        Some('.') if digits.starts_with('.') && !written.starts_with('.') => None,
+        Some('.' | 'e' | 'E') => real(value),
         Some(_) => None,
         None => {
             let size = f64::from(u32::from_str_radix(digits, base).ok()?);
             Some(if value.starts_with('-') { -size } else { size })
         }
     }
+}
+
+/// As C reads it, so `0x1.8p1` is 3. One that is too small to keep all of its digits is none.
+fn real(written: &str) -> Option<f64> {
+    let value = written.trim_matches(is_blank).to_ascii_lowercase();
+    let unsigned = value.strip_prefix(['+', '-']).unwrap_or(&value);
+    let (size, digits) = match unsigned.strip_prefix("0x") {
+        Some(number) => {
+            let (digits, exponent) = number.split_once('p').unwrap_or((number, "0"));
+            let (whole, fraction) = digits.split_once('.').unwrap_or((digits, ""));
+            let mut values = whole.chars().chain(fraction.chars()).map(|it| it.to_digit(16).map(f64::from));
+            let first = values.next()??;
+            let mantissa = values.try_fold(first, |sum, digit| Some(sum * 16. + digit?))?;
+            let exponent = exponent.parse::<i64>().ok()? as f64;
+            (mantissa * (exponent - 4. * fraction.len() as f64).exp2(), digits)
+        }
+        None if unsigned.starts_with(['+', '-']) => return None,
+        None => (unsigned.parse().ok()?, unsigned.split('e').next()?),
+    };
+    let is_zero = digits.chars().all(|it| matches!(it, '0' | '.'));
+    let size = if is_zero { 0. } else { Some(size).filter(|it: &f64| it.is_normal())? };
+    Some(if value.starts_with('-') { -size } else { size })
+}
+
+/// Those of C, which has none beyond ASCII.
+fn is_blank(character: char) -> bool {
+    character.is_ascii() && character.is_whitespace()
 }
 
 /// Options with these storage parameters, for an index with this `method` or else for a table.

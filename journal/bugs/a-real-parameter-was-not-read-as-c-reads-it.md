@@ -1,0 +1,25 @@
+# A real parameter was not read as C reads it
+
+## How it showed
+
+On 1a732625, `autovacuum_vacuum_scale_factor = '0x1p-2'` and `fillfactor = '0x50.0'` were rejected. `'1e-999'`, `'+.8e2'` for an integer, and a number beside a blank from beyond ASCII were kept, so PostgreSQL could not restore the dump.
+
+## Cause
+
+Reals were read, and blanks trimmed, by Rust's rules.
+
+## Fix
+
+Both follow C's (`real` and `is_blank` in `ddl/options.rs`).
+
+## Tests
+
+`tests/bugs/queries/a_real_parameter_is_read_as_postgresql_reads_it.py`
+
+## Attempts to break it
+
+Its 39 spellings hold on PostgreSQL 15, as do the 27 of the test of integers. It has had no second reader.
+
+## Cost
+
+None.
