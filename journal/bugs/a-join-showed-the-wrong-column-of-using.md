@@ -29,6 +29,7 @@ One gave a wrong answer: a rejected subquery left its `WITH` in sight, and the s
 
 A further reader compared 240 queries with PostgreSQL, and those that ran as views too. An inner `WITH` hid an outer one or a table, in a recursion or beside a volatile one, under four ways of joining.
 Each that PostgreSQL runs gave its rows. Twenty that it rejects for their grouping or order are run here.
+All have an outer join whose column loses its side's precision, and that **is open**: `tests/bugs/queries/an_outer_joins_column_of_using_is_told_from_its_sides.py`. Their rows are right, and to reject them would fail queries that work.
 
 ## Cost
 
