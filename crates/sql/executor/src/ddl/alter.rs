@@ -222,6 +222,13 @@ impl Editor<'_> {
                 table.place_of(&command.name)?;
             }
             AtDropOids => {}
+            AtSetLogged | AtSetUnLogged if self.catalog.is_temporary(table.schema) => {
+                let message = format!(
+                    "cannot change logged status of table \"{}\" because it is temporary",
+                    table.name
+                );
+                return Err(Error::new(code::INVALID_TABLE_DEFINITION, message));
+            }
             AtSetLogged | AtSetUnLogged => self.set_unlogged(table, command.subtype() == AtSetUnLogged)?,
             AtDropCluster => cluster_on(table, None),
             AtClusterOn if table.index_names().any(|name| name == command.name) => {

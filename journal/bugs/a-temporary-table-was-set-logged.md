@@ -1,0 +1,28 @@
+# A temporary table was set logged
+
+## How it showed
+
+On 4f9b8974, `ALTER TABLE … SET LOGGED` succeeded on a temporary table, which stayed temporary. PostgreSQL rejects that.
+
+A reader found it among 234 attempts by a role with no grant, each compared with PostgreSQL 15. They went through default arguments, `SECURITY DEFINER`, views, locks, names of identity sequences, rewrites of temporary tables,
+settings of functions and roles, comments and `information_schema`. None read or changed what the role may not. `COMMENT ON EXTENSION plpgsql` is accepted from anybody, for the sake of old dumps, and stores nothing.
+
+## Cause
+
+Nothing checked for it.
+
+## Fix
+
+It fails with 42P16, as does `SET UNLOGGED`.
+
+## Tests
+
+`tests/bugs/queries/a_temporary_table_cannot_be_made_logged.py`
+
+## Attempts to break it
+
+It has had no second reader.
+
+## Cost
+
+None.
