@@ -77,7 +77,10 @@ impl Database {
         let from = LogPosition::start_of(snapshot.next());
         let mut unasked = vec![Writes { keys: KeyRange::all(), tables: storages, from }];
         while let Some(writes) = unasked.pop() {
-            match self.read(now, Lookup::Writes(writes.into()), Duration::ZERO, true).await? {
+            match self
+                .read(now, Lookup::Writes(writes.into()), Duration::ZERO, true, &Default::default())
+                .await?
+            {
                 Answer::Unwritten { rest } => unasked.extend(rest),
                 _ => return Ok(true),
             }
