@@ -29,7 +29,7 @@ One kind of valid SQL had come to fail: `coalesce(NEW, OLD)::t` in a trigger's `
 A backup and a dump that eaac8eb4 made of the three views restore, and give the same rows. The three moved cases are unchanged, hold on PostgreSQL and fail on eaac8eb4.
 
 Another reader tried eleven such casts in checks, conditions of triggers and indexes, and then renamed, added and dropped columns and renamed the table. All that were accepted went on as in PostgreSQL.
-Two kinds are rejected when they are made, by other rules: an index on such a cast is not taken for immutable (42P17), and `coalesce` does not mix the whole row with a value of the table's type (42804).
+Two kinds were rejected when they were made, [by other rules](a-tables-whole-row-lacked-its-type.md).
 
 ## Cost
 

@@ -137,6 +137,8 @@ pub struct Binder<'a> {
     resolving: Option<Rc<resolve::Resolving>>,
     /// Within an expression of a table, how many columns that has.
     row_width: Option<usize>,
+    /// Within such an expression, the table's row type. Its whole row is a `record` until it is wanted as that.
+    own_row_type: Option<Type>,
     /// Within such an expression, the settings under which the bodies of functions are read.
     conditions: Option<Rc<Conditions>>,
     /// It binds stored SQL to see whether that is sound, and not to use it.
@@ -291,6 +293,7 @@ impl<'a> Binder<'a> {
             within: None,
             resolving: None,
             row_width: None,
+            own_row_type: None,
             conditions: None,
             is_checking: false,
             is_describing: false,

@@ -179,6 +179,20 @@ impl Binder<'_> {
             || governor::paced(&self.parameters).any(|ty| ty.element_or_self() == Type::RECORD)
     }
 
+    /// Whether `records`, in a table's own expression, can only be whole rows of that table, and `ty` is their type or its
+    /// array's. In PostgreSQL they have that type from the start, so nothing is converted.
+    pub(super) fn are_own_rows(&self, records: &Expr, ty: Type) -> bool {
+        let own = self.own_row_type.filter(|&own| own == ty.element_or_self());
+        let Some(table) = own.and_then(|own| self.relation_of(own)) else { return false };
+        // While the table is being changed, the catalog may have other fields for it.
+        let fits = |row: &&Relation| {
+            let columns = row.columns.iter().map(|it| (it.name.as_str(), it.value.ty));
+            columns.eq(fields_of(table).map(|(_, field)| (field.name.as_str(), field.ty)))
+        };
+        let rows = Vec::from_iter(self.levels[0].relations.iter().filter(fits).map(Relation::as_record));
+        !rows.is_empty() && (records.ty == Type::RECORD) == (Some(ty) == own) && is_made_of(records, &rows)
+    }
+
     /// The values of a record that is given the type `ty`. If it is a `ROW(…)` of stored SQL, they are for the fields
     /// that the type has by now, and NULL for those that came later.
     pub(super) fn values_for(&self, record: Expr, ty: Type) -> Vec<Expr> {
@@ -274,6 +288,18 @@ impl Binder<'_> {
         }
         governor::paced(fields_of(object)).for_each(|(_, field)| self.note_shape(field.ty));
     }
+}
+
+/// Whether `records` gives no record but one of `rows`, alone or in an array.
+fn is_made_of(records: &Expr, rows: &[Expr]) -> bool {
+    governor::work(1);
+    let mut sources = records.arguments.iter().filter(|it| it.ty.element_or_self().is_record()).peekable();
+    records.ty.element_or_self() == Type::RECORD
+        && match &records.op {
+            Op::Record(_) => rows.contains(records),
+            Op::Constant(Value::Null) | Op::Operand => true,
+            _ => sources.peek().is_some() && sources.all(|source| is_made_of(source, rows)),
+        }
 }
 
 /// `places` are those of the columns that each call gives by now.

@@ -163,9 +163,14 @@ impl Binder<'_> {
         Binder::new(&context, self.catalog).unrestricted().over_table(table).index_layout(table, index)
     }
 
+    pub(super) fn for_expression_of(&self, table: &Table) -> Self {
+        let own_row_type = Some(Type::composite(table.oid));
+        Binder { row_width: Some(table.columns.len()), own_row_type, ..self.for_stored() }
+    }
+
     /// A binder that sees only the columns of `table`, each in the slot of its place.
     pub fn over_table(&self, table: &Table) -> Self {
-        let mut binder = Binder { row_width: Some(table.columns.len()), ..self.for_stored() };
+        let mut binder = self.for_expression_of(table);
         let columns = binder.column_slots(table, &table.name);
         binder.levels.push(Default::default());
         binder.level().relations.push(Relation {

@@ -12,7 +12,7 @@ impl Binder<'_> {
     /// A trigger's WHEN, over the old row followed by the new one.
     pub(super) fn trigger_condition(&self, table: &Table, trigger: &Trigger) -> Result<Option<Expr>> {
         let Some(sql) = &trigger.condition else { return Ok(None) };
-        let mut binder = Binder { row_width: Some(table.columns.len()), ..self.for_stored() };
+        let mut binder = self.for_expression_of(table);
         binder.levels.push(Default::default());
         for name in ["old", "new"] {
             let columns = binder.column_slots(table, name);

@@ -102,6 +102,9 @@ impl Binder<'_> {
             let values = self.values_for(expr, to);
             return self.coerce_fields(values, oid, how).map(Some);
         }
+        if gains_type && self.are_own_rows(&expr, to) {
+            return Ok(Some(Expr { ty: to, ..expr }));
+        }
         let Some(cast) = Cast::find(expr.ty, to, how) else { return Ok(None) };
         if modifier != NO_MODIFIER {
             self.note_two_casts(&expr);
@@ -262,6 +265,13 @@ impl Binder<'_> {
 
     /// Coerces the branches of a `construct` to their common type, which it returns.
     pub(super) fn unify(&mut self, construct: &str, mut branches: Vec<&mut Expr>) -> Result<Type> {
+        if let Some(own) = self.own_row_type.filter(|&own| branches.iter().any(|branch| branch.ty == own)) {
+            for branch in branches.iter_mut() {
+                if self.are_own_rows(branch, own) {
+                    **branch = self.coerce(std::mem::replace(*branch, Expr::null(own)), own)?;
+                }
+            }
+        }
         let mut types: Vec<_> = branches.iter().map(|branch| branch.ty).collect();
         if types.iter().any(|ty| ty.composite_id().is_some()) && self.records_may_have_types() {
             types.retain(|&ty| ty != Type::RECORD);

@@ -1,0 +1,26 @@
+# A table's whole row lacked its type
+
+## How it showed
+
+On 4f9b8974, an index on `(coalesce(t, t)::t).id` was rejected with 42P17. `coalesce(t, ROW(…)::t)` was rejected with 42804 in a check, an index or a trigger's condition. PostgreSQL accepts both.
+
+## Cause
+
+In a table's own expression the whole row is a `record`. A cast of a record is not immutable, and a record has no common type with a table's row.
+
+## Fix
+
+An expression that can only give the table's whole rows takes the table's type with no conversion (`are_own_rows`), when it is cast to that or stands beside a value of it.
+
+## Tests
+
+`tests/bugs/stored/a_tables_whole_row_has_its_type_in_an_index_and_beside_another_row.py`
+
+## Attempts to break it
+
+Its author compared 14 such expressions with PostgreSQL in checks, conditions and indexes, after seven changes of the table. No write went otherwise, but where PostgreSQL's own expression breaks with a column's new type.
+Such an index was also built concurrently and restored from a backup, and its dump restored in PostgreSQL. It has had no second reader.
+
+## Cost
+
+None.
