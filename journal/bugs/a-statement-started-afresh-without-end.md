@@ -20,7 +20,16 @@ Only a holder that would have kept it out counts, as when there is no wait for a
 
 ## Attempts to break it
 
-Its author ran the 22 cases of the earlier page again, and six kinds of statement beside holders of rows, sharers and inserts. It has had no second reader.
+Its author ran the 22 cases of the earlier page again, and six kinds of statement beside holders of rows, sharers and inserts.
+
+A second reader ran seven queues and numberings with 32 workers, and 48 pairings of locks behind a wait for a row. There was no second holder, no stale read and no error, where 4f9b8974 drew most numbers twice.
+Two kinds of work that succeed on PostgreSQL and on 4f9b8974 do not now. Both need a rival to come first over 128 times, and both are open:
+
+- A routine's loop over 150 rows, each held with its lock, gets 40001 though no row is added (`a_loop_that_waits_for_many_rows_and_takes_their_advisory_locks_succeeds.py`).
+  A higher bound only moves that. A mend must start the routine's statement afresh, and not the client's.
+- The test of the stream accepts 40001, and has its statement in a block because one that runs alone outlasts its 200 rounds. So it shows only that the bound holds.
+  Alone, the statement is tried up to 64 times, with 128 starts each. One had not ended after 110 s of such a stream.
+  `a_statement_with_an_advisory_lock_for_each_row_succeeds_beside_a_stream_of_new_rows.py` asks for the answer, alone and in a block.
 
 ## Cost
 

@@ -21,7 +21,7 @@ It fails with 42P16, as does `SET UNLOGGED`.
 
 ## Attempts to break it
 
-It has had no second reader.
+A second reader tried it beside another subcommand, on the table's sequence, and on a lasting table of the same name. Each fails or succeeds as in PostgreSQL.
 
 ## Cost
 
