@@ -151,8 +151,15 @@ impl Conversation<'_> {
                 _ if skipping => continue,
                 _ => {}
             }
-            let outcome = match body.as_ref().map_err(Error::clone).and_then(|body| Request::read(tag, body))
-            {
+            let request = match &body {
+                Ok(body) => Request::read(tag, body),
+                // Its COPY has ended. After an error we would wait for a Sync, which a simple query's client never sends.
+                Err(_) if matches!(tag, frontend::COPY_DATA | frontend::COPY_FAIL) => {
+                    Ok(Some(Request::LateCopy))
+                }
+                Err(error) => Err(error.clone()),
+            };
+            let outcome = match request {
                 Ok(Some(request)) => self.answer(request).await,
                 Ok(None) => return Err(frontend::violation(format!("invalid frontend message type {tag}"))),
                 Err(error) => Err(error),
