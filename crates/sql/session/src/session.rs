@@ -451,6 +451,7 @@ impl Session {
         let (mut parameters, mut columns, mut literals) = (prepared.parameters.clone(), None, None);
         if let Some(statement) = &prepared.statement {
             if statement.query().is_some() {
+                self.check_may_grow()?;
                 self.preview_catalog().await?;
                 let program = prepared.plan(statement, &self.context)?;
                 (parameters, columns) = (program.parameters.clone(), program.columns.clone());

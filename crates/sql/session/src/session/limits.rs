@@ -118,7 +118,7 @@ impl Session {
         statements.chain(settings).chain(channels).chain(cursors().map(Portal::stored_bytes)).sum()
     }
 
-    /// For a statement that adds to what the session holds, and has no checkpoint of its own.
+    /// For a statement that adds to what the session holds, and has no checkpoint of its own, or none before it waits for a snapshot.
     pub(super) fn check_may_grow(&self) -> Outcome<()> {
         if !governor::process_has_room(0) {
             governor::stoppable(|| governor::work(1)).map_err(types::stopped)?;

@@ -45,6 +45,21 @@ pub fn is_planned_whole(statement: &Syntax) -> bool {
     )
 }
 
+/// Whether a session that is refused memory may need it, to let go of what it holds.
+fn may_free_memory(statement: &Syntax) -> bool {
+    matches!(
+        statement,
+        Syntax::TransactionStmt(_)
+            | Syntax::FetchStmt(_)
+            | Syntax::ClosePortalStmt(_)
+            | Syntax::DeallocateStmt(_)
+            | Syntax::DiscardStmt(_)
+            | Syntax::UnlistenStmt(_)
+            | Syntax::VariableSetStmt(_)
+            | Syntax::VariableShowStmt(_)
+    )
+}
+
 /// Whether it does what a Parse or a Close message would.
 pub fn only_names_statements(statement: &Syntax) -> bool {
     matches!(statement, Syntax::PrepareStmt(_) | Syntax::DeallocateStmt(_))
@@ -71,6 +86,9 @@ impl Session {
                 && !matches!(call.statement.syntax, Syntax::TransactionStmt(_))
             {
                 Box::pin(self.spill(spill)).await?;
+            }
+            if !may_free_memory(&call.statement.syntax) {
+                self.check_may_grow()?;
             }
             let completion = match &call.statement.syntax {
                 Syntax::TransactionStmt(control) => {

@@ -45,6 +45,7 @@ impl Session {
             engine.note_unfit(text);
             return Ok(None);
         };
+        self.check_may_grow()?;
         self.begin();
         self.begin_tentatively(&script[0], &types).await?;
         self.load_catalog().await?;

@@ -96,7 +96,6 @@ impl Session {
                 self.context.change_channels(listen)?
             }
             Syntax::NotifyStmt(notify) => {
-                self.check_may_grow()?;
                 self.run_portals_ahead().await?;
                 let transaction = self.load_catalog().await?;
                 self.context.notify(&transaction, &notify.conditionname, &notify.payload).await?;
