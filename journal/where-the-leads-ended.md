@@ -43,6 +43,7 @@ Each entry under "What differs" and "Known shortfalls" in `docs`, and each diffe
 | After a wait, a volatile function is called less often | `locks/a_volatile_function_is_called_for_a_row_that_is_then_left_out` |
 | A lock above a join takes fewer rows of a sorted subquery than PostgreSQL's | `locks/a_lock_above_a_join_takes_all_rows_of_a_sorted_subquery` |
 | A waiting statement takes new rows once thousands of keys have changed | `locks/a_waiting_statement_takes_no_new_row_after_very_many_keys_have_moved` |
+| A cycle through a waiting `LOCK TABLE`, which PostgreSQL ends by reordering a queue, gives 40P01 | `locks/a_cycle_through_a_waiting_lock_table_is_reordered` |
 
 **Neither.** These have no marked test. The first group was documented at 95cb781, but no design calls for it:
 

@@ -537,8 +537,8 @@ impl<'a> Editor<'a> {
             let wait = if lock.nowait { Wait::No } else { self.context.lock_wait() };
             // Whoever drops a table or changes it needs its name.
             let name = Vec::from_iter(difference::key_of_name(&self.catalog, object.oid()));
-            let turn = Vec::from_iter(name.iter().map(difference::turn_key));
             let lock_name = async |mode| {
+                let turn = Vec::from_iter(name.iter().map(difference::turn_key));
                 self.transaction.hint(&turn, mode, wait).await?;
                 self.transaction.lock(&name, mode, wait).await
             };
@@ -555,11 +555,6 @@ impl<'a> Editor<'a> {
             let may_insert = mode == Mode::RowExclusiveLock && may(Privileges::INSERT);
             if !(may_insert || may(Privileges::DELETE) || may(Privileges::TRUNCATE)) {
                 self.require(Privileges::UPDATE, object.oid())?;
-            }
-            if mode == Mode::AccessExclusiveLock {
-                let keys = [&turn[..], &name].concat();
-                table_locks::await_sole_access(self.context, self.transaction, object.oid(), &keys, wait)
-                    .await?;
             }
             table_locks::lock(self.context, self.transaction, object.oid(), mode, wait).await?;
             if mode == Mode::AccessExclusiveLock {

@@ -132,36 +132,11 @@ pub(crate) async fn lock(
     if context.state.borrow().staged.own_objects.contains(&table) {
         return Ok(());
     }
-    let Some((keys, how)) = keys_of(context, table, mode) else { return Ok(()) };
-    transaction.lock(&keys, how, wait).await?;
-    if transaction.may_have_missed_sharers(&keys) {
-        return Err(transaction.catch_up_with_sharers().await.into());
-    }
-    Ok(())
-}
-
-/// Waits at once for all that `ACCESS EXCLUSIVE` takes, the keys of the table's `name` included. It has locked none of
-/// them until it has them all, so it can give way to somebody who waits for it, as a mere waiter would in PostgreSQL.
-pub(crate) async fn await_sole_access(
-    context: &Context,
-    transaction: &Transaction,
-    table: Oid,
-    name: &[Key],
-    wait: Wait,
-) -> Outcome<()> {
-    if context.state.borrow().staged.own_objects.contains(&table) {
-        return Ok(());
-    }
-    let (keys, how) = keys_of(context, table, Mode::AccessExclusiveLock).expect("this mode has keys");
-    Ok(transaction.take_turns(&[&keys, name].concat(), how, wait).await?)
-}
-
-fn keys_of(context: &Context, table: Oid, mode: Mode) -> Option<(Vec<Key>, LockMode)> {
     let one = |users| vec![key(table, users, own_stripe(context))];
     let all = |users| (0..STRIPES).map(|stripe| key(table, users, stripe)).collect::<Vec<_>>();
     let upkeep = || vec![key(table, Users::Maintainers, 0)];
-    Some(match mode {
-        Mode::NoLock | Mode::AccessShareLock => return None,
+    let (keys, how) = match mode {
+        Mode::NoLock | Mode::AccessShareLock => return Ok(()),
         Mode::RowShareLock => (one(Users::RowLockers), LockMode::Share),
         Mode::RowExclusiveLock => (one(Users::Writers), LockMode::Share),
         Mode::ShareUpdateExclusiveLock => (upkeep(), LockMode::Update),
@@ -171,7 +146,12 @@ fn keys_of(context: &Context, table: Oid, mode: Mode) -> Option<(Vec<Key>, LockM
         Mode::ExclusiveLock | Mode::AccessExclusiveLock => {
             ([all(Users::RowLockers), all(Users::Writers), upkeep()].concat(), LockMode::Update)
         }
-    })
+    };
+    transaction.lock(&keys, how, wait).await?;
+    if transaction.may_have_missed_sharers(&keys) {
+        return Err(transaction.catch_up_with_sharers().await.into());
+    }
+    Ok(())
 }
 
 /// Must come between the grant of a lock that the client has asked for, and the answer.
