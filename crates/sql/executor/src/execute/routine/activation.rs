@@ -210,7 +210,13 @@ impl<'a> Activation<'a> {
         let mut values = row.into_iter().chain(std::iter::repeat(Value::Null));
         for (place, target) in targets.iter().enumerate() {
             let reference = self.find(target)?;
-            let given = if targets.len() == 1 && self.scope().type_of(reference).0 == Type::RECORD {
+            let (ty, context) = (self.scope().type_of(reference).0, self.caller.context);
+            // A variable that is declared like a column keeps that column's composite type.
+            let composite = ty.composite_id().filter(|_| targets.len() == 1 && reference.field.is_none());
+            let given = if let Some(fields) = composite.and_then(|oid| row_type(context.catalog().get(oid)?))
+            {
+                Typed { value: reshape(record(columns, values.by_ref()).record(), &fields, context)?, ty }
+            } else if targets.len() == 1 && ty == Type::RECORD {
                 self.adopt_fields(reference, columns);
                 Typed { value: record(columns, values.by_ref()), ty: Type::RECORD }
             } else {

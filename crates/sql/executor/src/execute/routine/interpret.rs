@@ -6,8 +6,7 @@ use parser::plpgsql::{
 };
 use parser::{refuse, syntax_error};
 use planner::bind::Reference;
-use planner::plan::OutputColumn;
-use types::{Error, NO_MODIFIER, Result, Type, Value, code};
+use types::{Error, Result, Type, Value, code};
 
 use super::activation::{Activation, Typed, convert};
 use super::fetch::RowLoop;
@@ -36,9 +35,9 @@ enum Rounds<'a> {
         step: i64,
     },
     Elements {
-        targets: &'a [Target],
-        columns: std::rc::Rc<[OutputColumn]>,
-        rows: std::vec::IntoIter<Vec<Value>>,
+        target: &'a Target,
+        ty: Type,
+        values: std::vec::IntoIter<Value>,
     },
 }
 
@@ -259,9 +258,7 @@ impl<'a> Activation<'a> {
                     )
                 })?;
                 refuse([(targets.len() > 1, "FOREACH with several variables")])?;
-                let rows: Vec<_> = array.elements().into_iter().map(|value| vec![value]).collect();
-                let columns = [OutputColumn::new("", element, NO_MODIFIER)].into();
-                Rounds::Elements { targets, columns, rows: rows.into_iter() }
+                Rounds::Elements { target: &targets[0], ty: element, values: array.elements().into_iter() }
             }
         })
     }
@@ -276,8 +273,8 @@ impl<'a> Activation<'a> {
                 *self.values.last_mut().expect("the loop has a counter") = number.into();
                 (*last - number) * step.signum() >= 0
             }
-            Rounds::Elements { targets, columns, rows } => match rows.next() {
-                Some(row) => self.assign_row(targets, columns, row).map(|()| true)?,
+            Rounds::Elements { target, ty, values } => match values.next() {
+                Some(value) => self.assign(self.find(target)?, Typed { value, ty: *ty }).map(|()| true)?,
                 None => false,
             },
         })
