@@ -20,7 +20,9 @@ A truncation that is known only from the catalog, because its table has no trail
 
 ## Attempts to break it
 
-No second reader has tried yet. Its author compared the streams of random transactions again, with savepoints, handlers and changes of schema, and ran the other reproductions of the folder.
+A second reader compared both plugins with PostgreSQL 15, for truncations with different options in one transaction, in a routine and after a savepoint. The options were the same.
+
+Its author compared the streams of random transactions again, with savepoints, handlers and changes of schema, and ran the other reproductions of the folder.
 
 ## Cost
 

@@ -26,8 +26,10 @@ Rows that a change of schema has rewritten do not count as written, since Postgr
 
 ## Attempts to break it
 
-None yet.
+A second reader compared 1,152 deletes and renumberings of trees and circles with PostgreSQL 15. None that both had run fails.
+Two odd keys that pass only here are open: `odd_keys_and_types_fail_where_postgresqls_do.py`.
 
 ## Cost
 
 Such statements now fail, as in PostgreSQL. A cascade from several rows sorts their keys once more, if a table of children has two keys to them or is among them.
+In one run on a busy machine, two such cascades to 100,000 rows each took 2 s of the gateway's processor, where they had taken 1 s. Its peak memory grew by 6% at most.
