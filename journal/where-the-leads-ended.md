@@ -10,7 +10,7 @@ This is how each stood on 60753cf3. What it says of marked tests is as on 95d1de
 | 1 | Gaps of 1.67, 2.68 and 3.68 s on a shared disk, the last with no fault | **Not seen again, and not proved.** A stall of that disk is the likely cause. Runs 26, 38 and 54 had their data in memory, and no gap of a second after a kill or a freeze. Nor had runs 73, 76 and 81, whose longest gaps were 0.53, 0.84 and 0.56 s |
 | 2 | With 300 subscribers, commits stop every ten seconds beside an old snapshot | **Fixed:** [all storage saved it at once](bugs/all-storage-saved-a-snapshot-at-once.md). Run 43, which still had such gaps, was before the fix. After it, `wide` passed in runs 57 and 68, with `--slowness 4`. The longest gap of run 68 was 0.34 s |
 | 3 | A gap of 4.4 s when the leader's machine lost power | **Not seen again, and not proved.** In that run the recorder itself stood still three times, for 2.7 to 5.9 s. It now [notes such stalls, and fails on a gap without one](bugs/the-fault-test-passed-with-gaps.md). The gaps of 4 s at the leader's switch were [a bug, and are fixed](bugs/a-switch-stopped-all-commits.md) |
-| 4 | "Snapshot too old" in 12 of 20 large transactions, and 23 of 64 rewrites acknowledged | **Fixed** where there is no rival: [a checker's short past](bugs/long-work-failed-without-a-rival.md), and [its lost locks](bugs/a-backfill-failed-with-its-checker.md). A reproduction takes ten transactions of 290 MB through kills and `scale`. So is [a load at PostgreSQL's READ COMMITTED](bugs/a-load-lost-its-tables-lock.md), also [beside an unrelated change of schema](bugs/a-strangers-migration-failed-one-without-checkers.md). A load after a `TRUNCATE` [outlasts another machine](bugs/a-load-after-a-truncate-failed-with-another-machine.md) too. The share of rewrites has not been measured again |
+| 4 | "Snapshot too old" in 12 of 20 large transactions, and 23 of 64 rewrites acknowledged | **Fixed** where there is no rival: [a checker's short past](bugs/long-work-failed-without-a-rival.md), and [its lost locks](bugs/a-backfill-failed-with-its-checker.md). A reproduction takes ten transactions of 290 MB through kills and `scale`. So is [a load at PostgreSQL's READ COMMITTED](bugs/a-load-lost-its-tables-lock.md), also [beside an unrelated change of schema](bugs/a-strangers-migration-failed-one-without-checkers.md). A load after a `TRUNCATE` [still fails with another machine](bugs/a-load-failed-with-another-machine.md), and has a marked test. The share of rewrites has not been measured again |
 | 5 | Three hours of `scripts/hostile-statements` failed on time | **Fixed.** [Two loops had no checkpoint](bugs/two-loops-had-no-checkpoint.md). The script also [counted its own waits](bugs/hostile-statements-timed-its-own-threads.md). [An hour has passed since](../docs/limits.md#how-it-is-tested) |
 | 6 | 4% of the regression statements neither agree nor are refused | **Read, and five bugs fixed:** [the rest of the regression scripts](the-rest-of-the-regression-scripts.md) gives the cause of each. Later fixes mended [two forms of later syntax](bugs/later-syntax-was-accepted.md) and [doubtful names and locks](bugs/doubtful-names-and-locks-were-misjudged.md), but the scripts were not run again. [Forgotten options](bugs/the-catalogs-forget-options-without-effect.md) and [grouping by a cast](bugs/grouping-by-a-cast-grouped-its-column.md) are fixed too, but for rare cases that have marked tests. Most of the 61 errors for rare forms have none, and those where both sides fail with different codes were not sorted |
 | 7 | The lists of what differs, and what the journal calls unmended | **Gone through, and fixed in part.** [Seven admitted differences](bugs/small-differences-were-admitted.md) are fixed, and others went with the fixes of locks, stored SQL and replication. [Below](#lead-7-entry-by-entry) is what the documents still list. Some of it is no choice of design, and has no test |

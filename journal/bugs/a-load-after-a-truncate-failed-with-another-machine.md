@@ -1,37 +1,38 @@
-# A load after a TRUNCATE failed with another machine
+# A load after a TRUNCATE fails with another machine
+
+**Open.** A fix was made and taken back, because it let two holders of conflicting locks both commit.
 
 ## How it showed
 
-With PostgreSQL's READ COMMITTED, a transaction that truncated a table and loaded it got 40001 when a machine died that had a checker and another gateway. It had no rival.
+With PostgreSQL's READ COMMITTED, a transaction that truncates a table and loads it gets 40001 when a machine dies that has a checker and another gateway. It has no rival.
 
 ## Cause
 
-A `TRUNCATE`, like any change of a table, keeps writers out. That lock went with the checker, and was [regained](a-load-lost-its-tables-lock.md) only on the word of every gateway.
-A writer at the dead one might have passed it, and its rows would have gone with the old storage.
+A `TRUNCATE`, like any change of a table, keeps writers out. That lock goes with the checker, and is [regained](a-load-lost-its-tables-lock.md) only on the word of every gateway.
+A client of the dead one may have passed it.
 
-## Fix
+## The fix that was tried
 
-Each storage node already keeps a log of the keys that each epoch has changed, for peers that were away. Once the lock is held again, and some gateway cannot answer,
-storage searches that log for the table's keys, from the transaction's first snapshot to the present. This is no comparison of values: it also finds an insert that was deleted again,
-and an update that changed nothing. A replica answers only for the keys that it has followed for all of that time. If none has, the commit fails as before.
-
-The log now also names the rows that a commit has locked `FOR UPDATE`. The gateways that live are still asked, and so are the [traces](a-load-failed-with-another-machine.md) of `LOCK TABLE`.
-Locks in the transaction's own new storage no longer count, since nobody else knows it. One that has locked rows which others can see still needs every gateway.
-
-A client of the dead gateway is not noticed if it rolled back, wrote nothing, or only shared locks in the table and wrote elsewhere. None of these changes the table.
-To notice them would take a commit for each lock of each writer.
-
-## Tests
-
-- `tests/bugs/schema/a_load_after_a_truncate_outlasts_another_machine.py`
-- `storage_shows_whether_a_writer_at_a_dead_gateway_has_passed_a_change_of_its_table`, in `crates/sql/session/tests/migrations.rs`: four kinds of change, each beside eight deeds, with a gateway that is silent or new
-- `crates/commit/storage/tests/stories/past_writes.rs`
+In bf32a26a, storage spoke for the dead gateway. Each node logs the keys that each epoch has changed, and was made to log the rows that a commit had locked `FOR UPDATE` too.
+Once the lock was held again, that log was searched for the table's keys. The load then committed, and no rival's row was lost.
 
 ## Attempts to break it
 
-None yet by a second reader.
+A second reader had a rival take each kind of conflicting lock while the holder's was lost, commit, and lose its gateway. In 23 of 42 cases the holder committed too, which D26 and D113 forbid:
+
+- `FOR UPDATE` and `FOR NO KEY UPDATE`, by a rival that wrote nothing
+- `FOR SHARE`, `FOR KEY SHARE` and the weak modes of `LOCK TABLE`, also by one that wrote elsewhere
+- a new child of one of the table's rows
+
+More keys in the log would not close that. A transaction that writes nothing commits with its checkers alone, so what it held dies with them and its gateway.
+It would have to wait for a durable commit of its own, as a `LOCK TABLE` that keeps writers out does. That would fall on every locking query of such a database, also on each poll of an empty queue.
+A 40001 after the loss of a machine is the lesser harm. The search of the log was not attacked further.
+
+## Tests
+
+- `tests/bugs/schema/a_load_after_a_truncate_outlasts_another_machine.py` shows the bug, and is expected to fail.
+- `tests/bugs/locks/a_table_is_not_regained_past_a_locker_at_a_dead_gateway.py` has the 42 cases, which any further fix must pass.
 
 ## Cost
 
-A new kind of lookup, so the protocol is 13. The change log has one more key for each row that a commit has only locked. The search reads all that each node has logged since the
-transaction began, 16,384 keys in a round trip. It is made only after the loss of both a lock and a gateway's word.
+None, since nothing of the fix is left.

@@ -17,7 +17,7 @@ A change of the table needs no trace. If it has committed, the load fails for th
 
 An ordinary load whose commit has failed is staged after all, and keeps writers out for that. Its client never hears of that lock, so it does not count here.
 
-Any other transaction that has locked rows still needs every gateway, since any writer may be its rival. One that keeps writers out [no longer does](a-load-after-a-truncate-failed-with-another-machine.md).
+Any other transaction that has locked rows or keeps writers out still needs every gateway, since any writer may be its rival.
 
 ## Tests
 
@@ -30,7 +30,7 @@ A second reader ran other kinds of load through the same faults. `CREATE TABLE A
 
 - An ordinary `INSERT … SELECT` locks its new keys. For those of a large one it now passes over a dead gateway too, since a rival who takes one conflicts with it as with a `COPY`:
   `a_load_by_insert_at_read_committed_outlasts_another_machine.py`.
-- A load after a `TRUNCATE` still failed, until [a later fix](a-load-after-a-truncate-failed-with-another-machine.md).
+- A load after a `TRUNCATE` still fails. `a_load_after_a_truncate_outlasts_another_machine.py` shows that, and is expected to fail. [A fix was taken back](a-load-after-a-truncate-failed-with-another-machine.md).
 
 `LOCK TABLE` worked in read-only transactions at every level, and so did `pg_dump`. 32 sessions took one table in `SHARE` mode 3,064 times in five seconds, with no error.
 

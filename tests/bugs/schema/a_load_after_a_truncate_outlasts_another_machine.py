@@ -4,6 +4,7 @@ Seen on 31be433a. It committed on 95cb781, which did not notice a writer who had
 Any writer at the dead gateway may have done so, and writers leave no trace. Fix: once the lock is held again, have storage show that
 the old rows have not changed since the TRUNCATE.
 """
+# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 from _machines import *
 

@@ -3,16 +3,14 @@
 //! Invariant: the log names every change to a key in the epochs for which [`ChangeLog::covered`] has that key.
 //! An epoch's entries are committed with its rows, so this holds after a crash too.
 //!
-//! The log answers one question, "what may differ between then and now?", for three askers: a peer that was
-//! away, the saving of a snapshot, and a transaction that has lost its lock on a table. For the last, it also names the users'
-//! keys that a commit has only locked. It has no rows, so it costs one small sequential write for each epoch.
+//! The log answers one question, "what may differ between then and now?", for two askers: a peer that was
+//! away, and the saving of a snapshot. It has no rows, so it costs one small sequential write for each epoch.
 
 use crate::engine::{Engine, Result, Snapshot};
 use crate::record::Record;
 use protocol::codec::{Malformed, put_bytes, take_bytes};
 use protocol::message::probe::LogPosition;
-use protocol::message::read::{Answer, Writes};
-use protocol::{Change, Changes, Epoch, Key, KeyRange, KeySet, Operation, TableId, timing};
+use protocol::{Changes, Epoch, Key, KeyRange, KeySet, timing};
 use serde::{Deserialize, Serialize};
 use std::ops::ControlFlow::{self, Break, Continue};
 use std::time::Duration;
@@ -65,7 +63,7 @@ impl ChangeLog {
 
     pub fn append(&self, epoch: Epoch, changes: &Changes, engine: &mut impl Engine) {
         assert!(self.start < epoch, "{epoch} is logged after trimming through {}", self.start);
-        let writes = changes.iter().filter(|change| change.operation.is_stored() || is_lock_of_row(change));
+        let writes = changes.iter().filter(|change| change.operation.is_stored());
         let (mut keys, mut entry) = (writes.map(|change| change.key).peekable(), Vec::new());
         while let Some(key) = keys.next() {
             while keys.next_if_eq(&key).is_some() {}
@@ -75,36 +73,6 @@ impl ChangeLog {
                 entry.clear();
             }
         }
-    }
-
-    /// Looks for what is `asked` up to the end of epoch `through`, among no more than `most_keys`. `rows` must be the newest.
-    pub fn search(
-        &self,
-        rows: &impl Snapshot,
-        asked: Writes,
-        through: Epoch,
-        most_keys: usize,
-    ) -> Result<Answer> {
-        let covered = self.covered(asked.from.epoch);
-        let Some(keys) = covered.around(&asked.keys.start).and_then(|run| run.intersection(&asked.keys))
-        else {
-            return Ok(Answer::TooOld);
-        };
-        let others = KeyRange { start: keys.end.clone(), end: asked.keys.end.clone() };
-        let mut rest = Vec::from_iter((!others.is_empty()).then(|| Writes { keys: others, ..asked.clone() }));
-        let (here, mut written, mut seen) = (Writes { keys, ..asked }, None, 0);
-        walk(rows, &here.from, through, |epoch, key| {
-            if here.is_about(key) {
-                written = Some(key.into());
-            } else if seen == most_keys {
-                rest.push(Writes { from: LogPosition { epoch, key: key.into() }, ..here.clone() });
-            } else {
-                seen += 1;
-                return Continue(());
-            }
-            Break(())
-        })?;
-        Ok(written.map_or(Answer::Unwritten { rest }, Answer::Written))
     }
 
     pub fn forget_through(&mut self, epoch: Epoch, engine: &mut impl Engine) {
@@ -131,10 +99,6 @@ impl ChangeLog {
     pub fn size_bytes(&self, engine: &impl Engine) -> u64 {
         engine.size_bytes(&KeyRange { start: end_of(self.start), ..Record::Log.all() })
     }
-}
-
-fn is_lock_of_row(change: &Change) -> bool {
-    change.operation == Operation::Touch && Key::from(change.key).table() >= Some(TableId::FIRST_FOR_USERS)
 }
 
 /// An entry is filed under the last key that it names, so a search for any position finds the entry that has it.

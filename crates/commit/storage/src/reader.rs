@@ -35,9 +35,6 @@ const RATIONS_PER_TURN: usize = 16;
 /// A long scan that has been here for this long gets one more slice, and is then answered.
 const LONG_SCAN_WAIT: Duration = timing::STALL;
 
-/// To look at this many keys in the change log is about as much work as to read one row.
-const LOGGED_KEYS_FOR_A_ROW: usize = 8;
-
 pub enum Subject {
     Read(Lookup),
     Probe(Question),
@@ -47,7 +44,6 @@ fn first_key(lookup: &Lookup) -> &Key {
     match lookup {
         Lookup::Key(key) => key,
         Lookup::Scan(Scan { range, .. }) | Lookup::Size(range) => &range.start,
-        Lookup::Writes(writes) => &writes.keys.start,
     }
 }
 
@@ -62,7 +58,7 @@ fn is_answered_ahead(asker: Asker, subject: &Subject, ahead: Option<&Ahead>) -> 
             let run = if *reverse { known.leading_to(&range.end) } else { known.around(&range.start) };
             run.is_some() && !range.is_empty()
         }
-        Subject::Read(Lookup::Size(_) | Lookup::Writes(_)) | Subject::Probe(_) => false,
+        Subject::Read(Lookup::Size(_)) | Subject::Probe(_) => false,
     }
 }
 
@@ -292,7 +288,7 @@ impl Reader {
                 cursor.advance(&rows, &keys, long_scan_rows_per_turn.min(page_rows), page_bytes, None)?;
                 self.end_short_slice(asker, cursor, false, context);
             }
-            Lookup::Size(_) | Lookup::Writes(_) => unreachable!("only rows are answered ahead"),
+            Lookup::Size(_) => unreachable!("a size is not answered ahead"),
         }
         Ok(())
     }
@@ -354,12 +350,6 @@ impl Reader {
                 let rest = Some(KeyRange { start: keys.end, end: asked.end }).filter(|rest| !rest.is_empty());
                 asker.answer(Answer::Size { bytes, rest }, context);
             }
-            (Subject::Read(Lookup::Writes(asked)), _)
-                if store.has_begun() && asker.snapshot <= store.applied() =>
-            {
-                let most_keys = LOGGED_KEYS_FOR_A_ROW * self.config.page_rows;
-                asker.answer(store.log.search(store.newest(), *asked, asker.snapshot, most_keys)?, context);
-            }
             // If its sisters have restarted too, the reader must not go on asking.
             (Subject::Read(_), None) if asker.snapshot < store.loaded_at() => {
                 self.call_too_old(asker, context)
@@ -408,7 +398,7 @@ impl Reader {
                 let (keys, most_rows) = (cursor.next_keys(&version.held)?, short_scan_rows.min(page_rows));
                 Work::Page { cursor: cursor.into(), keys, most_rows, most_bytes }
             }
-            Lookup::Size(_) | Lookup::Writes(_) => return None,
+            Lookup::Size(_) => return None,
         };
         store.engine.is_on_disk(&version.rows, lookup).then_some(work)
     }

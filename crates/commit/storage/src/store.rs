@@ -428,7 +428,7 @@ impl<E: Engine> Store<E> {
         }
     }
 
-    pub fn newest(&self) -> &E::Snapshot {
+    fn newest(&self) -> &E::Snapshot {
         &self.versions.back().expect("a store is loaded before it is used").rows
     }
 

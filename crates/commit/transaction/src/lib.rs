@@ -26,7 +26,7 @@ pub use database::{Config, Database};
 pub use locks::MOST_LOCKS_OF_BULK_WORK;
 pub use locks::Wait;
 pub use locks::positions::RowLock;
-pub use locks::regaining::{Regained, Rivals};
+pub use locks::regaining::Regained;
 pub use predict::{Shapes, Values};
 pub use protocol::message::row_log::Tables;
 pub use protocol::{LockMode, Reading};

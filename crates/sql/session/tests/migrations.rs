@@ -540,51 +540,6 @@ fn a_load_at_read_committed_regains_its_table_without_the_word_of_a_dead_gateway
 }
 
 #[test]
-fn storage_shows_whether_a_writer_at_a_dead_gateway_has_passed_a_change_of_its_table() {
-    let load = "INSERT INTO notes SELECT n, repeat('x', 1000) FROM generate_series(1, 300) n";
-    let deeds = [
-        ("INSERT INTO fans VALUES (99)", "COMMIT"),
-        ("BEGIN; INSERT INTO notes VALUES (-1, ''); ROLLBACK", "COMMIT"),
-        ("INSERT INTO notes VALUES (-1, '')", "ERROR 40001"),
-        ("UPDATE notes SET note = note", "ERROR 40001"),
-        ("BEGIN; INSERT INTO notes VALUES (-1, ''); COMMIT; DELETE FROM notes WHERE id = -1", "ERROR 40001"),
-        ("BEGIN; SELECT FROM notes FOR UPDATE; INSERT INTO fans VALUES (99); COMMIT", "ERROR 40001"),
-        ("BEGIN; LOCK notes IN SHARE MODE; COMMIT", "ERROR 40001"),
-        ("TRUNCATE notes", "ERROR 40001"),
-    ];
-    for work in [
-        format!("TRUNCATE notes; {load}"),
-        format!("TRUNCATE notes; {load}; UPDATE notes SET note = '' WHERE id = 1"),
-        format!("ALTER TABLE notes ADD n int; {load}"),
-        "DROP TABLE notes".into(),
-    ] {
-        for (deed, outcome) in deeds {
-            let [silent, restarted] = [false, true].map(|it| commit_after_another_machine(&work, deed, it));
-            assert_eq!([silent, restarted], [outcome; 2], "{work}, beside {deed}");
-        }
-    }
-}
-
-/// The answer to the COMMIT of `work`, once the gateway that did `deed` while its locks were lost has gone too.
-fn commit_after_another_machine(work: &str, deed: &str, is_restarted: bool) -> String {
-    let mut world = World::new();
-    world.bulk_sizes.stride = session::Stride { batch_bytes: 16 << 10, batches_in_flight: 4 };
-    world.bulk_sizes.shared_table_bytes = 32 << 10;
-    world.set_up("CREATE TABLE notes (id int PRIMARY KEY, note text); INSERT INTO notes VALUES (0, '')");
-    world.set_up(&format!("{SHOP}; ALTER DATABASE ledgerline SET ledgerline.read_committed = 'postgresql'"));
-    let (mut loader, mut other) = (world.connect(), world.set_up("UPDATE notes SET note = 'early'"));
-    world.cluster.block_on(other.wait(500));
-    for (connection, statement) in [(&mut loader, &*format!("BEGIN; {work}")), (&mut other, deed)] {
-        assert!(!world.ask(connection, statement).contains("ERROR"), "{statement}");
-        lose_checkers(&mut world);
-    }
-    drop(other);
-    let _restarted = is_restarted.then(|| world.connect());
-    world.silent_gateways.borrow_mut().extend((!is_restarted).then_some(protocol::NodeId(1)));
-    world.ask(&mut loader, "COMMIT")
-}
-
-#[test]
 fn a_change_of_a_table_at_read_committed_does_not_regain_it_past_a_writer() {
     let change = "ALTER TABLE notes ADD n int";
     for (deed, outcome) in

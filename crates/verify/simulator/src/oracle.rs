@@ -267,8 +267,8 @@ impl Oracle {
                     None => check_page(scan, page, truth.collect()),
                 }
             }
-            // An estimate has no truth, and only a gateway's sessions ask for past writes.
-            (Lookup::Size(_) | Lookup::Writes(_), _) => Ok(()),
+            // An estimate has no truth.
+            (Lookup::Size(_), _) => Ok(()),
             (Lookup::Scan(_), _) => Err("that is no page".into()),
         };
         verdict

@@ -1,9 +1,8 @@
 //! Between a gateway and storage.
 
-use crate::message::probe::LogPosition;
 use crate::reduce::{Group, Reduction};
 use crate::row::Filter;
-use crate::{Epoch, Era, Key, KeyRange, TableId};
+use crate::{Epoch, Era, Key, KeyRange};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -24,23 +23,6 @@ pub enum Lookup {
     Scan(Scan),
     /// About how much disk these keys take. Replicas may differ about that.
     Size(KeyRange),
-    Writes(Box<Writes>),
-}
-
-/// Asks whether a commit has written or locked any of these `keys` in one of these `tables`, between `from` and the
-/// snapshot. Unlike a comparison of rows, this finds a change that a later one has taken back.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Writes {
-    pub keys: KeyRange,
-    pub tables: Vec<TableId>,
-    pub from: LogPosition,
-}
-
-impl Writes {
-    pub fn is_about(&self, key: &[u8]) -> bool {
-        let table = key.get(1..Key::PREFIX_LENGTH);
-        self.tables.iter().any(|it| table == Some(&it.0.to_be_bytes())) && self.keys.contains(key)
-    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -91,7 +73,7 @@ pub enum Answer {
     /// Ask another replica: this one is far behind, overloaded, or does not keep the key (for a
     /// scan, the first key in its direction).
     Elsewhere,
-    /// This replica no longer has the versions of that snapshot, or does not know of [`Writes`] that far back.
+    /// This replica no longer has the versions of that snapshot.
     TooOld,
     /// Ask again at once. This replica has just sent the same reader as many long rows as it may in one turn.
     /// This answer arrives behind them, so a reader is never sent rows faster than it takes them in.
@@ -100,12 +82,6 @@ pub enum Answer {
     Size {
         bytes: u64,
         rest: Option<KeyRange>,
-    },
-    /// One of the [`Writes`] that were asked about.
-    Written(Key),
-    /// There were none, but perhaps for those that are still to be asked about.
-    Unwritten {
-        rest: Vec<Writes>,
     },
 }
 

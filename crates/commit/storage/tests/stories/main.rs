@@ -4,7 +4,6 @@ mod absence;
 mod large_epochs;
 mod long_rows;
 mod long_snapshots;
-mod past_writes;
 mod world;
 
 use protocol::message::read::{Answer, Lookup, Read, Scan};

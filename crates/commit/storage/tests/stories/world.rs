@@ -17,7 +17,7 @@ use storage::{Config, Storage, Verdict, Verifier};
 const ROUTER: NodeId = NodeId(100);
 const CLIENT: NodeId = NodeId(1 << 63);
 /// Its keys lie between the first two of those that are only numbers.
-pub const TABLE: TableId = TableId::FIRST_FOR_SQL;
+const TABLE: TableId = TableId::FIRST_FOR_SQL;
 const TURN: Duration = Duration::from_millis(5);
 
 #[derive(Clone, Copy)]

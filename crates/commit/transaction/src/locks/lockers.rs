@@ -21,6 +21,11 @@ pub fn keeping_out(table: TableId) -> TableId {
     TableId(!table.0)
 }
 
+/// The inverse of [`keeping_out`], if `id` is such a one.
+pub fn table_kept(id: TableId) -> Option<TableId> {
+    Some(TableId(!id.0)).filter(|table| *table < id)
+}
+
 #[derive(Default)]
 pub struct Lockers {
     /// How many open transactions have had a lock in each table.

@@ -4,7 +4,6 @@
 //! from before it became a lock.
 
 use crate::Transaction;
-use crate::locks::regaining::Rivals;
 use crate::locks::request::Inquiry;
 use crate::state::State;
 use crate::state::buffer::Write;
@@ -50,8 +49,10 @@ pub struct Places {
     pub tables: BTreeMap<Key, Epoch>,
     /// The users' tables in which it has ever had a lock.
     pub locked_tables: SmallVec<[TableId; 4]>,
-    /// Whoever has had a lock that conflicts with one of its own is among these.
-    pub rivals: SmallVec<[Rivals; 4]>,
+    /// Whoever has had a lock that conflicts with one of its own has one of these among those.
+    pub tables_of_rivals: SmallVec<[TableId; 4]>,
+    /// The same for its [locks on new keys](Transaction::lock_new_keys).
+    pub tables_of_new_keys: Vec<TableId>,
     /// The epoch of its commit, once that is known.
     pub committed: Option<Epoch>,
     has_lease: bool,

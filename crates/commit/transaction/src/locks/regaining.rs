@@ -7,17 +7,15 @@
 //! other was told of a lock in any of their tables. One that is told later has lost it, and cannot be forgiven in turn.
 //! Only those who share the lock on a table itself, as its writers do, do not count against each other.
 //!
-//! One that has locked no row that others can see does without the word of a gateway that is gone. Its caller must learn
-//! from storage what the clients of that gateway have done: see [`Rivals`].
+//! One that has [nothing but such shares](Regained::tables_only_shared) and a load's new keys does without the word of a gateway that is gone.
+//! Its caller must learn elsewhere whether a client of that gateway has asked to keep writers out.
 
-use crate::locks::lockers::{Lockers, keeping_out};
+use crate::locks::lockers::{Lockers, keeping_out, table_kept};
 use crate::locks::positions::MOST_KEYS_AT_ONCE;
 use crate::stream::Stream;
 use crate::{Database, Error, Result, Transaction};
 use protocol::message::check::{Claim, ClaimMode, Pick, Question, Reply, Tenure};
-use protocol::message::probe::LogPosition;
-use protocol::message::read::{Answer, Lookup, Writes};
-use protocol::{Epoch, Key, KeyRange, Node, NodeId, TableId, Topology};
+use protocol::{Epoch, Key, Node, NodeId, TableId, Topology};
 use std::time::Duration;
 
 /// Some of a transaction's locks, which one checker is asked for at once.
@@ -27,29 +25,6 @@ struct Batch {
     keys: Vec<Key>,
 }
 
-/// Those who could have passed one kind of a transaction's locks in one table.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Rivals {
-    /// It shares the table's lock, as every writer does.
-    KeepingWritersOut(TableId),
-    /// It keeps the table's writers out.
-    OfTable(TableId),
-    /// It has locked rows in this storage.
-    OfRows(TableId),
-    /// It has locked only [new keys](Transaction::lock_new_keys) there.
-    OfNewKeys(TableId),
-}
-
-impl Rivals {
-    /// The id under which they count among the [`Lockers`].
-    fn id(self) -> TableId {
-        match self {
-            Rivals::KeepingWritersOut(table) => keeping_out(table),
-            Rivals::OfTable(table) | Rivals::OfRows(table) | Rivals::OfNewKeys(table) => table,
-        }
-    }
-}
-
 /// Locks that have been claimed again. They still count as lost, until they are [kept](Transaction::keep_regained).
 pub struct Regained {
     /// Nobody else may have had a lock in these.
@@ -57,7 +32,8 @@ pub struct Regained {
     pub since: Epoch,
     /// No gateway that may have had one is newer than this version of the topology.
     pub topology_version: u64,
-    pub rivals: Vec<Rivals>,
+    /// The transaction's tables, if it has no lock on a row that others can see, and keeps no writer out.
+    pub tables_only_shared: Option<Vec<TableId>>,
     batches: Vec<(Batch, Tenure)>,
 }
 
@@ -68,24 +44,6 @@ impl Database {
         let count =
             |it: &Lockers| it.are_free_from(tables, snapshot, must_know_all).then(|| it.open_in(tables));
         self.stream(|stream| count(&stream.lockers))
-    }
-
-    /// Whether a commit since that snapshot has written a key in one of these storages, or locked it against all others.
-    /// Fails with [`Error::SnapshotTooOld`] if no replica knows.
-    pub async fn is_written_since(&self, storages: Vec<TableId>, snapshot: Epoch) -> Result<bool> {
-        let (now, _) = self.fresh_epoch(Duration::ZERO).await?;
-        let from = LogPosition::start_of(snapshot.next());
-        let mut unasked = vec![Writes { keys: KeyRange::all(), tables: storages, from }];
-        while let Some(writes) = unasked.pop() {
-            match self
-                .read(now, Lookup::Writes(writes.into()), Duration::ZERO, true, &Default::default())
-                .await?
-            {
-                Answer::Unwritten { rest } => unasked.extend(rest),
-                _ => return Ok(true),
-            }
-        }
-        Ok(false)
     }
 
     async fn fresh_topology_version(&self) -> Result<u64> {
@@ -100,10 +58,11 @@ impl Transaction {
     pub(super) fn count_as_locker(&self, key: &Key, mode: ClaimMode) {
         let Some(table) = table_of_user(key) else { return };
         // A table's writers share its lock, and are no rivals. Those who keep them out count under a second id too.
-        let (own, rivals): (&[TableId], _) = match (key.table(), mode) {
-            (Some(TableId::TABLE_LOCKS), ClaimMode::Share) => (&[table], Rivals::KeepingWritersOut(table)),
-            (Some(TableId::TABLE_LOCKS), _) => (&[table, keeping_out(table)], Rivals::OfTable(table)),
-            _ => (&[table], Rivals::OfRows(table)),
+        let keeping_out = keeping_out(table);
+        let (own, rivals): (&[TableId], &[TableId]) = match (key.table(), mode) {
+            (Some(TableId::TABLE_LOCKS), ClaimMode::Share) => (&[table], &[keeping_out]),
+            (Some(TableId::TABLE_LOCKS), _) => (&[table, keeping_out], &[table]),
+            _ => (&[table], &[table]),
         };
         let places = &mut self.state().places;
         for &table in own {
@@ -112,30 +71,31 @@ impl Transaction {
                 self.database.lockers(|lockers| lockers.enter(table));
             }
         }
-        if !places.rivals.contains(&rivals) {
-            places.rivals.push(rivals);
+        for &table in rivals {
+            if !places.tables_of_rivals.contains(&table) {
+                places.tables_of_rivals.push(table);
+            }
         }
     }
 
     /// Runs `lock`, which the client never hears of and on which no answer depends. So should that lock be lost, it does
     /// not matter who has passed it.
     pub async fn lock_unseen<T>(&self, lock: impl Future<Output = T>) -> T {
-        let known = self.state().places.rivals.len();
+        let known = self.state().places.tables_of_rivals.len();
         let done = lock.await;
-        self.state().places.rivals.truncate(known);
+        self.state().places.tables_of_rivals.truncate(known);
         done
     }
 
     /// Runs `insert`, which locks only keys that it then puts. A rival who passes such a lock and leaves a row there
     /// conflicts with that write. So only the rivals that a gateway remembers count against the transaction.
     pub async fn lock_new_keys<T>(&self, insert: impl Future<Output = T>) -> T {
-        let known = self.state().places.rivals.len();
+        let known = self.state().places.tables_of_rivals.len();
         let done = insert.await;
         let places = &mut self.state().places;
-        for added in places.rivals.drain(known..).collect::<Vec<_>>() {
-            let rivals = Rivals::OfNewKeys(added.id());
-            if !places.rivals.contains(&rivals) {
-                places.rivals.push(rivals);
+        for table in places.tables_of_rivals.drain(known..) {
+            if !places.tables_of_new_keys.contains(&table) {
+                places.tables_of_new_keys.push(table);
             }
         }
         done
@@ -160,13 +120,14 @@ impl Transaction {
             let tenure = self.pick_again(&batch).await?;
             batches.push((batch, tenure));
         }
-        let (since, rivals) = (self.id().began, self.state().places.rivals.to_vec());
-        let mut tables = Vec::from_iter(rivals.iter().map(|it| it.id()));
+        let (since, mut tables) = (self.id().began, self.state().places.tables_of_rivals.to_vec());
+        let tables_only_shared = tables.iter().copied().map(table_kept).collect();
+        tables.extend(&self.state().places.tables_of_new_keys);
         tables.sort_unstable();
         tables.dedup();
         Ok(Regained {
             tables,
-            rivals,
+            tables_only_shared,
             since,
             topology_version: self.database.fresh_topology_version().await?,
             batches,
@@ -175,22 +136,17 @@ impl Transaction {
 
     /// Forgives the loss if there has been no rival. `open` is the sum of what every thread has
     /// [said](Database::lockers_since) since the locks were regained. Returns whether it has.
-    pub async fn keep_regained(
-        &self,
-        regained: &Regained,
-        open: Option<usize>,
-        must_know_all: bool,
-    ) -> Result<bool> {
+    pub async fn keep_regained(&self, regained: Regained, open: Option<usize>) -> Result<bool> {
         // A gateway that was not asked because it had just left must show here.
         self.database.fresh_topology_version().await?;
-        let Regained { tables, since, batches, .. } = regained;
+        let Regained { tables, since, batches, tables_only_shared, .. } = regained;
         let own = tables.iter().filter(|table| self.state().places.locked_tables.contains(table)).count();
-        let here = self.database.lockers_since(tables, *since, must_know_all);
+        let here = self.database.lockers_since(&tables, since, tables_only_shared.is_none());
         let is_alone = [open, here] == [Some(own); 2];
         if is_alone {
             let places = &mut self.state().places;
             for (Batch { keys, .. }, tenure) in batches {
-                keys.iter().for_each(|key| places.note_tenure(key, *tenure));
+                keys.iter().for_each(|key| places.note_tenure(key, tenure));
             }
         }
         Ok(is_alone)

@@ -197,8 +197,7 @@ impl Reads {
         let state = match (&answer, &pending.lookup) {
             (Answer::Row(_), Lookup::Key(_))
             | (Answer::Page(_), Lookup::Scan(_))
-            | (Answer::Size { .. }, Lookup::Size(_))
-            | (Answer::Written(_) | Answer::Unwritten { .. }, Lookup::Writes(_)) => {
+            | (Answer::Size { .. }, Lookup::Size(_)) => {
                 self.stopwatch.add(now - pending.began.unwrap_or(now));
                 if pending.asks.len() > 1 && pending.inflow.borrow().is_flowing(now) {
                     self.spare.drain(..self.spare.len().saturating_sub(limits::BACKLOG - 1));
@@ -556,7 +555,6 @@ fn piece_for<'a>(lookup: &Lookup, topology: &'a Topology) -> &'a (KeyRange, Rang
     match lookup {
         Lookup::Key(key) => topology.ranges.get(key),
         Lookup::Size(keys) => topology.ranges.get(&keys.start),
-        Lookup::Writes(writes) => topology.ranges.get(&writes.keys.start),
         Lookup::Scan(scan) if !scan.reverse => topology.ranges.get(&scan.range.start),
         Lookup::Scan(scan) => {
             let pieces = topology.ranges.pieces();

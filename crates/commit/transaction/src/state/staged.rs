@@ -66,7 +66,6 @@ impl Staged {
             Lookup::Key(key) => key,
             Lookup::Scan(scan) => &scan.range.start,
             Lookup::Size(keys) => &keys.start,
-            Lookup::Writes(writes) => &writes.keys.start,
         };
         self.epoch_of(key).unwrap_or(snapshot)
     }

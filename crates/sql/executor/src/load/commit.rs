@@ -8,10 +8,10 @@
 use std::task::Poll;
 use std::time::Duration;
 
-use catalog::{CATALOG, Catalog, LEASES, NAMES, Object, RETIRED, SEQUENCES, TABLE_LOCKS};
+use catalog::{CATALOG, Catalog, LEASES, NAMES, RETIRED, SEQUENCES, TABLE_LOCKS};
 use protocol::row::Columns;
 use protocol::{HashSet, Key, TableId, timing};
-use transaction::{Error, KnownChanges, Reading, Regained, Rivals, STORAGE_IS_SLOW, Transaction, Wait};
+use transaction::{Error, KnownChanges, Reading, Regained, STORAGE_IS_SLOW, Transaction, Wait};
 
 use super::{Spill, first_key};
 use crate::catalog_store::{object_key, retire};
@@ -137,85 +137,29 @@ async fn try_commit(context: &Context, transaction: &Transaction, before: &Catal
         // A checker has taken over since the transaction caught up, which it can do again.
         Err(Error::SnapshotTooOld) => Err(Error::Unavailable("a checker").into()),
         Err(Error::LockLost(key)) => {
-            Box::pin(regain_locks(context, transaction, &latest, key)).await?;
+            regain_locks(context, transaction, key).await?;
             Err(Error::Unavailable("a checker").into())
         }
         committed => Ok(committed.map(drop)?),
     }
 }
 
-/// Fails unless nobody else has had a lock in the same tables as the transaction. Every gateway must say so, or else
-/// storage must speak for those that cannot. `latest` is the committed catalog.
-async fn regain_locks(
-    context: &Context,
-    transaction: &Transaction,
-    latest: &Catalog,
-    lost: Key,
-) -> Outcome<()> {
+/// Fails unless every gateway says that nobody else has had a lock in the same tables as the transaction. If it has
+/// only its tables' locks for writers, storage speaks for the gateways that cannot.
+async fn regain_locks(context: &Context, transaction: &Transaction, lost: Key) -> Outcome<()> {
     let regained = transaction.regain_locks(&lost).await?;
     let Regained { since, topology_version, .. } = regained;
-    let ask = async |must_know_all| {
-        let question =
-            Question::Lockers { tables: regained.tables.clone(), since, topology_version, must_know_all };
-        let survey = context.services.host.survey(&question).await;
-        let count = |answer: &Answer| if let Answer::Lockers(open) = answer { *open } else { None };
-        (survey.answers.iter().map(count).sum(), survey.silent.is_empty())
-    };
-    let evidence = Evidence::against(&regained.rivals, context, latest);
-    let mut failure = Error::LockLost(lost.clone());
-    // Storage can speak only while its log reaches back, and to search that takes time.
-    if evidence.as_ref().is_none_or(|it| !it.unwritten.is_empty()) {
-        match ask(true).await {
-            (_, false) => failure = Error::Unavailable("a gateway"),
-            (open, true) if transaction.keep_regained(&regained, open, true).await? => return Ok(()),
-            _ => {}
+    let (tables, must_know_all) = (regained.tables.clone(), regained.tables_only_shared.is_none());
+    let question = Question::Lockers { tables, since, topology_version, must_know_all };
+    let survey = context.services.host.survey(&question).await;
+    if let Some(tables) = &regained.tables_only_shared {
+        if table_locks::may_have_been_locked(&context.services, tables, since).await? {
+            return Err(Error::LockLost(lost).into());
         }
+    } else if !survey.silent.is_empty() {
+        return Err(Error::Unavailable("a gateway").into());
     }
-    let Some(Evidence { unlocked, unwritten }) = evidence else { return Err(failure.into()) };
-    let (open, _) = ask(false).await;
-    let may_be_alone =
-        open.is_some() && !table_locks::may_have_been_locked(&context.services, &unlocked, since).await?;
-    if may_be_alone && !unwritten.is_empty() {
-        match context.services.database.is_written_since(unwritten, since).await {
-            Ok(false) => {}
-            Ok(true) => return Err(Error::LockLost(lost).into()),
-            Err(Error::SnapshotTooOld) => return Err(failure.into()),
-            Err(other) => return Err(other.into()),
-        }
-    }
-    let is_kept = may_be_alone && transaction.keep_regained(&regained, open, false).await?;
+    let count = |answer: &Answer| if let Answer::Lockers(open) = answer { *open } else { None };
+    let is_kept = transaction.keep_regained(regained, survey.answers.iter().map(count).sum()).await?;
     if is_kept { Ok(()) } else { Err(Error::LockLost(lost).into()) }
-}
-
-/// What storage has to show, if it is to speak for a gateway that is gone.
-#[derive(Default)]
-struct Evidence {
-    /// No client has been told that it keeps the writers out of these tables.
-    unlocked: Vec<TableId>,
-    /// No commit has written these storages.
-    unwritten: Vec<TableId>,
-}
-
-impl Evidence {
-    /// `None` if the transaction has locked rows that others can see.
-    fn against(rivals: &[Rivals], context: &Context, latest: &Catalog) -> Option<Evidence> {
-        let mut evidence = Evidence::default();
-        for &rivals in rivals {
-            match rivals {
-                Rivals::KeepingWritersOut(table) => evidence.unlocked.push(table),
-                Rivals::OfTable(id) => {
-                    let Object::Table(table) = latest.get(id.0)? else { return None };
-                    evidence.unlocked.push(id);
-                    evidence.unwritten.extend(table.indexes.iter().map(|index| TableId(index.storage)));
-                }
-                Rivals::OfRows(storage)
-                    if !context.state.borrow().staged.own_storage.contains(&storage.0) =>
-                {
-                    return None;
-                }
-                Rivals::OfRows(_) | Rivals::OfNewKeys(_) => {}
-            }
-        }
-        Some(evidence)
-    }
 }
