@@ -30,8 +30,18 @@ A table that is being rewritten keeps the old bound, at which its three writes f
 
 ## Attempts to break it
 
-None yet by a second reader. Its author loaded 15 sizes around the bound of a limit of 64 MB into nine kinds of table, and none ran out of memory.
+Its author loaded 15 sizes around the bound of a limit of 64 MB into nine kinds of table, and none ran out of memory.
 With the default limit, 3.7 million rows committed beside a writer, with a foreign key and a publication under READ COMMITTED.
+
+A second reader found no orphan, duplicate or lost row. That was with 1,000 and with 1.1 million parents, of which a rival deleted one before, during and after the commit, and with savepoints,
+a second load, duplicates in a primary and another unique key, deferred keys and a later change of the table. A logical slot was sent the right number of each kind of change. Two kinds of work had committed before, and failed:
+
+- Of three or four loads that ended together, some or all got 53200. Each had seen room in the gateway before any had taken it. A load now earmarks its memory until it has written,
+  and one that does not fit beside the earmarks is staged: `tests/bugs/schema/loads_of_narrow_rows_at_once_all_commit.py`.
+- One transaction that loads 3 million narrow rows into one empty published table and 150 MB into another gets 54000. That is the cost below, and is left.
+
+With the earmarks, six loads of 900,000 rows ran at once in a gateway of 1 GB, seven times over. One of the 42 got 53200 for its statement's limit of 256 MB. The cause was not found, and
+it did not recur beside an idle holder of memory or in a larger gateway. Before either fix none of 24 did. Of eight at once, two are refused for the gateway's sake, then as now.
 
 ## Cost
 

@@ -44,8 +44,8 @@ pub use checkpoint::{
 pub use fiber::STACK_BYTES;
 pub use helper::{allow_helper_threads, discard, offload};
 pub use memory::{
-    Allocator, process_bytes, process_has_room, process_has_room_for_statement, process_is_half_full,
-    recycle_small_blocks, release_free_memory, set_process_limit,
+    Allocator, Earmark, process_bytes, process_has_room, process_is_half_full, recycle_small_blocks,
+    release_free_memory, set_process_limit,
 };
 pub use working_set::WorkingSet;
 

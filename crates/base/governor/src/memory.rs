@@ -42,6 +42,7 @@ const HUGE_BYTES: usize = 32 << 20;
 const RELEASE_BYTES: usize = 64 << 20;
 
 static PROCESS_BYTES: AtomicIsize = AtomicIsize::new(0);
+static EARMARKED_BYTES: AtomicUsize = AtomicUsize::new(0);
 static PROCESS_LIMIT: AtomicUsize = AtomicUsize::new(usize::MAX);
 /// With the allocators' waste, the process has more than three quarters of its limit.
 static IS_BLOATED: AtomicBool = AtomicBool::new(false);
@@ -252,10 +253,23 @@ pub fn process_has_room(bytes: usize) -> bool {
     fits && process_bytes().saturating_add(bytes) <= limit / 4 * 3
 }
 
-/// Whether one statement could take `bytes` more before it is stopped for the process's sake.
-pub fn process_has_room_for_statement(bytes: usize) -> bool {
-    bytes <= LARGE_STATEMENT_BYTES
-        || process_bytes().saturating_add(bytes) <= PROCESS_LIMIT.load(Ordering::Relaxed) / 2
+/// Memory that a statement is about to take. Until this is dropped, no other is told that it can have the same.
+pub struct Earmark(usize);
+
+impl Earmark {
+    /// `None` unless a statement could take `bytes` more, beside all that are earmarked, before it is stopped for the
+    /// process's sake.
+    pub fn of(bytes: usize) -> Option<Earmark> {
+        let (others, earmark) = (EARMARKED_BYTES.fetch_add(bytes, Ordering::Relaxed), Earmark(bytes));
+        let fits = process_bytes() + others + bytes <= PROCESS_LIMIT.load(Ordering::Relaxed) / 2;
+        (fits || bytes <= LARGE_STATEMENT_BYTES).then_some(earmark)
+    }
+}
+
+impl Drop for Earmark {
+    fn drop(&mut self) {
+        EARMARKED_BYTES.fetch_sub(self.0, Ordering::Relaxed);
+    }
 }
 
 /// The size of the process as the system counts it. Sessions that end leave holes among the blocks of those that go

@@ -140,13 +140,13 @@ impl<'a> Load<'a> {
     }
 
     pub async fn finish(mut self) -> Outcome<()> {
-        let mut parents = None;
+        let mut provisions = None;
         if let Route::Replacing(held) = &self.route
             && held.old_rows.is_none()
             && self.count >= held.room.few_rows
         {
-            parents = Box::pin(self.find_parents(&held.stage, &held.room)).await?;
-            if parents.is_none() {
+            provisions = Box::pin(self.provide_for(&held.stage, &held.room)).await?;
+            if provisions.is_none() {
                 self.is_read_whole = true;
                 Box::pin(self.stop_holding_back()).await?;
             }
@@ -155,8 +155,8 @@ impl<'a> Load<'a> {
             if replacement.old_rows.is_some() {
                 return Box::pin(self.replace_storage(*replacement)).await;
             }
-            if let Some(parents) = parents {
-                return Box::pin(self.write_narrow_rows(replacement.stage, parents)).await;
+            if let Some(provisions) = provisions {
+                return Box::pin(self.write_narrow_rows(replacement.stage, provisions)).await;
             }
             self.is_read_whole = true;
             Box::pin(self.take_back(replacement.stage)).await?;

@@ -5,6 +5,7 @@
 //!
 //! Invariant: nothing is written or required until all is known to fit. So the load can still be staged instead.
 
+use governor::Earmark;
 use planner::plan::Layout;
 use protocol::TableId;
 
@@ -64,20 +65,27 @@ impl Room {
     }
 }
 
+/// What a load needs before its first write.
+pub(super) struct Provisions {
+    /// Of all its rows, by foreign key.
+    parents: Vec<Parents>,
+    /// Loads that end together would otherwise all count on the same memory.
+    _memory: Earmark,
+}
+
 impl Load<'_> {
-    /// The parents of all rows of `stage`, by foreign key. `None` if the load does not fit beside those, or lacks one.
-    pub(super) async fn find_parents(&self, stage: &Stage<'_>, room: &Room) -> Outcome<Option<Vec<Parents>>> {
+    /// `None` if the rows of `stage` do not fit beside their parents, or lack one.
+    pub(super) async fn provide_for(&self, stage: &Stage<'_>, room: &Room) -> Outcome<Option<Provisions>> {
         let (Load { context, transaction, layout, .. }, table) = (self, &self.layout.table);
         if matches!(self.writing, Writing::AtTheEnd(_)) && table_locks::is_due(context, table.oid) {
             table_locks::lock_for_writing(context, transaction, table.oid).await?;
         }
         // The query may have taken more since the load began. The stage's own goes as its rows are written.
         let (left, needed) = (governor::memory_left().saturating_add(stage.memory()), room.memory_for(stage));
-        let fits =
-            |more: usize| needed + more < left && governor::process_has_room_for_statement(needed + more);
+        let find_room = |more: usize| Some(needed + more).filter(|bytes| *bytes < left).and_then(Earmark::of);
         let (mut all, mut keys) = (Vec::new(), table.foreign_keys.iter());
-        while Parents::make_fit(&mut all, fits) {
-            let Some(key) = keys.next() else { return Ok(Some(all)) };
+        while let Some(_memory) = Parents::make_fit(&mut all, find_room) {
+            let Some(key) = keys.next() else { return Ok(Some(Provisions { parents: all, _memory })) };
             let found =
                 Parents::find(context, transaction, table, key, || batches(layout, stage.held_rows()))
                     .await?;
@@ -87,9 +95,9 @@ impl Load<'_> {
         Ok(None)
     }
 
-    pub(super) async fn write_narrow_rows(&self, stage: Stage<'_>, parents: Vec<Parents>) -> Outcome<()> {
+    pub(super) async fn write_narrow_rows(&self, stage: Stage<'_>, provisions: Provisions) -> Outcome<()> {
         let (Load { context, transaction, layout, .. }, table) = (self, &self.layout.table);
-        for (key, parents) in table.foreign_keys.iter().zip(parents) {
+        for (key, parents) in table.foreign_keys.iter().zip(provisions.parents) {
             parents.require(context, transaction, table, key);
         }
         if trail::follows(context, transaction, table) {

@@ -91,16 +91,16 @@ impl Parents {
         Ok(Some(parents))
     }
 
-    /// Whether the transaction can take `all` of them, given a test of whether some memory `fits`. If they are very many
-    /// together, whole indexes may come to be required in their place.
-    pub fn make_fit(all: &mut [Parents], fits: impl Fn(usize) -> bool) -> bool {
-        while !fits(all.iter().map(Parents::memory).sum()) {
-            if all.iter().map(Parents::count).sum::<usize>() <= MOST_REQUIRED_PARENTS {
-                return false;
+    /// The room that `find_room` gives for the memory of `all` of them. If they are very many together, whole indexes
+    /// may come to be required in their place.
+    pub fn make_fit<T>(all: &mut [Parents], find_room: impl Fn(usize) -> Option<T>) -> Option<T> {
+        loop {
+            let room = find_room(all.iter().map(Parents::memory).sum());
+            if room.is_some() || all.iter().map(Parents::count).sum::<usize>() <= MOST_REQUIRED_PARENTS {
+                return room;
             }
             all.iter_mut().max_by_key(|it| it.count()).expect("there are many").found = None;
         }
-        true
     }
 
     /// How many are to be required one by one.
