@@ -36,6 +36,9 @@ The rest held. Forty exclusive waiters were passed under a session's lock, at ev
 Crowds on one advisory lock, and in cycles through `FOR SHARE`, had no two holders and no error. The exclusive waiter in those cycles waited for seconds, as it does in PostgreSQL.
 Real deadlocks were still broken, and no isolation spec got worse. The simulator catches a sharer that passes a holder, at seed 119.
 
+The tests of the named waiter and of the cycle were once one file. Another reader checked the split, and gave both halves that file's way of waiting, with a single look at `pg_blocking_pids`.
+Each had the same verdict in 15 runs, and that look named the waiter in 1,008 rounds of 1,008 on a busy machine.
+
 ## Cost
 
 A claim has a new field, and there is a new question to checkers. An exclusive advisory lock waits for its snapshot before it queues, and takes one more round trip if its statement is run again.

@@ -5,14 +5,20 @@ To let it give way starved it: see journal/bugs/a-waiter-was-neither-named-nor-p
 """
 # Expected to fail until its bug is fixed.
 from rig import *
-from _scenes import blocked, read_committed
+from _scenes import queued, read_committed
+
+
+def asks(session, lock, waiters):
+    return queued(lambda: session(f"{lock}; COMMIT"), watcher, waiters)
+
 
 with server() as s:
     a, b, c, d, watcher = read_committed(s, 5)
     a.must("CREATE TABLE t ()", "CREATE TABLE u ()")
+
     a.must("BEGIN; LOCK t IN SHARE UPDATE EXCLUSIVE MODE")
     b.must("BEGIN; LOCK u IN ACCESS SHARE MODE")
-    locks = [(b, "LOCK t IN SHARE UPDATE EXCLUSIVE MODE"), (c, "BEGIN; LOCK u"), (d, "BEGIN; LOCK u"), (a, "LOCK u IN SHARE UPDATE EXCLUSIVE MODE")]
-    answers = [blocked(session, f"{lock}; COMMIT", watcher) for session, lock in locks]
+    answers = [asks(b, "LOCK t IN SHARE UPDATE EXCLUSIVE MODE", 1), asks(c, "BEGIN; LOCK u", 2), asks(d, "BEGIN; LOCK u", 3),
+               asks(a, "LOCK u IN SHARE UPDATE EXCLUSIVE MODE", 4)]
     errors = [answer for it in answers if (answer := it.result(30)) != -1]
     expect(errors, [], what="errors in a cycle that runs through a queue")
