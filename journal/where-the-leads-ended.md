@@ -40,6 +40,7 @@ Each entry under "What differs" and "Known shortfalls" in `docs`, and each diffe
 |---|---|
 | The rarest groupings and casts of records, a change of a table in a loop over a join, and rows with triggers that hold each other | `queries/the_rarest_statements_that_postgresql_rejects_are_rejected` |
 | A deferred `SET DEFAULT` to the deleted key, a key that names a column twice, a returned row of other lengths, and `trunc` of a literal pass, and `row.function` fails | `queries/odd_keys_and_types_fail_where_postgresqls_do` |
+| The fields of a variable that is declared like a composite column cannot be named, odd rows do not fit it or a function's outputs, and a few invalid `INTO` lists and `%TYPE` declarations pass | `queries/odd_rows_in_routines_are_taken_as_in_postgresql` |
 | A trigger may rewrite another row with equal values, where PostgreSQL fails with 27000 | `queries/a_cascade_fails_where_postgresqls_does` |
 | After a wait, a volatile function is called less often | `locks/a_volatile_function_is_called_for_a_row_that_is_then_left_out` |
 | A lock above a join takes fewer rows of a sorted subquery than PostgreSQL's | `locks/a_lock_above_a_join_takes_all_rows_of_a_sorted_subquery` |
