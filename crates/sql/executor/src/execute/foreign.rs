@@ -231,12 +231,54 @@ async fn act_at_once(
     wait: Option<Wait>,
 ) -> Outcome<Vec<Changes>> {
     let (catalog, mut cascaded) = (statement.context.catalog(), Vec::new());
-    for (child, key) in catalog.references_to(changes.layout.table.oid) {
+    let keys: Vec<_> = catalog.references_to(changes.layout.table.oid).collect();
+    for (place, &(child, key)) in keys.iter().enumerate() {
         if let Some(wait) = wait {
             keep_out_children(statement, key, changes, wait).await?;
         }
-        let changed = act(statement, child, key, changes, None, wait).await;
-        cascaded.extend(changed.map_err(|failure| without_hidden_values(statement.context, child, failure))?);
+        match act(statement, child, key, changes, None, wait).await {
+            Err(Failure::Sql(error))
+                if error.code == code::FOREIGN_KEY_VIOLATION && may_free_in_time(changes, &keys[place..]) =>
+            {
+                cascaded.extend(Box::pin(act_row_by_row(statement, changes, &keys[place..], wait)).await?);
+                break;
+            }
+            Err(failure) => return Err(without_hidden_values(statement.context, child, failure)),
+            Ok(changed) => cascaded.extend(changed),
+        }
+    }
+    Ok(cascaded)
+}
+
+/// Whether the first of `keys` restricts these deletions, but a later one, acting for an earlier row, might remove the
+/// child that is in the way. Rows with new keys do not count: one by one, their children could be moved twice.
+fn may_free_in_time(changes: &Changes, keys: &[(&Rc<Table>, &ForeignKey)]) -> bool {
+    let [(child, first), later @ ..] = keys else { return false };
+    first.on_delete == ReferentialAction::Restrict
+        && changes.rows.iter().all(|change| matches!(change, Change::Row { new: None, .. }))
+        && later.iter().any(|(table, key)| table.oid == child.oid && event_for_children(key, true).is_some())
+}
+
+/// Takes the actions of `keys` in PostgreSQL's order: all for one row, and then all for the next.
+async fn act_row_by_row(
+    statement: &Execution<'_>,
+    changes: &Changes,
+    keys: &[(&Rc<Table>, &ForeignKey)],
+    wait: Option<Wait>,
+) -> Outcome<Vec<Changes>> {
+    let mut cascaded = Vec::new();
+    if let Some(wait) = wait {
+        for (_, key) in keys {
+            keep_out_children(statement, key, changes, wait).await?;
+        }
+    }
+    for change in &changes.rows {
+        super::pace(1);
+        let parent = Changes { layout: changes.layout.clone(), rows: vec![change.clone()] };
+        for &(child, key) in keys {
+            let changed = act(statement, child, key, &parent, None, wait).await;
+            cascaded.extend(changed.map_err(|it| without_hidden_values(statement.context, child, it))?);
+        }
     }
     Ok(cascaded)
 }
