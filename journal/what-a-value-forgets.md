@@ -27,7 +27,7 @@ Our first fix made `name::text` a real cast, which hid the column from its index
 
 ## Refused, where it was wrong
 
-- One expression under two names in grouping sets. PostgreSQL takes them for two keys.
+- One expression under two names in grouping sets. PostgreSQL takes them for two keys, and [now so do we](bugs/casts-to-a-length-hid-keys.md).
 - A volatile function in `ROWS FROM`, beside one that uses other outer columns. We would call it more often.
 - A fetch after a write, from a cursor whose volatile functions have run queries. They ran at `DECLARE`, and should have seen the write.
 - Ordering whole rows whose columns have different collations, and `json_populate_recordset` of a domain.

@@ -20,7 +20,7 @@ A loop made all the rows of a `WITH` query at once.
 ## Fix
 
 - A column has the type of its last cast. So outside the keys it must have the type of a cast that is a key, and no subquery may read it (`has_uncast`). A column that is cast twice is spared.
-- Under grouping sets too, a cast to a column's own type and length is that column. A query that this makes us refuse is bound again with the cast, unless it calls `GROUPING`.
+- Under grouping sets too, a cast to a column's own type and length is that column.
 - `may_cast_record` judges every coercion. It spares a routine's statement only if that uses a record variable, which may also take the row type of the branches beside it.
 - The first key of a grouping or of `DISTINCT` is checked as that of a sort is, if no join, condition or subquery is above it. There PostgreSQL surely sorts all the rows.
 - A loop that locks nothing makes the rows of its `WITH` query as it comes to them.
@@ -33,7 +33,7 @@ Stored views and those of a dump are spared. What is left is open, with the reas
 
 Some 75,000 groupings, with each of PostgreSQL's functions and operators, 11,000 uses of records and 1,200 loops were compared with PostgreSQL 15 and 4f9b8974.
 The first drafts rejected a few that both run: casts to a length, casts written as calls, and columns of `USING`. The last rejected none.
-Under `ROLLUP`, some totals differ as they did before: where PostgreSQL folds a key away, as in `v::text::varchar` or `ROW(v) IS NULL`, it computes from the last row that it has read, and we from NULL.
+Under `ROLLUP`, some totals differ as they did before: where PostgreSQL folds a key away, as in `v::text::varchar` or `ROW(v) IS NULL`, it computes from the last row that it has read, and we from NULL. [That is an accident of its plan](casts-to-a-length-hid-keys.md#totals-that-still-differ).
 
 ## Attempts to break it
 
@@ -41,6 +41,8 @@ A second reader compared some 8,000 groupings, loops and uses of rows in routine
 Views and a default that 4f9b8974 had stored give the same rows, also from its dump and from a new one.
 The comparison found [an older bug](a-variable-took-the-wrong-part-of-a-row.md).
 
+Another compared 16,000 groupings by number, name and expression. The fix for `ROLLUP` refused some that had been right, and left other wrong subtotals. [Those are mended](casts-to-a-length-hid-keys.md).
+
 ## Cost
 
-Such statements now fail, as in PostgreSQL, also in routines that were stored before. Grouping sets that call `GROUPING` and name both `w` and its repeating cast as outputs are refused with 0A000. A loop over a `WITH` query with a join in it no longer holds its function's tables, since PostgreSQL's may have ended.
+Such statements now fail, as in PostgreSQL, also in routines that were stored before. A loop over a `WITH` query with a join in it no longer holds its function's tables, since PostgreSQL's may have ended.

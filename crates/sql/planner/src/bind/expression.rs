@@ -32,7 +32,7 @@ impl Binder<'_> {
                 ast::MinMaxOp::IsLeast => self.choice("LEAST", Op::Extreme(Ordering::Less), &extreme.args)?,
                 _ => self.choice("GREATEST", Op::Extreme(Ordering::Greater), &extreme.args)?,
             },
-            Syntax::AArrayExpr(array) => self.array(array, None)?,
+            Syntax::AArrayExpr(array) => self.array(array, None, NO_MODIFIER)?,
             Syntax::RowExpr(row) => {
                 let value = record(self.row(&row.args)?);
                 self.note_row(&value, row);
@@ -153,7 +153,15 @@ impl Binder<'_> {
         let catalog::Column { ty, modifier, domain, .. } =
             self.declared_column("", required(&cast.type_name)?)?;
         let value = match &required(&cast.arg)?.node {
-            Some(Syntax::AArrayExpr(array)) => self.array(array, ty.element())?,
+            Some(Syntax::AArrayExpr(array)) => {
+                let is_for_each = modifier != NO_MODIFIER && domain.is_none() && self.respells_cast();
+                let value =
+                    self.array(array, ty.element(), if is_for_each { modifier } else { NO_MODIFIER })?;
+                if is_for_each && (value.ty, self.modifier(&value)) == (ty, modifier) {
+                    return Ok(value);
+                }
+                value
+            }
             _ => self.operand(&cast.arg)?,
         };
         // What is in the domain already is not tested again. It may be a NULL from an outer join.
@@ -260,17 +268,17 @@ impl Binder<'_> {
         Ok(Expr::new(op, choices, ty))
     }
 
-    /// `element` is the type that a surrounding cast asks for.
-    fn array(&mut self, array: &ast::AArrayExpr, element: Option<Type>) -> Result<Expr> {
+    /// `element` is the type that a surrounding cast asks for, with its `modifier`.
+    fn array(&mut self, array: &ast::AArrayExpr, element: Option<Type>, modifier: i32) -> Result<Expr> {
         let mut items = Vec::new();
         for node in &array.elements {
             let item = match &node.node {
-                Some(Syntax::AArrayExpr(inner)) => self.array(inner, element)?,
+                Some(Syntax::AArrayExpr(inner)) => self.array(inner, element, modifier)?,
                 _ => self.expression(node)?,
             };
             items.push(match element {
-                Some(ty) if item.ty.element().is_some() => self.cast(item, array_of(ty)?, NO_MODIFIER)?,
-                Some(ty) => self.cast(item, ty, NO_MODIFIER)?,
+                Some(ty) if item.ty.element().is_some() => self.cast(item, array_of(ty)?, modifier)?,
+                Some(ty) => self.cast(item, ty, modifier)?,
                 None => item,
             });
         }
@@ -369,7 +377,10 @@ impl Binder<'_> {
             let key = |step: &ast::AIndices| {
                 let key = self.operand(&step.uidx)?;
                 match key.ty {
-                    Type::INT2 | Type::INT4 => self.cast(key, Type::TEXT, NO_MODIFIER),
+                    Type::INT2 | Type::INT4 => {
+                        let place = self.coerce(key, Type::INT4)?;
+                        self.cast(place, Type::TEXT, NO_MODIFIER)
+                    }
                     _ => self.coerce(key, Type::TEXT),
                 }
             };

@@ -72,7 +72,11 @@ impl Binder<'_> {
         if select.group_distinct {
             sets = BTreeSet::from_iter(sets).into_iter().collect();
         }
-        let mut keys = keys.found;
+        let Keys { found: mut keys, outputs: places, .. } = keys;
+        let is_twin =
+            |(key, place)| governor::paced(&keys).zip(&places).any(|it| it.0 == key && it.1 < place);
+        // Of several keys that are alike, an expression means the first among the outputs. The others need naming.
+        let twins: Vec<_> = keys.iter().zip(&places).map(|key| key.1.filter(|_| is_twin(key))).collect();
         self.refuse_respelt_subqueries(&keys, &selection.outputs)?;
         let (is_present, mut projected) = (self.new_slot("present"), Vec::new());
         let slots =
@@ -98,12 +102,15 @@ impl Binder<'_> {
         }
 
         let (mut masked, mut replacements) = (Vec::new(), Vec::new());
-        for ((key, slot), has_key) in keys.into_iter().zip(slots).zip(list.has_keys) {
+        for (((key, slot), has_key), twin) in keys.into_iter().zip(slots).zip(list.has_keys).zip(twins) {
             let branches =
                 vec![Expr::slot(has_key, Type::BOOL), Expr::slot(slot, key.ty), Expr::null(key.ty)];
             let shown = self.slot_like(&Output { name: "key".into(), value: key.clone() });
             masked.push((shown, Expr::new(Op::Case, branches, key.ty)));
-            replacements.push((shown, key));
+            match twin {
+                Some(place) => selection.replace_output(place, shown),
+                None => replacements.push((shown, key)),
+            }
         }
         let (is_strict, cast_columns) = (!self.was_accepted_before(), self.columns_grouped_by_casts());
         let mut read = self.used_uncast(&cast_columns, selection, having.as_ref());
@@ -176,15 +183,12 @@ impl Binder<'_> {
                 continue;
             }
             let key = self.group_key(part, keys.inputs, keys.selection)?;
-            let place = governor::paced(&keys.found).position(|known| *known == key);
             let outputs = &keys.selection.outputs;
             let output = self.output_named("GROUP BY", part, outputs)?;
-            let output = output.or_else(|| outputs.iter().position(|output| output.value.is_same(&key)));
-            // PostgreSQL takes them for two keys, of which a set may have only one.
-            refuse([(
-                place.is_some_and(|place| keys.outputs[place] != output),
-                "one expression under two names in grouping sets",
-            )])?;
+            let is_key = |output: &Output| output.value.clone().without_noop_casts() == key;
+            let output = output.or_else(|| outputs.iter().position(is_key));
+            // As in PostgreSQL, two outputs are two keys even if they are alike.
+            let place = governor::paced(&keys.found).zip(&keys.outputs).position(|it| it == (&key, &output));
             set.insert(place.unwrap_or(keys.found.len()));
             keys.outputs.extend(place.is_none().then_some(output));
             keys.found.extend(place.is_none().then_some(key));

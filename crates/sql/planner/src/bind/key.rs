@@ -52,8 +52,9 @@ impl Binder<'_> {
     ) {
         let types = values.iter().map(|value| value.ty).filter(|&ty| ty != Type::UNKNOWN);
         if self.grouping_here() != Grouping::None && super::declared::common(types).is_some() {
+            let domain = self.common_domain(values);
             for (node, value) in written.zip(values) {
-                if self.domain_of(value).is_none() {
+                if self.domain_of(value) == domain {
                     self.note_bare_operand(node, value);
                 }
             }
@@ -145,6 +146,15 @@ impl Binder<'_> {
             && modifier != NO_MODIFIER
             && (expr.ty, self.modifier(expr), self.domain_of(expr)) == (to, modifier, None)
             && expr.as_slot().is_some_and(is_column)
+    }
+
+    /// Whether a cast to a length may take the shape that it has in PostgreSQL. If so, it is taken to have done that.
+    pub(super) fn respells_cast(&mut self) -> bool {
+        let may = self.grouping_here() != Grouping::None && !self.level().keeps_written_casts;
+        if may {
+            self.level().has_respelt_cast = true;
+        }
+        may
     }
 
     /// Whether a cast of `expr` that changes no value must be [`marked`].

@@ -21,6 +21,8 @@ pub(super) struct Selection {
     order: Vec<SortKey>,
     /// Those of ORDER BY, then those of DISTINCT.
     keys: Vec<Expr>,
+    /// For each key, the place of the output that it names, if any.
+    named: Vec<Option<usize>>,
 }
 
 impl Binder<'_> {
@@ -61,7 +63,7 @@ impl Binder<'_> {
     }
 
     /// A query may group or sort as if a column of USING were one side's. If it is rejected, it is bound again with the
-    /// sides that PostgreSQL shows, and a stored one also with those that earlier releases did. Last, it is bound with all its casts.
+    /// sides that PostgreSQL shows, and a stored one also with those that earlier releases did, and with its casts as written.
     fn simple_select_of_any_release(&mut self, select: &ast::SelectStmt) -> Result<Query> {
         let references: Vec<_> = self.ctes.iter().map(|cte| cte.references).collect();
         let (visible, recursing) = (self.cte_names.len(), self.recursing.len());
@@ -70,12 +72,10 @@ impl Binder<'_> {
             self.level().has_right_side_hidden.then_some(RightSides::Everywhere),
             (self.level().has_right_side_shown && self.was_accepted_before()).then_some(RightSides::Nowhere),
         ];
-        // GROUPING would then tell a column from such a cast, as PostgreSQL's does not.
-        let may_keep_casts = self.level().groupings.is_empty() || self.was_accepted_before();
-        let with_casts =
-            (self.level().has_dropped_cast && may_keep_casts).then_some((RightSides::default(), true));
+        let with_casts = (self.level().has_respelt_cast && self.was_accepted_before())
+            .then_some((RightSides::default(), true));
         let codes = [code::GROUPING_ERROR, code::INVALID_COLUMN_REFERENCE, code::FEATURE_NOT_SUPPORTED];
-        for (right_sides, keeps_repeating_casts) in
+        for (right_sides, keeps_written_casts) in
             others.into_iter().flatten().map(|it| (it, false)).chain(with_casts)
         {
             if !bound.as_ref().is_err_and(|error| codes.iter().any(|&code| error.code == code)) {
@@ -85,12 +85,8 @@ impl Binder<'_> {
             // A subquery that was rejected has left its WITH in sight.
             self.cte_names.truncate(visible);
             self.recursing.truncate(recursing);
-            *self.level() = Level {
-                first_slot: self.slots.len(),
-                right_sides,
-                keeps_repeating_casts,
-                ..Level::default()
-            };
+            *self.level() =
+                Level { first_slot: self.slots.len(), right_sides, keeps_written_casts, ..Level::default() };
             bound = self.simple_select(select);
         }
         bound
@@ -227,11 +223,12 @@ impl Binder<'_> {
     }
 
     fn selection(&mut self, select: &ast::SelectStmt, mut outputs: Vec<Output>) -> Result<Selection> {
-        let (mut order, mut keys) = (Vec::new(), Vec::new());
+        let (mut order, mut keys, mut named) = (Vec::new(), Vec::new(), Vec::new());
         for item in &select.sort_clause {
             let item = unpack!(item, SortBy)?;
             order.push(sort_key(item, keys.len())?);
             keys.push(self.key("ORDER BY", required(&item.node)?, &mut outputs)?);
+            named.push(self.output_named("ORDER BY", required(&item.node)?, &outputs)?);
         }
         let misplaced = |message| Err(Error::new(code::INVALID_COLUMN_REFERENCE, message));
         match &select.distinct_clause[..] {
@@ -242,8 +239,12 @@ impl Binder<'_> {
                     return misplaced("for SELECT DISTINCT, ORDER BY expressions must appear in select list");
                 }
                 keys.extend(outputs.iter().map(|output| output.value.clone()));
+                named.extend((0..outputs.len()).map(Some));
             }
             on => {
+                for node in on {
+                    named.push(self.output_named("DISTINCT ON", node, &outputs)?);
+                }
                 let on = on
                     .iter()
                     .map(|node| self.key("DISTINCT ON", node, &mut outputs))
@@ -257,7 +258,7 @@ impl Binder<'_> {
                 keys.extend(on);
             }
         }
-        Ok(Selection { outputs, order, keys })
+        Ok(Selection { outputs, order, keys, named })
     }
 
     /// An output's number or name, or else any expression.
@@ -424,7 +425,7 @@ impl Binder<'_> {
     }
 
     fn finish_select(&mut self, select: &ast::SelectStmt, plan: Plan, selection: Selection) -> Result<Query> {
-        let Selection { mut outputs, mut order, mut keys } = selection;
+        let Selection { mut outputs, mut order, mut keys, .. } = selection;
         let mut projected = Vec::new();
         let mut collations = Vec::new();
         for key in &mut keys[..order.len()] {
@@ -558,6 +559,14 @@ impl Binder<'_> {
 }
 
 impl Selection {
+    /// Has the output at `place` read `slot`, and with it the keys that name it.
+    pub(super) fn replace_output(&mut self, place: usize, slot: Slot) {
+        let keys = self.keys.iter_mut().zip(&self.named).filter(|key| *key.1 == Some(place));
+        for value in keys.map(|key| key.0).chain([&mut self.outputs[place].value]) {
+            *value = Expr::slot(slot, value.ty);
+        }
+    }
+
     /// All that the query computes from its groups, but for HAVING.
     pub(super) fn late_expressions<'a>(
         &'a mut self,

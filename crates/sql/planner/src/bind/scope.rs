@@ -48,10 +48,10 @@ pub struct Level {
     /// One shows its left side's, where PostgreSQL has the right side's.
     pub has_right_side_hidden: bool,
     pub right_sides: RightSides,
-    /// Under grouping sets, a cast that repeats its column's declaration has been left out.
-    pub has_dropped_cast: bool,
-    /// None is, so that two outputs of one column can be two keys.
-    pub keeps_repeating_casts: bool,
+    /// A cast has been dropped, split or moved, so that keys are found just where PostgreSQL finds them.
+    pub has_respelt_cast: bool,
+    /// None is, as in earlier releases.
+    pub keeps_written_casts: bool,
     pub grouping: Grouping,
     pub has_distinct: bool,
     /// If it has keys, or within an aggregate: the text of each of its subqueries, by id.

@@ -107,6 +107,23 @@ impl Binder<'_> {
         }
         let Some(cast) = Cast::find(expr.ty, to, how) else { return Ok(None) };
         if modifier != NO_MODIFIER {
+            // A value gets its type before its length or precision, and that first step may be a key.
+            if expr.ty != to
+                && matches!(
+                    to,
+                    Type::VARCHAR
+                        | Type::BPCHAR
+                        | Type::NUMERIC
+                        | Type::TIMESTAMP
+                        | Type::TIMESTAMPTZ
+                        | Type::TIME
+                )
+                && expr.reads(|_| true)
+                && self.respells_cast()
+            {
+                let Some(typed) = self.try_coerce(expr, to, NO_MODIFIER, how)? else { return Ok(None) };
+                return self.try_coerce(typed, to, modifier, how);
+            }
             self.note_two_casts(&expr);
         }
         let cast = cast.with_modifier(modifier);
@@ -218,8 +235,7 @@ impl Binder<'_> {
     }
 
     pub(super) fn cast(&mut self, expr: Expr, to: Type, modifier: i32) -> Result<Expr> {
-        if self.repeats_declaration(&expr, to, modifier) && !self.level().keeps_repeating_casts {
-            self.level().has_dropped_cast |= self.grouping_here() == Grouping::Sets;
+        if self.repeats_declaration(&expr, to, modifier) && self.respells_cast() {
             return Ok(expr);
         }
         let from = expr.ty;

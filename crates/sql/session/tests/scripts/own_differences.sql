@@ -132,8 +132,6 @@ CREATE DOMAIN ordered_couple AS couple CHECK ((value).x < (value).y);
 --> CREATE DOMAIN
 SELECT json_populate_recordset(ROW(1, 2)::ordered_couple, '[{"y": 0}]');
 --> ERROR 0A000
-SELECT id AS one, id AS other FROM t GROUP BY one, ROLLUP (other);
---> ERROR 0A000
 CREATE FUNCTION count_rows() RETURNS bigint LANGUAGE sql VOLATILE AS 'SELECT count(*) FROM t';
 --> CREATE FUNCTION
 SELECT * FROM t, ROWS FROM (count_rows(), generate_series(1, t.id));

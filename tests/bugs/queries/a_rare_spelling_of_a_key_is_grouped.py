@@ -1,0 +1,14 @@
+"""S5: a few rare groupings that PostgreSQL runs fail with 42803: a subquery's column that is cast to the length that it has, and a row that is compared with a subquery as a key of grouping sets.
+
+Seen on 4f9b8974. We know the length for certain only of a table's column. The comparison is not seen to equal its copy once a field has been cast.
+"""
+# Expected to fail until its bug is fixed.
+from rig import *
+
+with server() as s:
+    a = Session(s.url)
+    a.must("CREATE DOMAIN label AS text", "CREATE TABLE t (v varchar)", "INSERT INTO t VALUES ('a')")
+    expect_all(*((text, a.rows(text), wanted) for text, wanted in [
+        ("SELECT GROUPING(v::varchar(9)) FROM (SELECT v::varchar(9) FROM t) t GROUP BY v", [(0,)]),
+        ("SELECT ((v, 1) IN (SELECT 'a'::text, 1)) IS NULL FROM t GROUP BY ROLLUP (v::label, (v, 1) IN (SELECT 'a'::text, 1)) HAVING GROUPING(v::label) = 0 ORDER BY 1 LIMIT 1", [(False,)]),
+    ]))
