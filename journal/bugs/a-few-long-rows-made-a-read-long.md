@@ -1,5 +1,7 @@
 # A few long rows made a read long
 
+**This bug is open within one scan,** and fixed between scans.
+
 ## How it showed
 
 A read of six rows of 1 MB met two stalls of storage, and was answered after nearly 3 s.
@@ -22,17 +24,22 @@ And storage that is slow looks the same as storage that stands still. Three earl
 | Four times the median pace of the read's large pages | A scan whose link slowed down. And a read was still late if most of its pages stalled |
 | The time in which bytes were arriving, and a second for each 16 MiB | A scan of 28 rows while storage had the processor only every 0.2 s. And a stall could still hide among rows of 30 MB |
 
-The last of these scans waits for over 8 s in fewer than 32 exchanges. So no rule that goes by rows and exchanges alone lets it pass. Version 0.3 promised 2 s "for any one exchange with storage, so a long scan may take longer".
+The last of these scans waits for over 8 s in fewer than 32 exchanges. So no rule that goes by rows and exchanges alone lets it pass.
 
 ## Tests
 
 In `tests/bugs/outcomes`, `a_read_of_a_few_long_rows_ends_within_two_seconds.py`, and one test for each attempt that was undone:
 `a_read_of_long_rows_outlasts_a_slow_link.py`, `a_read_of_long_rows_outlasts_a_link_that_slows_down.py` and `a_read_of_long_rows_outlasts_crowded_storage.py`.
+`one_scan_of_a_few_long_rows_ends_within_two_seconds.py` shows what is left, and is expected to fail.
 In `crates/sql/session/tests/patience.rs`, `only_a_short_read_has_one_limit_for_all_of_its_lookups` has long rows that are returned, long rows that are folded, and lookups within a scan.
 
 ## Attempts to break it
 
 One reader broke the second of the earlier fixes, and another the third.
+
+A second reader of the present fix ran joins, a self-join, five scans in one statement, lookups after a scan, a cursor and `pg_dump` over rows of 320 KB.
+All were answered: with no fault, with one replica frozen, with storage running for 10 ms in each 260, and at 40 Mbit/s, where three of them had failed before.
+The fix had also excused what it leaves, by a sentence in the promises. That was taken out again, since one scan of three rows is a short read, and still waits for 2.9 s.
 
 At a load average of over 80, the test of crowded storage fails now and then, with this fix and without it. Storage then may not get the processor at all in the 4 ms that the test gives it.
 

@@ -22,7 +22,7 @@ A replica that has sent nothing yet is gone around as before. So if storage need
 
 ## Tests
 
-In `tests/bugs/outcomes`: `a_long_row_crosses_a_slow_link_once`, `long_rows_that_are_asked_for_together_outlast_a_slow_link` and `a_read_of_long_rows_outlasts_a_slow_link`.
+In `tests/bugs/outcomes`: `a_long_row_crosses_a_slow_link_once`, `long_rows_that_are_asked_for_together_outlast_a_slow_link`, `a_row_that_arrives_in_bursts_outlasts_a_slow_link` and `a_read_of_long_rows_outlasts_a_slow_link`.
 `a_read_of_long_rows_goes_around_one_bad_link` shows what the fix must not cost. `inflow.rs` has tests of both rules. The simulator delivers messages whole, so it hardly exercises them.
 
 ## Attempts to break it
@@ -40,6 +40,16 @@ At 24 Mbit/s, on a crowded machine:
 | A scan of 40,000 rows of 330 bytes | 40001 | 2.6 |
 
 With all replicas frozen in the middle of an answer, the error came 1.98 s later.
+
+A second reader froze one, two and all three replicas while a long answer was arriving, cut each machine off, killed all three, and slowed one or all of them.
+Other sessions' short reads of the same gateway were answered within 0.5 s, or failed within 2 s, as before.
+
+That reader found that one row of 12.8 MB at 24 Mbit/s still failed, after about 6 s, in ten runs of ten on a crowded machine. The first piece after each gap is 4 KiB, however much has come,
+and only that piece was set against the gap. Now the pieces that follow explain the rest. Nobody else has attacked that mend.
+
+If its connections are reset every second, a read of that row fails after 5 to 14 s, where it took 2 s: each new beginning of the answer is excused, and only the pauses count.
+Counting the time of an answer that was broken off ended it after 3 to 5 s. But it also failed a read over a full link of 8 Mbit/s, even if three lost connections were forgiven, so it was not kept.
+With the whole cluster on 3 Mbit/s, reads failed with 40001 before that mend, as they did before the fix.
 
 ## Cost
 

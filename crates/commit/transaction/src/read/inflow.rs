@@ -28,6 +28,8 @@ pub struct Inflow {
     heard: Option<Time>,
     /// For how long, in all, answers have been arriving.
     pub time: Duration,
+    /// The part of the latest gaps that too few bytes have followed so far. What arrives at once may be read in several pieces.
+    unexplained: Duration,
     /// The latest of each replica.
     trials: Vec<Trial>,
 }
@@ -71,12 +73,15 @@ impl Inflow {
                 *stands_until = (now.max(*stands_until) + earned).min(now + timing::STALL);
             }
         }
+        let unexplained = std::mem::take(&mut self.unexplained);
         if let Some(heard) = self.heard.replace(now)
             && excuses_since.is_some_and(|since| since <= heard)
         {
             let most = Duration::from_secs_f64(bytes as f64 / SLOWEST_BYTES_PER_SECOND);
             // The rest of a longer gap is a stall.
-            self.time += (now - heard).min(timing::FAILURE_TIMEOUT).min(most);
+            let gap = (unexplained + (now - heard)).min(timing::FAILURE_TIMEOUT);
+            self.time += gap.min(most);
+            self.unexplained = gap.saturating_sub(most);
         }
     }
 
@@ -155,6 +160,15 @@ mod tests {
         inflow.begin_trial(OTHER, 2, at(250));
         assert!(inflow.end_trial(2, at(251)));
         assert_eq!(inflow.standing(OTHER, at(251)), Standing::Fit);
+    }
+
+    #[test]
+    fn a_gap_is_explained_by_all_the_pieces_that_follow_it() {
+        let mut inflow = Inflow::default();
+        for (bytes, millis) in [(PIECE, 0), (1024, 200), (PIECE, 200), (PIECE, 200)] {
+            inflow.note_piece(bytes, Some(at(0)), at(millis));
+        }
+        assert_eq!(inflow.time, Duration::from_millis(200));
     }
 
     #[test]
