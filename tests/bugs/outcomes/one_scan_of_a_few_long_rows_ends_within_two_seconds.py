@@ -12,15 +12,25 @@ from rig import *
 ASLEEP = 6
 QUERY = "SELECT length(body) FROM letters WHERE box = 1 AND pg_sleep(2 + 0 * id) IS NOT NULL"
 
+
+def stall_twice(storage):
+    """Each pause begins while the statement sleeps, and ends 1.4 s after it has asked for its next row."""
+    for _ in range(2):
+        time.sleep(1)
+        send(signal.SIGSTOP, *storage)
+        time.sleep(2.4)
+        send(signal.SIGCONT, *storage)
+
+
 with cluster(gateways=1, gateway_cache=0) as c:
-    one, storage = Session(c.url), c.pids("storage")
-    one.must("CREATE TABLE letters (box int, id int, body text, PRIMARY KEY (box, id))",
-             "INSERT INTO letters SELECT 1, id, repeat('x', 1100000) FROM generate_series(1, 3) id", "SELECT max(length(body)) FROM letters")
-    began, read = time.monotonic(), meanwhile(one.rows, QUERY)
-    for moment, sign in [(1, signal.SIGSTOP), (3.4, signal.SIGCONT), (4.5, signal.SIGSTOP), (6.9, signal.SIGCONT)]:
-        time.sleep(max(0, began + moment - time.monotonic()))
-        send(sign, *storage)
-    answer = read.result()
+    reader = Session(c.url)
+    reader.must("CREATE TABLE letters (box int, id int, body text, PRIMARY KEY (box, id))")
+    for id in range(3):
+        reader.must(f"INSERT INTO letters VALUES (1, {id}, repeat('x', 1100000))")
+    reader.must("SELECT count(*) FROM letters")
+    stalls, began = meanwhile(stall_twice, c.pids("storage")), time.monotonic()
+    answer = reader.rows(QUERY)
     waited = time.monotonic() - began - ASLEEP
+    stalls.result()
     if waited > 2.5:
         raise Bug(f"a read of three rows gave {answer!r} after waiting for {waited:.2f} s")
