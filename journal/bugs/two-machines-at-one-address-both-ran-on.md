@@ -28,7 +28,7 @@ They also run on if a machine's name leads it only to loopback, or to an address
 
 In `tests/bugs/cluster`: `one_of_two_machines_without_a_log_at_one_address_stops.py` and `of_two_machines_at_one_address_the_replaced_one_stops.py`.
 `a_sound_machine_without_a_log_is_not_stopped_by_its_neighbours.py` has the cuts and crashes that must stop nobody.
-`a_machine_asks_for_its_rival_on_the_clusters_network_only.py` has a second network. `one_of_two_machines_at_one_address_stops_without_ipv6.py` is expected to fail.
+`a_machine_asks_for_its_rival_on_the_clusters_network_only.py` has a second network, and `a_machine_finds_its_rival_after_its_interface_was_made_anew.py` a new interface. `one_of_two_machines_at_one_address_stops_without_ipv6.py` is expected to fail.
 
 ## Attempts to break it
 
@@ -40,6 +40,9 @@ The address is now part of the question too, or a copy of the cluster with the s
 
 By reading, a stranger without the nodes' TLS can delay an answer, but make none. Nor can it lead a machine's call back to that machine, which never asks and answers at once.
 Under `--insecure`, anybody on the link can stop a machine that is cut off.
+
+A further reader found the listing of interfaces sound, and tried an address that is a second one with a label, and a link that had gone down and up. The old machine stopped.
+But once its interface had been made anew, it went on asking on the one that was gone, and both ran on. Each check now looks whether that interface still bears the address.
 
 ## Cost
 

@@ -8,21 +8,5 @@ because that comes from its own address. journal/bugs/two-machines-at-one-addres
 from rig import *
 from _twins import *
 
-NEW = "02:00:00:00:00:09"
-
 with fleet(PLAIN + ", router = 1", PLAIN + ", router = 1", PLAIN, "checker = 1, storage = 1") as f:
-    last, old = f.hosts[3], f.running[3]
-    os.killpg(old.pid, signal.SIGSTOP)
-    add_machine("new", last)
-    shell(f"ip -n new link set wire address {NEW}")
-    for machine in last, "new":
-        shell(f"nsenter --net=/run/netns/{machine} sh -c 'echo 1 > /proc/sys/net/ipv6/conf/wire/disable_ipv6'")
-    for host in f.hosts[:3]:
-        shell(f"ip -n {host} neigh replace {last} lladdr {NEW} dev wire nud permanent")
-    shell(f"ip neigh replace {last} lladdr {NEW} dev span nud permanent")
-    new = run_as(f, last, "new")
-    time.sleep(1)
-    f.processes("gateway")
-    os.killpg(old.pid, signal.SIGCONT)
-    time.sleep(30)
-    expect((old.poll(), new.poll()), (1, None), (None, 1), what="the exit statuses of `run` on the old machine and on the new one")
+    expect(statuses_of_twins(f, has_ipv6=False), (1, None), (None, 1), what="the exit statuses of `run` on the old machine and on the new one")

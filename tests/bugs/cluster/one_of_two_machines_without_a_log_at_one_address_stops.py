@@ -11,16 +11,4 @@ from rig import *
 from _twins import *
 
 with fleet(PLAIN + ", router = 1", PLAIN + ", router = 1", PLAIN, "checker = 1, storage = 1") as f:
-    last, old = f.hosts[3], f.running[3]
-    os.killpg(old.pid, signal.SIGSTOP)
-    add_machine("new", last)
-    shell("ip -n new link set wire address 02:00:00:00:00:09")
-    for host in f.hosts[:3]:
-        shell(f"ip -n {host} neigh replace {last} lladdr 02:00:00:00:00:09 dev wire nud permanent")
-    shell(f"ip neigh replace {last} lladdr 02:00:00:00:00:09 dev span nud permanent")
-    new = run_as(f, last, "new")
-    time.sleep(1)
-    f.processes("gateway")
-    os.killpg(old.pid, signal.SIGCONT)
-    time.sleep(30)
-    expect((old.poll(), new.poll()), (1, None), (None, 1), what="the exit statuses of `run` on the old machine and on the new one")
+    expect(statuses_of_twins(f), (1, None), (None, 1), what="the exit statuses of `run` on the old machine and on the new one")

@@ -40,6 +40,11 @@ impl Nearby {
         Some(Nearby { address, link, datagrams, port, security })
     }
 
+    /// False once the address has left the interface, or that has been made anew.
+    pub fn is_current(&self) -> bool {
+        interface_with(self.address) == Some(self.link)
+    }
+
     /// Asks once, and waits for ever.
     pub async fn ask(&self, subject: &str) -> io::Result<u64> {
         let listener = bind(Type::STREAM, self.link, self.port)?;

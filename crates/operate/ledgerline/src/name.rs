@@ -78,6 +78,7 @@ impl Name {
             let topology = monitor.topology();
             let holder = self.holder(&topology).await;
             let next = Instant::now() + if self.has_led_here() { CHECK_INTERVAL } else { CHECK_INTERVAL / 4 };
+            nearby = nearby.filter(Nearby::is_current);
             // The name may come to lead here only later.
             if nearby.is_none() && holder != Some(Holder::Another) {
                 nearby = timeout_at(next, self.open_nearby(&topology)).await.ok().flatten();
