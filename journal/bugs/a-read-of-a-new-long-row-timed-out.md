@@ -7,6 +7,8 @@
 With no fault, a read of a row of 60 MB that came straight after its commit failed with 40001. Three seconds later the same read worked.
 On saturated processors, [a row of 40 MB](../../tests/promises/RESULTS.md#on-4f9b8974) also stopped everybody for up to 3 s, and bystanders got 40001 or lost their locks. Nothing was lost, and no answer was wrong.
 
+So does a read straight after a `COPY` of four million integers, which is one commit. Each storage process took 2.9 s of processor time to apply it, on 4f9b8974 too. A load of five million is staged, and can be read at once.
+
 ## Cause
 
 Only measured, on eight idle cores and with 70 MB. A read takes 0.5 s once the commit is applied, 0.9 s straight after it, and 1.3 to 1.8 s if the database has a slot.
@@ -18,4 +20,4 @@ None was tried. Such a reader can try again, or set `ledgerline.patient_reads`.
 
 ## Tests
 
-`tests/bugs/limits/a_read_of_a_new_long_row_needs_no_retry.py`.
+`tests/bugs/limits/a_read_of_a_new_long_row_needs_no_retry.py` and `a_read_after_a_load_of_narrow_rows_needs_no_retry.py`.

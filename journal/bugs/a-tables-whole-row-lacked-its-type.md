@@ -23,6 +23,7 @@ Such an index was also built concurrently and restored from a backup, and its du
 
 A second reader compared 20 more, each as a check, an index and an index's condition. Nothing that 4f9b8974 accepted has changed. Three differences from PostgreSQL are left: an index on `t = ANY (ARRAY[t, ROW(…)::t])`
 is rejected with 42P17, a check on `coalesce(t, ROW(…))::t` is accepted, and `nullif(t, ROW(1, 'a'))` does not fail with 42804 when it comes to compare the untyped string.
+`tests/bugs/queries/the_rarest_whole_rows_and_reals_are_judged_as_in_postgresql.py` shows them, and is expected to fail.
 
 ## Cost
 

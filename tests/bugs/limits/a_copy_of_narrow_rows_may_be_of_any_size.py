@@ -5,7 +5,7 @@ Here both the rows and the memory are a quarter of that.
 
 A fix: count the keys too.
 """
-# Slow set: takes long.
+# Slow set: takes long, judges a time.
 from rig import *
 
 with cluster(gateways=1, journals=1, checkers=1) as c:
@@ -13,8 +13,4 @@ with cluster(gateways=1, journals=1, checkers=1) as c:
     s.must("CREATE TABLE t (id int PRIMARY KEY)", "SET statement_memory_limit = '256MB'")
     with contextlib.suppress(psycopg.errors.OutOfMemory), s.connection.cursor().copy("COPY t FROM STDIN") as copy:
         copy.write("".join(f"{number}\n" for number in range(1_200_000)))
-    # Storage takes over a second of processor time to apply one such commit, and a read that has waited 2 s must fail with 40001.
-    give_up = time.monotonic() + 30
-    while (count := s("SELECT count(*) FROM t")) == "40001" and "waiting for storage" in s.complaint and time.monotonic() < give_up:
-        pass
-    expect(count, 1_200_000, what="rows")
+    expect(s("SELECT count(*) FROM t"), 1_200_000, what="rows")
