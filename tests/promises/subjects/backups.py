@@ -72,7 +72,12 @@ async def back_up(c):
     def words():
         return "backup", "--dir", machine(c), "--to", path, "--threads=2"
 
-    is_whole = c.random.random() < 0.5 and await (await Command.start(*words())).end(c.random.uniform(0, 0.5)) or await insist(c, words)
+    async def is_whole_though_killed():
+        """It may have finished just before the kill, and then the same command rightly refuses to go on."""
+        return (await (await Command.start(*words())).end(c.random.uniform(0, 0.5))
+                or await (await Command.start("restore", "--check", "--from", path)).end(60))
+
+    is_whole = c.random.random() < 0.5 and await is_whole_though_killed() or await insist(c, words)
     ended = now()
     found = is_whole and await restore(c, path)
     c.worker.write(kind="copy", way="backup", t0=began, t1=ended, **found or {})

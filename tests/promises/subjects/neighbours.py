@@ -1,8 +1,7 @@
 """What an open transaction lets a second one do, and what those who have waited for it get. Each scene has rows and an advisory lock of its own."""
 import asyncio
-from time import monotonic as now
 
-from clients import COMMITTED, MAIN, Rollback
+from clients import COMMITTED, MAIN
 from records import calm, ok
 
 BOTH = [MAIN, COMMITTED]
@@ -85,10 +84,7 @@ async def line_up(c):
             await holder.simple(f"BEGIN; {held}".format(room=room))
             for place, (waiter, pid) in enumerate(zip(waiters, pids), 1):
                 tasks.append(asyncio.create_task(take_a_turn(waiter, place)))
-                while not (await holder.run("SELECT cardinality(pg_blocking_pids($1))", pid))[0][0]:
-                    if now() > op["t0"] + 3:
-                        raise Rollback
-                    await asyncio.sleep(0.03)
+                await holder.see_waiting(pid)
             await holder.simple(f"UPDATE desks SET n = 1 {FIRST}".format(room=room))
             await holder.commit()
         await asyncio.gather(*tasks)

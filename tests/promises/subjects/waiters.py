@@ -1,8 +1,7 @@
 """Statements and cursors that wait for a row at PostgreSQL's READ COMMITTED, and thousands of locks that are held while checkers change."""
 import asyncio
-from time import monotonic as now
 
-from clients import COMMITTED, MAIN, Rollback
+from clients import COMMITTED, MAIN
 from records import calm, ok
 
 LOCKERS = 12_000
@@ -29,15 +28,12 @@ async def wait_for_a_parcel(c, changes):
     way, change, is_held = c.random.choice(list(WAITS)), c.random.choice(list(changes)), asyncio.Event()
 
     async def hold():
-        async with holder.operation("hold-parcel", van=van, change=change) as op:
+        async with holder.operation("hold-parcel", van=van, change=change):
             try:
                 await holder.simple(f"BEGIN; SELECT 1 FROM parcels WHERE {SECOND} FOR UPDATE".format(van=van))
             finally:
                 is_held.set()
-            while not (await holder.run("SELECT cardinality(pg_blocking_pids($1))", pid))[0][0]:
-                if now() > op["t0"] + 3:
-                    raise Rollback
-                await asyncio.sleep(0.03)
+            await holder.see_waiting(pid)
             await holder.simple(f"{changes[change][0]}; {MORE}".format(van=van))
             await holder.commit()
 
