@@ -13,12 +13,12 @@ A statement began its transaction and waited for a snapshot before it came to an
 While memory is short, a statement meets its first checkpoint before it waits. So does the Parse of a query. The statements by which a session lets go are left out.
 The same bursts now peak at between 239 and 250 MB.
 
-**Still open:** the pages of a scan arrive between its turns, where nothing can refuse them. Twelve scans of wide rows took such a gateway to 879 MB, and to 853 MB after this fix.
-No fix for that has been tried. A wave would have to be bounded in bytes.
+The pages of a scan arrive between its turns, where nothing can refuse them. Twelve scans of wide rows took such a gateway to 879 MB, and to 853 MB after this fix.
+That has [its own page](a-wave-was-bounded-in-rows-only.md).
 
 ## Tests
 
-In `tests/bugs/limits`: `a_burst_of_small_statements_stays_within_the_gateways_memory.py`. `scans_of_wide_rows_stay_within_the_gateways_memory.py` is expected to fail.
+In `tests/bugs/limits`: `a_burst_of_small_statements_stays_within_the_gateways_memory.py`.
 
 ## Attempts to break it
 

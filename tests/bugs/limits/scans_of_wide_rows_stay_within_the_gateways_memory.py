@@ -3,7 +3,6 @@
 Seen on 4f9b8974. One such scan takes about 85 MB. A wave (crates/sql/executor/src/execute/reader.rs) is bounded in rows, and asks for a page of every bucket.
 The pages arrive between the statement's turns, where nothing can refuse them.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long, takes gigabytes.
 from rig import *
 from _roles import *

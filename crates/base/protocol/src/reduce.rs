@@ -186,6 +186,11 @@ impl Reducer {
         })
     }
 
+    /// The rows that are to be handed back so far, but for those that compete for the top.
+    pub fn rows(&self) -> &[(Key, Bytes)] {
+        &self.rows
+    }
+
     /// Among equals the earlier row wins, as in the gateway's sort.
     fn rank(
         &mut self,

@@ -24,7 +24,7 @@ pub enum Sink {
 }
 
 pub struct Cursor {
-    /// Its range and its limit are what is left of them.
+    /// Its range and its limits are what is left of them.
     scan: Scan,
     pub sink: Sink,
     pub seen_rows: usize,
@@ -133,12 +133,16 @@ impl Cursor {
         match &mut self.sink {
             Sink::Rows(rows) => {
                 rows.push((key.into(), Bytes::copy_from_slice(row)));
-                self.scan.limit -= 1;
+                self.count_added(key.len() + row.len());
             }
             Sink::Reduced(reducer) => {
                 let reduction = self.scan.reduction.as_ref().expect("the sink was chosen for it");
+                let before = reducer.rows().len();
                 match reducer.add(reduction, key, row) {
-                    Fate::Added => self.scan.limit -= 1,
+                    Fate::Added => {
+                        let added = reducer.rows().get(before).map_or(0, |(key, row)| key.len() + row.len());
+                        self.count_added(added);
+                    }
                     fate => {
                         self.rejections += usize::from(fate == Fate::Rejected);
                         let counts =
@@ -155,6 +159,11 @@ impl Cursor {
         }
         self.seen_rows += 1;
         self.seen_bytes += key.len() + row.len();
+    }
+
+    fn count_added(&mut self, bytes: usize) {
+        self.scan.enough_bytes = (self.scan.enough_bytes as usize).saturating_sub(bytes) as u32;
+        self.scan.limit = if self.scan.enough_bytes == 0 { 0 } else { self.scan.limit - 1 };
     }
 }
 

@@ -31,6 +31,8 @@ pub struct Scan {
     pub reverse: bool,
     /// The most rows to return, at least 1.
     pub limit: u32,
+    /// Storage ends the page with the row that takes its rows to this size. Keys count too.
+    pub enough_bytes: u32,
     /// A row that fails any of these may be left out.
     pub filters: Vec<Filter>,
     /// What storage may make of the rows that pass. A group counts against the limit as a row does.
@@ -42,11 +44,19 @@ pub struct Scan {
 impl Scan {
     /// Asks for every row of `range`, in order.
     pub fn whole(range: KeyRange) -> Scan {
-        Scan { range, reverse: false, limit: u32::MAX, filters: Vec::new(), reduction: None, bulk: false }
+        Scan {
+            range,
+            reverse: false,
+            limit: u32::MAX,
+            enough_bytes: u32::MAX,
+            filters: Vec::new(),
+            reduction: None,
+            bulk: false,
+        }
     }
 }
 
-/// The beginning of a scan. Storage stops at the limit, at the edge of what it keeps, or when it has
+/// The beginning of a scan. Storage stops at either limit, at the edge of what it keeps, or when it has
 /// done enough work for one turn, so a page may be short or even empty and still have a rest.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Page {

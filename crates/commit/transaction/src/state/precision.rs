@@ -44,7 +44,7 @@ impl Selection {
     pub fn of_page(scan: &Scan, page: &Page) -> Option<Rc<Selection>> {
         // Every field is named, since this is right only if each row that the reader depends on is in `rows`, with
         // the cells that the filters test. A page that accounts for rows in any other way must be read whole.
-        let Scan { filters, reduction, range: _, reverse: _, limit: _, bulk: _ } = scan;
+        let Scan { filters, reduction, range: _, reverse: _, limit: _, enough_bytes: _, bulk: _ } = scan;
         let Page { rows, groups: _, rest: _, examined: _ } = page;
         Selection::of(filters, rows).filter(|_| reduction.is_none())
     }

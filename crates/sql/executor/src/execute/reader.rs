@@ -28,6 +28,10 @@ use crate::failure::Outcome;
 /// The most rows that one wave asks for, over all its ranges.
 const WAVE_ROWS: usize = 65_536;
 const FIRST_WAVE_ROWS: usize = 8192;
+/// About what the rows of one wave take. They arrive between the statement's turns, where nothing can refuse them.
+const WAVE_BYTES: usize = 8 << 20;
+/// However many ranges share a wave, a page may take this much. A join would pay a round trip for each that is cut.
+const LEAST_PAGE_BYTES: usize = 16 << 10;
 /// The same for a long scan beside traffic. Its answers come at once, and the thread's other sessions wait while they are decoded.
 const GENTLE_WAVE_ROWS: usize = 256;
 const PAGE_ROWS: usize = 4096;
@@ -65,6 +69,8 @@ pub struct Reader {
     pub locks: Option<LockMode>,
     /// How many rows to ask each range for next.
     page: usize,
+    /// How many rows fit in a wave, if they are as wide as the latest were.
+    wave_rows: usize,
     /// How many index entries to follow to their rows next, when they are wanted in order.
     follow: usize,
     /// In order, a range sits a wave out if this many rows are waiting that come before all of its own.
@@ -97,6 +103,7 @@ impl Reader {
             past: None,
             locks: None,
             page: 1,
+            wave_rows: WAVE_ROWS,
             follow: 1,
             lookahead: usize::MAX,
             waiting,
@@ -167,6 +174,7 @@ impl Reader {
                                 .await?
                         }
                     }
+                    self.note_width(self.ready.len(), self.ready.iter().map(size).sum());
                 }
                 if let Some(renewal) = self.renewal.as_ref().filter(|_| self.order.is_some()) {
                     let mut rows = Vec::from(std::mem::take(&mut self.ready));
@@ -208,7 +216,7 @@ impl Reader {
         let mut settled = self.waiting.partition_point(is_settled);
         if self.indirect && self.covering.is_none() {
             // Each costs a lookup, so take only as many as seem to be wanted.
-            settled = settled.min(self.follow);
+            settled = settled.min(self.follow).min(self.wave_rows);
             if settled > 0 {
                 self.follow = (self.follow * 2).min(PAGE_ROWS);
             }
@@ -220,18 +228,25 @@ impl Reader {
         }
     }
 
+    /// Sizes the next waves by the latest `rows`. If there were none, one long row must not keep them small for good.
+    fn note_width(&mut self, rows: usize, bytes: usize) {
+        let fitting = (WAVE_BYTES * rows).checked_div(bytes).unwrap_or(self.wave_rows * 4);
+        self.wave_rows = fitting.clamp(1, WAVE_ROWS);
+    }
+
     /// The scans of the next wave. A range that is far ahead of the others sits it out.
-    fn take_scans(&mut self) -> impl Iterator<Item = Scan> {
+    fn take_scans(&mut self, enough_bytes: usize) -> impl Iterator<Item = Scan> {
         let reverse = self.order == Some(true);
-        let horizon = self.waiting.get(self.lookahead.min(WAVE_ROWS / 4)).map(|row| row.0.columns());
-        let limit = self.page.min(WAVE_ROWS / self.ranges.len().max(1)).max(1) as u32;
+        let horizon = self.waiting.get(self.lookahead.min(self.wave_rows / 4)).map(|row| row.0.columns());
+        let limit = self.page.min(self.wave_rows / self.ranges.len().max(1)).max(1) as u32;
         let filters = if self.indirect { &[][..] } else { &self.filters };
         // Whoever keeps coming back for full pages of many ranges is in no hurry over one of them.
-        let bulk = self.is_bulk || self.waves > 0 && self.ranges.len() * limit as usize >= BULK_WAVE_ROWS;
+        let bulk = self.is_bulk || self.waves > 0 && self.ranges.len() * self.page >= BULK_WAVE_ROWS;
         // In order, every range has to go on, or nothing could be handed out.
         let is_gentle = bulk && self.order.is_none() && (self.is_gentle || governor::is_beside_traffic());
         let limit = if is_gentle { limit.min(GENTLE_WAVE_ROWS as u32) } else { limit };
-        let mut places = 0..if is_gentle { GENTLE_WAVE_ROWS / limit as usize } else { usize::MAX };
+        let rows = if is_gentle { self.wave_rows.min(GENTLE_WAVE_ROWS) } else { self.wave_rows };
+        let mut places = 0..if self.order.is_none() { rows / limit as usize } else { usize::MAX };
         let is_due = move |range: &mut KeyRange| {
             horizon.is_none_or(|far| directed(edge(range, reverse), far, reverse).is_le())
                 && places.next().is_some()
@@ -242,6 +257,7 @@ impl Reader {
             range,
             reverse,
             limit,
+            enough_bytes: enough_bytes as u32,
             filters: filters.to_vec(),
             reduction: reduction.cloned(),
             bulk,
@@ -250,7 +266,8 @@ impl Reader {
 
     /// All lookups of a wave queue together, and each has the time limit of a read. So a long scan's waves grow only
     /// while they are quick, and shrink when they are slow. `took` is zero for a wave of few ranges.
-    fn after_wave(&mut self, sources: usize, took: Duration) {
+    /// `is_short` if every page has ended with its range or with its bytes.
+    fn after_wave(&mut self, sources: usize, took: Duration, is_short: bool) {
         self.waves += 1;
         self.lookahead = self.lookahead.saturating_mul(2);
         if took > timing::FAILURE_TIMEOUT {
@@ -262,12 +279,16 @@ impl Reader {
             self.page = (self.page * growth).min(PAGE_ROWS);
         }
         // SQL promises no order, but people like a small table to come in the order of its key.
-        let is_small = self.waves == 1 && self.ranges.is_empty();
+        let is_small = self.waves == 1 && is_short;
         if (self.order.is_some() || is_small) && (sources > 1 || self.waves > 1) {
             let reverse = self.order == Some(true);
             self.waiting.sort_by(|left, right| directed(left.0.columns(), right.0.columns(), reverse));
         }
     }
+}
+
+fn size((key, row): &(Key, Bytes)) -> usize {
+    key.len() + row.len()
 }
 
 fn edge(range: &KeyRange, reverse: bool) -> &[u8] {
@@ -282,9 +303,13 @@ fn directed(left: &[u8], right: &[u8], reverse: bool) -> Ordering {
 pub async fn fetch(transaction: &Transaction, readers: &mut [Reader]) -> Outcome<()> {
     let (mut keys, mut scans) = (SmallVec::<[Key; 1]>::new(), SmallVec::<[Scan; 1]>::new());
     let mut shares = SmallVec::<[(usize, usize); 1]>::new();
+    // A page overshoots by up to a row, and the first wave knows nothing of their width.
+    let bytes = if readers[0].waves == 0 { WAVE_BYTES / 2 } else { WAVE_BYTES };
+    let ranges: usize = readers.iter().map(|reader| reader.ranges.len()).sum();
+    let enough_bytes = (bytes / ranges.max(1)).max(LEAST_PAGE_BYTES);
     for reader in &mut *readers {
         let before = scans.len();
-        scans.extend(reader.take_scans());
+        scans.extend(reader.take_scans(enough_bytes));
         shares.push((reader.points.len(), scans.len() - before));
         keys.append(&mut reader.points);
     }
@@ -307,7 +332,9 @@ pub async fn fetch(transaction: &Transaction, readers: &mut [Reader]) -> Outcome
     let (mut rows, mut pages) = (keys.into_iter().zip(rows), pages.into_iter());
     for (reader, (points, scans)) in readers.iter_mut().zip(shares) {
         reader.waiting.extend(rows.by_ref().take(points).filter_map(|(key, row)| Some((key, row?))));
+        let mut is_short = reader.ranges.is_empty();
         for mut page in pages.by_ref().take(scans) {
+            is_short &= page.rest.is_none() || page.rows.iter().map(size).sum::<usize>() >= enough_bytes;
             if reader.waiting.is_empty() {
                 reader.waiting = page.rows;
             } else {
@@ -316,7 +343,7 @@ pub async fn fetch(transaction: &Transaction, readers: &mut [Reader]) -> Outcome
             reader.groups.append(&mut page.groups);
             reader.ranges.extend(page.rest);
         }
-        reader.after_wave(points + scans, took);
+        reader.after_wave(points + scans, took, is_short);
     }
     if is_followed {
         let Reader { reading, locks, .. } = readers[0];
@@ -333,6 +360,12 @@ pub async fn fetch(transaction: &Transaction, readers: &mut [Reader]) -> Outcome
     if let Some(renewal) = readers[0].renewal.clone().filter(|_| readers[0].order.is_none()) {
         let batches = readers.iter_mut().map(|reader| &mut reader.waiting).collect();
         Box::pin(renewal.renew(transaction, past.as_ref(), batches)).await?;
+    }
+    // Entries that have yet to be followed tell nothing about their rows.
+    for reader in
+        readers.iter_mut().filter(|reader| reader.lookups() > 0 && (is_followed || !reader.indirect))
+    {
+        reader.note_width(reader.waiting.len() + reader.groups.len(), reader.waiting.iter().map(size).sum());
     }
     Ok(())
 }

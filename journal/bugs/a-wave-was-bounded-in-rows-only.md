@@ -1,0 +1,35 @@
+# A wave was bounded in rows only
+
+## How it showed
+
+Twelve scans of 30,000 rows of 32 kB took a gateway of 256 MB to over 850 MB. No answer was wrong.
+
+## Cause
+
+A scan reads in waves, which ask for a page of each of 256 buckets. Only storage's own 256 KiB bounded a page in bytes, so a wave took over 64 MB.
+It arrives between the statement's turns, where nothing can refuse it.
+
+## Fix
+
+A scan tells storage how many bytes are enough for its page: its share of 8 MiB, or of 4 MiB in the first wave, and at least 16 KiB. A page still has room for one row of any size.
+Later waves ask for as many rows as fit in 8 MiB, going by the latest ones. That also bounds how many index entries are followed at once, and how many rows wait for their turn in an ordered scan.
+The twelve scans now all finish, and peak at 206 MB. Four scans of 6,000 such rows peak at 117 MB, at 131 MB in the key's order, and at 153 MB in an index's.
+
+**Still open:** a first wave knows nothing of the rows' width, and only pages can be cut short.
+
+- Rows that are fetched by key come all at once: those of a long `IN` list, of a join's batch, and of the first wave of an index scan. Four such scans of 5,000 rows took the gateway to 699 MB.
+- A scan's first wave takes a row from each bucket, however long. So may any wave whose rows are far wider than the last one's.
+
+No fix for those has been tried. To try a few keys first would cost narrow rows a round trip. To avoid that, storage would have to be able to answer that a row is too long.
+
+## Tests
+
+In `tests/bugs/limits`: `scans_of_wide_rows_stay_within_the_gateways_memory.py`. `a_first_wave_of_wide_rows_stays_within_the_gateways_memory.py` is expected to fail.
+
+## Attempts to break it
+
+Its author ran the scans above, forwards and backwards, and counted their rows. It has had no second reader yet.
+
+## Cost
+
+A scan's message has a new field, of up to five bytes (protocol 13). A long scan takes more round trips if what it fetches of a row, with the key, is over 128 bytes. So does a first wave of rows over 512.
