@@ -22,8 +22,19 @@ None that both run fails or leaves other rows. Of the 2,500 whose rows were inse
 
 ## Attempts to break it
 
-None yet.
+A second reader raced 2,700 such deletions with a rival that added or moved a child, at each isolation level and under both kinds of READ COMMITTED. None left an orphan.
+Of 700 random statements on schemas with both keys, 69 now run as in PostgreSQL, and none leaves other rows. Three now pass that it fails in each order of rows that was tried.
+All three also have a `NO ACTION` key, which we have always checked after the cascades: `a_key_is_checked_before_a_later_rows_cascade.py` is marked for that.
 
 ## Cost
 
 Such a statement looks for the children of each parent on its own, as PostgreSQL does, also if it then fails. Without an index that is a scan for each.
+On a busy machine, with 10,000 children and only the last parent protected, the refusal took:
+
+| parents | index | 4f9b8974 | now | PostgreSQL 15 |
+|---|---|---|---|---|
+| 100,000 | yes | 0.8 s | 8 s | 0.7 s |
+| 5,000 | no | 0.04 s | 8 s | 5 s |
+| 100,000 | no | 0.4 s | over 25 s | over 25 s |
+
+`statement_timeout` ends it on time.

@@ -154,10 +154,12 @@ impl Binder<'_> {
             self.declared_column("", required(&cast.type_name)?)?;
         let value = match &required(&cast.arg)?.node {
             Some(Syntax::AArrayExpr(array)) => {
-                let is_for_each = modifier != NO_MODIFIER && domain.is_none() && self.respells_cast();
+                // An integer that became `bit` before it got the length would keep only its last bit.
+                let is_for_each = modifier != NO_MODIFIER
+                    && (ty.element() == Some(Type::BIT) || domain.is_none() && self.respells_cast());
                 let value =
                     self.array(array, ty.element(), if is_for_each { modifier } else { NO_MODIFIER })?;
-                if is_for_each && (value.ty, self.modifier(&value)) == (ty, modifier) {
+                if is_for_each && domain.is_none() && (value.ty, self.modifier(&value)) == (ty, modifier) {
                     return Ok(value);
                 }
                 value
