@@ -48,8 +48,7 @@ Another reader found no earmark left behind. In a gateway of 320 MB, a load stil
 An earmark refuses nothing: it can only have another load staged. But it counts in full while its load writes, so that memory counts twice for a time.
 The one 53200 stays unexplained. Loads that a rival forced to run again, beside an idle holder of memory, did not get it.
 
-The search found an older bug. A load with a foreign key or a publication gets 53200 if its rows are just too few to be written in this way:
-`tests/bugs/schema/a_load_just_short_of_very_many_rows_fits_in_memory.py` is expected to fail.
+The search found [an older bug](a-load-of-slightly-fewer-rows-ran-out-of-memory.md), in loads that were just too small to be written in this way.
 
 ## Cost
 

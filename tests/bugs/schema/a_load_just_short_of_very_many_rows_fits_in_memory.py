@@ -4,7 +4,6 @@ Seen on 4f9b8974 and e8530635. Here both the rows and the memory are a quarter o
 But this one is made in one piece, so it also keeps each row's values and the read of its parent.
 Fix: count those in `few_rows`, so that such a load is written as the larger ones are.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 from rig import *
 

@@ -18,6 +18,8 @@ use crate::table_locks;
 
 /// The memory that any other write may take for each key, however narrow its row is.
 const MEMORY_PER_KEY: usize = 384;
+/// And for each parent that a row names.
+const MEMORY_PER_PARENT: usize = 128;
 /// What each key takes while its batch is being written.
 const MEMORY_PER_KEY_OF_BATCH: usize = 256;
 const SPARE_MEMORY: usize = 4 << 20;
@@ -41,8 +43,14 @@ impl Room {
         let Load { context, transaction, layout, .. } = load;
         let (table, memory) = (&layout.table, governor::memory_left());
         let row_bytes = load.memory.bytes() / load.rows.len();
+        // Any other write that cannot go in batches holds all its rows at once, and their parents.
+        let is_one_piece = matches!(load.writing, Writing::AtTheEnd(_)) && !load.is_plain();
+        let beside_keys = match is_one_piece && table.successor.is_none() {
+            true => 2 * row_bytes + MEMORY_PER_PARENT * table.foreign_keys.len(),
+            false => 0,
+        };
         Room {
-            few_rows: (memory / MEMORY_PER_KEY / layout.indexes.len()) as u64,
+            few_rows: (memory / (MEMORY_PER_KEY * layout.indexes.len() + beside_keys)) as u64,
             // Each row is written again for a successor, with a read and an entry that leads there.
             memory: if table.successor.is_some() { 0 } else { memory },
             batch_memory: BATCH_ROWS * (2 * row_bytes + MEMORY_PER_KEY_OF_BATCH * layout.indexes.len()),

@@ -1,0 +1,27 @@
+# A load of slightly fewer rows ran out of memory
+
+## How it showed
+
+An `INSERT … SELECT` of 2.4 million rows of two integers got 53200 if its table had a foreign key or was published. Smaller and larger ones committed. With ten columns the gap was twice as wide.
+
+## Cause
+
+A load was written [in the way for very many rows](some-loads-of-narrow-rows-replaced-their-table.md) only if 384 bytes for each key did not fit.
+But such a statement makes its writes in one piece, and so also holds each row's values and parents.
+
+## Fix
+
+`Room::of` counts those too.
+
+## Tests
+
+- `tests/bugs/schema/a_load_just_short_of_very_many_rows_fits_in_memory.py`
+
+## Attempts to break it
+
+None yet by a second reader. Its author loaded ten sizes into seven kinds of table, with a limit of 64 MB. Of the 70 loads 25 failed before, and one fails still.
+That one is too large for an ordinary write, and cannot be staged, since its table is published and has rows.
+
+## Cost
+
+Under PostgreSQL's READ COMMITTED a load stops locking its keys and parents at fewer rows: about two million of two columns, or one million of ten. It then meets a rival at its commit.
