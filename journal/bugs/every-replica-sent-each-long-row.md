@@ -20,10 +20,13 @@ The driver now tells a node of each piece of an answer of over 64 KiB (`Node::an
 
 A replica that has sent nothing yet is gone around as before. So if storage needs over 10 ms to begin an answer, a second copy may still be sent. The time of such a copy is excused too, for 2 s after the lookup has been answered.
 
+Bytes excuse a lookup only while they may still add up to an answer (`Pending::lose_bytes_of` in `read/lookups.rs`). The copy that has come furthest may be lost once, as when its replica dies.
+If the next attempt is lost too, the lookup has its plain 2 s. The loss of a copy that was behind another counts for nothing.
+
 ## Tests
 
 In `tests/bugs/outcomes`: `a_long_row_crosses_a_slow_link_once`, `long_rows_that_are_asked_for_together_outlast_a_slow_link`, `a_row_that_arrives_in_bursts_outlasts_a_slow_link` and `a_read_of_long_rows_outlasts_a_slow_link`.
-`a_read_of_long_rows_goes_around_one_bad_link` shows what the fix must not cost. `inflow.rs` has tests of both rules. The simulator delivers messages whole, so it hardly exercises them.
+`a_read_of_long_rows_goes_around_one_bad_link` shows what the fix must not cost, and `a_read_whose_answer_is_always_broken_off_ends_in_time` what it did cost at first. `inflow.rs` has tests of both rules. The simulator delivers messages whole, so it hardly exercises them.
 
 ## Attempts to break it
 
@@ -45,12 +48,16 @@ A second reader froze one, two and all three replicas while a long answer was ar
 Other sessions' short reads of the same gateway were answered within 0.5 s, or failed within 2 s, as before.
 
 That reader found that one row of 12.8 MB at 24 Mbit/s still failed, after about 6 s, in ten runs of ten on a crowded machine. The first piece after each gap is 4 KiB, however much has come,
-and only that piece was set against the gap. Now the pieces that follow explain the rest. Nobody else has attacked that mend.
+and only that piece was set against the gap. Now the pieces that follow explain the rest.
+A third reader paused all storage during such a read. One pause of 5 s ended it after 2.0 s, and pauses of a second each after about 3 s, so bursts hide no outage.
+With storage running for 50 ms in each 200, one of two reads was answered.
 
-If its connections are reset every second, a read of that row fails after 5 to 14 s, where it took 2 s: each new beginning of the answer is excused, and only the pauses count.
+If its connections are reset every second, a read of that row failed after 5 to 14 s, where it had taken 2 s: each new beginning of the answer was excused, and only the pauses counted.
 Counting the time of an answer that was broken off ended it after 3 to 5 s. But it also failed a read over a full link of 8 Mbit/s, even if three lost connections were forgiven, so it was not kept.
+The third reader wrote the rule of the second loss. Twelve of twelve such reads then failed after 2.0 s, and a read still outlasted the death of each replica in turn, 2.3 s after it had begun.
+**Nobody else has attacked that rule.** With the whole cluster on 8 Mbit/s and packets being dropped, a row of 3.2 MB was read in 8 of 12 tries with it, and in 5 of 12 without. The others got 40001.
 With the whole cluster on 3 Mbit/s, reads failed with 40001 before that mend, as they did before the fix.
 
 ## Cost
 
-While a transaction's long answers are arriving, and for 250 ms after, going around a replica takes one more round trip. On a link that is full, one that freezes halfway is gone around after up to 100 ms. A read whose bytes need over 2 s is now answered, where it failed.
+While a transaction's long answers are arriving, and for 250 ms after, going around a replica takes one more round trip. On a link that is full, one that freezes halfway is gone around after up to 100 ms. A read whose bytes need over 2 s is now answered, where it failed, unless its answer is broken off twice. If that happens after its first 2 s, the error comes at once.

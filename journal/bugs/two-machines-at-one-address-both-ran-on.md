@@ -44,6 +44,10 @@ Under `--insecure`, anybody on the link can stop a machine that is cut off.
 A further reader found the listing of interfaces sound, and tried an address that is a second one with a label, and a link that had gone down and up. The old machine stopped.
 But once its interface had been made anew, it went on asking on the one that was gone, and both ran on. Each check now looks whether that interface still bears the address.
 
+The reader of that mend cut a sound machine off, and then put its address on two interfaces, on none, on the other one and back, and removed it twenty times in 18 s. No machine stopped.
+Questions left only by an interface that bore the address, at most one for each check, and none while there was no such interface. `run` took 0.3 s of processor time in 70 s, and kept no old socket.
+By reading, a new socket cannot stop anybody, since that still takes a rival's answer. Until the next check, a machine may go on listening on an interface that has just lost the address.
+
 ## Cost
 
 A machine without a log listens on the switch's port for UDP over IPv6, on that interface alone, and heeds only link-local senders. While its neighbours do not confirm it, it sends a datagram

@@ -562,8 +562,8 @@ impl Node for Database {
         Ok(next.into_iter().fold(Time::NEVER, Time::min))
     }
 
-    fn answer_is_arriving(&mut self, _: NodeId, id: u64, bytes: usize, context: &mut Context) {
-        self.parts().reads.note_piece(id, bytes, context.now);
+    fn answer_is_arriving(&mut self, peer: NodeId, id: u64, bytes: usize, context: &mut Context) {
+        self.parts().reads.note_piece(peer, id, bytes, context.now);
     }
 
     fn disconnected(&mut self, peer: NodeId, context: &mut Context) {

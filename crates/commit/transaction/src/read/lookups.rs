@@ -81,6 +81,10 @@ struct Pending {
     inflow: SharedInflow,
     /// The inflow's time when it `began`.
     inflow_time_before: Duration,
+    /// When the copy of its answer that had come furthest was first lost with its connection.
+    set_back_at: Option<Time>,
+    /// Whether the next attempt was lost too. Then no answer may ever arrive, so bytes excuse no waiting.
+    is_set_back_again: bool,
     /// The replica in whose window it counts. `None` until it has been sent.
     first_choice: Option<NodeId>,
     waiters: SmallVec<[Sender<Result<Answer>>; 1]>,
@@ -92,6 +96,8 @@ struct Ask {
     node: NodeId,
     sent: Time,
     state: AskState,
+    /// How much of this replica's answer has come.
+    bytes: usize,
 }
 
 impl Pending {
@@ -101,7 +107,21 @@ impl Pending {
 
     fn is_late(&self, now: Time) -> bool {
         let arriving = self.inflow.borrow().time - self.inflow_time_before;
-        self.began.is_some_and(|began| now - began >= self.patience + arriving)
+        let excused = if self.is_set_back_again { Duration::ZERO } else { arriving };
+        self.began.is_some_and(|began| now - began >= self.patience + excused)
+    }
+
+    fn lose_bytes_of(&mut self, peer: NodeId, now: Time) {
+        let Some(ask) = self.asks.iter_mut().find(|ask| ask.node == peer) else { return };
+        let lost = std::mem::take(&mut ask.bytes);
+        if self.asks.iter().any(|ask| ask.bytes > lost) {
+            return;
+        }
+        match self.set_back_at {
+            None => self.set_back_at = (lost > 0).then_some(now),
+            // One fault may end several connections.
+            Some(first) => self.is_set_back_again |= now - first >= timing::FAILURE_TIMEOUT,
+        }
     }
 
     fn is_abandoned(&self) -> bool {
@@ -165,6 +185,8 @@ impl Reads {
             began: None,
             inflow: inflow.clone(),
             inflow_time_before: Duration::ZERO,
+            set_back_at: None,
+            is_set_back_again: false,
             first_choice: None,
             waiters,
             asks,
@@ -174,8 +196,9 @@ impl Reads {
         self.to_send.push(self.last_id);
     }
 
-    pub fn note_piece(&mut self, id: u64, bytes: usize, now: Time) {
-        if let Some(read) = self.pending.get(&id) {
+    pub fn note_piece(&mut self, from: NodeId, id: u64, bytes: usize, now: Time) {
+        if let Some(read) = self.pending.get_mut(&id) {
+            read.asks.iter_mut().filter(|ask| ask.node == from).for_each(|ask| ask.bytes += bytes);
             read.inflow.borrow_mut().note_piece(bytes, read.began, now);
         } else if let Some((_, ended, inflow)) = self.spare.iter().rfind(|(spare, ..)| *spare == id) {
             // The transaction's next lookup may have to queue behind a copy, but a backlog of them must hide no outage.
@@ -190,7 +213,7 @@ impl Reads {
             _ => self.selector.answered(from, id, now),
         }
         if let bytes @ SMALLEST_PIECE_BYTES..=limits::FULL_BUFFER_BYTES = row_bytes(&answer) {
-            self.note_piece(id, bytes, now);
+            self.note_piece(from, id, bytes, now);
         }
         let Some(pending) = self.pending.get_mut(&id) else { return self.end_trial(id, now) };
         let Some(ask) = pending.asks.iter_mut().find(|ask| ask.node == from) else { return };
@@ -220,6 +243,7 @@ impl Reads {
     }
 
     pub fn disconnected(&mut self, peer: NodeId, now: Time) {
+        self.pending.values_mut().for_each(|read| read.lose_bytes_of(peer, now));
         let is_lost = |ask: &Ask| ask.node == peer && ask.state == AskState::Waiting;
         let lost = self.pending.iter().filter(|(_, read)| read.asks.iter().any(is_lost));
         for id in lost.map(|(id, _)| *id).collect::<Vec<_>>() {
@@ -403,8 +427,9 @@ impl Reads {
             *self.under_way.entry(node).or_default() += 1;
             self.reviews.push_back((now + config.hedge_after, id));
         }
+        let bytes = asks.iter().find(|ask| ask.node == node).map_or(0, |ask| ask.bytes);
         asks.retain(|ask| ask.node != node);
-        asks.push(Ask { node, sent: now, state: AskState::Waiting });
+        asks.push(Ask { node, sent: now, state: AskState::Waiting, bytes });
     }
 
     /// Keeps those of the `replicas` that may be asked for what another still owes, and gives the rest a trial.
