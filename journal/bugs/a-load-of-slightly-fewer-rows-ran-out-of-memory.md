@@ -19,8 +19,12 @@ But such a statement makes its writes in one piece, and so also holds each row's
 
 ## Attempts to break it
 
-None yet by a second reader. Its author loaded ten sizes into seven kinds of table, with a limit of 64 MB. Of the 70 loads 25 failed before, and one fails still.
+Its author loaded ten sizes into seven kinds of table, with a limit of 64 MB. Of the 70 loads 25 failed before, and one fails still.
 That one is too large for an ordinary write, and cannot be staged, since its table is published and has rows.
+A second reader found two such loads, one of them in a gap between sizes that commit. `tests/bugs/schema/a_load_into_a_published_table_with_rows_fits_in_memory.py` is expected to fail.
+
+That reader also found a new bug. All rows were taken to be as wide as the first ones, so a load of 20 MB that began with wide rows replaced its table, and failed another writer.
+`tests/bugs/schema/a_load_that_begins_with_wide_rows_commits_beside_a_writer.py` is expected to fail.
 
 ## Cost
 

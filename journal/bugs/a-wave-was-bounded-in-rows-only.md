@@ -28,7 +28,14 @@ In `tests/bugs/limits`: `scans_of_wide_rows_stay_within_the_gateways_memory.py`.
 
 ## Attempts to break it
 
-Its author ran the scans above, forwards and backwards, and counted their rows. It has had no second reader yet.
+Its author ran the scans above, forwards and backwards, and counted their rows.
+
+A second reader compared about 170 statements with PostgreSQL, on two tables whose rows jump between nothing and 2 MB. They had both orders, `LIMIT` and `OFFSET`, rare matches, index ranges,
+aggregates, joins, cursors, own uncommitted writes, `UPDATE`, `DELETE`, an index build and `SKIP LOCKED`. All agreed, and so did `pg_dump`. None of 24 write skews over such scans committed. No faults were tried.
+
+- An ordered scan took narrow rows one to a round trip while wide ones waited for their turn: 20,000 took 1.4 s, and had taken 0.12 s.
+  `tests/bugs/queries/waiting_wide_rows_do_not_slow_an_ordered_scan.py` is expected to fail.
+- Going by the code, a page that ends with its bytes counts as cut short. So [the open bug of one scan's time limit](a-few-long-rows-made-a-read-long.md) can now begin at 16 KiB in a bucket, where it took 256 KiB.
 
 ## Cost
 

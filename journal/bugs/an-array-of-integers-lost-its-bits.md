@@ -18,7 +18,7 @@ The elements of an `ARRAY[…]` that is cast to bits get their length together w
 
 ## Attempts to break it
 
-None yet.
+A second reader compared 120 such casts with PostgreSQL, in a query, under `GROUP BY` and in a view, and ran the views' definitions again. They had integers, bits, text, NULL, nested arrays, `varbit` and domains. No answer differed.
 
 ## Cost
 
