@@ -55,8 +55,33 @@ With storage running for 50 ms in each 200, one of two reads was answered.
 If its connections are reset every second, a read of that row failed after 5 to 14 s, where it had taken 2 s: each new beginning of the answer was excused, and only the pauses counted.
 Counting the time of an answer that was broken off ended it after 3 to 5 s. But it also failed a read over a full link of 8 Mbit/s, even if three lost connections were forgiven, so it was not kept.
 The third reader wrote the rule of the second loss. Twelve of twelve such reads then failed after 2.0 s, and a read still outlasted the death of each replica in turn, 2.3 s after it had begun.
-**Nobody else has attacked that rule.** With the whole cluster on 8 Mbit/s and packets being dropped, a row of 3.2 MB was read in 8 of 12 tries with it, and in 5 of 12 without. The others got 40001.
+With the whole cluster on 8 Mbit/s and packets being dropped, a row of 3.2 MB was read in 8 of 12 tries with it, and in 5 of 12 without. The others got 40001.
 With the whole cluster on 3 Mbit/s, reads failed with 40001 before that mend, as they did before the fix.
+
+A fourth reader attacked that rule with the row of 12.8 MB at 24 Mbit/s, and found no hang and no late error. The rule only takes excused time away, so no lookup has less than on 4f9b8974.
+
+| fault | reader | outcome |
+|---|---|---|
+| All connections reset once | plain | Answered |
+| Twice | a writer, a patient read | Answered |
+| Every second | a writer, a patient read | 40001 after 7.8 s |
+| Every 0.15 s, and every 3 s | plain | 40001 after 2.0 s, and after 6.0 s, at the second reset |
+| Only the sender's connections reset, twice | plain | Answered |
+| The sender killed while the others pause for 0.6 s | plain | Answered |
+| The sender frozen after 2.3 s, and the others reset every second | plain | 40001 after 5.4 s |
+| All connections reset twice | plain | **40001 at the second reset** |
+
+## Still open
+
+The promises say that receiving rows is not waiting. A read may still get 40001 before it has waited for 2 s, and so two reproductions are marked. Both count the *lulls*:
+the quarters of a second in which the gateway's machine receives less than 1 Mbit/s. They cannot tell which of those bytes reach the gateway.
+
+- `a_read_of_a_long_row_outlasts_two_lost_connections` fails after 1.0 s of lulls, because the second loss takes back all excused time. A connection that brought no bytes counts as that loss too.
+  Undoing the rule would bring back errors that come after up to 14 s.
+- `a_read_of_a_long_row_outlasts_a_full_link_that_drops_packets` has the whole cluster on 8 Mbit/s. The first read after the link has slowed down failed in most runs, after up to 1.3 s of lulls, and also in one run without the rule. Its cause was not found.
+  Later reads, each begun on a quiet link, failed in 0 of 22 tries with 3.2 MB, and in 4 of 8 with 12.8 MB, after 0.5 to 1.6 s of lulls. On 4f9b8974, eight of eight reads of 3.2 MB failed.
+
+A read that follows a failed one at once may also queue behind that one's abandoned copies, and time out. That is waiting, and within the promise. It probably explains part of the 4 failures in 12 above.
 
 ## Cost
 

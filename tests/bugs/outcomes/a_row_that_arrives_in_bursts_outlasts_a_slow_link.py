@@ -10,11 +10,7 @@ from _machines import *
 BYTES = 12800000
 
 in_a_network_of_its_own()
-with fleet(*THREE, "gateway = 1", tuning=["--gateway-cache=0"]) as f:
-    one = Session(f[3].url)
-    one.must("CREATE TABLE letters (id int PRIMARY KEY, body text)",
-             f"INSERT INTO letters SELECT 1, string_agg(md5(random()::text), '') FROM generate_series(1, {BYTES // 32})")
-    time.sleep(2)
+with one_long_letter(BYTES) as (f, one):
     limit_network(24)
     storage = [process["pid"] for process in f.processes("storage")]
     send(signal.SIGSTOP, *storage)
