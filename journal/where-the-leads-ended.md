@@ -1,7 +1,7 @@
 # Where the leads ended
 
 A review of 95cb781 left nine things that had been seen and had no reproduction, and four caveats that the documents had put in place of a fix.
-This is how each stood on 60753cf3. What it says of marked tests is as on 95d1de0c. Runs are those of [the promise check](../tests/promises/RESULTS.md).
+This is how each stood on 60753cf3. What it says of marked tests is as on 95d1de0c, but for the last four in their table, which came later. Runs are those of [the promise check](../tests/promises/RESULTS.md).
 
 ## Seen, and not explained
 
@@ -46,20 +46,23 @@ Each entry under "What differs" and "Known shortfalls" in `docs`, and each diffe
 | A lock above a join takes fewer rows of a sorted subquery than PostgreSQL's | `locks/a_lock_above_a_join_takes_all_rows_of_a_sorted_subquery` |
 | A waiting statement takes new rows once thousands of keys have changed | `locks/a_waiting_statement_takes_no_new_row_after_very_many_keys_have_moved` |
 | A cycle through a waiting `LOCK TABLE`, which PostgreSQL ends by reordering a queue, gives 40P01 | `locks/a_cycle_through_a_waiting_lock_table_is_reordered` |
+| An empty `"char"` is padded by a cast, an aggregate of a domain gives the base type, and access lists have the type `text[]` | `queries/a_few_rare_values_have_postgresqls_type_and_length` |
+| A few missing functions and rare spellings of intervals get another SQLSTATE, and a few calls that fail in PostgreSQL have an answer | `queries/rare_calls_and_spellings_end_as_in_postgresql_or_are_refused` |
+| Some subqueries in grouping sets, and some overloads and drops of columns, are refused | `queries/rare_forms_of_supported_statements_are_not_refused` |
+| A locking cursor with a volatile query locks all its rows at once, and `ALTER SEQUENCE` does not wait for a transaction that has called `nextval` | `locks/a_volatile_cursor_and_nextval_lock_as_in_postgresql` |
 
 **Neither.** These have no marked test. The first group was documented at 95cb781, but no design calls for it:
 
-- A few missing functions and rare spellings of dates get another SQLSTATE, and a few calls that fail in PostgreSQL have an answer. `scripts/compare-protocol` lists small differences in the protocol.
+- `scripts/compare-protocol` lists small differences in the protocol.
 - Routines and stored views may have the syntax of later versions. That is now left on purpose, so that old dumps restore.
-- Access lists have the type `text[]`, an empty `"char"` is padded by a cast, and an aggregate of a domain gives the base type.
-- `ALTER SEQUENCE` does not wait for a transaction that has called `nextval`, and `lock_timeout` has another message. A query of `pg_sequences` waits for nobody, [on purpose](bugs/pg-sequences-waited-for-a-change.md).
-- A locking cursor locks all its rows at once if its query is volatile, locks in a subquery, or follows a load. A loop with no `EXIT` may take the rest of its rows at once. At 95cb781 every cursor and loop did.
+- `lock_timeout` has another message. A query of `pg_sequences` waits for nobody, [on purpose](bugs/pg-sequences-waited-for-a-change.md).
+- Like the volatile one above, a locking cursor may lock all its rows at once if it locks in a subquery, or follows a load. A loop with no `EXIT` may take the rest of its rows at once. At 95cb781 every cursor and loop did.
 
 The second group was written down later, as the price of a fix:
 
 - An index that depends on the time zone serves only its author's, and one on `jsonb` under a language's order serves only equality. A view shows a renamed column by an alias.
 - `REINDEX` within a transaction fails with 40001 beside a writer. A temporary index is not rebuilt when another session changes its meaning.
-- New refusals: `set_config` in a check, sorting unlike records, some subqueries in grouping sets, some overloads and drops of columns, a transaction id in octal, and a bound locking query whose table was altered.
+- New refusals: `set_config` in a check, [on purpose](bugs/a-check-hijacked-the-importer.md); sorting some unlike records; a transaction id in octal; and a bound locking query whose table was altered, where PostgreSQL fails the change itself.
 - A swap of unique values is sent with a NULL in between, or fails. A stream stops at a huge write from before its publication. A large transaction fails if its table is published meanwhile, and published rows count more towards its size.
 
 Most of what the journal's pages list as left is about speed. These are not, and have no marked test either, since each takes a fault or a crowd:

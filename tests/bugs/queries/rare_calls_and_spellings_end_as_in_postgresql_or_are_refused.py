@@ -1,0 +1,19 @@
+"""S5: a few missing forms of functions get 42883, and rare spellings of intervals 22007, where an answer or 0A000 is due. Conversely, `avg` of huge floats and a pattern that PostgreSQL finds too complex have their correct answer, and no error.
+
+Seen on fd00f39a, and documented since 95cb781. These are examples, and there are more of each kind.
+No fix has been tried.
+"""
+# Expected to fail until its bug is fixed.
+from rig import *
+
+CASES = [("isfinite(interval '1 hour')", True),
+         ("length('a'::bytea, 'UTF8')", 1),
+         (""""timestamp"(date '2000-01-01', time '04:05')::text""", "2000-01-01 04:05:00"),
+         ("interval '1 microsecon'::text", "00:00:00.000001"),
+         ("interval 'P1e1D'::text", "10 days"),
+         ("avg(x) FROM (VALUES (1e200::float8), (1)) v (x)", "22003"),
+         ("'a' ~ repeat('x*y*z*', 1000)", "2201B")]
+
+with server() as s:
+    a = Session(s.url)
+    expect_all(*[(text, a(f"SELECT {text}"), wanted, "0A000") for text, wanted in CASES])
