@@ -11,11 +11,12 @@ But such a statement makes its writes in one piece, and so also holds each row's
 
 ## Fix
 
-`Room::of` counts those too.
+`Room` counts those too, each row with its own size.
 
 ## Tests
 
 - `tests/bugs/schema/a_load_just_short_of_very_many_rows_fits_in_memory.py`
+- `tests/bugs/schema/a_load_that_begins_with_wide_rows_commits_beside_a_writer.py`
 
 ## Attempts to break it
 
@@ -24,7 +25,7 @@ That one is too large for an ordinary write, and cannot be staged, since its tab
 A second reader found two such loads, one of them in a gap between sizes that commit. `tests/bugs/schema/a_load_into_a_published_table_with_rows_fits_in_memory.py` is expected to fail.
 
 That reader also found a new bug. All rows were taken to be as wide as the first ones, so a load of 20 MB that began with wide rows replaced its table, and failed another writer.
-`tests/bugs/schema/a_load_that_begins_with_wide_rows_commits_beside_a_writer.py` is expected to fail.
+That has been mended, and the mend has had no reader yet.
 
 ## Cost
 

@@ -2,7 +2,6 @@
 
 Seen on fd00f39a, and not on 4f9b8974. `Room::of` takes all rows to be as wide as the first ones.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 ROWS = 20_000

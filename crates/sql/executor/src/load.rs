@@ -114,9 +114,10 @@ impl<'a> Load<'a> {
     pub async fn push(&mut self, row: Vec<Value>) -> Outcome<()> {
         self.count += 1;
         if let Route::Replacing(replacement) = &mut self.route {
+            replacement.room.count(&row);
             replacement.stage.push(&row).await?;
             let Replacement { stage, held_bytes, room, old_rows, .. } = &**replacement;
-            let are_too_many = self.count >= room.few_rows && !room.holds(stage);
+            let are_too_many = !room.has_few_rows() && !room.holds(stage);
             if old_rows.is_none() && (stage.unsent_bytes() >= *held_bytes || are_too_many) {
                 Box::pin(self.stop_holding_back()).await?;
             }
@@ -143,7 +144,7 @@ impl<'a> Load<'a> {
         let mut provisions = None;
         if let Route::Replacing(held) = &self.route
             && held.old_rows.is_none()
-            && self.count >= held.room.few_rows
+            && !held.room.has_few_rows()
         {
             provisions = Box::pin(self.provide_for(&held.stage, &held.room)).await?;
             if provisions.is_none() {
@@ -272,12 +273,13 @@ impl<'a> Load<'a> {
         } else {
             context.services.bulk.shared_table_bytes.min(governor::memory_left() / HELD_SHARE_OF_MEMORY)
         };
-        let room = Room::of(self);
+        let mut room = Room::of(self);
         let indexes = 0..layout.indexes.len();
         let mut stage = Stage::new(context, transaction, layout, indexes);
         stage.is_holding_back = true;
         stage.are_rows_new = true;
         for row in std::mem::take(&mut self.rows) {
+            room.count(&row);
             stage.push(&row).await?;
         }
         self.memory.clear();

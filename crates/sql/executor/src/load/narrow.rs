@@ -8,6 +8,7 @@
 use governor::Earmark;
 use planner::plan::Layout;
 use protocol::TableId;
+use types::Value;
 
 use super::{BATCH_ROWS, Load, Writing};
 use crate::execute::{Change, Changes, Parents, write};
@@ -26,8 +27,12 @@ const SPARE_MEMORY: usize = 4 << 20;
 
 /// What a load may take as an ordinary write.
 pub(super) struct Room {
-    /// Fewer rows than this fit, however they are written.
-    pub few_rows: u64,
+    /// What any other write would have left, after the rows so far.
+    memory_left: usize,
+    /// What such a write takes for each row, but for its values.
+    memory_per_row: usize,
+    /// Whether it would also hold all their values, twice.
+    holds_values: bool,
     memory: usize,
     /// The part of that which one batch takes.
     batch_memory: usize,
@@ -45,12 +50,12 @@ impl Room {
         let row_bytes = load.memory.bytes() / load.rows.len();
         // Any other write that cannot go in batches holds all its rows at once, and their parents.
         let is_one_piece = matches!(load.writing, Writing::AtTheEnd(_)) && !load.is_plain();
-        let beside_keys = match is_one_piece && table.successor.is_none() {
-            true => 2 * row_bytes + MEMORY_PER_PARENT * table.foreign_keys.len(),
-            false => 0,
-        };
+        let holds_values = is_one_piece && table.successor.is_none();
+        let parents = if holds_values { table.foreign_keys.len() } else { 0 };
         Room {
-            few_rows: (memory / (MEMORY_PER_KEY * layout.indexes.len() + beside_keys)) as u64,
+            memory_left: memory,
+            memory_per_row: MEMORY_PER_KEY * layout.indexes.len() + MEMORY_PER_PARENT * parents,
+            holds_values,
             // Each row is written again for a successor, with a read and an entry that leads there.
             memory: if table.successor.is_some() { 0 } else { memory },
             batch_memory: BATCH_ROWS * (2 * row_bytes + MEMORY_PER_KEY_OF_BATCH * layout.indexes.len()),
@@ -60,6 +65,18 @@ impl Room {
             },
             trail_bytes: trail::most_bytes(context, transaction, table),
         }
+    }
+
+    /// Each row counts with its own size, since the first ones may be far wider than the rest.
+    pub fn count(&mut self, row: &[Value]) {
+        let size = || size_of::<Vec<Value>>() + row.iter().map(Value::size_bytes).sum::<usize>();
+        let values = if self.holds_values { 2 * size() } else { 0 };
+        self.memory_left = self.memory_left.saturating_sub(self.memory_per_row + values);
+    }
+
+    /// Whether the rows so far fit, however they are written.
+    pub fn has_few_rows(&self) -> bool {
+        self.memory_left > 0
     }
 
     /// Whether the rows of `stage` fit, but for their parents.
@@ -123,7 +140,7 @@ impl Load<'_> {
 fn batches(
     layout: &Layout,
     mut stored: impl Iterator<Item: AsRef<[u8]>>,
-) -> impl Iterator<Item = types::Result<Vec<Vec<types::Value>>>> {
+) -> impl Iterator<Item = types::Result<Vec<Vec<Value>>>> {
     std::iter::from_fn(move || {
         let rows =
             governor::paced(stored.by_ref().take(BATCH_ROWS)).map(|row| layout.decode_all(row.as_ref()));
