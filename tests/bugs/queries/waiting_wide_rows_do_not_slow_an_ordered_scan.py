@@ -2,7 +2,6 @@
 
 Seen on fd00f39a, and not on 4f9b8974. `Reader::take_scans` sizes a page by the rows that wait.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 NARROW = 5000

@@ -238,7 +238,9 @@ impl Reader {
     fn take_scans(&mut self, enough_bytes: usize) -> impl Iterator<Item = Scan> {
         let reverse = self.order == Some(true);
         let horizon = self.waiting.get(self.lookahead.min(self.wave_rows / 4)).map(|row| row.0.columns());
-        let limit = self.page.min(self.wave_rows / self.ranges.len().max(1)).max(1) as u32;
+        // In order, the rows that wait may be far wider than those that are due. The pages' bytes bound such a wave.
+        let most_rows = if self.order.is_some() { WAVE_ROWS } else { self.wave_rows };
+        let limit = self.page.min(most_rows / self.ranges.len().max(1)).max(1) as u32;
         let filters = if self.indirect { &[][..] } else { &self.filters };
         // Whoever keeps coming back for full pages of many ranges is in no hurry over one of them.
         let bulk = self.is_bulk || self.waves > 0 && self.ranges.len() * self.page >= BULK_WAVE_ROWS;
