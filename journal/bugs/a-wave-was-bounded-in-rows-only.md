@@ -17,14 +17,14 @@ The twelve scans now all finish, and peak at 206 MB. Four scans of 6,000 such ro
 
 **Still open:** a first wave knows nothing of the rows' width, and only pages can be cut short.
 
-- Rows that are fetched by key come all at once: those of a long `IN` list, of a join's batch, and of the first wave of an index scan. Four such scans of 5,000 rows took the gateway to 699 MB.
+- Rows that are fetched by key have [their own page](rows-fetched-by-key-came-all-at-once.md).
 - A scan's first wave takes a row from each bucket, however long. So may any wave whose rows are far wider than the last one's.
 
-No fix for those has been tried. To try a few keys first would cost narrow rows a round trip. To avoid that, storage would have to be able to answer that a row is too long.
+No fix for that has been tried. Storage would have to be able to answer that a row is too long.
 
 ## Tests
 
-In `tests/bugs/limits`: `scans_of_wide_rows_stay_within_the_gateways_memory.py`. `a_first_wave_of_wide_rows_stays_within_the_gateways_memory.py` is expected to fail.
+In `tests/bugs/limits`: `scans_of_wide_rows_stay_within_the_gateways_memory.py`. `a_first_piece_of_very_long_rows_stays_within_the_gateways_memory.py` is expected to fail.
 
 ## Attempts to break it
 

@@ -3,7 +3,6 @@
 A lookup of a key has no limit in bytes, and a first wave (crates/sql/executor/src/execute/reader.rs) knows nothing of the rows' width.
 That of a scan also takes a row from each of 256 buckets, however long.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long, takes gigabytes.
 from rig import *
 from _roles import *

@@ -4,7 +4,7 @@ use planner::plan::{Join, JoinKind, Node, Plan};
 
 use super::Execution;
 
-use super::reader::fetch;
+use super::reader::{fetch, fetch_put_off};
 use crate::failure::Outcome;
 
 /// A lookup join starts with few left rows, in case a LIMIT is soon met, and doubles up to this.
@@ -53,6 +53,7 @@ impl Execution<'_> {
     pub(super) async fn lookup_join(&self, join: &Join, inputs: &[Plan]) -> Outcome<()> {
         let Node::Scan(scan) = &inputs[1].node else { unreachable!("a lookup is of a scan") };
         let (mut left, mut rows, mut batch) = (self.open(&inputs[0]), self.spool(&inputs[0].live), 32);
+        let mut piece = None;
         loop {
             let mut readers = Vec::new();
             let mut ranges = 0;
@@ -62,6 +63,7 @@ impl Execution<'_> {
                 if self.has_renewed_rows() && join.kind != JoinKind::Anti {
                     Box::pin(self.look_up_as_at_first(&inputs[..1], scan, &mut reader)).await?;
                 }
+                reader.piece = piece.unwrap_or(reader.piece);
                 ranges += reader.lookups().max(1);
                 readers.push(reader);
             }
@@ -69,8 +71,14 @@ impl Execution<'_> {
                 return Ok(());
             }
             fetch(self.transaction, &mut readers).await?;
+            piece = Some(readers[0].piece);
+            let mut readers = readers.into_iter();
             // The last row restored is the last that the left input gave, as that input expects.
-            for (place, mut reader) in readers.into_iter().enumerate() {
+            for place in 0..readers.len() {
+                if readers.as_slice()[0].has_put_off() {
+                    Box::pin(fetch_put_off(self.transaction, readers.as_mut_slice())).await?;
+                }
+                let mut reader = readers.next().expect("each left row has a reader");
                 rows.restore(place);
                 let (mut any, mut more) = (false, true);
                 while more && self.next_match(scan, &mut reader).await? {

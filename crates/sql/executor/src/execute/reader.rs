@@ -30,6 +30,8 @@ const WAVE_ROWS: usize = 65_536;
 const FIRST_WAVE_ROWS: usize = 8192;
 /// About what the rows of one wave take. They arrive between the statement's turns, where nothing can refuse them.
 const WAVE_BYTES: usize = 8 << 20;
+/// No more rows than this are fetched by key before their width is known. A scan's first wave has as many buckets.
+const FIRST_PIECE_KEYS: usize = 256;
 /// However many ranges share a wave, a page may take this much. A join would pay a round trip for each that is cut.
 const LEAST_PAGE_BYTES: usize = 16 << 10;
 /// The same for a long scan beside traffic. Its answers come at once, and the thread's other sessions wait while they are decoded.
@@ -67,6 +69,12 @@ pub struct Reader {
     pub past: Option<Past>,
     /// How the statement is going to lock the rows, if it is worth asking for that early.
     pub locks: Option<LockMode>,
+    /// Whether it may fetch many rows by key a piece at a time, as they are wanted.
+    pub may_put_off: bool,
+    /// How many rows to fetch by key next.
+    pub piece: usize,
+    /// The keys of rows that come after those that are waiting, and before any that further lookups find.
+    put_off: VecDeque<Key>,
     /// How many rows to ask each range for next.
     page: usize,
     /// How many rows fit in a wave, if they are as wide as the latest were.
@@ -102,6 +110,9 @@ impl Reader {
             bounds: Vec::new(),
             past: None,
             locks: None,
+            may_put_off: false,
+            piece: FIRST_PIECE_KEYS,
+            put_off: VecDeque::new(),
             page: 1,
             wave_rows: WAVE_ROWS,
             follow: 1,
@@ -116,6 +127,10 @@ impl Reader {
 
     pub fn lookups(&self) -> usize {
         self.points.len() + self.ranges.len()
+    }
+
+    pub fn has_put_off(&self) -> bool {
+        !self.put_off.is_empty()
     }
 
     /// Its points and ranges, in order.
@@ -175,6 +190,7 @@ impl Reader {
                         }
                     }
                     self.note_width(self.ready.len(), self.ready.iter().map(size).sum());
+                    self.piece = self.wave_rows;
                 }
                 if let Some(renewal) = self.renewal.as_ref().filter(|_| self.order.is_some()) {
                     let mut rows = Vec::from(std::mem::take(&mut self.ready));
@@ -185,6 +201,10 @@ impl Reader {
             }
             if !self.groups.is_empty() {
                 return Ok(true);
+            }
+            if self.has_put_off() {
+                Box::pin(fetch_put_off(transaction, std::slice::from_mut(self))).await?;
+                continue;
             }
             if self.lookups() == 0 {
                 return Ok(false);
@@ -216,7 +236,7 @@ impl Reader {
         let mut settled = self.waiting.partition_point(is_settled);
         if self.indirect && self.covering.is_none() {
             // Each costs a lookup, so take only as many as seem to be wanted.
-            settled = settled.min(self.follow).min(self.wave_rows);
+            settled = settled.min(self.follow).min(self.piece);
             if settled > 0 {
                 self.follow = (self.follow * 2).min(PAGE_ROWS);
             }
@@ -303,6 +323,18 @@ fn directed(left: &[u8], right: &[u8], reverse: bool) -> Ordering {
 
 /// One wave for all of these readers, which must be of one index.
 pub async fn fetch(transaction: &Transaction, readers: &mut [Reader]) -> Outcome<()> {
+    let is_too_many = |readers: &[Reader], keys: fn(&Reader) -> usize| {
+        readers.iter().map(keys).sum::<usize>() > FIRST_PIECE_KEYS && readers.iter().all(|it| it.may_put_off)
+    };
+    if is_too_many(readers, |reader| reader.points.len())
+        && readers.iter().all(|reader| !reader.indirect && reader.ranges.is_empty())
+    {
+        for Reader { points, put_off, order, .. } in &mut *readers {
+            points.sort_by(|left, right| directed(left.columns(), right.columns(), *order == Some(true)));
+            put_off.extend(points.drain(..));
+        }
+        return Box::pin(fetch_put_off(transaction, readers)).await;
+    }
     let (mut keys, mut scans) = (SmallVec::<[Key; 1]>::new(), SmallVec::<[Scan; 1]>::new());
     let mut shares = SmallVec::<[(usize, usize); 1]>::new();
     // A page overshoots by up to a row, and the first wave knows nothing of their width.
@@ -347,11 +379,16 @@ pub async fn fetch(transaction: &Transaction, readers: &mut [Reader]) -> Outcome
         }
         reader.after_wave(points + scans, took, is_short);
     }
-    if is_followed {
+    if is_followed && readers[0].covering.is_none() && is_too_many(readers, |reader| reader.waiting.len()) {
+        for Reader { waiting, put_off, .. } in &mut *readers {
+            for (_, entry) in waiting.drain(..) {
+                put_off.push_back(Layout::decode_entry(&entry)?);
+            }
+        }
+        Box::pin(fetch_put_off(transaction, readers)).await?;
+    } else if is_followed {
         let Reader { reading, locks, .. } = readers[0];
-        // The readers of a join may each compare with another value.
-        let is_shared = |filter: &&Filter| readers.iter().all(|reader| reader.filters.contains(filter));
-        let filters: Vec<Filter> = readers[0].filters.iter().filter(is_shared).cloned().collect();
+        let filters = shared_filters(readers);
         let covering = readers[0].covering.clone();
         let entries = readers.iter_mut().flat_map(|reader| &mut reader.waiting).collect();
         match covering {
@@ -369,6 +406,40 @@ pub async fn fetch(transaction: &Transaction, readers: &mut [Reader]) -> Outcome
     {
         reader.note_width(reader.waiting.len() + reader.groups.len(), reader.waiting.iter().map(size).sum());
     }
+    Ok(())
+}
+
+/// The readers of a join may each compare with another value.
+fn shared_filters(readers: &[Reader]) -> Vec<Filter> {
+    let is_shared = |filter: &&Filter| readers.iter().all(|reader| reader.filters.contains(filter));
+    readers[0].filters.iter().filter(is_shared).cloned().collect()
+}
+
+/// Fetches about a wave of the rows that these readers have put off, from the first on. Each piece sizes the next.
+pub async fn fetch_put_off(transaction: &Transaction, readers: &mut [Reader]) -> Outcome<()> {
+    let Reader { reading, mut piece, .. } = readers[0];
+    let (past, filters, mut taken_bytes) = (readers[0].past.clone(), shared_filters(readers), 0);
+    while taken_bytes < WAVE_BYTES / 2 && readers.iter().any(Reader::has_put_off) {
+        let keys = Vec::from_iter(readers.iter().flat_map(|reader| &reader.put_off).take(piece).cloned());
+        let mut rows = transaction.get_as_of(past.as_ref(), &keys, &filters, reading).await?.into_iter();
+        let (mut found, mut bytes) = (0, 0);
+        for Reader { put_off, waiting, indirect, .. } in &mut *readers {
+            for (key, row) in put_off.drain(..put_off.len().min(rows.len())).zip(&mut rows) {
+                match row {
+                    Some(row) => {
+                        (found, bytes) = (found + 1, bytes + key.len() + row.len());
+                        waiting.push((key, row));
+                    }
+                    None if *indirect => return Err(corrupt("an index entry leads to no row").into()),
+                    None => {}
+                }
+            }
+        }
+        assert_eq!(rows.len(), 0, "each row goes to the reader that asked for it");
+        piece = (WAVE_BYTES * found).checked_div(bytes).unwrap_or(piece * 4).clamp(1, WAVE_ROWS);
+        taken_bytes += bytes;
+    }
+    readers.iter_mut().for_each(|reader| reader.piece = piece);
     Ok(())
 }
 

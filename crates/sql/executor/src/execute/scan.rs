@@ -141,6 +141,10 @@ impl Execution<'_> {
         if let Some(statement) = self.repeated_statement() {
             Box::pin(self.read_as_at_first(statement, scan, &mut reader)).await?;
         }
+        // A statement that writes or locks may move on to a later snapshot, at which an entry's row could be gone.
+        reader.may_put_off = !self.program.writes
+            && scan.locks.is_none()
+            && matches!(reader.reading, transaction::Reading::Columns(_));
         // A claim on a row that turns out not to be wanted is briefly in others' way.
         let is_one_row = reader.points.len() == 1 && reader.ranges.is_empty();
         let wants_most = scan.limit.is_none() && (!reader.indirect || scan.filter.is_empty());
