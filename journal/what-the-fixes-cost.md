@@ -2,7 +2,7 @@
 
 **The problem.** The fixes since 0.3 added work to the commit path: tenures on locks and in Raft's messages, a mark for each statement, a trail for each writer.
 **The decision.** They stay, whatever they cost.
-**The number.** About 10% of the on-sale's peak, and 5% of the hot row's rate.
+**The number.** About 18% of the on-sale's peak, and 13% of the hot row's rate, on fd00f39a.
 
 95cb781 and 60753cf3 ran in turn on one otherwise idle machine with 32 cores, each in a fresh cluster from `ledgerline up`, with 200,000 accounts and 20 events:
 
@@ -24,6 +24,15 @@ Later fixes made a gateway keep a copy of each check, so that it can [repeat a l
 |---|--:|--:|
 | peak | 6,034 / 6,391 / 5,636 | 8,015 / 7,622 / 5,127 |
 | hot | 10,223 / 10,270 / 8,468 | 8,045 / 8,580 / 11,309 |
+
+fd00f39a was measured in the same way, with two gateways, on a calm host. The ranges lie apart, and every audit was clean.
+
+| commits a second | 95cb781 | fd00f39a | the medians' ratio |
+|---|--:|--:|--:|
+| peak | 9,597 / 10,053 / 9,255 / 10,266 | 8,117 / 7,937 / 8,123 / 7,606 | 0.82 |
+| hot | 14,658 / 14,713 / 14,842 / 14,758 | 12,754 / 12,859 / 12,452 / 12,767 | 0.87 |
+
+Its rates are lower than the first table's on both sides, so the machine or the setup differed. How much of the step from 0.90 to 0.82 is due to the later fixes is therefore not known.
 
 The runs were made as the first superuser, with no slot and no switch. So they do not show three costs, which have not been measured:
 the round trip that [a prompt `REVOKE`](bugs/a-revoke-was-late-at-another-gateway.md) adds for other roles, [the trail](bugs/a-subscriber-is-sent-what-nobody-did.md) in entries,
