@@ -1,6 +1,6 @@
 """S2: an empty `"char"` that is cast to `char(n)` is padded, an aggregate of a domain has the base type, and an access list has the type `text[]`. PostgreSQL gives another value or type.
 
-Seen on fd00f39a, and documented since 95cb781. PostgreSQL casts the empty `"char"` to one zero byte, at which its output ends. No fix has been tried.
+Seen on fd00f39a, and documented since 95cb781. PostgreSQL casts the empty `"char"` to one zero byte, at which its output ends. journal/bugs/an-aggregate-forgets-its-domain.md says what was tried.
 """
 # Expected to fail until its bug is fixed.
 from rig import *
