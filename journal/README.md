@@ -10,7 +10,7 @@ A page tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITEC
 
 ## The fixes since 0.3
 
-- [Bugs](bugs): a page for each, with its cause, its fix and its test. Those that are open are the [known issues](../README.md#known-issues)
+- [Bugs](bugs): a page for each, with its cause, its fix and its test. Those that are open are the [known issues](../docs/known-issues.md)
 - [What the fixes cost](what-the-fixes-cost.md): the on-sale before and after
 - [Checks, read a second time](checks-read-a-second-time.md): those that had been loosened, and the strictness that was put back
 - [Following the runbook](following-the-runbook.md): each procedure beside a sale, and what was left out
