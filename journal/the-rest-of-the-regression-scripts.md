@@ -27,7 +27,7 @@ The last kind returns and stores nothing, and was not sorted further. The tables
 | Oids, and the names of temporary schemas and of the first database | 11 | Left to the installation |
 | `SHOW transaction_isolation`, which tells the level in force | 10 | [Documented](../docs/read-committed.md) |
 | A sequence skipped a number, beside a change of schema or for a constant that failed | 9 | [Mended](bugs/a-slow-sequence-skipped-numbers.md) |
-| A busy sequence took blocks, and `log_cnt` | 6 | [Documented](../docs/sql.md#sequences) |
+| A busy sequence took blocks, and `log_cnt` | 6 | [Documented](../docs/sql/sequences.md) |
 | PostgreSQL drew a number for a statement that we refused | 2 | Made by the comparison |
 | The last bit of `cbrt` | 2 | Left to the platform |
 | Whether a table was rewritten, a tag for a foreign table, and a `COMMIT` after a statement that only we accept | 3 | No value of a user's |
@@ -54,7 +54,7 @@ The last kind returns and stores nothing, and was not sorted further. The tables
 | They follow from a refusal, or from an invalid index, and the script did not see that | 56 | Made by the comparison |
 | Rare forms: dates beyond all timestamps, infinite frames, odd spellings, rights on the catalogs | 61 | Ten forms are [mended](bugs/rare-statements-were-misjudged.md) |
 | The right to make a view, temporary tables in a read-only transaction, and the size of a key | 12 | [Documented](../docs/sql.md) |
-| The script's limit of 20 s, mostly for an index that was built beside busy sessions | 10 | [Documented](../docs/sql.md#bulk-loads) |
+| The script's limit of 20 s, mostly for an index that was built beside busy sessions | 10 | [Documented](../docs/sql/bulk-loads.md) |
 | [`ROW(v.*)` in `SET`](bugs/a-star-in-an-assigned-row-was-one-value.md), [strings that were misread](bugs/strings-were-misread.md), and `pg_sequences.last_value` | 6 | Mended |
 
 Two of the last hid something worse. With other inputs, the star stored a wrong value and the name meant another table.
@@ -63,7 +63,7 @@ Two of the last hid something worse. With other inputs, the star stored a wrong 
 
 | cause | | |
 |---|--:|---|
-| Views, indexes and conditions are shown as they were written | 93 | [Documented](../docs/sql.md#catalogs) |
+| Views, indexes and conditions are shown as they were written | 93 | [Documented](../docs/sql/catalogs.md) |
 | Built-in objects, TOAST, statistics, oids and the types of some columns. Also options that are forgotten, such as `UNLOGGED` | 132 | The options have been [mended](bugs/the-catalogs-forget-options-without-effect.md) |
 | Identity columns, the names of indexes, views' triggers, and discarded tables | 35 | [Mended](bugs/the-catalogs-misdescribed-sequences-and-indexes.md) |
 

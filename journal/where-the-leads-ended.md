@@ -25,10 +25,10 @@ Each entry under "What differs" and "Known shortfalls" in `docs`, and each diffe
 
 | where | what |
 |---|---|
-| [Queries](../docs/sql.md#queries-and-writes) | The order of rows without `ORDER BY`, uniqueness at the end of a statement, which of several errors is raised, and `EXPLAIN`. A portal starts at Execute. Five kinds of cursor make their rows early |
-| [Schema](../docs/sql.md#schema) | Hash, BRIN and GIN indexes. The limits of composite types, domains, extensions and functions in checks. Options that do nothing. The rules of temporary tables. A busy sequence has gaps |
-| [Types](../docs/sql.md#types-and-functions) | The last bit of functions of floats, the history of time zones, and ICU4X's order for every locale |
-| [Catalogs and roles](../docs/sql.md#catalogs) | Expressions are shown as written, and built-in functions are not listed. Creating a view takes the right to read its sources |
+| [Queries](../docs/sql/queries.md) | The order of rows without `ORDER BY`, uniqueness at the end of a statement, which of several errors is raised, and `EXPLAIN`. A portal starts at Execute. Five kinds of cursor make their rows early |
+| [Schema](../docs/sql/schema.md) | Hash, BRIN and GIN indexes. The limits of composite types, domains, extensions and functions in checks. Options that do nothing. The rules of temporary tables. A busy sequence has gaps |
+| [Types](../docs/sql/types.md) | The last bit of functions of floats, the history of time zones, and ICU4X's order for every locale |
+| [Catalogs and roles](../docs/sql/catalogs.md) | Expressions are shown as written, and built-in functions are not listed. Creating a view takes the right to read its sources |
 | [Routines](../docs/routines.md#what-differs) | A handler catches no conflict, and two inserts of one key are a conflict. A set is made at once, notices come at the end, nothing is inlined, and a trigger takes ownership |
 | [Replication](../docs/replication.md#what-differs-from-postgresql) | A table without a key is published whole. Transaction ids repeat, a slot's position is saved every 10 s, and there are 64 slots |
 | [Isolation specs](../docs/read-committed.md#postgresqls-isolation-specs) | Stronger levels say 40001 at other times. Queries and upkeep take no lock, a change of a table keeps all writers out, queues are fair, and the youngest is a deadlock's victim |

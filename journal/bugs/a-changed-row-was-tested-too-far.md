@@ -16,7 +16,7 @@ The statement looks again, and had the changed rows as they were found only for 
 ## Fix
 
 - PostgreSQL makes joins of a plain `NOT EXISTS` and of an `IN` that depends on no row. So a changed row keeps the verdict of the first, and must seek the same value in the second. Under an `OR`, and in other shapes, both are tested again, as there.
-- A row of which only the key is locked stays as it was found, unless somebody has locked that key too. A statement that waits for an advisory lock still starts afresh, since it is [promised](../../docs/sql.md#advisory-locks) all that was done under that lock. PostgreSQL's keeps its old rows.
+- A row of which only the key is locked stays as it was found, unless somebody has locked that key too. A statement that waits for an advisory lock still starts afresh, since it is [promised](../../docs/sql/advisory-locks.md) all that was done under that lock. PostgreSQL's keeps its old rows.
 - The volatile values of a `SET` are first computed for the changed row as it was, and so is a `nextval` among a locking query's outputs.
 - A `MERGE` locks the unique keys of its new rows as it locks its old rows, and so keeps to what it had found.
 

@@ -7,7 +7,7 @@ The same went for any `COPY` or `INSERT … SELECT` of over 8,192 rows, and for 
 
 ## Cause
 
-A load gathers its rows by bucket. If it is [huge](../../docs/sql.md#bulk-loads), it commits them in batches that leave no trail, and the row log has each batch by key.
+A load gathers its rows by bucket. If it is [huge](../../docs/sql/bulk-loads.md), it commits them in batches that leave no trail, and the row log has each batch by key.
 Otherwise it made ordinary writes of them, bucket by bucket.
 
 ## Fix

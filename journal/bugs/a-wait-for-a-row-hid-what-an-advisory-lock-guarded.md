@@ -3,7 +3,7 @@
 ## How it showed
 
 On 4f9b8974, under PostgreSQL's READ COMMITTED, `UPDATE u SET n = (SELECT sum(n) FROM t) RETURNING pg_advisory_xact_lock(1)` waited for a row and then got the lock. It stored a sum from before the last holder's changes.
-Eight clients that numbered rows under such a lock drew some numbers twice. PostgreSQL keeps its snapshot too, but here the holder is [promised](../../docs/sql.md#advisory-locks) all that was done under the lock (D29).
+Eight clients that numbered rows under such a lock drew some numbers twice. PostgreSQL keeps its snapshot too, but here the holder is [promised](../../docs/sql/advisory-locks.md) all that was done under the lock (D29).
 
 ## Cause
 
