@@ -1,6 +1,6 @@
 //! The bugs that `make mutants` plants, to show that the simulator can fail.
 //!
-//! They live in `mutants.txt`, so production code has no switch that turns a rule off. Only a scratch copy gets
+//! They live in `mutants/`, so production code has no switch that turns a rule off. Only a scratch copy gets
 //! such switches: there, each function that a mutant edits has one more body, which [`Mutant::VARIABLE`] selects.
 //! So one build serves for all of them.
 
@@ -9,6 +9,16 @@ use clap::ValueEnum;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::path::Path;
+use std::sync::LazyLock;
+
+/// The text of each crate's list, in the order of the crates' names.
+static LISTS: LazyLock<Vec<String>> = LazyLock::new(|| {
+    let folder = concat!(env!("CARGO_MANIFEST_DIR"), "/mutants");
+    let paths = std::fs::read_dir(folder).expect(folder).map(|entry| entry.expect(folder).path());
+    let mut paths: Vec<_> = paths.filter(|path| path.extension().is_some_and(|it| it == "txt")).collect();
+    paths.sort();
+    paths.iter().map(|path| std::fs::read_to_string(path).expect(folder)).collect()
+});
 
 #[derive(Debug, Default)]
 pub struct Mutant {
@@ -28,7 +38,7 @@ impl Mutant {
 
     pub fn all() -> Vec<Mutant> {
         let (mut mutants, mut file, mut text) = (Vec::<Mutant>::new(), "", "");
-        for line in include_str!("../mutants.txt").lines() {
+        for line in LISTS.iter().flat_map(|list| list.lines()) {
             let (marker, rest) = line.split_once(' ').unwrap_or((line, ""));
             match (marker, mutants.last_mut()) {
                 ("" | "#", _) => {}
@@ -37,7 +47,7 @@ impl Mutant {
                 ("in", _) => file = rest,
                 ("-", _) => text = rest,
                 ("+", Some(mutant)) => mutant.edits.push((file, text, rest)),
-                _ => panic!("mutants.txt has a stray line: {line}"),
+                _ => panic!("a list of mutants has a stray line: {line}"),
             }
         }
         mutants

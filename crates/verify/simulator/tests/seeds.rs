@@ -134,5 +134,5 @@ fn every_mutant_still_applies() {
     let crates = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
     let stale = |mutant| Mutant::plant(&[mutant], &crates).err();
     let stale: Vec<String> = Mutant::all().into_iter().filter_map(stale).collect();
-    assert!(stale.is_empty(), "bring crates/verify/simulator/mutants.txt up to date: {stale:#?}");
+    assert!(stale.is_empty(), "bring crates/verify/simulator/mutants up to date: {stale:#?}");
 }

@@ -1,4 +1,4 @@
-//! Plants the bugs of `mutants.txt` in a scratch copy of the workspace, switches them on one at a time, and
+//! Plants the bugs of `mutants/` in a scratch copy of the workspace, switches them on one at a time, and
 //! expects the simulator to catch each, with a seed that passes without the bug.
 
 use anyhow::{Context, Result, anyhow, ensure};
