@@ -1,12 +1,10 @@
 //! A session's advisory locks, which outlast its transactions.
 
-mod support;
-
+use crate::support::World;
+use crate::support::story::{tell, tell_at};
 use futures_util::future::{join, join_all, select};
 use protocol::Role;
 use std::time::Duration;
-use support::World;
-use support::story::{tell, tell_at};
 
 const SETUP: &str =
     "CREATE TABLE jobs (id serial PRIMARY KEY, note text); INSERT INTO jobs (note) VALUES ('')";
@@ -70,7 +68,7 @@ fn a_deadlock_through_a_sessions_lock_ends_one_side() {
         let (mut first, mut second) = (world.set_up(SETUP), world.connect());
         world.ask(&mut first, one);
         world.ask(&mut second, holds);
-        let ask = async |connection: &mut support::Connection, text| {
+        let ask = async |connection: &mut crate::support::Connection, text| {
             let answer = connection.ask(text).await;
             connection.ask("ROLLBACK; SELECT pg_advisory_unlock_all()").await;
             answer

@@ -1,10 +1,8 @@
 //! Transactions that only seem to be in each other's way, and those that are.
 
-mod support;
-
+use crate::support::story::tell;
+use crate::support::{Connection, World};
 use futures_util::future::join_all;
-use support::story::tell;
-use support::{Connection, World};
 
 const HELD_SEATS: &str = "
     CREATE TABLE events (id int PRIMARY KEY, sold int);

@@ -2,13 +2,11 @@
 //!
 //! Time is simulated and processors are infinitely fast, so the figures are the same on every machine.
 
-mod support;
-
+use crate::support::{Connection, World};
 use futures_util::future::join_all;
 use std::cell::Cell;
 use std::hash::BuildHasher;
 use std::time::Duration;
-use support::{Connection, World};
 
 const SCHEMA: &str = "
     CREATE TABLE accounts (id int PRIMARY KEY, balance int);

@@ -1,11 +1,9 @@
 //! What a database is created with, which is a locale and a template, and its sessions' temporary schemas.
 
-mod support;
-
 use std::time::Duration;
 
-use support::World;
-use support::story::tell;
+use crate::support::World;
+use crate::support::story::tell;
 
 #[test]
 fn a_databases_locale_orders_its_text_and_its_indexes() {

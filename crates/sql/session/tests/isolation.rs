@@ -1,12 +1,10 @@
 //! The table of anomalies in `docs/isolation.md`, and what happens on hot rows.
 
-mod support;
-
 use std::pin::pin;
 use std::time::Duration;
 
+use crate::support::World;
 use futures_util::future::{join, join_all, maybe_done, select};
-use support::World;
 
 const SETUP: &str = "
     CREATE TABLE t (id int PRIMARY KEY, n int CHECK (n >= 0), note text);
@@ -14,7 +12,7 @@ const SETUP: &str = "
     INSERT INTO t VALUES (1, 10), (2, 20)";
 
 fn tell(story: &str) {
-    support::story::tell(SETUP, story);
+    crate::support::story::tell(SETUP, story);
 }
 
 #[test]

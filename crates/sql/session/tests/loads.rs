@@ -1,15 +1,13 @@
 //! Loads, rewrites and index builds of more rows than fit in one commit. Here a batch holds a few dozen.
 
-mod support;
-
 use std::pin::pin;
 use std::time::Duration;
 
+use crate::support::{Connection, Transcript, World};
 use futures_util::future::{Either, join, select};
 use protocol::message::read::Scan;
 use protocol::{Key, KeyRange, NodeId, RangeId, RangeMap, RangeSpec, Role};
 use session::{BulkSizes, Stride};
-use support::{Connection, Transcript, World};
 use transaction::{Database, Reading};
 
 const SIZES: BulkSizes = BulkSizes {

@@ -1,13 +1,11 @@
 //! A lock has one holder, and a free one is granted.
 
-mod support;
-
+use crate::support::story::{tell, tell_at};
+use crate::support::{Connection, World};
 use futures_util::future::{Either, join_all, select, select_all};
 use protocol::{Audience, CheckerSeat, RangeMap, Role, Slot, Topology};
 use simulator::{Disturbance, Effect};
 use std::time::Duration;
-use support::story::{tell, tell_at};
-use support::{Connection, World};
 use transaction::Isolation;
 
 const SETUP: &str = "

@@ -3,15 +3,13 @@
 //! An oracle knows who was told of which lock, and when. Two conflicting holders that both commit never overlap. With no
 //! fault no others do either, no lock is lost, and none is refused unless somebody else may have had it.
 
-mod support;
-
+use crate::support::{Connection, World};
 use futures_util::future::{Either, join_all, select};
 use protocol::{RangeMap, Role, Time};
 use simulator::{Clock, Dice};
 use std::cell::RefCell;
 use std::pin::pin;
 use std::time::Duration;
-use support::{Connection, World};
 
 const SEEDS: u64 = 12;
 const CLIENTS: usize = 4;

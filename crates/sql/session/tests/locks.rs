@@ -1,13 +1,11 @@
 //! Locks that a client takes for their own sake, at every isolation level.
 
-mod support;
-
+use crate::support::World;
+use crate::support::story::{tell, tell_at};
 use futures_util::future::{Either, select};
 use protocol::{Role, Topology};
 use simulator::{Disturbance, Effect};
 use std::time::Duration;
-use support::World;
-use support::story::{tell, tell_at};
 
 const SETUP: &str = "
     CREATE TABLE jobs (id int PRIMARY KEY, n int);

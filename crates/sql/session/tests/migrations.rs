@@ -1,16 +1,14 @@
 //! A migration loses nothing: neither what others write meanwhile, nor what the rows held before it.
 
-mod support;
-
 use std::pin::pin;
 use std::time::Duration;
 
+use crate::support::story::{tell, tell_at};
+use crate::support::{Connection, World};
 use futures_util::FutureExt;
 use futures_util::future::{Either, join, select};
 use protocol::Role;
 use session::BulkSizes;
-use support::story::{tell, tell_at};
-use support::{Connection, World};
 
 const SHOP: &str = "
     CREATE TABLE fans (id int PRIMARY KEY);

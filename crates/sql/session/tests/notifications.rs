@@ -1,8 +1,6 @@
 //! LISTEN and NOTIFY, between sessions on different gateways.
 
-mod support;
-
-use support::{Connection, World};
+use crate::support::{Connection, World};
 
 /// What has come to a session by the end of its next statement, as `channel=payload`.
 fn heard(world: &mut World, listener: &mut Connection) -> String {

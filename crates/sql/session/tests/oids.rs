@@ -1,11 +1,9 @@
 //! The counter of oids reaches its end and begins again, and a row of the catalog cannot be read.
 
-mod support;
-
+use crate::support::{Connection, World};
 use catalog::{CATALOG, END_OF_OIDS, LATE_SHARED_OIDS, OID_COUNTER};
 use protocol::Key;
 use protocol::row::{self, Cell};
-use support::{Connection, World};
 use transaction::Isolation;
 
 /// As if all the others had been drawn and dropped.

@@ -2,15 +2,13 @@
 //!
 //! Each test holds the build still at one moment after another, and lets a rival work meanwhile.
 
-mod support;
-
 use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::pin::pin;
 use std::time::Duration;
 
+use crate::support::{Connection, World};
 use futures_util::future::{Either, join, select};
-use support::{Connection, World};
 
 /// The rows share a bucket, so a build takes two batches. The last row breaks every rule that is added.
 const TABLES: &str = "

@@ -1,11 +1,9 @@
 //! What a client is told is what happened, however often the gateway has run it.
 
-mod support;
-
+use crate::support::story::{tell, tell_at};
+use crate::support::{Transcript, World};
 use futures_util::future::join;
 use session::{Formats, Session, Status};
-use support::story::{tell, tell_at};
-use support::{Transcript, World};
 
 const WALLETS: &str = "
     CREATE TABLE wallets (id int PRIMARY KEY, balance int); INSERT INTO wallets VALUES (1, 100), (2, 100);

@@ -1,13 +1,11 @@
 //! A read waits for two seconds in all, whatever it waits for.
 
-mod support;
-
 use std::pin::pin;
 use std::time::Duration;
 
+use crate::support::{Connection, World};
 use futures_util::future::{Either, join_all, select};
 use protocol::Role;
-use support::{Connection, World};
 
 const TABLE: &str = "CREATE TABLE t (a int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 1), (2, 2)";
 

@@ -1,13 +1,11 @@
 //! PostgreSQL's READ COMMITTED, in a database that has asked for it.
 
-mod support;
-
 use std::cell::Cell;
 
+use crate::support::World;
+use crate::support::story::tell_at;
 use futures_util::future::{Either, join_all, select};
 use protocol::Role;
-use support::World;
-use support::story::tell_at;
 
 const SETUP: &str = "
     ALTER DATABASE ledgerline SET ledgerline.read_committed = 'postgresql';
@@ -316,7 +314,7 @@ fn lock_table_has_the_conflicts_that_it_has_in_postgresql() {
 
 #[test]
 fn whoever_locks_a_table_sees_all_of_its_writers() {
-    support::story::tell(
+    crate::support::story::tell(
         SETUP,
         "
         a BEGIN; INSERT INTO t VALUES (3)

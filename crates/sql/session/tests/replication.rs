@@ -1,16 +1,14 @@
 //! Slots and streams on a simulated cluster, where a consumer can be away for as long as a story needs.
 
-mod support;
-
 use std::pin::pin;
 use std::time::Duration;
 
+use crate::support::{Connection, Transcript, World};
 use executor::replication::{epoch_before, lsn_after};
 use futures_util::future::{Either, join, select};
 use protocol::{Epoch, NodeId, Role};
 use session::{BulkSizes, Stride};
 use simulator::Cluster;
-use support::{Connection, Transcript, World};
 use types::Lsn;
 
 const TABLE: &str = "CREATE TABLE t (id int PRIMARY KEY, n int DEFAULT 0)";

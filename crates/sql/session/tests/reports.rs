@@ -1,8 +1,6 @@
 //! Long queries: what they leave to storage, how they are planned, and that spilling changes no answer.
 
-mod support;
-
-use support::{Connection, World};
+use crate::support::{Connection, World};
 
 /// 6,000 orders by 600 fans, of whom 6 live in Oslo, for 10 shows.
 fn shop() -> (World, Connection) {

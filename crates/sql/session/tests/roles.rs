@@ -1,13 +1,11 @@
 //! Who may do what. Each line is a user or `user@database`, a statement and its answer.
 //! Another `+` after the user means another connection.
 
-mod support;
-
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use crate::support::World;
 use session::{Session, Verifier};
-use support::World;
 
 const SETUP: &str = "
     CREATE USER clerk PASSWORD 'sesame'; CREATE USER manager; CREATE ROLE staff;

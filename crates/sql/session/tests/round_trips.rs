@@ -1,9 +1,7 @@
 //! What a transaction does not wait for, once its statements have been seen, and that it changes no answer.
 
-mod support;
-
+use crate::support::{Connection, World};
 use protocol::Node;
-use support::{Connection, World};
 
 const SHOP: &str = "
     CREATE TABLE seats (event int, number int, sold_to int, PRIMARY KEY (event, number));

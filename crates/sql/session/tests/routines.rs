@@ -2,8 +2,6 @@
 //!
 //! A story adds a level to every `BEGIN`, so PL/pgSQL's is in lower case there.
 
-mod support;
-
 const SETUP: &str = "
     CREATE TABLE stock (id int PRIMARY KEY, remaining int CHECK (remaining >= 0));
     CREATE TABLE trail (what text);
@@ -25,7 +23,7 @@ const SETUP: &str = "
 const WATCH: &str = "CREATE TRIGGER watch AFTER UPDATE ON stock FOR EACH ROW EXECUTE FUNCTION note()";
 
 fn tell(story: &str) {
-    support::story::tell(SETUP, story);
+    crate::support::story::tell(SETUP, story);
 }
 
 #[test]

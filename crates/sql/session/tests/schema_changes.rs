@@ -1,8 +1,6 @@
 //! Who notices a change of schema: those who use the changed object, and nobody else.
 
-mod support;
-
-use support::World;
+use crate::support::World;
 
 const SETUP: &str = "
     CREATE TABLE t (id int PRIMARY KEY, n int);
@@ -18,7 +16,7 @@ const SETUP: &str = "
     GRANT CREATE ON SCHEMA public TO alice";
 
 fn tell(story: &str) {
-    support::story::tell(SETUP, story);
+    crate::support::story::tell(SETUP, story);
 }
 
 #[test]
@@ -152,7 +150,7 @@ fn a_snapshot_that_cannot_move_is_good_enough_for_an_unrelated_change() {
 
 #[test]
 fn the_first_changes_of_a_cluster_do_not_conflict() {
-    support::story::tell(
+    crate::support::story::tell(
         "SELECT 1",
         "
         a BEGIN; CREATE TABLE one ()
@@ -313,7 +311,7 @@ fn two_changes_cannot_close_a_cycle_between_them() {
 #[test]
 fn nothing_is_created_in_a_database_that_is_dropped() {
     for create in ["CREATE TABLE x ()", "CREATE SCHEMA x"] {
-        let mut world = support::World::new();
+        let mut world = crate::support::World::new();
         let mut admin = world.set_up("CREATE DATABASE doomed");
         let mut inside = world.connect_to("doomed", "ledgerline").unwrap();
         world.ask(&mut inside, "BEGIN; SELECT 1");
@@ -344,7 +342,7 @@ fn a_user_without_rights_holds_up_no_change() {
 #[test]
 fn a_statement_may_need_more_oids_than_a_block_has() {
     let columns: Vec<_> = (0..200).map(|column| format!("c{column} int UNIQUE")).collect();
-    let mut world = support::World::new();
+    let mut world = crate::support::World::new();
     let mut session =
         world.set_up(&format!("CREATE TABLE small (); CREATE TABLE wide ({})", columns.join(", ")));
     let oids =
@@ -355,7 +353,7 @@ fn a_statement_may_need_more_oids_than_a_block_has() {
 /// The marker comes unannounced here, as it does for a statement that had its catalog a moment before.
 #[test]
 fn no_oid_is_reserved_while_a_backup_is_being_restored() {
-    let mut world = support::World::new();
+    let mut world = crate::support::World::new();
     let mut session = world.set_up("SELECT 1");
     let restore = world.cluster.add_gateway().begin(transaction::Isolation::Snapshot);
     restore.put(protocol::Key::unfinished_restore(), "marker".into()).unwrap();
@@ -365,7 +363,7 @@ fn no_oid_is_reserved_while_a_backup_is_being_restored() {
 
 #[test]
 fn only_a_change_of_its_sequence_voids_a_block_of_values() {
-    let mut world = support::World::new();
+    let mut world = crate::support::World::new();
     let (mut busy, mut other) = (world.set_up(SETUP), world.connect());
     let next = "SELECT nextval('numbers')";
     assert_eq!(world.ask(&mut busy, "SELECT max(nextval('numbers')) FROM generate_series(1, 100)"), "100");

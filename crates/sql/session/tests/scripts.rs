@@ -2,12 +2,11 @@
 //!
 //! The answers are PostgreSQL's, written by `scripts/record-sql-answers`, except in the files named
 //! `own_*.sql`, which are about what differs. Rows are compared in order only under ORDER BY.
-
-mod support;
+//! If the variable `SCRIPT` is set, only the files whose names contain it are run.
 
 use std::path::Path;
 
-use support::World;
+use crate::support::World;
 
 /// Describes each answer that is not the one in the file.
 fn mismatches(path: &Path) -> Vec<String> {
@@ -42,7 +41,10 @@ fn mismatches(path: &Path) -> Vec<String> {
 #[test]
 fn every_statement_gets_its_recorded_answer() {
     let paths = std::fs::read_dir("tests/scripts").unwrap().map(|entry| entry.unwrap().path());
+    let wanted = std::env::var("SCRIPT").unwrap_or_default();
+    let paths = paths.filter(|path| path.file_name().unwrap().to_string_lossy().contains(&wanted));
     let runs: Vec<_> = paths.map(|path| std::thread::spawn(move || mismatches(&path))).collect();
+    assert!(!runs.is_empty(), "no script's name contains {wanted:?}");
     let mismatches: Vec<_> = runs.into_iter().flat_map(|run| run.join().unwrap()).collect();
     assert!(mismatches.is_empty(), "{} wrong answers\n\n{}", mismatches.len(), mismatches.join("\n"));
 }

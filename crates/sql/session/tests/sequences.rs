@@ -1,15 +1,13 @@
 //! A sequence gives no number twice, whatever is done to it meanwhile.
 
-mod support;
-
 use std::collections::BTreeSet;
 use std::pin::pin;
 use std::time::Duration;
 
+use crate::support::story::tell;
+use crate::support::{Connection, World};
 use futures_util::future::{Either, join, maybe_done, select};
 use protocol::Role;
-use support::story::tell;
-use support::{Connection, World};
 
 const NUMBERS: &str =
     "CREATE SEQUENCE s; CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 0)";

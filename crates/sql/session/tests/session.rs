@@ -1,11 +1,9 @@
 //! What scripts cannot show: the extended protocol, COPY, limits, and work in the background.
 
-mod support;
-
+use crate::support::{Transcript, World};
 use bytes::Bytes;
 use futures_util::future::{join, join_all, select};
 use session::{Formats, Session};
-use support::{Transcript, World};
 use types::Type;
 
 /// Parse, Bind and Execute, with no Sync.

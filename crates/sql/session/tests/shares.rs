@@ -1,8 +1,6 @@
 //! A role's share of the catalog.
 
-mod support;
-
-use support::{Connection, World};
+use crate::support::{Connection, World};
 
 /// Its gateways are so small that a role has the least share, which is 4 MiB.
 fn small_world() -> (World, Connection) {

@@ -1,9 +1,7 @@
 //! What tables take of storage, and giving it back.
 
-mod support;
-
+use crate::support::{Connection, World};
 use protocol::{Node, Role};
-use support::{Connection, World};
 
 const ORDERS: &str =
     "CREATE TABLE orders (id int PRIMARY KEY, note text); CREATE INDEX by_note ON orders (note);

@@ -1,12 +1,10 @@
 //! What statements cost, in simulated time.
 
-mod support;
-
+use crate::support::{Connection, World};
 use futures_util::future::{join_all, select};
 use std::collections::BTreeSet;
 use std::pin::pin;
 use std::time::Duration;
-use support::{Connection, World};
 
 #[test]
 fn a_sequence_that_is_busy_only_across_the_cluster_is_taken_in_blocks() {

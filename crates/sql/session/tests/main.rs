@@ -1,0 +1,44 @@
+//! SQL's tests, on a simulated cluster. They are one program, so that an edit is compiled and linked once.
+
+mod advisory_locks;
+mod contention;
+mod crowds;
+mod databases;
+mod isolation;
+mod loads;
+mod lock_holders;
+mod lock_oracle;
+mod locks;
+mod migrations;
+mod notifications;
+mod oids;
+mod online_builds;
+mod outcomes;
+mod patience;
+mod read_committed;
+mod replication;
+mod reports;
+mod roles;
+mod round_trips;
+mod routines;
+mod schema_changes;
+mod scripts;
+mod sequences;
+mod session;
+mod shares;
+mod sizes;
+mod statement_costs;
+mod support;
+
+#[test]
+fn every_file_of_tests_is_a_module() {
+    for entry in std::fs::read_dir("tests").unwrap() {
+        let file = entry.unwrap().file_name().into_string().unwrap();
+        if let Some(name) = file.strip_suffix(".rs").filter(|&name| name != "main") {
+            assert!(
+                include_str!("main.rs").contains(&format!("mod {name};")),
+                "tests/main.rs lacks `mod {name};`"
+            );
+        }
+    }
+}
