@@ -1,6 +1,6 @@
-# Everything uses the release profile, so that RocksDB is compiled only once.
+# All that needs RocksDB uses the release profile, so that it is compiled only once.
 
-.PHONY: build dist demo test test-slow-bugs check-promises lint audit simulate mutants
+.PHONY: build dist demo test test-sql test-slow-bugs check-promises lint audit simulate mutants
 
 build:
 	@scripts/install-packages build
@@ -14,9 +14,11 @@ demo: build
 	target/release/ledgerline demo
 
 test: lint
-	cargo test --release --locked --workspace --no-fail-fast
-	tests/clients/run
-	tests/bugs/run --quick
+	scripts/run-tests
+
+# SQL's tests alone, built incrementally and without RocksDB. TEST picks tests by name, and SCRIPT picks scripts.
+test-sql:
+	cargo test --profile quick --locked --package session --test sql -- $(if $(SCRIPT),scripts::,$(TEST))
 
 # The reproductions that take long, judge a time, take gigabytes or depend on a race. Give them an idle machine.
 test-slow-bugs: build
@@ -32,6 +34,7 @@ check-promises: build
 lint:
 	@scripts/install-packages test
 	scripts/list-known-issues --check
+	scripts/lint-python
 	cargo fmt --all --check
 	cargo clippy --release --locked --workspace --all-targets -- --deny warnings
 
