@@ -27,27 +27,32 @@ pub enum Operation {
 /// its witness has forgotten nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Witness {
-    pub tenure: u64,
+    pub incarnation: u64,
     /// How far the log was durable: the sequence number of its last segment, and that segment's length.
     pub end: (u64, u64),
     /// Its own and the other voters', and zeros after those.
-    pub pulses: [(NodeId, u64); Witness::PULSES],
+    pub rollback_counters: [(NodeId, u64); Witness::ROLLBACK_COUNTERS],
 }
 
 impl Witness {
     /// A group has one voter more while it changes, and the replica may not be among them.
-    const PULSES: usize = protocol::REPLICAS + 2;
-    const WORDS: usize = 3 + 2 * Witness::PULSES;
+    const ROLLBACK_COUNTERS: usize = protocol::REPLICAS + 2;
+    const WORDS: usize = 3 + 2 * Witness::ROLLBACK_COUNTERS;
 
     fn to_words(self) -> [u64; Witness::WORDS] {
-        let pulses = self.pulses.into_iter().flat_map(|(replica, pulse)| [replica.0, pulse]);
-        let mut words = [self.tenure, self.end.0, self.end.1].into_iter().chain(pulses);
+        let rollback_counters = self
+            .rollback_counters
+            .into_iter()
+            .flat_map(|(replica, rollback_counter)| [replica.0, rollback_counter]);
+        let mut words = [self.incarnation, self.end.0, self.end.1].into_iter().chain(rollback_counters);
         std::array::from_fn(|_| words.next().expect("they were counted"))
     }
 
-    fn from_words([tenure, sequence, length, pulses @ ..]: [u64; Witness::WORDS]) -> Witness {
-        let pulses = std::array::from_fn(|place| (NodeId(pulses[2 * place]), pulses[2 * place + 1]));
-        Witness { tenure, end: (sequence, length), pulses }
+    fn from_words([incarnation, sequence, length, rollback_counters @ ..]: [u64; Witness::WORDS]) -> Witness {
+        let rollback_counters = std::array::from_fn(|place| {
+            (NodeId(rollback_counters[2 * place]), rollback_counters[2 * place + 1])
+        });
+        Witness { incarnation, end: (sequence, length), rollback_counters }
     }
 }
 

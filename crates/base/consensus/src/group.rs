@@ -6,15 +6,15 @@
 //! leader's disk is slow.
 
 mod election;
+mod incarnation;
 mod library;
 mod membership;
 mod peer;
-mod pulse;
 mod recovery;
+mod rollback_counter;
 mod tally;
-mod tenure;
 
-pub use tenure::{PUT_BACK, REPLACED, SUPERSEDED};
+pub use incarnation::{PUT_BACK, REPLACED, SUPERSEDED};
 
 use crate::log::{Ballot, Log};
 use crate::{Config, Disk};
@@ -22,7 +22,7 @@ use bytes::Bytes;
 use library::{node_id, raft_id};
 use peer::Peer;
 use protocol::message::replication::{
-    Base, Body, Content, LogEntry, Members, Raft, Replication, Stamp, Tenure, Transfer,
+    Base, Body, Content, Incarnation, LogEntry, Members, Raft, Replication, Stamp, Transfer,
 };
 use protocol::{Context, Fatal, NodeId, Position, Report, Time, limits};
 use raft::{ProgressState, StateRole};
@@ -47,7 +47,7 @@ pub enum Event {
 pub struct Group {
     config: Config,
     raft: raft::Raft<Log>,
-    life: OnceCell<u64>,
+    process_nonce: OnceCell<u64>,
     peers: BTreeMap<NodeId, Peer>,
     /// Until this is gone, the replica takes no part in Raft.
     recovery: Option<recovery::Recovery>,
@@ -56,9 +56,9 @@ pub struct Group {
     /// Since when something has waited for the disk, with no sync finishing.
     syncing_since: Option<Time>,
     disk_hangs: bool,
-    /// The latest tenure that our peers know of this replica.
-    successor: Tenure,
-    pulse: pulse::Pulse,
+    /// The latest incarnation that our peers know of this replica.
+    successor: Incarnation,
+    rollback_counter: rollback_counter::RollbackCounter,
     timers: election::Timers,
     wanted: membership::Wanted,
     /// The membership that the library has been told.
@@ -107,14 +107,14 @@ impl Group {
         Ok(Group {
             config,
             raft: raft.map_err(|error| Fatal(error.to_string()))?,
-            life: OnceCell::new(),
+            process_nonce: OnceCell::new(),
             peers: BTreeMap::new(),
             recovery,
             rejoined_at: 0,
             syncing_since: None,
             disk_hangs: false,
-            successor: Tenure::default(),
-            pulse: Default::default(),
+            successor: Incarnation::default(),
+            rollback_counter: Default::default(),
             timers: Default::default(),
             wanted: Default::default(),
             adopted,
@@ -165,16 +165,16 @@ impl Group {
             self.peer(from).roll_sum = None;
         }
         let is_believed = message.to == Some(self.stamp_for(from, context));
-        self.watch_for_twins(from, message.from.life, message.tenure, is_believed);
-        let is_put_back = self.compare_pulses(from, &message);
+        self.watch_for_duplicates(from, message.from.process_nonce, message.incarnation, is_believed);
+        let is_put_back = self.compare_rollback_counters(from, &message);
         if !is_believed {
             // Any message tells the sender our stamp, and this one also answers a first probe.
             return self.answer_probe(from, None, context);
         }
-        self.take_roll(from, message.tenure, message.roll, context);
-        let is_outdated = message.tenure < self.tenure_of(from);
+        self.take_roll(from, message.incarnation, message.roll, context);
+        let is_outdated = message.incarnation < self.incarnation_of(from);
         if !is_outdated {
-            self.take_pulses(from, message.pulses, &message.body);
+            self.take_rollback_counters(from, message.rollback_counters, &message.body);
         }
         match message.body {
             Body::Probe { copy_after } => self.answer_probe(from, copy_after, context),
@@ -202,7 +202,7 @@ impl Group {
         }
     }
 
-    /// Drops all that rests on what `peer` held in another life.
+    /// Drops all that rests on what `peer` held in another process.
     fn forget(&mut self, peer: NodeId, context: &mut Context) {
         self.disconnected(peer, context);
         self.peer(peer).synced = Position::default();
@@ -264,7 +264,7 @@ impl Group {
     /// Notices a finished sync, and what that commits.
     pub fn poll(&mut self, context: &mut Context) -> Result<(), Fatal> {
         let outcome = self.stop_if_superseded().and_then(|()| self.take_sync(context));
-        self.advance_pulse(context);
+        self.advance_rollback_counter(context);
         // Whatever rests on that sync leaves only after this turn.
         let is_sound = outcome.is_ok() && self.recovery.is_none() && self.log().synced() >= self.rejoined_at;
         self.raft.mut_store().bear_witness(self.config.me, is_sound)?;
@@ -278,12 +278,12 @@ impl Group {
     }
 
     fn take_sync(&mut self, context: &mut Context) -> Result<(), Fatal> {
-        if let Some((last, has_tenures)) = self.raft.mut_store().poll()? {
+        if let Some((last, has_incarnations)) = self.raft.mut_store().poll()? {
             (self.timers.beats_without_sync, self.syncing_since) = (0, None);
             self.raft.on_persist_entries(last.index, last.term);
             self.settle(None);
             self.announce_sync(last, context);
-            if has_tenures {
+            if has_incarnations {
                 // Our own claim may now be told, or another's has been granted.
                 self.peers.keys().for_each(|peer| self.answer_probe(*peer, None, context));
             }
@@ -380,14 +380,14 @@ impl Group {
 
     fn send(&self, to: NodeId, body: Body, context: &mut Context) {
         let (from, stamp) = (self.stamp_for(to, context), self.peers.get(&to).and_then(|peer| peer.stamp));
-        let (tenure, roll) = (self.own_tenure(), self.roll_for(to));
-        let pulses = self.pulses_for(to, &body);
-        context.send(to, Replication { from, to: stamp, tenure, roll, pulses, body });
+        let (incarnation, roll) = (self.own_incarnation(), self.roll_for(to));
+        let rollback_counters = self.rollback_counters_for(to, &body);
+        context.send(to, Replication { from, to: stamp, incarnation, roll, rollback_counters, body });
     }
 
     fn stamp_for(&self, peer: NodeId, context: &mut Context) -> Stamp {
-        let life = *self.life.get_or_init(|| context.random.random());
-        Stamp { life, changes: self.peers.get(&peer).map_or(0, |peer| peer.changes) }
+        let process_nonce = *self.process_nonce.get_or_init(|| context.random.random());
+        Stamp { process_nonce, changes: self.peers.get(&peer).map_or(0, |peer| peer.changes) }
     }
 
     fn peer(&mut self, id: NodeId) -> &mut Peer {
@@ -448,7 +448,7 @@ impl Group {
 
     /// Whether its term and its log are no older than any that it has vouched for, even on a lost disk.
     pub fn has_rejoined(&self) -> bool {
-        self.recovery.is_none() && !self.is_superseded() && !self.pulse.is_put_back
+        self.recovery.is_none() && !self.is_superseded() && !self.rollback_counter.is_put_back
     }
 
     /// Whether it has yet to rejoin, and knows that its disk is empty or is not the last that stood for it.

@@ -7,12 +7,12 @@ mod index;
 mod record;
 mod segments;
 
-pub use record::{Ballot, Tenures};
+pub use record::{Ballot, Incarnations};
 
 use crate::{Config, Disk, Operation, Witness};
 use bytes::Bytes;
 use index::Index;
-use protocol::message::replication::{Base, Content, LogEntry, Members, Override, Tenure};
+use protocol::message::replication::{Base, Content, Incarnation, LogEntry, Members, Override};
 use protocol::{Fatal, NodeId, Position};
 use record::Record;
 use segments::Segments;
@@ -28,17 +28,17 @@ pub struct Log {
     /// The last entries, each with the value of `written` just after it.
     cache: VecDeque<(LogEntry, u64)>,
     cache_bytes: u64,
-    /// How many bytes of records this life has written, and how many of them are durable.
+    /// How many bytes of records this process has written, and how many of them are durable.
     written: u64,
     synced: u64,
     /// The value of `written` when the ballot last changed.
     ballot_written: u64,
-    synced_tenures: Tenures,
+    synced_incarnations: Incarnations,
     /// Where the durable part of the segments ends.
     synced_end: (u64, u64),
     witness: Option<Witness>,
     /// The highest that are known. The index has those that have been written.
-    pulses: BTreeMap<NodeId, u64>,
+    rollback_counters: BTreeMap<NodeId, u64>,
     syncing: Option<Sync>,
     /// A read that failed where Raft cannot take an error. The next poll reports it.
     pub failure: Cell<Option<Fatal>>,
@@ -52,7 +52,7 @@ struct Sync {
     base_index: u64,
     base_sequence: u64,
     /// Only if they have changed.
-    tenures: Option<Tenures>,
+    incarnations: Option<Incarnations>,
 }
 
 /// The writes that put a log of committed `entries` on an empty disk.
@@ -71,11 +71,11 @@ impl Log {
         let witness = disk.witness();
         let mut log = Log {
             witness,
-            pulses: index.pulses.clone(),
+            rollback_counters: index.rollback_counters.clone(),
             disk,
             synced_end: segments.end(),
             segments,
-            synced_tenures: index.tenures.clone(),
+            synced_incarnations: index.incarnations.clone(),
             index,
             cache: VecDeque::new(),
             cache_bytes: config.cache_bytes,
@@ -85,8 +85,8 @@ impl Log {
             syncing: None,
             failure: Cell::new(None),
         };
-        for (replica, pulse) in witness.iter().flat_map(|witness| witness.pulses) {
-            log.raise_pulse(replica, pulse);
+        for (replica, rollback_counter) in witness.iter().flat_map(|witness| witness.rollback_counters) {
+            log.raise_rollback_counter(replica, rollback_counter);
         }
         Ok(log)
     }
@@ -95,48 +95,54 @@ impl Log {
         self.index.ballot
     }
 
-    pub fn tenures(&self) -> &Tenures {
-        &self.index.tenures
+    pub fn incarnations(&self) -> &Incarnations {
+        &self.index.incarnations
     }
 
-    pub fn synced_tenure(&self, replica: NodeId) -> Tenure {
-        self.synced_tenures.latest.get(&replica).copied().unwrap_or_default()
+    pub fn synced_incarnation(&self, replica: NodeId) -> Incarnation {
+        self.synced_incarnations.latest.get(&replica).copied().unwrap_or_default()
     }
 
-    pub fn pulse_of(&self, replica: NodeId) -> u64 {
-        self.pulses.get(&replica).copied().unwrap_or(0)
+    pub fn rollback_counter_of(&self, replica: NodeId) -> u64 {
+        self.rollback_counters.get(&replica).copied().unwrap_or(0)
     }
 
-    pub fn raise_pulse(&mut self, replica: NodeId, pulse: u64) {
-        if pulse > self.pulse_of(replica) {
-            self.pulses.insert(replica, pulse);
+    pub fn raise_rollback_counter(&mut self, replica: NodeId, rollback_counter: u64) {
+        if rollback_counter > self.rollback_counter_of(replica) {
+            self.rollback_counters.insert(replica, rollback_counter);
         }
     }
 
-    /// So whoever has an entry remembers the pulse with which it came, even after a loss of power.
-    fn write_pulses(&mut self) {
-        let risen =
-            self.pulses.iter().filter(|(replica, pulse)| self.index.pulses.get(replica) != Some(pulse));
-        let risen = Vec::from_iter(risen.map(|(replica, pulse)| (*replica, *pulse)));
+    /// So whoever has an entry remembers the rollback counter with which it came, even after a loss of power.
+    fn write_rollback_counters(&mut self) {
+        let risen = self.rollback_counters.iter().filter(|(replica, rollback_counter)| {
+            self.index.rollback_counters.get(replica) != Some(rollback_counter)
+        });
+        let risen = Vec::from_iter(risen.map(|(replica, rollback_counter)| (*replica, *rollback_counter)));
         if !risen.is_empty() {
-            self.write(&Record::Pulses(risen));
+            self.write(&Record::RollbackCounters(risen));
         }
     }
 
-    /// Whether the last life of `me` left a witness, and this log has all that it had synced.
+    /// Whether the last process of `me` left a witness, and this log has all that it had synced.
     pub fn reaches_witness(&self, me: NodeId) -> bool {
-        self.witness.is_some_and(|Witness { tenure, end, .. }| {
-            tenure == self.synced_tenure(me).number && end <= self.synced_end
+        self.witness.is_some_and(|Witness { incarnation, end, .. }| {
+            incarnation == self.synced_incarnation(me).number && end <= self.synced_end
         })
     }
 
-    /// Leaves the next life word of what is durable now, or else that it must hear from its peers.
+    /// Leaves the next process word of what is durable now, or else that it must hear from its peers.
     pub fn bear_witness(&mut self, me: NodeId, is_sound: bool) -> Result<(), Fatal> {
         let witness = is_sound.then(|| {
             let others = self.members_at(u64::MAX).voters.iter().copied().filter(|voter| *voter != me);
-            let mut pulses = [me].into_iter().chain(others).map(|replica| (replica, self.pulse_of(replica)));
-            let pulses = std::array::from_fn(|_| pulses.next().unwrap_or_default());
-            Witness { tenure: self.synced_tenure(me).number, end: self.synced_end, pulses }
+            let mut rollback_counters =
+                [me].into_iter().chain(others).map(|replica| (replica, self.rollback_counter_of(replica)));
+            let rollback_counters = std::array::from_fn(|_| rollback_counters.next().unwrap_or_default());
+            Witness {
+                incarnation: self.synced_incarnation(me).number,
+                end: self.synced_end,
+                rollback_counters,
+            }
         });
         if std::mem::replace(&mut self.witness, witness) != witness {
             self.disk.set_witness(witness)?;
@@ -144,8 +150,8 @@ impl Log {
         Ok(())
     }
 
-    fn has_unsynced_tenures(&self) -> bool {
-        self.synced_tenures != self.index.tenures
+    fn has_unsynced_incarnations(&self) -> bool {
+        self.synced_incarnations != self.index.incarnations
     }
 
     pub fn commit(&self) -> u64 {
@@ -237,18 +243,18 @@ impl Log {
         self.index.commit = commit;
     }
 
-    pub fn raise_tenure(&mut self, replica: NodeId, tenure: Tenure) {
-        let mut tenures = self.index.tenures.clone();
-        let known = tenures.latest.insert(replica, tenure);
-        assert!(known < Some(tenure), "{tenure:?} of {replica} came after {known:?}");
-        self.write(&Record::Tenures(tenures));
+    pub fn raise_incarnation(&mut self, replica: NodeId, incarnation: Incarnation) {
+        let mut incarnations = self.index.incarnations.clone();
+        let known = incarnations.latest.insert(replica, incarnation);
+        assert!(known < Some(incarnation), "{incarnation:?} of {replica} came after {known:?}");
+        self.write(&Record::Incarnations(incarnations));
     }
 
     pub fn note_override(&mut self, forced: Override) {
-        if !self.index.tenures.overrides.contains(&forced) {
-            let mut tenures = self.index.tenures.clone();
-            tenures.overrides.insert(forced);
-            self.write(&Record::Tenures(tenures));
+        if !self.index.incarnations.overrides.contains(&forced) {
+            let mut incarnations = self.index.incarnations.clone();
+            incarnations.overrides.insert(forced);
+            self.write(&Record::Incarnations(incarnations));
         }
     }
 
@@ -274,23 +280,23 @@ impl Log {
     pub fn submit(&mut self, waker: &Waker) -> bool {
         let starts = self.syncing.is_none() && self.segments.has_batch();
         if starts {
-            self.write_pulses();
+            self.write_rollback_counters();
             let (base_index, base_sequence) = (self.base().position.index, self.index.base_sequence);
-            let tenures = self.has_unsynced_tenures().then(|| self.index.tenures.clone());
+            let incarnations = self.has_unsynced_incarnations().then(|| self.index.incarnations.clone());
             self.syncing = Some(Sync {
                 written: self.written,
                 end: self.segments.end(),
                 last: self.last(),
                 base_index,
                 base_sequence,
-                tenures,
+                incarnations,
             });
             self.disk.submit(self.segments.take_batch(), waker);
         }
         starts
     }
 
-    /// If a sync has finished, returns the last position that it covered, and whether it had new tenures.
+    /// If a sync has finished, returns the last position that it covered, and whether it had new incarnations.
     pub fn poll(&mut self) -> Result<Option<(Position, bool)>, Fatal> {
         if let Some(failure) = self.failure.take() {
             return Err(failure);
@@ -303,8 +309,9 @@ impl Log {
         self.cache.drain(..self.cache.partition_point(|(_, written)| *written <= evictable));
         let entries = self.last().index - self.base().position.index;
         assert!(self.cache.len() as u64 <= entries, "{} of {entries} entries are cached", self.cache.len());
-        let has_tenures = sync.tenures.map(|tenures| self.synced_tenures = tenures).is_some();
-        Ok(Some((sync.last, has_tenures)))
+        let has_incarnations =
+            sync.incarnations.map(|incarnations| self.synced_incarnations = incarnations).is_some();
+        Ok(Some((sync.last, has_incarnations)))
     }
 
     /// The first of the entries at `indexes`, and as many more as fit in `limit_bytes`.

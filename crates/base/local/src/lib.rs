@@ -61,8 +61,8 @@ impl AsyncWrite for Stream {
             }
             match rustix::net::send(&self.socket, bytes, SendFlags::NOSIGNAL) {
                 Err(rustix::io::Errno::AGAIN) => {
-                    let twin = self.socket.as_fd().try_clone_to_owned()?;
-                    self.blocked = Some(Sender::from_owned_fd_unchecked(twin)?);
+                    let duplicate = self.socket.as_fd().try_clone_to_owned()?;
+                    self.blocked = Some(Sender::from_owned_fd_unchecked(duplicate)?);
                 }
                 sent => return Poll::Ready(Ok(sent?)),
             }

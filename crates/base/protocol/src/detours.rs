@@ -1,4 +1,4 @@
-//! Gets around a cut link to a node that has no twin: a checker, or the leader of a Raft group.
+//! Gets around a cut link to a node that has no replica to stand in for it: a checker, or the leader of a Raft group.
 //!
 //! Everyone else still hears both ends of such a link, so nobody is replaced. A [`Scout`] pings a peer
 //! that does not answer. If that stays silent, it is also pinged by way of a Raft group's replicas.

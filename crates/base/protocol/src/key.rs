@@ -14,7 +14,7 @@ use std::fmt;
 use std::hash::{Hash, Hasher};
 use std::ops::Deref;
 
-/// Shards and seats start out as whole buckets, so there are no more of them than this.
+/// Shards and partitions start out as whole buckets, so there are no more of them than this.
 pub const BUCKETS: usize = 256;
 
 /// A table or an index.

@@ -34,7 +34,7 @@ pub use node::{Context, FORKED, Fatal, Node, Report, Time};
 pub use range_map::RangeMap;
 pub use throttled::Throttled;
 pub use topology::{
-    Audience, CheckerSeat, Difference, Join, JournalSpec, Lineage, NodeSpec, REPLICAS, ROUTERS_PER_SHARD,
+    Audience, Difference, Join, JournalSpec, Lineage, NodeSpec, PartitionOwner, REPLICAS, ROUTERS_PER_SHARD,
     RangeSpec, Role, Slot, Succession, Topology, Update as TopologyUpdate,
 };
 

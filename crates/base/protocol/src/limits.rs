@@ -30,5 +30,5 @@ pub const SHORT_MESSAGE_BYTES: usize = 8 << 10;
 pub const CHUNK_BYTES: usize = 512 << 10;
 /// What may wait for one reader before it is taken for frozen.
 pub const UNREAD_BYTES: usize = 64 << 20;
-/// A key that may become the bound of a range or of a seat is cut to this length.
+/// A key that may become the bound of a range or of a partition is cut to this length.
 pub const BOUND_BYTES: usize = 256;

@@ -79,7 +79,7 @@ messages! {
 
     Survey(survey::Survey),
 
-    Seating(load::Seating),
+    Partitioning(load::Partitioning),
 }
 
 impl Message {
@@ -100,13 +100,13 @@ impl Message {
                 | FromSequencer(_)
                 | FromRouter(_)
                 | FromChecker(_)
-                | ToChecker(check::ToChecker::Transfer(_) | check::ToChecker::Legacy(_))
+                | ToChecker(check::ToChecker::Transfer(_) | check::ToChecker::InheritedHistory(_))
                 | AppendReply(_)
                 | Detour(detour::Detour::Passed { .. })
                 | ReadReply(_)
                 | ProbeReply(_)
                 | Survey(_)
-                | Seating(load::Seating::Load { .. } | load::Seating::Prepared { .. })
+                | Partitioning(load::Partitioning::Load { .. } | load::Partitioning::Prepared { .. })
         );
         !(is_for_members_only && sender.is_visitor())
     }

@@ -139,7 +139,7 @@ impl Report {
     pub const LATENESS: &str = "machine_lateness_microseconds";
     /// The metric that is 1 while a replica's disk does not finish a sync.
     pub const DISK_HANGS: &str = "raft_disk_hangs";
-    /// The metric that says how many of a process's lives in a row have ended unasked, each before it had settled.
+    /// The metric that says how many of a node's processes in a row have ended unasked, each before it had settled.
     pub const CRASHES: &str = "process_recent_crashes";
     /// A process that has lived this long has settled, and its crashes are forgotten.
     pub const SETTLING_TIME: Duration = Duration::from_secs(30);

@@ -36,9 +36,9 @@ pub struct Topology {
     pub journals: BTreeMap<JournalId, JournalSpec>,
     /// The routers of each shard. Each router serves one shard.
     pub shards: RangeMap<Vec<NodeId>>,
-    /// Empty seats are filled by the sequencer as checkers offer themselves. A checker may have
-    /// several seats, or none.
-    pub checkers: RangeMap<Option<CheckerSeat>>,
+    /// Unassigned partitions are assigned by the sequencer as checkers offer themselves. A checker may have
+    /// several partitions, or none.
+    pub checkers: RangeMap<Option<PartitionOwner>>,
     /// A storage node may keep any number of ranges.
     pub ranges: RangeMap<RangeSpec>,
     /// The epoch whose cut last changed `ranges`.
@@ -86,9 +86,9 @@ pub struct JournalSpec {
     pub founding: bool,
 }
 
-/// One life of one checker. Its intents die with it, so a restart needs a new generation.
+/// One process of one checker. Its intents die with it, so a restart needs a new generation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct CheckerSeat {
+pub struct PartitionOwner {
     pub node: NodeId,
     pub incarnation: u64,
 }
@@ -99,9 +99,9 @@ pub struct Succession {
     /// The generation before it.
     pub from: Generation,
     /// Those of its checkers that were well when it ended. Their keys have moved by plan, so they hand over their locks.
-    pub well: Vec<CheckerSeat>,
+    pub well: Vec<PartitionOwner>,
     /// Those that were alive, and yet slow to answer. They hand over their locks too, but are not waited for as long.
-    pub hard_to_reach: Vec<CheckerSeat>,
+    pub hard_to_reach: Vec<PartitionOwner>,
     /// The longest grace that any of them had asked for. The hand-over may take that much longer than usual.
     pub grace: std::time::Duration,
 }
@@ -153,7 +153,7 @@ impl Topology {
 
 impl RangeSpec {
     /// The replicas, and those that are joining.
-    pub fn keepers(&self) -> impl Iterator<Item = NodeId> {
+    pub fn all_replicas(&self) -> impl Iterator<Item = NodeId> {
         self.replicas.iter().copied().chain(self.joining.iter().map(|join| join.node))
     }
 }
@@ -165,7 +165,7 @@ impl NodeSpec {
 }
 
 impl Topology {
-    /// Version 0 with no nodes: one shard, one seat and one range, all unmanned.
+    /// Version 0 with no nodes: one shard, one partition and one range, all unmanned.
     pub fn empty(cluster: u64) -> Topology {
         let range = RangeSpec { id: RangeId(0), since: Epoch(0), replicas: Vec::new(), joining: Vec::new() };
         Topology {

@@ -129,7 +129,7 @@ async fn try_drive(node: impl Node, endpoint: Endpoint) -> Result<Infallible, Fa
         siblings: endpoint.siblings,
         outgoing_metrics: endpoint.outgoing_metrics,
         incoming_metrics: endpoint.incoming_metrics,
-        life: rand::random(),
+        process_nonce: rand::random(),
         started: Instant::now(),
         due: Time::NEVER,
         recovered: Time::ZERO,
@@ -154,7 +154,7 @@ struct Driver<N> {
     siblings: HashMap<NodeId, Arc<Mailbox>>,
     outgoing_metrics: Option<SharedMetrics>,
     incoming_metrics: SharedMetrics,
-    life: u64,
+    process_nonce: u64,
     started: Instant,
     /// When the node wants its next turn.
     due: Time,
@@ -209,11 +209,15 @@ impl<N: Node> Driver<N> {
                 Event::Received(from, Message::Admin(Admin::Ping(ping))) => {
                     context.send(from, Admin::Pong(ping))
                 }
-                Event::Received(from, Message::Admin(Admin::GetLife)) => {
-                    context.send(from, Admin::Life { cluster: node.topology().cluster, life: self.life })
-                }
-                Event::Received(from, Message::Admin(Admin::GetLifeOf(other))) => {
-                    network.spawn(pass_on_life(other, from, network.clone()))
+                Event::Received(from, Message::Admin(Admin::GetProcessNonce)) => context.send(
+                    from,
+                    Admin::ProcessNonce {
+                        cluster: node.topology().cluster,
+                        process_nonce: self.process_nonce,
+                    },
+                ),
+                Event::Received(from, Message::Admin(Admin::GetProcessNonceOf(other))) => {
+                    network.spawn(pass_on_process_nonce(other, from, network.clone()))
                 }
                 Event::Received(from, Message::Admin(Admin::GetUpdate { known })) => {
                     context.send(from, Admin::Update(node.topology().update_from(known)));
@@ -293,11 +297,14 @@ async fn tend_line(switch: SwitchAddress, network: Rc<Network>) {
     }
 }
 
-async fn pass_on_life(node: NodeId, asker: NodeId, network: Rc<Network>) {
+async fn pass_on_process_nonce(node: NodeId, asker: NodeId, network: Rc<Network>) {
     let topology = network.topology.borrow().clone();
-    let question = async { Call::dial(&topology, node, &network.access).await?.ask(Admin::GetLife).await };
-    if let Ok(Ok(life @ Message::Admin(Admin::Life { .. }))) = timeout(timing::STEP_TIMEOUT, question).await {
-        network.send(asker, life);
+    let question =
+        async { Call::dial(&topology, node, &network.access).await?.ask(Admin::GetProcessNonce).await };
+    if let Ok(Ok(process_nonce @ Message::Admin(Admin::ProcessNonce { .. }))) =
+        timeout(timing::STEP_TIMEOUT, question).await
+    {
+        network.send(asker, process_nonce);
     }
 }
 

@@ -19,7 +19,7 @@ static MESSAGES_SENT: AtomicU64 = AtomicU64::new(0);
 /// Zero unless a disk is being watched.
 static DISK_TOTAL_BYTES: AtomicU64 = AtomicU64::new(0);
 static DISK_FREE_BYTES: AtomicU64 = AtomicU64::new(0);
-/// How many crashes came before this life, and when it began.
+/// How many crashes came before this process, and when it began.
 static CRASHES: OnceLock<(u32, Instant)> = OnceLock::new();
 
 /// Has this process report the crashes that led up to it, until it has settled.

@@ -248,10 +248,10 @@ fn the_death_of_a_node_or_a_switch_is_hinted_at_and_mends() {
     runtime::block_on(async {
         let (topology, [near, mut far]) = Machine::pair();
         let (a, _) = Puppet::start_at(&topology, near.endpoint(A));
-        let (b, life) = Puppet::start_at(&topology, far.endpoint(B));
+        let (b, process_nonce) = Puppet::start_at(&topology, far.endpoint(B));
         reach(&a, &b, B).await;
         a.1.borrow_mut().disconnections = 0;
-        life.abort();
+        process_nonce.abort();
         a.until(|memory| memory.disconnections > 0).await;
         let (b, _) = Puppet::start_at(&topology, far.endpoint(B));
         reach(&a, &b, B).await;
@@ -391,10 +391,11 @@ fn nodes_of_one_machine_talk_without_their_switch() {
 fn a_restart_is_hinted_at_and_the_next_message_redials() {
     runtime::block_on(async {
         let (topology, [first, second]) = two_nodes();
-        let ((a, _), (b, life)) = (Puppet::start(&topology, A, &first), Puppet::start(&topology, B, &second));
+        let ((a, _), (b, process_nonce)) =
+            (Puppet::start(&topology, A, &first), Puppet::start(&topology, B, &second));
         a.send(B, 1, 1);
         b.until(|memory| memory.received == [(1, 1)]).await;
-        life.abort();
+        process_nonce.abort();
         a.until(|memory| memory.disconnections == 1).await;
         let (b, _) = Puppet::start(&topology, B, &second);
         a.send(B, 2, 1);

@@ -109,8 +109,8 @@ impl World {
             shards: RangeMap::even(vec![vec![ROUTER]]),
             ..Topology::empty(0)
         };
-        let checkers = RangeMap::even(vec![Some(CheckerSeat { node: CHECKER, incarnation: 7 })]);
-        let seated = Topology { version: 1, generation: GENERATION, checkers, ..seed.clone() };
+        let checkers = RangeMap::even(vec![Some(PartitionOwner { node: CHECKER, incarnation: 7 })]);
+        let assigned = Topology { version: 1, generation: GENERATION, checkers, ..seed.clone() };
         let mut world = World {
             checker: Checker::new(Arc::new(seed), 7, Config::default()),
             context: Context::new(CHECKER, 0, Waker::noop().clone()),
@@ -125,7 +125,7 @@ impl World {
             position: Epoch(0),
             last_number: 0,
         };
-        world.send(ROUTER, FromRouter::Topology(TopologyUpdate::Whole(Arc::new(seated))));
+        world.send(ROUTER, FromRouter::Topology(TopologyUpdate::Whole(Arc::new(assigned))));
         world.turn();
         world
     }
@@ -183,7 +183,7 @@ impl World {
                             is_errand: false,
                             precedence: protocol::message::check::Precedence::None,
                         },
-                        Patience::UntilChanged,
+                        WaitLimit::UntilChanged,
                     );
                     ToChecker::Ask { id: number, question: Question::Claim { claim, wait, check: None } }
                 }
@@ -294,7 +294,7 @@ impl Script {
         let counter =
             Counter { column: 1, amount: -2, low: 2, high: 1 << 31, base: 1 << 30, as_of: snapshot };
         let counters = self.counters.iter().map(|key| (key.clone(), counter)).collect();
-        let footprint = Footprint {
+        let read_write_set = ReadWriteSet {
             generation: GENERATION,
             snapshot,
             keys,
@@ -308,7 +308,7 @@ impl Script {
             revision: 0,
             transaction: self.id,
             deadline,
-            footprint,
+            read_write_set,
             is_early: false,
         }
     }

@@ -1,18 +1,19 @@
 //! Fair queues for contested rows.
 //!
-//! A place has its turn when no conflicting place is ahead of it and no pending attempt could still
-//! change the row. Places are taken in the order of arrival, with three exceptions: see [`Queue::overtake`],
-//! [`Queue::put_hints_last`] and [`Queue::advance_sharer`]. A place goes when its gateway gives it back, or else as [`tenure`] says.
+//! A place has its turn when no conflicting place is ahead of it and no pending attempt could still change the row.
+//! Places are taken in the order of arrival, with three exceptions: see [`Queue::overtake`],
+//! [`Queue::put_hints_last`] and [`Queue::advance_sharer`]. A place goes when its gateway gives it back, or else as
+//! [`lease_id`] says.
 
+mod lease_id;
 pub mod tables;
-mod tenure;
 
 use crate::history::History;
 use crate::intents::{Intent, Intents};
 use crate::keys::{Keys, Slot};
 use protocol::message::check::{
-    self, Access, Check, ClaimMode, FromChecker, News, Patience, Pick, Precedence, Preview, Refusal, Reply,
-    Tenure, Unchanged, Waiter,
+    self, Access, Check, ClaimMode, FromChecker, LockLeaseId, News, Pick, Precedence, Preview, Refusal,
+    Reply, Unchanged, WaitLimit, Waiter,
 };
 use protocol::{AttemptId, Context, Epoch, HashMap, HashSet, Key, Time, TransactionId, limits, timing};
 use smallvec::SmallVec;
@@ -50,8 +51,8 @@ pub struct Claims {
     /// Past this many claimants, newcomers are told to come back.
     capacity: usize,
     claimants: HashMap<TransactionId, Claimant>,
-    /// The tenure that a new claimant gets.
-    tenure: Tenure,
+    /// The lease id that a new claimant gets.
+    lease_id: LockLeaseId,
     /// Claimants whose leases have run out, and whose places nobody has wanted yet.
     silent: BTreeSet<TransactionId>,
     /// Places that have been given back, and are still in their queues.
@@ -98,16 +99,16 @@ pub struct Claim {
 struct Claimant {
     /// Oldest first.
     slots: Slots,
-    tenure: Tenure,
-    /// The other tenures through which a place has lasted.
-    earlier_tenures: BTreeMap<Key, Vec<Tenure>>,
+    lease_id: LockLeaseId,
+    /// The other lease ids through which a place has lasted.
+    earlier_lease_ids: BTreeMap<Key, Vec<LockLeaseId>>,
     /// The id of its newest claim.
     last_question: u64,
     renewed: Time,
     /// Whom it waits for, here or at another checker.
     chain: Vec<TransactionId>,
     /// A claim whose reply is held back.
-    waiting: Option<Box<(u64, Claim, Patience)>>,
+    waiting: Option<Box<(u64, Claim, WaitLimit)>>,
     /// It has been told that the turn is its own once the holder commits, which it may see before we do.
     is_heir: bool,
 }
@@ -343,7 +344,7 @@ impl Claim {
         let waited = self.waits_from.map_or(Duration::ZERO, |from| history.position().since(from));
         check.deadline = check.deadline.after(waited.min(LONGEST_EXTENSION));
         if self.slots.iter().any(|slot| self.changed(slot)) {
-            check.footprint.snapshot = history.position();
+            check.read_write_set.snapshot = history.position();
         }
         Some(check)
     }
@@ -357,14 +358,14 @@ impl Claim {
     }
 
     /// Asks the holder of `slot` for a preview of its commit, if that would end this wait.
-    fn ask_for_preview(&mut self, id: u64, slot: &Slot, wait: Patience, context: &mut Context) {
+    fn ask_for_preview(&mut self, id: u64, slot: &Slot, wait: WaitLimit, context: &mut Context) {
         let Some(holder) = self.blocker(slot).filter(|holder| self.previewer != Some(*holder)) else {
             return;
         };
         let queue = slot.queue.borrow();
         let is_near = queue.is_near_head(self.transaction);
         let would_end =
-            (wait == Patience::UntilChanged && is_near) || queue.has_only(holder, self.transaction);
+            (wait == WaitLimit::UntilChanged && is_near) || queue.has_only(holder, self.transaction);
         let is_alone = matches!(self.mode, ClaimMode::Exclusive | ClaimMode::Hint);
         if would_end && is_alone && self.slots.len() <= MOST_ROWS {
             self.previewer = Some(holder);
@@ -378,18 +379,18 @@ impl Claim {
     fn reply(
         &self,
         obstacle: Option<&Slot>,
-        wait: Patience,
-        tenure: Tenure,
+        wait: WaitLimit,
+        lease_id: LockLeaseId,
         history: &History,
     ) -> Option<Reply> {
-        let turn = obstacle.is_none().then_some(tenure);
+        let turn = obstacle.is_none().then_some(lease_id);
         let wants_news = obstacle.is_none_or(|slot| match wait {
-            Patience::UntilChanged => true,
-            Patience::UntilNear => {
+            WaitLimit::UntilChanged => true,
+            WaitLimit::UntilNear => {
                 history.position().since(self.snapshot) > STALE_AFTER
                     && slot.queue.borrow().is_near_head(self.transaction)
             }
-            Patience::None | Patience::UntilTurn => false,
+            WaitLimit::None | WaitLimit::UntilTurn => false,
         });
         if !(wants_news && self.slots.iter().any(|slot| self.changed(slot))) {
             return turn.map(Reply::Turn);
@@ -418,7 +419,7 @@ impl Claimant {
     }
 
     /// Drops the claim that is held back if it is for any such key. Otherwise it would join that key's queue again.
-    fn stop_waiting_for(&mut self, is_key: impl Fn(&Key) -> bool) -> Option<Box<(u64, Claim, Patience)>> {
+    fn stop_waiting_for(&mut self, is_key: impl Fn(&Key) -> bool) -> Option<Box<(u64, Claim, WaitLimit)>> {
         self.waiting.take_if(|waiting| waiting.1.slots.iter().any(|slot| is_key(&slot.key)))
     }
 
@@ -431,7 +432,7 @@ impl Claimant {
             && let Some(slot) = self.slots.pop()
         {
             if keys.remove(&slot.key) {
-                self.earlier_tenures.remove(&slot.key);
+                self.earlier_lease_ids.remove(&slot.key);
                 taken.push(slot);
             } else {
                 kept.push(slot);
@@ -453,14 +454,14 @@ impl Claimant {
 }
 
 impl Claims {
-    /// The first `tenure` must be drawn at random, so that no other checker has it or any that follows.
-    pub fn new(lease: Duration, capacity: usize, tenure: Tenure) -> Claims {
+    /// The first `lease_id` must be drawn at random, so that no other checker has it or any that follows.
+    pub fn new(lease: Duration, capacity: usize, lease_id: LockLeaseId) -> Claims {
         let (claimants, silent, leaving, stirred) = Default::default();
         Claims {
             lease,
             capacity,
             claimants,
-            tenure,
+            lease_id,
             silent,
             leaving,
             stirred,
@@ -482,7 +483,7 @@ impl Claims {
 
     /// Must come before a claim or a pick. False if that has to be asked again later.
     pub fn make_way_for(&mut self, claim: &Claim) -> bool {
-        self.seat_holders_of_tables(claim);
+        self.enqueue_holders_of_tables(claim);
         self.evict_silent_rivals(claim);
         let is_in_the_way = |&leaver: &TransactionId| {
             leaver == claim.transaction || claim.slots.iter().any(|slot| slot.queue.borrow().has(leaver))
@@ -492,7 +493,7 @@ impl Claims {
 
     fn admit(&mut self, id: u64, transaction: TransactionId, now: Time) -> &mut Claimant {
         self.silent.remove(&transaction);
-        let newcomer = || Claimant { tenure: self.tenure, ..Claimant::default() };
+        let newcomer = || Claimant { lease_id: self.lease_id, ..Claimant::default() };
         let claimant = self.claimants.entry(transaction).or_insert_with(newcomer);
         (claimant.renewed, claimant.last_question) = (now, id.max(claimant.last_question));
         claimant
@@ -509,7 +510,7 @@ impl Claims {
         &mut self,
         id: u64,
         mut claim: Claim,
-        wait: Patience,
+        wait: WaitLimit,
         history: &History,
         intents: &Intents,
         context: &mut Context,
@@ -523,7 +524,7 @@ impl Claims {
         claimant.waiting = None;
         // Whoever is in an heir's way has committed already, and the stream is about to say so.
         let is_early = claimant.is_heir && claim.snapshot > history.position();
-        let (obstacle, tenure) = (claimant.advance(&claim).cloned(), claimant.tenure);
+        let (obstacle, lease_id) = (claimant.advance(&claim).cloned(), claimant.lease_id);
         let is_early =
             is_early || obstacle.as_ref().is_some_and(|slot| claim.recall_forecasts(slot, intents, context));
         self.stir_behind_hints(&claim);
@@ -531,9 +532,9 @@ impl Claims {
             Some(slot) => claim.put_off_check(Refusal::Claimed(slot.key.clone()), context),
             None => self.due_checks.extend(claim.take_check(history)),
         }
-        let reply = match (claim.reply(obstacle.as_deref(), wait, tenure, history), obstacle) {
+        let reply = match (claim.reply(obstacle.as_deref(), wait, lease_id, history), obstacle) {
             (Some(reply), _) => reply,
-            (None, Some(slot)) if wait == Patience::None && !is_early => {
+            (None, Some(slot)) if wait == WaitLimit::None && !is_early => {
                 Reply::Blocked { key: slot.key.clone(), chain: self.chain(&claim, &slot) }
             }
             (None, obstacle) => {
@@ -570,8 +571,8 @@ impl Claims {
             claim.slots.iter().for_each(|slot| claimant.join(claim, slot));
             claimant.is_heir = true;
         }
-        if has_turn || *wait == Patience::UntilChanged {
-            let turn = has_turn.then_some(claimant.tenure);
+        if has_turn || *wait == WaitLimit::UntilChanged {
+            let turn = has_turn.then_some(claimant.lease_id);
             context.send(waiter.gateway, FromChecker::Preview { id, turn, preview });
         }
         claimant.waiting = Some(waiting);
@@ -623,7 +624,7 @@ impl Claims {
             access.changes() && slot.queue.borrow().blocker(intent.transaction, mode).is_some()
                 || slot.is_locked_with_table(intent.transaction, *access)
         };
-        intent.footprint.keys.iter().find(blocked).map(|(slot, _)| &slot.key)
+        intent.read_write_set.keys.iter().find(blocked).map(|(slot, _)| &slot.key)
     }
 
     /// Notes that the key has changed, or that something no longer stands in its queue's way.
@@ -720,7 +721,7 @@ impl Claims {
     fn concerned_by(&self, queue: &Queue) -> SmallVec<[TransactionId; 8]> {
         let awaits_change = |transaction: &TransactionId| {
             let waiting = self.claimants.get(transaction).and_then(|claimant| claimant.waiting.as_ref());
-            waiting.is_some_and(|waiting| waiting.2 == Patience::UntilChanged)
+            waiting.is_some_and(|waiting| waiting.2 == WaitLimit::UntilChanged)
         };
         let (all, near) = (queue.places.iter().map(|place| place.0), queue.holders() + MOST_PREVIEWED);
         all.clone().take(near).chain(all.skip(near).filter(awaits_change)).collect()
@@ -730,13 +731,13 @@ impl Claims {
         let waiting = self.claimants.get_mut(&transaction).and_then(|claimant| claimant.waiting.take());
         let Some(mut waiting) = waiting else { return };
         let (id, claim, wait) = &mut *waiting;
-        self.seat_holders_of_tables(claim);
+        self.enqueue_holders_of_tables(claim);
         let claimant = self.claimants.get_mut(&transaction).expect("its claim was held back");
         let obstacle = claimant.advance(claim).cloned();
         if obstacle.is_none() {
             self.due_checks.extend(claim.take_check(history));
         }
-        match claim.reply(obstacle.as_deref(), *wait, claimant.tenure, history) {
+        match claim.reply(obstacle.as_deref(), *wait, claimant.lease_id, history) {
             Some(reply) => context.send(transaction.gateway, FromChecker::Reply { id: *id, reply }),
             None => {
                 obstacle.into_iter().for_each(|slot| claim.ask_for_preview(*id, &slot, *wait, context));

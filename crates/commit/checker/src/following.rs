@@ -1,15 +1,15 @@
-//! Which keys a checker follows in the stream: those of its seats, and those that it is told to expect.
+//! Which keys a checker follows in the stream: those of its partitions, and those that it is told to expect.
 //!
 //! A checker that is given keys which it has been following can answer at once, and running transactions do not
 //! notice. Any other has to read their recent history first, and starts afresh for all of its keys.
 
 use crate::Checker;
-use protocol::message::load::Seating;
-use protocol::{CheckerSeat, Context, Epoch, KeyRange, NodeId, Time, Topology, timing};
+use protocol::message::load::Partitioning;
+use protocol::{Context, Epoch, KeyRange, NodeId, PartitionOwner, Time, Topology, timing};
 use std::sync::Arc;
 use std::time::Duration;
 
-/// Keys that are not of its seats are followed for this long after they were last asked for.
+/// Keys that are not of its partitions are followed for this long after they were last asked for.
 const LAPSE: Duration = timing::LINGER;
 
 /// Keys that may be about to come.
@@ -21,10 +21,10 @@ pub struct Prospect {
 }
 
 impl Checker {
-    pub(crate) fn take_seats(&mut self, topology: Arc<Topology>, context: &mut Context) {
-        let mine = Some(CheckerSeat { node: context.me, incarnation: self.incarnation });
-        let seats = topology.checkers.pieces().iter().filter(|(_, seat)| *seat == mine);
-        let ranges: Vec<KeyRange> = seats.map(|(range, _)| range.clone()).collect();
+    pub(crate) fn take_partitions(&mut self, topology: Arc<Topology>, context: &mut Context) {
+        let mine = Some(PartitionOwner { node: context.me, incarnation: self.incarnation });
+        let partitions = topology.checkers.pieces().iter().filter(|(_, owner)| *owner == mine);
+        let ranges: Vec<KeyRange> = partitions.map(|(range, _)| range.clone()).collect();
         assert!(
             self.generation <= topology.generation,
             "{} came after {}",
@@ -32,7 +32,7 @@ impl Checker {
             self.generation
         );
         self.generation = topology.generation;
-        let old = std::mem::replace(&mut self.seated_by, topology.clone());
+        let old = std::mem::replace(&mut self.assigned_by, topology.clone());
         if topology.generation != old.generation && topology.succession.from != old.generation {
             // In a generation that we have missed, another checker may have granted our locks to others.
             self.claims.keep_only(&[], context);
@@ -52,24 +52,24 @@ impl Checker {
                 Some(Prospect { ranges: self.followed.clone(), until: context.now + LAPSE, asker: None });
         } else {
             let known = self.history.sum_up(&self.ranges, &self.keys);
-            self.history.legacy.add(known);
+            self.history.inherited.add(known);
             (self.followed, self.prospect) = (KeyRange::coalesce(self.ranges.clone()), None);
             self.restart_history(self.generation.first_epoch().before(self.config.takeover_history));
         }
     }
 
-    pub(crate) fn hear_placement(&mut self, from: NodeId, message: Seating, context: &mut Context) {
+    pub(crate) fn hear_placement(&mut self, from: NodeId, message: Partitioning, context: &mut Context) {
         match message {
-            Seating::GetLoad => {
+            Partitioning::GetLoad => {
                 let (requests_per_second, keys) = self.meter.take(context.now);
-                context.send(from, Seating::Load { requests_per_second, keys });
+                context.send(from, Partitioning::Load { requests_per_second, keys });
             }
-            Seating::Prepare { ranges, through } => {
+            Partitioning::Prepare { ranges, through } => {
                 self.prospect =
                     Some(Prospect { ranges, until: context.now + LAPSE, asker: Some((from, through)) });
                 self.review_followed();
             }
-            Seating::Load { .. } | Seating::Prepared { .. } => {}
+            Partitioning::Load { .. } | Partitioning::Prepared { .. } => {}
         }
     }
 
@@ -82,7 +82,7 @@ impl Checker {
         if let Some((asker, _)) =
             asker.take_if(|(_, through)| position >= *through && ranges.iter().all(has_history))
         {
-            context.send(asker, Seating::Prepared { ranges: ranges.clone() });
+            context.send(asker, Partitioning::Prepared { ranges: ranges.clone() });
         }
         if context.now >= *until {
             self.prospect = None;

@@ -2,13 +2,13 @@
 //!
 //! Invariant: every change up to `position` is either remembered, or no later than the floor of its
 //! table in its bucket. A snapshot below a floor is refused, never guessed at, unless a single key is
-//! asked about and [`Traces`] or the [`Legacy`] reach back far enough.
+//! asked about and [`Traces`] or the [`InheritedHistory`] reach back far enough.
 //!
 //! Invariant: nothing is said of a key for a time in which the stream did not bring its changes.
 
 use crate::Config;
-use crate::keys::{Footprint, Keys, Prefix, Slot};
-use crate::legacy::{ENTRY_BYTES, Legacy, MOST_SUMMED_BYTES};
+use crate::inherited::{ENTRY_BYTES, InheritedHistory, MOST_SUMMED_BYTES};
+use crate::keys::{Keys, Prefix, ReadWriteSet, Slot};
 use crate::moves::Moves;
 use crate::recent::Recent;
 use crate::traces::Traces;
@@ -26,10 +26,10 @@ use std::rc::Rc;
 /// Past this many floors, those of each table are merged into one. Past this many of those, the older half go.
 const MAX_FLOORS: usize = limits::LONG_QUEUE;
 /// A turn forgets this many more changes than it recorded, at most. A bulk load's all grow old in
-/// the same epoch, and forgetting them at once would take long enough to lose the seat.
+/// the same epoch, and forgetting them at once would take long enough to lose the partition.
 const FORGOTTEN_AT_ONCE: usize = limits::KEYS_PER_TURN;
 
-/// Those of a footprint's counters.
+/// Those of a read and write set's counters.
 pub type Values = SmallVec<[i128; 2]>;
 
 pub struct History {
@@ -44,7 +44,7 @@ pub struct History {
     /// behind, and must not make the snapshots of other tables too old.
     table_floors: BTreeMap<u32, Epoch>,
     pub recent: Recent,
-    pub legacy: Legacy,
+    pub inherited: InheritedHistory,
     moves: Moves,
     highest_floor: Epoch,
     traces: Traces,
@@ -143,7 +143,7 @@ impl History {
             floors: BTreeMap::new(),
             table_floors: BTreeMap::new(),
             recent: Recent::default(),
-            legacy: Legacy::default(),
+            inherited: InheritedHistory::default(),
             moves: Moves::default(),
             highest_floor: start,
             traces: Traces::starting_after(start),
@@ -155,7 +155,7 @@ impl History {
 
     pub fn restart_after(&mut self, start: Epoch) {
         self.changes.drain(..).for_each(|(_, slot)| drop(slot.record.take()));
-        *self = History { legacy: std::mem::take(&mut self.legacy), ..History::starting_after(start) };
+        *self = History { inherited: std::mem::take(&mut self.inherited), ..History::starting_after(start) };
     }
 
     /// From `position` on, the stream brings the changes of just these keys.
@@ -289,18 +289,23 @@ impl History {
         (record.changed_after(snapshot) && is_last_change).then(|| self.recent.row_at(record.offset))?
     }
 
-    /// Confirms that nothing in the footprint has changed since its snapshot, and that its counters
+    /// Confirms that nothing in the read and write set has changed since its snapshot, and that its counters
     /// are within their bounds at `epoch`. Returns their values there.
-    pub fn validate(&self, footprint: &Footprint, epoch: Epoch, keys: &Keys) -> Result<Values, Refusal> {
+    pub fn validate(
+        &self,
+        read_write_set: &ReadWriteSet,
+        epoch: Epoch,
+        keys: &Keys,
+    ) -> Result<Values, Refusal> {
         assert!(epoch <= self.position, "{epoch} is judged from a history that ends at {}", self.position);
-        let snapshot = footprint.snapshot;
-        for (slot, access) in &footprint.keys {
+        let snapshot = read_write_set.snapshot;
+        for (slot, access) in &read_write_set.keys {
             self.remembers_key(slot, snapshot)?;
             if slot.record.borrow().disturbs(*access, snapshot) {
                 return Err(Refusal::Changed(slot.key.clone()));
             }
         }
-        for read @ RangeRead { range, .. } in &footprint.ranges {
+        for read @ RangeRead { range, .. } in &read_write_set.ranges {
             self.has_followed(range, snapshot).then_some(()).ok_or(Refusal::TooOld)?;
             self.remembers(Prefix::all_in(range), snapshot)?;
             let disturbs = |slot: &Slot| self.disturbs_range(&slot.record.borrow(), read, snapshot, epoch);
@@ -308,7 +313,7 @@ impl History {
                 return Err(Refusal::Changed(slot.key.clone()));
             }
         }
-        footprint.counters.iter().map(|(slot, counter)| self.value_at(slot, counter, epoch)).collect()
+        read_write_set.counters.iter().map(|(slot, counter)| self.value_at(slot, counter, epoch)).collect()
     }
 
     /// Whether a key within the range may make `read` go otherwise at `epoch` than at `snapshot`.
@@ -324,8 +329,8 @@ impl History {
     }
 
     /// Notes the values that [`Self::validate`] has just found at `position`, for the sake of later allowances.
-    pub fn learn_values(&self, footprint: &Footprint, values: &Values) {
-        for ((slot, counter), value) in footprint.counters.iter().zip(values) {
+    pub fn learn_values(&self, read_write_set: &ReadWriteSet, values: &Values) {
+        for ((slot, counter), value) in read_write_set.counters.iter().zip(values) {
             slot.record.borrow_mut().tally(counter.column).known = Some((*value, self.position));
         }
     }
@@ -407,7 +412,7 @@ impl History {
         let earlier = slot.queue.borrow().unchanged.as_deref().copied();
         let snapshot = match self.has_followed_key(&slot.key, snapshot) {
             true => snapshot,
-            false => self.legacy.unchanged_through(slot, snapshot),
+            false => self.inherited.unchanged_through(slot, snapshot),
         };
         let snapshot =
             earlier.filter(|it| it.after <= snapshot).map_or(snapshot, |it| it.through.max(snapshot));
@@ -469,19 +474,20 @@ mod tests {
             history.advance(Epoch(epoch));
         }
         history.forget_oldest(&Config::default());
-        let mut legacy = Legacy::default();
-        legacy.add(history.sum_up(&[KeyRange::all()], &keys));
+        let mut inherited = InheritedHistory::default();
+        inherited.add(history.sum_up(&[KeyRange::all()], &keys));
         for (table, number, last_change) in
             [(99, 0, 1), (100, 0, 10), (101, 0, 20), (102, 1, 30), (102, 99_999, 30)]
         {
-            let through = |epoch| legacy.unchanged_through(&keys.slot(&key(table, number)), Epoch(epoch)).0;
+            let through =
+                |epoch| inherited.unchanged_through(&keys.slot(&key(table, number)), Epoch(epoch)).0;
             assert_eq!(
                 [last_change - 1, last_change].map(through),
                 [last_change - 1, 40],
                 "{table}, {number}"
             );
         }
-        assert_eq!(legacy.unchanged_through(&keys.slot(&key(102, 0)), Epoch(39)), Epoch(39));
+        assert_eq!(inherited.unchanged_through(&keys.slot(&key(102, 0)), Epoch(39)), Epoch(39));
     }
 
     #[test]

@@ -1,6 +1,6 @@
 //! Attempts so large that judging them, and later applying them, silences a checker for seconds.
 //!
-//! The sequencer would give the seat away, which voids the attempt, and so again for every retry.
+//! The sequencer would give the partition away, which voids the attempt, and so again for every retry.
 //! So such an attempt waits at least one turn, in which the checker asks for grace.
 //!
 //! Most of the work is to find its keys' slots. That changes nothing, so it is spread over many turns, and other
@@ -41,7 +41,7 @@ pub struct CommittedSlots(Vec<(AttemptId, Peekable<<Slots as IntoIterator>::Into
 
 impl CommittedSlots {
     pub fn add(&mut self, intent: Intent) {
-        self.0.push((intent.attempt, intent.footprint.keys.into_iter().peekable()));
+        self.0.push((intent.attempt, intent.read_write_set.keys.into_iter().peekable()));
     }
 
     pub fn take(&mut self, attempt: AttemptId, key: &[u8]) -> Option<Rc<Slot>> {
@@ -57,8 +57,8 @@ impl Huge {
         if self.waiting.iter().any(|waiting| is_same(&waiting.check)) {
             return;
         }
-        self.graces.push((check.attempt, GRACE_PER_KEY * check.footprint.size() as u32));
-        let slots = Vec::with_capacity(check.footprint.keys.len());
+        self.graces.push((check.attempt, GRACE_PER_KEY * check.read_write_set.size() as u32));
+        let slots = Vec::with_capacity(check.read_write_set.keys.len());
         self.waiting.push_back(Waiting { check, slots, has_waited: false });
     }
 
@@ -69,13 +69,13 @@ impl Huge {
     /// Called once in each turn, to find up to `most` more slots. Returns a check that has them all, in place of its keys.
     pub fn take_due(&mut self, keys: &mut Keys, most: usize) -> Option<(Check, Slots)> {
         let Waiting { check, slots, has_waited } = self.waiting.front_mut()?;
-        let rest = &check.footprint.keys[slots.len()..];
+        let rest = &check.read_write_set.keys[slots.len()..];
         slots.extend(rest.iter().take(most).map(|(key, access)| (keys.slot(key), *access)));
         if !std::mem::replace(has_waited, true) || rest.len() > most {
             return None;
         }
         let Waiting { mut check, slots, .. } = self.waiting.pop_front()?;
-        check.footprint.keys = Vec::new();
+        check.read_write_set.keys = Vec::new();
         Some((check, slots))
     }
 

@@ -3,7 +3,7 @@
 //! Invariant (escrow): every granted delta stays within its own bounds whichever of the other
 //! pending deltas commit before it.
 
-use crate::keys::{Footprint, Keys, Slot};
+use crate::keys::{Keys, ReadWriteSet, Slot};
 use protocol::message::check::{Access, Counter, Image, RangeRead, image_of};
 use protocol::{AttemptId, Epoch, HashMap, Key, KeyRange, TransactionId};
 use smallvec::SmallVec;
@@ -15,7 +15,7 @@ pub struct Intent {
     pub revision: u32,
     pub transaction: TransactionId,
     pub deadline: Epoch,
-    pub footprint: Footprint,
+    pub read_write_set: ReadWriteSet,
     pub granted: bool,
     pub is_early: bool,
     /// Its gateway has been asked to take it back.
@@ -61,51 +61,56 @@ impl Intents {
     }
 
     pub fn insert(&mut self, intent: Box<Intent>) {
-        let (holder, footprint) = ((intent.transaction, intent.attempt.number), &intent.footprint);
-        for (slot, access) in &footprint.keys {
+        let (holder, read_write_set) = ((intent.transaction, intent.attempt.number), &intent.read_write_set);
+        for (slot, access) in &read_write_set.keys {
             slot.change_pending(|pending| pending.hold(*access, holder));
         }
-        for (slot, counter) in &footprint.counters {
+        for (slot, counter) in &read_write_set.counters {
             slot.change_pending(|pending| pending.escrow(counter.column).insert(counter));
         }
-        footprint.ranges.iter().for_each(|read| self.ranges.insert(read, holder));
+        read_write_set.ranges.iter().for_each(|read| self.ranges.insert(read, holder));
         let attempt = intent.attempt;
         assert!(self.by_attempt.insert(attempt, intent).is_none(), "{attempt:?} holds its intents twice");
     }
 
     pub fn remove(&mut self, attempt: AttemptId) -> Option<Box<Intent>> {
         let intent = self.by_attempt.remove(&attempt)?;
-        let (holder, footprint) = ((intent.transaction, attempt.number), &intent.footprint);
-        for (slot, counter) in &footprint.counters {
+        let (holder, read_write_set) = ((intent.transaction, attempt.number), &intent.read_write_set);
+        for (slot, counter) in &read_write_set.counters {
             slot.change_pending(|pending| pending.escrows.retain_mut(|escrow| escrow.outlasts(counter)));
         }
-        for (slot, access) in &footprint.keys {
+        for (slot, access) in &read_write_set.keys {
             let outlasts = |group: &mut Group| group.access != *access || group.outlasts(holder);
             slot.change_pending(|pending| pending.groups.retain(outlasts));
         }
-        footprint.ranges.iter().for_each(|read| self.ranges.remove(&read.range, holder));
+        read_write_set.ranges.iter().for_each(|read| self.ranges.remove(&read.range, holder));
         let ranges = self.ranges.by_prefix.len();
         assert!(ranges == 0 || self.len() > 0, "ranges under {ranges} prefixes have outlived all intents");
         Some(intent)
     }
 
     /// The oldest pending attempt that stands in the way, and the key where it does.
-    /// `values` are the present values of the footprint's counters.
-    pub fn oldest_rival(&self, footprint: &Footprint, values: &[i128], keys: &Keys) -> Option<(Holder, Key)> {
+    /// `values` are the present values of the read and write set's counters.
+    pub fn oldest_rival(
+        &self,
+        read_write_set: &ReadWriteSet,
+        values: &[i128],
+        keys: &Keys,
+    ) -> Option<(Holder, Key)> {
         let mut rivals = Vec::new();
         let mut meet = |rival: Option<_>, slot: &Slot| rivals.extend(rival.map(|it| (it, slot.key.clone())));
-        for (slot, access) in &footprint.keys {
+        for (slot, access) in &read_write_set.keys {
             meet(slot.oldest_conflicting(*access), slot);
             if access.changes() {
-                meet(self.ranges.oldest_disturbed(&slot.key, *access, &footprint.images), slot);
+                meet(self.ranges.oldest_disturbed(&slot.key, *access, &read_write_set.images), slot);
             }
         }
-        for read @ RangeRead { range, .. } in &footprint.ranges {
+        for read @ RangeRead { range, .. } in &read_write_set.ranges {
             let rival = |slot: &Slot| self.oldest_disturbing(slot, read);
             let held = keys.within(range, |table| table.pending.get() > 0, |slot| rival(slot).is_some());
             held.for_each(|slot| meet(rival(&slot), &slot));
         }
-        for ((slot, counter), &value) in footprint.counters.iter().zip(values) {
+        for ((slot, counter), &value) in read_write_set.counters.iter().zip(values) {
             let crowded = |escrow: &Escrow| escrow.column == counter.column && !escrow.admits(counter, value);
             if slot.pending.borrow().iter().flat_map(|pending| &pending.escrows).any(crowded) {
                 meet(slot.oldest_conflicting(Access::EXCLUSIVE), slot);
@@ -118,7 +123,7 @@ impl Intents {
     fn oldest_disturbing(&self, slot: &Slot, read: &RangeRead) -> Option<Holder> {
         let image = |(transaction, number): Holder| {
             let writer = self.get(AttemptId { gateway: transaction.gateway, number })?;
-            image_of(&writer.footprint.images, &slot.key)
+            image_of(&writer.read_write_set.images, &slot.key)
         };
         let (pending, reading) = (slot.pending.borrow(), Access::reading(read.columns));
         let conflicting =

@@ -17,7 +17,7 @@ use std::hash::BuildHasher;
 use std::ops::RangeInclusive;
 use std::rc::{Rc, Weak};
 
-/// About 50 ms of work, well within the sequencer's patience.
+/// About 50 ms of work, well within the sequencer's timeout.
 const MOST_SORTED_AT_ONCE: usize = 150_000;
 
 pub struct Slot {
@@ -79,8 +79,8 @@ impl Prefix {
     }
 }
 
-/// A [`check::Footprint`] whose keys have been looked up.
-pub struct Footprint {
+/// A [`check::ReadWriteSet`] whose keys have been looked up.
+pub struct ReadWriteSet {
     pub generation: Generation,
     pub snapshot: Epoch,
     pub keys: Vec<(Rc<Slot>, Access)>,
@@ -116,12 +116,13 @@ impl Keys {
         slot
     }
 
-    pub fn look_up(&mut self, footprint: check::Footprint) -> Footprint {
-        let check::Footprint { generation, snapshot, keys, mut ranges, images, counters, .. } = footprint;
+    pub fn look_up(&mut self, read_write_set: check::ReadWriteSet) -> ReadWriteSet {
+        let check::ReadWriteSet { generation, snapshot, keys, mut ranges, images, counters, .. } =
+            read_write_set;
         ranges.retain(|read| !read.range.is_empty());
         let keys = keys.iter().map(|(key, access)| (self.slot(key), *access)).collect();
         let counters = counters.iter().map(|(key, counter)| (self.slot(key), *counter)).collect();
-        Footprint { generation, snapshot, keys, ranges, images, counters }
+        ReadWriteSet { generation, snapshot, keys, ranges, images, counters }
     }
 
     /// The slots in `range` that pass `test`, from the tables that are `worth` looking in.
@@ -134,12 +135,13 @@ impl Keys {
         self.tables(range).filter(move |table| worth(table)).flat_map(move |table| table.within(range, &test))
     }
 
-    /// Sorts the tables that the footprint's ranges will look in. Beside a bulk load that is too much
+    /// Sorts the tables that the read and write set's ranges will look in. Beside a bulk load that is too much
     /// for one turn, and the asker has to come back.
-    pub fn sort_for(&self, footprint: &Footprint) -> Result<(), Refusal> {
-        let is_worth = |table: &&Table| table.changed.get() > footprint.snapshot || table.pending.get() > 0;
+    pub fn sort_for(&self, read_write_set: &ReadWriteSet) -> Result<(), Refusal> {
+        let is_worth =
+            |table: &&Table| table.changed.get() > read_write_set.snapshot || table.pending.get() > 0;
         let mut sorted = 0;
-        for table in footprint.ranges.iter().flat_map(|read| self.tables(&read.range)).filter(is_worth) {
+        for table in read_write_set.ranges.iter().flat_map(|read| self.tables(&read.range)).filter(is_worth) {
             if sorted >= MOST_SORTED_AT_ONCE {
                 return Err(Refusal::NotNow);
             }
@@ -221,8 +223,8 @@ mod tests {
         let slots: Vec<_> = (0..MOST_SORTED_AT_ONCE * 3 / 2).map(|number| keys.slot(&key(number))).collect();
         slots.iter().for_each(|slot| slot.table.changed.set(Epoch(1)));
         let ranges = vec![RangeRead::unfiltered(KeyRange::all(), Columns::ALL)];
-        let footprint = keys.look_up(check::Footprint { ranges, ..Default::default() });
-        assert_eq!([(); 2].map(|()| keys.sort_for(&footprint)), [Err(Refusal::NotNow), Ok(())]);
+        let read_write_set = keys.look_up(check::ReadWriteSet { ranges, ..Default::default() });
+        assert_eq!([(); 2].map(|()| keys.sort_for(&read_write_set)), [Err(Refusal::NotNow), Ok(())]);
 
         let count = |keys: &Keys| keys.within(&KeyRange::all(), |_| true, |_| true).count();
         assert_eq!(count(&keys), slots.len());

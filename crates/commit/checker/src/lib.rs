@@ -9,9 +9,9 @@ mod claims;
 mod following;
 mod history;
 mod huge;
+mod inherited;
 mod intents;
 mod keys;
-mod legacy;
 mod lock_transfer;
 mod moves;
 mod recent;
@@ -23,9 +23,9 @@ use following::Prospect;
 use history::{History, Values};
 use huge::{CommittedSlots, Huge, Slots};
 use intents::{Intent, Intents};
-use keys::{Footprint, Keys};
+use keys::{Keys, ReadWriteSet};
 use lock_transfer::Incoming;
-use protocol::message::check::{Check, FromChecker, Grant, Question, Refusal, Reply, Tenure, ToChecker};
+use protocol::message::check::{Check, FromChecker, Grant, LockLeaseId, Question, Refusal, Reply, ToChecker};
 use protocol::message::detour::Detour;
 use protocol::{
     AttemptId, Changes, Context, Detours, Epoch, Fatal, Generation, Key, KeyRange, Message, Meter, Node,
@@ -45,7 +45,7 @@ pub struct Config {
     pub max_history: usize,
     /// Up to this many keys, and at least half as many, leave a trace of about 20 bytes when forgotten.
     pub traces: usize,
-    /// How much history a checker reads on taking a seat, so that running transactions survive.
+    /// How much history a checker reads on taking a partition, so that running transactions survive.
     pub takeover_history: Duration,
     /// Past this many attempts, or transactions with claims, new ones are told to come back later.
     pub max_pending: usize,
@@ -75,15 +75,15 @@ pub struct Checker {
     config: Config,
     incarnation: u64,
     subscriber: Subscriber,
-    /// A spare subscribes to no keys, so as to hear of a seat at once. `None` after a gap.
+    /// A spare subscribes to no keys, so as to hear of a partition at once. `None` after a gap.
     subscription: Option<SubscriptionId>,
-    /// Those of its seats.
+    /// Those of its partitions.
     ranges: Vec<KeyRange>,
     /// What it subscribes to: those, and the prospect's.
     followed: Vec<KeyRange>,
     prospect: Option<Prospect>,
     /// The topology from which `ranges` were taken.
-    seated_by: Arc<Topology>,
+    assigned_by: Arc<Topology>,
     incoming: Incoming,
     /// The newest generation known. No other is granted.
     generation: Generation,
@@ -99,7 +99,7 @@ pub struct Checker {
     meter: Meter<Key>,
     detours: Detours,
     /// Refreshes that are ahead of the stream, as many as `max_pending`.
-    refreshes: Vec<(NodeId, u64, Footprint, Epoch)>,
+    refreshes: Vec<(NodeId, u64, ReadWriteSet, Epoch)>,
     /// As many other questions: picks that would call a key busy too soon, and those about deletions still to come.
     put_off: Vec<(NodeId, u64, Question)>,
     /// Something has happened that may decide those three.
@@ -111,7 +111,7 @@ pub struct Checker {
 }
 
 impl Checker {
-    /// `incarnation` must be drawn at random for each life of the process.
+    /// `incarnation` must be drawn at random for each process.
     pub fn new(seed: Arc<Topology>, incarnation: u64, config: Config) -> Checker {
         let generation = seed.generation;
         let mut subscriber = Subscriber::new(seed.clone(), config.subscriber.clone());
@@ -123,14 +123,14 @@ impl Checker {
             ranges: Vec::new(),
             followed: Vec::new(),
             prospect: None,
-            seated_by: seed,
+            assigned_by: seed,
             incoming: Incoming::default(),
             generation,
             keys: Keys::default(),
             next_tidying: Time::ZERO,
             history: History::starting_after(Epoch(0)),
             intents: Intents::default(),
-            claims: Claims::new(config.lease, config.max_pending, Tenure(incarnation)),
+            claims: Claims::new(config.lease, config.max_pending, LockLeaseId(incarnation)),
             undecided: Vec::new(),
             huge: Huge::default(),
             backlog: Backlog::default(),
@@ -150,7 +150,7 @@ impl Checker {
         while let Some(event) = self.subscriber.poll() {
             (self.progressed, self.streamed) = (true, true);
             match event {
-                Event::Topology(topology) => self.take_seats(topology, context),
+                Event::Topology(topology) => self.take_partitions(topology, context),
                 Event::Batch { after, through, epochs, .. } => {
                     // With no keys to follow, it subscribes from the present.
                     let position = self.history.position();
@@ -188,7 +188,7 @@ impl Checker {
             }
             if let Some(intent) = self.drop_intent(change.attempt) {
                 self.claims.release(intent.transaction, None);
-                if intent.footprint.keys.len() > self.config.huge_keys {
+                if intent.read_write_set.keys.len() > self.config.huge_keys {
                     known.add(*intent);
                 }
             }
@@ -197,26 +197,26 @@ impl Checker {
 
     fn drop_intent(&mut self, attempt: AttemptId) -> Option<Box<Intent>> {
         let intent = self.intents.remove(attempt)?;
-        intent.footprint.keys.iter().for_each(|(slot, _)| self.claims.stir(slot));
+        intent.read_write_set.keys.iter().for_each(|(slot, _)| self.claims.stir(slot));
         self.progressed = true;
         Some(intent)
     }
 
     fn drop_void_intents(&mut self) {
         let (position, generation) = (self.history.position(), self.generation);
-        // Without a seat, all that was granted is of an old generation.
+        // Without a partition, all that was granted is of an old generation.
         let is_void = |intent: &&Intent| {
             intent.deadline <= position
-                || intent.footprint.generation < generation && generation.first_epoch() <= position
+                || intent.read_write_set.generation < generation && generation.first_epoch() <= position
                 || self.ranges.is_empty()
         };
         let void: Vec<AttemptId> = self.intents.iter().filter(is_void).map(|it| it.attempt).collect();
         void.into_iter().for_each(|attempt| drop(self.drop_intent(attempt)));
     }
 
-    /// Whether the history can judge a footprint up to `epoch`: now, or once the stream gets there.
-    fn can_judge(&self, footprint: &Footprint, epoch: Epoch) -> Result<bool, Refusal> {
-        if footprint.generation != self.generation || self.ranges.is_empty() {
+    /// Whether the history can judge a read and write set up to `epoch`: now, or once the stream gets there.
+    fn can_judge(&self, read_write_set: &ReadWriteSet, epoch: Epoch) -> Result<bool, Refusal> {
+        if read_write_set.generation != self.generation || self.ranges.is_empty() {
             return Err(Refusal::NotNow);
         }
         Ok(self.history.position() >= epoch.max(self.generation.first_epoch()))
@@ -225,13 +225,13 @@ impl Checker {
     /// True to grant, and false to wait. Only the older of two rivals waits, so no two attempts
     /// ever wait for each other.
     fn judge(&self, intent: &mut Intent) -> Result<bool, Refusal> {
-        let (footprint, position) = (&intent.footprint, self.history.position());
+        let (read_write_set, position) = (&intent.read_write_set, self.history.position());
         if position >= intent.deadline {
             return Err(Refusal::Late);
         }
-        let caught_up = self.can_judge(footprint, footprint.snapshot)?;
-        self.keys.sort_for(footprint)?;
-        if footprint.keys.iter().any(|(slot, _)| self.incoming.awaits(&slot.key)) {
+        let caught_up = self.can_judge(read_write_set, read_write_set.snapshot)?;
+        self.keys.sort_for(read_write_set)?;
+        if read_write_set.keys.iter().any(|(slot, _)| self.incoming.awaits(&slot.key)) {
             // Somebody may have locked the key, which we cannot know yet.
             return Ok(false);
         }
@@ -239,42 +239,46 @@ impl Checker {
             // Its rival has committed, and would be gone a moment after we had refused.
             return Ok(false);
         }
-        let values =
-            if caught_up { self.history.validate(footprint, position, &self.keys)? } else { Values::new() };
-        self.history.learn_values(footprint, &values);
+        let values = if caught_up {
+            self.history.validate(read_write_set, position, &self.keys)?
+        } else {
+            Values::new()
+        };
+        self.history.learn_values(read_write_set, &values);
         if let Some(key) = self.claims.obstacle(intent) {
             return Err(Refusal::Claimed(key.clone()));
         }
-        match self.intents.oldest_rival(footprint, &values, &self.keys) {
+        match self.intents.oldest_rival(read_write_set, &values, &self.keys) {
             None => Ok(caught_up),
             Some(((rival, _), key)) if rival < intent.transaction => Err(Refusal::Pending(key)),
             Some(((rival, number), _)) => {
                 // Room in a counter can be made by any of its holders.
                 let attempt = AttemptId { gateway: rival.gateway, number };
-                intent.behind = footprint.counters.is_empty().then_some(attempt);
+                intent.behind = read_write_set.counters.is_empty().then_some(attempt);
                 Ok(false)
             }
         }
     }
 
-    /// `slots` stand for keys that have been taken out of its footprint.
+    /// `slots` stand for keys that have been taken out of its read and write set.
     fn consider(&mut self, check: Check, slots: Option<Slots>, context: &mut Context) {
-        let Check { attempt, revision, transaction, deadline, mut footprint, is_early } = check;
+        let Check { attempt, revision, transaction, deadline, mut read_write_set, is_early } = check;
         if self.intents.get(attempt).is_some_and(|held| held.revision >= revision) {
             return;
         }
         self.drop_intent(attempt);
-        let allowances = std::mem::take(&mut footprint.allowances);
-        let mut footprint = self.keys.look_up(footprint);
+        let allowances = std::mem::take(&mut read_write_set.allowances);
+        let mut read_write_set = self.keys.look_up(read_write_set);
         if let Some(slots) = slots {
-            footprint.keys = slots;
+            read_write_set.keys = slots;
         }
         for (key, allowance) in allowances {
-            let Some((slot, access)) = footprint.keys.iter_mut().find(|(slot, _)| slot.key == key) else {
+            let Some((slot, access)) = read_write_set.keys.iter_mut().find(|(slot, _)| slot.key == key)
+            else {
                 continue;
             };
             match self.history.as_counter(slot, allowance) {
-                Some(counter) => footprint.counters.push((slot.clone(), counter)),
+                Some(counter) => read_write_set.counters.push((slot.clone(), counter)),
                 None => access.exclusive = true,
             }
         }
@@ -284,7 +288,7 @@ impl Checker {
             revision,
             transaction,
             deadline,
-            footprint,
+            read_write_set,
             granted,
             is_early,
             is_recalled,
@@ -302,12 +306,12 @@ impl Checker {
     /// An attempt that waits holds its intents meanwhile, or a stream of newcomers could starve it.
     fn decide(&mut self, mut intent: Box<Intent>, context: &mut Context) {
         let Intent { attempt, revision, deadline, .. } = *intent;
-        let tenure = self.claims.vouch_for(intent.transaction, context.now);
-        let grant = Grant { snapshot: intent.footprint.snapshot, deadline, tenure };
+        let lease_id = self.claims.vouch_for(intent.transaction, context.now);
+        let grant = Grant { snapshot: intent.read_write_set.snapshot, deadline, lease_id };
         let result = match self.judge(&mut intent) {
             Ok(granted) => {
                 intent.granted = granted;
-                let asked = intent.footprint.generation;
+                let asked = intent.read_write_set.generation;
                 assert_eq!(asked, self.generation, "{attempt:?} would hold intents in another generation");
                 self.intents.insert(intent);
                 if !granted {
@@ -338,7 +342,7 @@ impl Checker {
     }
 
     fn receive_check(&mut self, check: Check, context: &mut Context) {
-        self.meter(check.footprint.keys.iter().map(|(key, _)| key), context);
+        self.meter(check.read_write_set.keys.iter().map(|(key, _)| key), context);
         let Check { attempt, revision, .. } = check;
         // A revision takes the room of the one before, which would otherwise keep it out at every try.
         let others = self.intents.len() - usize::from(self.intents.get(attempt).is_some());
@@ -347,7 +351,7 @@ impl Checker {
                 attempt.gateway,
                 FromChecker::Checked { attempt, revision, result: Err(Refusal::NotNow) },
             );
-        } else if check.footprint.size() > self.config.huge_keys {
+        } else if check.read_write_set.size() > self.config.huge_keys {
             if self.intents.get(attempt).is_none_or(|held| held.revision < revision) {
                 self.huge.hold_back(check);
             }
@@ -366,16 +370,23 @@ impl Checker {
         if self.huge.waiting() > 0 { context.now } else { Time::NEVER }
     }
 
-    fn refresh(&mut self, from: NodeId, id: u64, footprint: Footprint, to: Epoch, context: &mut Context) {
+    fn refresh(
+        &mut self,
+        from: NodeId,
+        id: u64,
+        read_write_set: ReadWriteSet,
+        to: Epoch,
+        context: &mut Context,
+    ) {
         // What the last checker knew of a locked key comes with the lock.
-        let is_informed = !footprint.keys.iter().any(|(slot, _)| self.incoming.awaits(&slot.key));
-        let result = match self.can_judge(&footprint, to).map(|can| can && is_informed) {
+        let is_informed = !read_write_set.keys.iter().any(|(slot, _)| self.incoming.awaits(&slot.key));
+        let result = match self.can_judge(&read_write_set, to).map(|can| can && is_informed) {
             Ok(true) => self
                 .keys
-                .sort_for(&footprint)
-                .and_then(|()| self.history.validate(&footprint, to, &self.keys).map(drop)),
+                .sort_for(&read_write_set)
+                .and_then(|()| self.history.validate(&read_write_set, to, &self.keys).map(drop)),
             Ok(false) if self.refreshes.len() < self.config.max_pending => {
-                return self.refreshes.push((from, id, footprint, to));
+                return self.refreshes.push((from, id, read_write_set, to));
             }
             _ => Err(Refusal::NotNow),
         };
@@ -384,20 +395,21 @@ impl Checker {
 
     fn reconsider(&mut self, context: &mut Context) {
         for attempt in std::mem::take(&mut self.undecided) {
-            let Some(Intent { footprint, granted: false, behind, .. }) = self.intents.get(attempt) else {
+            let Some(Intent { read_write_set, granted: false, behind, .. }) = self.intents.get(attempt)
+            else {
                 continue;
             };
             // Going over a large one at every step of the stream would keep the stream from catching up.
             let is_behind = behind.is_some_and(|rival| self.intents.get(rival).is_some());
-            if self.can_judge(footprint, footprint.snapshot).is_ok_and(|can| !can || is_behind) {
+            if self.can_judge(read_write_set, read_write_set.snapshot).is_ok_and(|can| !can || is_behind) {
                 self.undecided.push(attempt);
             } else {
                 let intent = self.drop_intent(attempt).expect("it is undecided");
                 self.decide(intent, context);
             }
         }
-        for (from, id, footprint, to) in std::mem::take(&mut self.refreshes) {
-            self.refresh(from, id, footprint, to, context);
+        for (from, id, read_write_set, to) in std::mem::take(&mut self.refreshes) {
+            self.refresh(from, id, read_write_set, to, context);
         }
         for (from, id, question) in std::mem::take(&mut self.put_off) {
             self.answer(from, id, question, context);
@@ -406,9 +418,9 @@ impl Checker {
 
     fn answer(&mut self, from: NodeId, id: u64, question: Question, context: &mut Context) {
         let reply = match question {
-            Question::Refresh { footprint, to } => {
-                let footprint = self.keys.look_up(footprint);
-                return self.refresh(from, id, footprint, to, context);
+            Question::Refresh { read_write_set, to } => {
+                let read_write_set = self.keys.look_up(read_write_set);
+                return self.refresh(from, id, read_write_set, to, context);
             }
             question if !question.locked_keys().iter().all(|key| self.serves(key)) => {
                 if let Question::Claim { check, .. } = question {
@@ -442,9 +454,9 @@ impl Checker {
                     _ => Reply::Moved,
                 }
             }
-            Question::Holds { transaction, tenure, keys } => Reply::Held(self.claims.confirm(
+            Question::Holds { transaction, lease_id, keys } => Reply::Held(self.claims.confirm(
                 transaction,
-                tenure,
+                lease_id,
                 keys.iter().map(|key| self.keys.slot(key)),
             )),
             Question::Deleted { mut keys, from: since, to } if self.history.position() >= to => {
@@ -499,7 +511,7 @@ impl Node for Checker {
                 self.subscriber.receive(from, message, context);
                 return self.follow_stream(context);
             }
-            Message::Seating(message) => return self.hear_placement(from, message, context),
+            Message::Partitioning(message) => return self.hear_placement(from, message, context),
             _ => return,
         };
         match message {
@@ -519,7 +531,7 @@ impl Node for Checker {
             }
             ToChecker::Downgrade { transaction, keys, .. } => self.claims.downgrade(transaction, keys),
             ToChecker::Transfer(transfer) => self.receive_locks(from, transfer, context),
-            ToChecker::Legacy(parts) => self.history.legacy.add(parts),
+            ToChecker::InheritedHistory(parts) => self.history.inherited.add(parts),
             ToChecker::Renew(leases) => self.claims.renew(leases, context.now),
         }
     }
@@ -560,7 +572,7 @@ impl Node for Checker {
     }
 
     fn report(&self) -> Report {
-        let seated = !self.ranges.is_empty();
+        let assigned = !self.ranges.is_empty();
         let metrics = [
             ("checker_grants_total", self.grants),
             ("checker_refusals_total", self.refusals),
@@ -572,11 +584,11 @@ impl Node for Checker {
         ];
         let metrics = metrics.into_iter().map(|(name, value)| (name.into(), value));
         Report {
-            // A spare is ready as soon as it knows that the seats are taken.
+            // A spare is ready as soon as it knows that the partitions are assigned.
             ready: self.generation > Generation::default()
-                && (!seated || self.history.position() >= self.generation.first_epoch()),
+                && (!assigned || self.history.position() >= self.generation.first_epoch()),
             leader: false,
-            epoch: seated.then(|| self.history.position()),
+            epoch: assigned.then(|| self.history.position()),
             metrics: metrics.chain(self.subscriber.metrics()).collect(),
         }
     }

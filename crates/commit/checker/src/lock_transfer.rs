@@ -2,9 +2,9 @@
 //!
 //! The checker that loses keys sends their queues to the one that gains them. That one grants nothing on those keys
 //! until the queues have come. If they do not come within a lease, the locks are lost, as they are in a fault.
-//! After them goes a [summary](crate::legacy) of the keys' history, for those who lock one later.
+//! After them goes a [summary](crate::inherited) of the keys' history, for those who lock one later.
 //! Very many locks take longer to send and to adopt, so their checker has asked for grace, which goes to both.
-//! A checker that is unseated for being hard to reach may only have stalled, so it is waited for too, but briefly.
+//! A checker that loses its partitions for being hard to reach may only have stalled, so it is waited for too, but briefly.
 //!
 //! Invariant: a transaction is in a queue here on another checker's word only if that checker had the key in the
 //! generation just before, and nothing has been granted on the key since.
@@ -13,7 +13,7 @@ use crate::Checker;
 use crate::claims::tables;
 use protocol::message::check::{FromChecker, LastChanges, LockQueue, LockTransfer, ToChecker};
 use protocol::{
-    CheckerSeat, Context, Generation, Key, KeyRange, NodeId, Succession, Time, Topology, TransactionId,
+    Context, Generation, Key, KeyRange, NodeId, PartitionOwner, Succession, Time, Topology, TransactionId,
     timing,
 };
 use std::collections::{BTreeMap, BTreeSet};
@@ -62,13 +62,14 @@ impl Checker {
     /// Tells each checker that gains some of our keys who is queued for them. `self.ranges` is still as it was.
     pub(crate) fn send_locks(&mut self, new: &Topology, context: &mut Context) {
         let pieces = self.ranges.iter().flat_map(|range| new.checkers.divide(range));
-        let heirs = pieces.filter_map(|(_, seat)| seat.map(|seat| seat.node)).filter(|it| *it != context.me);
+        let heirs =
+            pieces.filter_map(|(_, owner)| owner.map(|owner| owner.node)).filter(|it| *it != context.me);
         let mut transfers: BTreeMap<NodeId, Vec<_>> = heirs.map(|heir| (heir, Vec::new())).collect();
         if !transfers.is_empty() {
             for (key, queue) in self.claims.queues() {
                 let keys = tables::rows_under(&key).unwrap_or_else(|| KeyRange::only(key.clone()));
-                for seat in new.checkers.divide(&keys).filter_map(|(_, seat)| *seat) {
-                    transfers.entry(seat.node).and_modify(|it| it.push((key.clone(), queue.clone())));
+                for owner in new.checkers.divide(&keys).filter_map(|(_, owner)| *owner) {
+                    transfers.entry(owner.node).and_modify(|it| it.push((key.clone(), queue.clone())));
                 }
             }
         }
@@ -77,39 +78,39 @@ impl Checker {
             context.send(heir, ToChecker::Transfer(LockTransfer { generation: new.generation, queues }));
         }
         // One that is hard to reach would only make its link worse.
-        if new.succession.well.iter().any(|seat| seat.node == context.me) {
-            for (heir, legacy) in self.legacies_for(new, context.me) {
-                context.send(heir, ToChecker::Legacy(legacy));
+        if new.succession.well.iter().any(|owner| owner.node == context.me) {
+            for (heir, inherited) in self.histories_for_heirs(new, context.me) {
+                context.send(heir, ToChecker::InheritedHistory(inherited));
             }
         }
     }
 
     /// What is known of the past of the keys that go to each other checker.
-    fn legacies_for(&self, new: &Topology, me: NodeId) -> BTreeMap<NodeId, Vec<LastChanges>> {
+    fn histories_for_heirs(&self, new: &Topology, me: NodeId) -> BTreeMap<NodeId, Vec<LastChanges>> {
         let heir_of =
             |range: &KeyRange| new.checkers.get(&range.start).1.map(|it| it.node).filter(|it| *it != me);
         let pieces = self.ranges.iter().flat_map(|range| new.checkers.divide(range)).map(|(range, _)| range);
         let ceded = Vec::from_iter(pieces.filter(|range| heir_of(range).is_some()));
-        let mut legacies = BTreeMap::<NodeId, Vec<_>>::new();
-        let inherited = ceded.iter().flat_map(|range| self.history.legacy.of(range));
+        let mut histories = BTreeMap::<NodeId, Vec<_>>::new();
+        let inherited = ceded.iter().flat_map(|range| self.history.inherited.of(range));
         for part in inherited.chain(self.history.sum_up(&ceded, &self.keys)) {
-            legacies.entry(heir_of(&part.range).expect("it is ceded")).or_default().push(part);
+            histories.entry(heir_of(&part.range).expect("it is ceded")).or_default().push(part);
         }
-        legacies
+        histories
     }
 
     /// Notes which of our new keys come from a checker that is alive. To wait for any other would prolong a failover.
     pub(crate) fn expect_locks(&mut self, old: &Topology, new: &Topology, context: &mut Context) {
         let is_ours = |part: &KeyRange| self.ranges.iter().any(|range| range.covers(part));
         self.incoming.awaited.retain(|awaited| is_ours(&awaited.range));
-        for (range, seat) in self.ranges.iter().flat_map(|range| old.checkers.divide(range)) {
-            if let Some(seat) = seat.filter(|seat| seat.node != context.me)
+        for (range, owner) in self.ranges.iter().flat_map(|range| old.checkers.divide(range)) {
+            if let Some(owner) = owner.filter(|owner| owner.node != context.me)
                 && new.succession.from == old.generation
-                && let Some(patience) = self.patience_with(seat, &new.succession)
+                && let Some(timeout) = self.timeout_for(owner, &new.succession)
             {
-                let deadline = context.now + patience;
+                let deadline = context.now + timeout;
                 self.incoming.grace = (new.succession.grace, deadline.max(self.incoming.grace.1));
-                let awaited = Awaited { range, from: seat.node, generation: new.generation, deadline };
+                let awaited = Awaited { range, from: owner.node, generation: new.generation, deadline };
                 self.incoming.awaited.push(awaited);
             }
         }
@@ -119,10 +120,10 @@ impl Checker {
     }
 
     /// How long the locks of a former checker are waited for, if at all.
-    fn patience_with(&self, seat: CheckerSeat, succession: &Succession) -> Option<Duration> {
-        match succession.well.contains(&seat) {
+    fn timeout_for(&self, owner: PartitionOwner, succession: &Succession) -> Option<Duration> {
+        match succession.well.contains(&owner) {
             true => Some(self.config.lease + succession.grace),
-            false => succession.hard_to_reach.contains(&seat).then_some(timing::STALL),
+            false => succession.hard_to_reach.contains(&owner).then_some(timing::STALL),
         }
     }
 

@@ -11,17 +11,17 @@
 //! | `pass a@10 x` | a shared claim that may pass waiters; `barge` may pass the holder too |
 //! | `lock a@10 x` | a claim that carries a check of its row |
 //! | `hint a@10 x` | a claim that no client has asked for; `try` is one that will not wait, and `pick` is `SKIP LOCKED` |
-//! | `holds a@8 x` | asks whether it has held `x` since tenure 8, which is the first |
+//! | `holds a@8 x` | asks whether it has held `x` since lease id 8, which is the first |
 //! | `escalate a@10` | asks for the whole table, and `relent a` gives just that back |
 //! | `foresee a@10 write:x` | a check that is sent before COMMIT |
 //! | `overtaken a` | a release that was sent before the transaction's last claim |
 //! | `revise a@10 write:x` | a check of a higher revision than `check` has |
 //! | `check a@10 allow:c:-2:2` | room to take up to 2 from `c`, which must be at least 2 |
 //! | `preview b a x y` | `a` answers that its entry, which `b` waits for, replaces `x` and `y` |
-//! | `seat p` | the checker's seat now has just the keys before `p` |
+//! | `resize p` | the checker's partition now has just the keys before `p` |
 //! | `cede p` | the same, and another checker has the rest; with `inherit` they come back, since that is hard to reach |
 //! | `transfer a x` | that other checker says that `a` held `x` |
-//! | `miss` | a later generation leaves the seats as they are, and the checker has missed one in between |
+//! | `miss` | a later generation leaves the partitions as they are, and the checker has missed one in between |
 //! | `prepare z` | it may be about to get those before `z` |
 //! | `cut 11 a b` | the stream reaches epoch 11, in which these attempts commit |
 //!
@@ -31,7 +31,7 @@
 use checker::{Checker, Config};
 use protocol::message::append::Appended;
 use protocol::message::check::*;
-use protocol::message::load::Seating;
+use protocol::message::load::Partitioning;
 use protocol::message::stream::{Batch, FromRouter, Progress, ToRouter};
 use protocol::row::{self, Cell, Columns, Delta, Filter, Test};
 use protocol::*;
@@ -431,12 +431,12 @@ fn a_release_that_comes_late_takes_no_later_lock() {
 }
 
 #[test]
-fn a_tenure_ends_when_a_key_goes_and_the_other_locks_last() {
+fn a_lease_id_ends_when_a_key_goes_and_the_other_locks_last() {
     check(
         "
         claim a@10 g x          => a turn
-        seat p                  =>
-        seat z                  =>
+        resize p                =>
+        resize z                =>
         holds a@8 g             => a holds under 9
         claim a@10 x            => a turn
         holds a@8 x             => a has lost
@@ -617,12 +617,12 @@ fn keys_that_were_prepared_for_come_with_their_history_and_the_others_keep_their
         check a@10 write:g      => a granted
         check b@10 write:x      => b granted
         cut 11 a b              =>
-        seat p                  =>
+        resize p                =>
         wait 2000               =>
         cut 20                  =>
         prepare z               =>
         cut 21 b                =>
-        seat z                  =>
+        resize z                =>
         check c@10 write:g      => c changed g
         check d@10 write:h      => d granted
         check e@20 write:x      => e changed x
@@ -639,13 +639,13 @@ fn a_row_is_not_passed_on_if_it_may_have_changed_unseen() {
         "
         check a@10 put:x:7      => a granted
         cut 11 a                =>
-        seat p                  =>
+        resize p                =>
         wait 2000               =>
         cut 20                  =>
         claim b@10 x            => b Moved
         release b               =>
         prepare z               =>
-        seat z                  =>
+        resize z                =>
         claim c@10 x            => c turn at 20
     ",
     );
@@ -656,8 +656,8 @@ fn a_lock_does_not_come_back_with_its_key() {
     check(
         "
         claim a@10 x            => a turn
-        seat p                  =>
-        seat z                  =>
+        resize p                =>
+        resize z                =>
         claim b@10 x            => b turn
     ",
     );
@@ -777,7 +777,7 @@ const CHECKER: NodeId = NodeId(1);
 const ROUTER: NodeId = NodeId(2);
 const GATEWAY: NodeId = NodeId(u64::MAX);
 const GENERATION: Generation = Generation(5);
-const OTHER_SEAT: CheckerSeat = CheckerSeat { node: NodeId(99), incarnation: 1 };
+const OTHER_OWNER: PartitionOwner = PartitionOwner { node: NodeId(99), incarnation: 1 };
 
 struct World {
     checker: Checker,
@@ -786,7 +786,7 @@ struct World {
     /// What it last asked the sequencer for.
     grace: Duration,
     position: Epoch,
-    footprints: BTreeMap<u64, Footprint>,
+    read_write_sets: BTreeMap<u64, ReadWriteSet>,
 }
 
 impl World {
@@ -797,8 +797,8 @@ impl World {
             shards: RangeMap::even(vec![vec![ROUTER]]),
             ..Topology::empty(0)
         };
-        let checkers = RangeMap::even(vec![Some(CheckerSeat { node: CHECKER, incarnation: 7 })]);
-        let seated = Topology { version: 1, generation: GENERATION, checkers, ..seed.clone() };
+        let checkers = RangeMap::even(vec![Some(PartitionOwner { node: CHECKER, incarnation: 7 })]);
+        let assigned = Topology { version: 1, generation: GENERATION, checkers, ..seed.clone() };
         let checker = Checker::new(Arc::new(seed), 7, config);
         let context = Context::new(CHECKER, 0, Waker::noop().clone());
         let mut world = World {
@@ -807,11 +807,11 @@ impl World {
             session: 0,
             grace: Duration::ZERO,
             position: Epoch(0),
-            footprints: BTreeMap::new(),
+            read_write_sets: BTreeMap::new(),
         };
         world.checker.receive(
             ROUTER,
-            FromRouter::Topology(TopologyUpdate::Whole(Arc::new(seated))).into(),
+            FromRouter::Topology(TopologyUpdate::Whole(Arc::new(assigned))).into(),
             &mut world.context,
         );
         world.turn();
@@ -837,24 +837,24 @@ impl World {
         }
         if words[0] == "prepare" {
             let ranges = vec![KeyRange { start: Key::start(), end: key(words[1]) }];
-            return Some((GATEWAY, Seating::Prepare { ranges, through: self.position }.into()));
+            return Some((GATEWAY, Partitioning::Prepare { ranges, through: self.position }.into()));
         }
-        if ["seat", "cede"].contains(&words[0]) {
+        if ["resize", "cede"].contains(&words[0]) {
             let (old, end) = (self.checker.topology(), key(words[1]));
-            let seat = CheckerSeat { node: CHECKER, incarnation: 7 };
-            let other = (words[0] == "cede").then_some(OTHER_SEAT);
+            let owner = PartitionOwner { node: CHECKER, incarnation: 7 };
+            let other = (words[0] == "cede").then_some(OTHER_OWNER);
             let checkers =
-                RangeMap::between([end.clone()].into(), |key| (*key < end).then_some(seat).or(other));
+                RangeMap::between([end.clone()].into(), |key| (*key < end).then_some(owner).or(other));
             let next = Topology { version: old.version + 1, checkers, ..Topology::clone(&old) };
             return Some((ROUTER, FromRouter::Topology(TopologyUpdate::Whole(Arc::new(next))).into()));
         }
         if words[0] == "inherit" {
             let mut next = Topology::clone(&self.checker.topology());
             next.version += 1;
-            next.checkers = RangeMap::even(vec![Some(CheckerSeat { node: CHECKER, incarnation: 7 })]);
+            next.checkers = RangeMap::even(vec![Some(PartitionOwner { node: CHECKER, incarnation: 7 })]);
             next.succession = Succession {
                 from: next.generation,
-                hard_to_reach: vec![OTHER_SEAT],
+                hard_to_reach: vec![OTHER_OWNER],
                 ..Succession::default()
             };
             return Some((ROUTER, FromRouter::Topology(TopologyUpdate::Whole(Arc::new(next))).into()));
@@ -872,8 +872,14 @@ impl World {
         let (attempt, snapshot) = (attempt(name), Epoch(snapshot.parse().unwrap()));
         let transaction = TransactionId { began: Epoch(0), number: attempt.number, gateway: GATEWAY };
         let (deadline, is_early) = (Epoch(100), words[0] == "foresee");
-        let check =
-            |revision, footprint| Check { attempt, revision, transaction, deadline, footprint, is_early };
+        let check = |revision, read_write_set| Check {
+            attempt,
+            revision,
+            transaction,
+            deadline,
+            read_write_set,
+            is_early,
+        };
         let claim = |mode, wait, check| {
             let claim = Claim {
                 transaction,
@@ -892,18 +898,18 @@ impl World {
             ToChecker::Ask { id: attempt.number, question: Question::Claim { claim, wait, check } }
         };
         let message = match words[0] {
-            "return" => claim(ClaimMode::Exclusive, Patience::UntilNear, None),
-            "claim" | "hurry" => claim(ClaimMode::Exclusive, Patience::UntilChanged, None),
+            "return" => claim(ClaimMode::Exclusive, WaitLimit::UntilNear, None),
+            "claim" | "hurry" => claim(ClaimMode::Exclusive, WaitLimit::UntilChanged, None),
             "lock" => {
-                let check = check(0, footprint(snapshot, &[&format!("write:{}", words[2])]));
-                claim(ClaimMode::Exclusive, Patience::UntilChanged, Some(Box::new(check)))
+                let check = check(0, read_write_set(snapshot, &[&format!("write:{}", words[2])]));
+                claim(ClaimMode::Exclusive, WaitLimit::UntilChanged, Some(Box::new(check)))
             }
-            "share" | "pass" | "barge" => claim(ClaimMode::Share, Patience::UntilChanged, None),
-            "poll" | "try" => claim(ClaimMode::Exclusive, Patience::None, None),
-            "hint" => claim(ClaimMode::Hint, Patience::UntilChanged, None),
+            "share" | "pass" | "barge" => claim(ClaimMode::Share, WaitLimit::UntilChanged, None),
+            "poll" | "try" => claim(ClaimMode::Exclusive, WaitLimit::None, None),
+            "hint" => claim(ClaimMode::Hint, WaitLimit::UntilChanged, None),
             "pick" => {
                 let ToChecker::Ask { id, question: Question::Claim { claim, .. } } =
-                    claim(ClaimMode::Exclusive, Patience::None, None)
+                    claim(ClaimMode::Exclusive, WaitLimit::None, None)
                 else {
                     unreachable!()
                 };
@@ -911,7 +917,7 @@ impl World {
             }
             "escalate" => {
                 let ToChecker::Ask { id, question: Question::Claim { claim, .. } } =
-                    claim(ClaimMode::Table, Patience::None, None)
+                    claim(ClaimMode::Table, WaitLimit::None, None)
                 else {
                     unreachable!()
                 };
@@ -920,20 +926,24 @@ impl World {
             }
             "relent" => ToChecker::Release { transaction, keys: Some(vec![key("")]), after: attempt.number },
             "holds" => {
-                let (tenure, keys) = (Tenure(snapshot.0), vec![key(words[2])]);
-                ToChecker::Ask { id: attempt.number, question: Question::Holds { transaction, tenure, keys } }
+                let (lease_id, keys) = (LockLeaseId(snapshot.0), vec![key(words[2])]);
+                ToChecker::Ask {
+                    id: attempt.number,
+                    question: Question::Holds { transaction, lease_id, keys },
+                }
             }
             "release" => ToChecker::Release { transaction, keys: None, after: attempt.number },
             "overtaken" => ToChecker::Release { transaction, keys: None, after: 0 },
             "refresh" => {
-                let (to, footprint) = (Epoch(words[2].parse().unwrap()), footprint(snapshot, &words[3..]));
-                ToChecker::Ask { id: attempt.number, question: Question::Refresh { footprint, to } }
+                let (to, read_write_set) =
+                    (Epoch(words[2].parse().unwrap()), read_write_set(snapshot, &words[3..]));
+                ToChecker::Ask { id: attempt.number, question: Question::Refresh { read_write_set, to } }
             }
             "transfer" => {
-                let places = vec![(transaction, ClaimMode::Exclusive, vec![Tenure(1)])];
+                let places = vec![(transaction, ClaimMode::Exclusive, vec![LockLeaseId(1)])];
                 let queues = vec![(key(words[2]), LockQueue { places, unchanged: None })];
                 let transfer = ToChecker::Transfer(LockTransfer { generation: GENERATION, queues });
-                return Some((OTHER_SEAT.node, transfer.into()));
+                return Some((OTHER_OWNER.node, transfer.into()));
             }
             "abandon" => ToChecker::Abandon(attempt),
             "preview" => {
@@ -945,9 +955,9 @@ impl World {
                 ToChecker::Preview { holder, waiter: transaction, id: attempt.number, preview }
             }
             _ => {
-                let footprint = footprint(snapshot, &words[2..]);
-                self.footprints.insert(attempt.number, footprint.clone());
-                ToChecker::Check(check(u32::from(words[0] == "revise"), footprint))
+                let read_write_set = read_write_set(snapshot, &words[2..]);
+                self.read_write_sets.insert(attempt.number, read_write_set.clone());
+                ToChecker::Check(check(u32::from(words[0] == "revise"), read_write_set))
             }
         };
         Some((GATEWAY, message.into()))
@@ -956,13 +966,13 @@ impl World {
     fn cut(&mut self, through: Epoch, names: &[&str]) -> FromRouter {
         let mut entries = Vec::new();
         for attempt in names.iter().map(|name| attempt(name)) {
-            let footprint = &self.footprints[&attempt.number];
-            for (key, _) in footprint.keys.iter().filter(|(_, access)| access.exclusive) {
-                let row = image_of(&footprint.images, key).flatten();
+            let read_write_set = &self.read_write_sets[&attempt.number];
+            for (key, _) in read_write_set.keys.iter().filter(|(_, access)| access.exclusive) {
+                let row = image_of(&read_write_set.images, key).flatten();
                 let operation = row.as_deref().map_or(Operation::Delete, Operation::Put);
                 entries.push(Changes::from_iter([Change { key, attempt, operation }]));
             }
-            for (key, counter) in &footprint.counters {
+            for (key, counter) in &read_write_set.counters {
                 let buffer = &mut Vec::new();
                 let operation = Operation::Add(Delta::encode([(0, counter.amount)], buffer));
                 entries.push(Changes::from_iter([Change { key, attempt, operation }]));
@@ -1004,46 +1014,52 @@ fn key(name: &str) -> Key {
     Key::new(0, TableId::FIRST_FOR_SQL, name.as_bytes())
 }
 
-fn footprint(snapshot: Epoch, uses: &[&str]) -> Footprint {
-    let mut footprint = Footprint { generation: GENERATION, snapshot, ..Footprint::default() };
+fn read_write_set(snapshot: Epoch, uses: &[&str]) -> ReadWriteSet {
+    let mut read_write_set = ReadWriteSet { generation: GENERATION, snapshot, ..ReadWriteSet::default() };
     for parts in uses.iter().map(|word| word.split(':').collect::<Vec<_>>()) {
         let number = |place: usize| parts[place].parse().unwrap();
         match parts[0] {
-            "write" => footprint.keys.push((key(parts[1]), Access::EXCLUSIVE)),
-            "read" => footprint.keys.push((key(parts[1]), Access::reading(Columns::ALL))),
+            "write" => read_write_set.keys.push((key(parts[1]), Access::EXCLUSIVE)),
+            "read" => read_write_set.keys.push((key(parts[1]), Access::reading(Columns::ALL))),
             "put" => {
-                footprint.keys.push((key(parts[1]), Access::EXCLUSIVE));
+                read_write_set.keys.push((key(parts[1]), Access::EXCLUSIVE));
                 let row = row::from_cells([Cell::Number { mantissa: number(2), scale: 0 }]);
-                footprint.images.push((key(parts[1]), Some(row)));
+                read_write_set.images.push((key(parts[1]), Some(row)));
             }
             "scan" => {
                 let range = KeyRange { start: key(&parts[1][..1]), end: key(&parts[1][2..]) };
                 let equals =
                     |value| Filter { column: 0, test: Test::Between { low: value, high: value, scale: 0 } };
                 let filters = Vec::from_iter((parts.len() > 2).then(|| equals(number(2))));
-                footprint.ranges.push(RangeRead { range, columns: Columns::ALL, filters });
+                read_write_set.ranges.push(RangeRead { range, columns: Columns::ALL, filters });
             }
             "allow" => {
                 let (amount, low) = (number(2), number(3));
-                footprint.keys.push((key(parts[1]), Access { adds: Columns::only(0), ..Access::default() }));
-                footprint.allowances.push((key(parts[1]), Allowance { column: 0, amount, low, high: 1000 }));
+                read_write_set
+                    .keys
+                    .push((key(parts[1]), Access { adds: Columns::only(0), ..Access::default() }));
+                read_write_set
+                    .allowances
+                    .push((key(parts[1]), Allowance { column: 0, amount, low, high: 1000 }));
             }
             "table" => {
                 let table = TableId((i128::from(TableId::FIRST_FOR_SQL.0) + number(1)) as u32);
                 let range = KeyRange::with_prefix(Key::new(0, table, &[]));
-                footprint.ranges.push(RangeRead::unfiltered(range, Columns::ALL));
+                read_write_set.ranges.push(RangeRead::unfiltered(range, Columns::ALL));
             }
             _ => {
                 let (amount, base, low) = (number(2), number(3), number(4));
-                footprint.keys.push((key(parts[1]), Access { adds: Columns::only(0), ..Access::default() }));
-                footprint.counters.push((
+                read_write_set
+                    .keys
+                    .push((key(parts[1]), Access { adds: Columns::only(0), ..Access::default() }));
+                read_write_set.counters.push((
                     key(parts[1]),
                     Counter { column: 0, amount, base, low, high: 1000, as_of: snapshot },
                 ));
             }
         }
     }
-    footprint
+    read_write_set
 }
 
 fn describe(message: FromChecker) -> String {
@@ -1059,7 +1075,7 @@ fn describe(message: FromChecker) -> String {
                 Err(Refusal::TooOld) => "too old".into(),
                 Err(Refusal::Late) => "late".into(),
                 Err(Refusal::NotNow) => "not now".into(),
-                Err(Refusal::OtherTenure) => unreachable!("only a gateway says so"),
+                Err(Refusal::OtherLeaseId) => unreachable!("only a gateway says so"),
             },
         ),
         FromChecker::Wanted { holder, waiter } => (holder.number, format!("wanted by {}", letter(waiter.id))),
@@ -1074,7 +1090,7 @@ fn describe(message: FromChecker) -> String {
                 Reply::Turn(_) => "turn".into(),
                 Reply::Picked(picks, _) => format!("{picks:?}"),
                 Reply::Held(held) => {
-                    held.map_or("has lost".into(), |tenure| format!("holds under {}", tenure.0))
+                    held.map_or("has lost".into(), |lease_id| format!("holds under {}", lease_id.0))
                 }
                 Reply::Refreshed(result) => if result.is_ok() { "may move" } else { "may not move" }.into(),
                 Reply::Changed(News { epoch, turn, rows }) => {

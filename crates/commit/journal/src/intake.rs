@@ -1,7 +1,7 @@
 //! Takes appends from gateways, and proposes them in batches.
 //!
 //! Invariant: an append is proposed only in the term that it names, and only the first time that it
-//! comes. A term has one leader, in one life, so memory is enough to keep a repeated append out of
+//! comes. A term has one leader, in one process, so memory is enough to keep a repeated append out of
 //! the log.
 
 use crate::{Config, batch};

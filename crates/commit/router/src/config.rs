@@ -30,7 +30,7 @@ pub struct Config {
     /// How long a request for a slice, for missed cuts or for a snapshot may go unanswered before it is repeated.
     pub retry_interval: Duration,
     /// How long a replica of a journal or of the sequencer may be silent before we turn to another.
-    pub replica_patience: Duration,
+    pub replica_timeout: Duration,
 }
 
 impl Default for Config {
@@ -48,7 +48,7 @@ impl Default for Config {
             session_lease: timing::LEASE,
             repair_delay: timing::ROUND_TRIP,
             retry_interval: timing::RETRY_INTERVAL,
-            replica_patience: timing::FAILURE_TIMEOUT,
+            replica_timeout: timing::FAILURE_TIMEOUT,
         }
     }
 }

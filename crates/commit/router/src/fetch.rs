@@ -104,7 +104,7 @@ impl Fetcher {
                 limit_bytes: config.fetch_bytes(cut.positions.len()),
             };
             context.send(sources[(first + pending.tries) % sources.len()], ToJournal::Fetch(fetch));
-            let backoff = Backoff { first: config.retry_interval, longest: config.replica_patience };
+            let backoff = Backoff { first: config.retry_interval, longest: config.replica_timeout };
             pending.retry_at = now + backoff.after_tries((pending.tries / sources.len()) as u32);
             pending.tries += 1;
         }

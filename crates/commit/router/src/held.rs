@@ -24,7 +24,7 @@ pub struct Held {
     /// No entry after this index changes the schema.
     pub schema_changed: u64,
     entries: VecDeque<(u64, Entry)>,
-    /// How many entries at the front are merged, and kept only in case a twin lacks them.
+    /// How many entries at the front are merged, and kept only in case a peer router lacks them.
     merged: usize,
     merged_bytes: u64,
     unmerged_bytes: u64,
@@ -132,7 +132,7 @@ impl Held {
         self.unmerged_bytes.saturating_sub(arriving.map(|(_, entry)| entry.changes.cost_bytes()).sum())
     }
 
-    /// A cut at `position` has been merged. Of all that is merged, `spare_bytes` are kept for a twin.
+    /// A cut at `position` has been merged. Of all that is merged, `spare_bytes` are kept for a peer router.
     pub fn mark_merged(&mut self, position: Position, spare_bytes: u64) {
         assert!(
             self.reaches(position),
@@ -162,7 +162,7 @@ impl Held {
     }
 
     /// As much of what `fetch` asks for as is here, and known to be committed.
-    pub fn slice_for_twin(&self, fetch: &Fetch) -> Option<Slice> {
+    pub fn slice_for_peer(&self, fetch: &Fetch) -> Option<Slice> {
         let Fetch { journal, after, .. } = *fetch;
         let mut through =
             if self.reaches(fetch.through) { fetch.through } else { without_term(self.committed) };
@@ -220,7 +220,7 @@ mod tests {
     }
 
     #[test]
-    fn a_twin_that_asks_for_another_term_is_given_only_what_is_committed() {
+    fn a_peer_that_asks_for_another_term_is_given_only_what_is_committed() {
         let through = Position { index: 8, term: 2 };
         let fetch = Fetch {
             id: 1,
@@ -230,6 +230,6 @@ mod tests {
             through,
             limit_bytes: 100,
         };
-        assert_eq!(ahead().slice_for_twin(&fetch).map(|slice| slice.through.index), Some(COMMITTED.index));
+        assert_eq!(ahead().slice_for_peer(&fetch).map(|slice| slice.through.index), Some(COMMITTED.index));
     }
 }

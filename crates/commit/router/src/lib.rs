@@ -6,7 +6,7 @@
 //!
 //! ```text
 //! journals' leaders ── tails ──▶ merger ──▶ ring ────┐
-//!       twin, replicas ── fetch ──┘ ▲                ├──▶ sessions ──▶ subscribers
+//!       peer, replicas ── fetch ──┘ ▲                ├──▶ sessions ──▶ subscribers
 //!             sequencer ◀─ uplink ─▶ cuts            │
 //! old cuts, journals' followers ──▶ replay's chunks ─┘
 //! ```
@@ -99,7 +99,7 @@ impl Router {
         }
     }
 
-    /// Forgets the live stream, and joins again. Subscribers go to the twin or are replayed.
+    /// Forgets the live stream, and joins again. Subscribers go to the peer router or are replayed.
     fn restart(&mut self) {
         self.live = None;
         self.restarts += 1;
@@ -227,9 +227,9 @@ impl Router {
         }
     }
 
-    fn answer_twin(&self, twin: NodeId, fetch: Fetch, context: &mut Context) {
-        let slice = self.live.as_ref().and_then(|live| live.merger.slice_for_twin(&fetch));
-        context.send(twin, FromJournal::Fetched { id: fetch.id, slice: slice.ok_or(Missing::Unavailable) });
+    fn answer_peer(&self, peer: NodeId, fetch: Fetch, context: &mut Context) {
+        let slice = self.live.as_ref().and_then(|live| live.merger.slice_for_peer(&fetch));
+        context.send(peer, FromJournal::Fetched { id: fetch.id, slice: slice.ok_or(Missing::Unavailable) });
     }
 
     fn stream(&mut self, context: &mut Context) -> Result<Time, TooFarBehind> {
@@ -253,9 +253,9 @@ impl Router {
             followers_first(replicas, tails.leader(journal))
         };
         let shard = live.ring.range.start.clone();
-        let twins = topology.shards.get(&shard).1.iter().copied().filter(|router| router != me);
+        let peers = topology.shards.get(&shard).1.iter().copied().filter(|router| router != me);
         let repairing =
-            live.repair(|journal| twins.clone().chain(replicas(journal)).collect(), config, context)?;
+            live.repair(|journal| peers.clone().chain(replicas(journal)).collect(), config, context)?;
 
         let mut replaying = Time::NEVER;
         if *stirred || replay.is_busy() {
@@ -288,7 +288,7 @@ impl Node for Router {
             Message::FromSequencer(message) => self.hear_sequencer(from, message, context),
             Message::FromJournal(message) => self.hear_journal(from, message, context),
             Message::ToRouter(message) => self.hear_subscriber(from, message, context),
-            Message::ToJournal(ToJournal::Fetch(fetch)) => self.answer_twin(from, fetch, context),
+            Message::ToJournal(ToJournal::Fetch(fetch)) => self.answer_peer(from, fetch, context),
             Message::FromRouter(FromRouter::Topology(update)) => self.learn(update),
             _ => {}
         }

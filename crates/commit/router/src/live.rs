@@ -88,7 +88,7 @@ impl Live {
     }
 
     /// A cut needs only one router of a shard to hold an entry, so ours may never come: its journal
-    /// may have frozen after pushing it to our twin.
+    /// may have frozen after pushing it to our peer router.
     pub fn repair(
         &mut self,
         sources: impl Fn(JournalId) -> Vec<NodeId>,

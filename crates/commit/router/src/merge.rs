@@ -117,7 +117,7 @@ impl Merger {
     }
 
     /// Merges the next epoch, if we have all of it. Of each journal's merged entries, `spare_bytes`
-    /// are kept for [`Self::slice_for_twin`].
+    /// are kept for [`Self::slice_for_peer`].
     pub fn merge_next(&mut self, spare_bytes: u64) -> Option<Merged> {
         if !self.can_merge() {
             return None;
@@ -158,7 +158,7 @@ impl Merger {
         Some(merged)
     }
 
-    pub fn slice_for_twin(&self, fetch: &Fetch) -> Option<Slice> {
-        self.journals.get(&fetch.journal).filter(|_| fetch.range == self.range)?.slice_for_twin(fetch)
+    pub fn slice_for_peer(&self, fetch: &Fetch) -> Option<Slice> {
+        self.journals.get(&fetch.journal).filter(|_| fetch.range == self.range)?.slice_for_peer(fetch)
     }
 }

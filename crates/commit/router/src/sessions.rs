@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-/// Beyond this many, new sessions are ignored, and their subscribers try the twin.
+/// Beyond this many, new sessions are ignored, and their subscribers try the peer router.
 const MOST_SESSIONS: usize = limits::LONG_QUEUE;
 
 pub struct Cursor {

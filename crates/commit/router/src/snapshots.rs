@@ -39,27 +39,31 @@ impl Request {
     }
 
     /// Whether another reply shows that the voter in `place`, who `said` this, has been replaced or put back without knowing it.
-    /// One pulse may well pass between two replies.
+    /// A rollback counter may well rise by one between two replies.
     fn is_outdated(&self, said: &ReadIndex, place: usize) -> bool {
         let mut others = self.replies.values().filter(|other| other.voters == said.voters);
-        let next_pulse = said.pulses.get(place).map(|pulse| pulse + 1);
+        let next_rollback_counter =
+            said.rollback_counters.get(place).map(|rollback_counter| rollback_counter + 1);
         others.any(|other| {
-            other.tenures.get(place) > said.tenures.get(place)
-                || other.pulses.get(place).copied() > next_pulse
+            other.incarnations.get(place) > said.incarnations.get(place)
+                || other.rollback_counters.get(place).copied() > next_rollback_counter
         })
     }
 
     /// A reply also looks outdated if another was much slower, so one to a `later` request serves in its place.
-    /// The others' pulses stay as they were, or else two replicas could outdate each other's replies for ever.
+    /// The others' rollback counters stay as they were, or else two replicas could outdate each other's replies for ever.
     fn renew_reply(&mut self, voter: NodeId, later: &ReadIndex) {
         let Some(said) = self.replies.get(&voter) else { return };
         let place = said.voters.iter().position(|it| *it == voter);
         let Some(own) = place.filter(|place| self.is_outdated(said, *place)) else { return };
         let mut renewed = later.clone();
         // A disk that has been replaced does not speak for its successor.
-        if said.voters == later.voters && said.tenures.get(own) == later.tenures.get(own) {
-            let pulses = renewed.pulses.iter_mut().zip(&said.pulses).enumerate();
-            pulses.filter(|(place, _)| *place != own).for_each(|(_, (pulse, first))| *pulse = *first);
+        if said.voters == later.voters && said.incarnations.get(own) == later.incarnations.get(own) {
+            let rollback_counters =
+                renewed.rollback_counters.iter_mut().zip(&said.rollback_counters).enumerate();
+            rollback_counters
+                .filter(|(place, _)| *place != own)
+                .for_each(|(_, (rollback_counter, first))| *rollback_counter = *first);
         }
         self.replies.insert(voter, renewed);
     }
@@ -189,29 +193,33 @@ impl Snapshots {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use protocol::message::replication::Tenure;
+    use protocol::message::replication::Incarnation;
     use std::task::Waker;
 
-    fn reply(pulses: [u64; 3]) -> ReadIndex {
-        let (voters, tenures) = ([0, 1, 2].map(NodeId).to_vec(), vec![Tenure::default(); 3]);
+    fn reply(rollback_counters: [u64; 3]) -> ReadIndex {
+        let (voters, incarnations) = ([0, 1, 2].map(NodeId).to_vec(), vec![Incarnation::default(); 3]);
         ReadIndex {
             voters,
-            tenures,
-            pulses: pulses.to_vec(),
+            incarnations,
+            rollback_counters: rollback_counters.to_vec(),
             committed: Snapshot::default(),
             synced: Epoch(0),
         }
     }
 
     /// Whether the first request is answered after these `replies`: to which request, from whom, and with what
-    /// pulse of replica 0.
+    /// rollback counter of replica 0.
     fn is_answered(replies: &[(usize, u64, u64)]) -> bool {
         let (voters, mut snapshots) = ([0, 1, 2].map(NodeId), Snapshots::default());
         let mut context = Context::new(NodeId(9), 0, Waker::noop().clone());
         snapshots.ask(NodeId(8), 0);
         (0..2).for_each(|_| snapshots.send_request(&voters, &mut context));
-        for &(request, from, pulse) in replies {
-            snapshots.hear(NodeId(from), snapshots.in_flight[request].number, reply([pulse, 0, 0]));
+        for &(request, from, rollback_counter) in replies {
+            snapshots.hear(
+                NodeId(from),
+                snapshots.in_flight[request].number,
+                reply([rollback_counter, 0, 0]),
+            );
         }
         snapshots.take_answers(Time::ZERO).count() == 1
     }
@@ -228,15 +236,19 @@ mod tests {
     }
 
     #[test]
-    fn two_that_always_answer_some_pulses_apart_give_a_snapshot() {
+    fn two_that_always_answer_some_counts_apart_give_a_snapshot() {
         let (voters, mut snapshots) = ([0, 1, 2].map(NodeId), Snapshots::default());
         let mut context = Context::new(NodeId(9), 0, Waker::noop().clone());
         snapshots.ask(NodeId(8), 0);
         for request in 0..10 {
             snapshots.send_request(&voters, &mut context);
             for from in 0..2 {
-                let pulse = 6 * request as u64 + 3 * from;
-                snapshots.hear(NodeId(from), snapshots.in_flight[request].number, reply([pulse, pulse, 0]));
+                let rollback_counter = 6 * request as u64 + 3 * from;
+                snapshots.hear(
+                    NodeId(from),
+                    snapshots.in_flight[request].number,
+                    reply([rollback_counter, rollback_counter, 0]),
+                );
             }
             if snapshots.take_answers(Time::ZERO).count() == 1 {
                 return;
@@ -257,9 +269,9 @@ mod tests {
     #[test]
     fn a_replaced_disk_does_not_hide_what_its_successor_knows_of_another() {
         let voters = [0, 1, 2].map(NodeId).to_vec();
-        let after_replacement = |pulses| {
-            let mut said = reply(pulses);
-            said.tenures[0] = said.tenures[0].next(0);
+        let after_replacement = |rollback_counters| {
+            let mut said = reply(rollback_counters);
+            said.incarnations[0] = said.incarnations[0].next(0);
             said
         };
         let replies = [(NodeId(0), reply([5, 1, 0])), (NodeId(1), after_replacement([8, 2, 0]))].into();

@@ -1,7 +1,7 @@
 //! Keeps a tail open at the leader of every journal.
 //!
 //! Credit is given back as entries are merged, so what waits for a cut is bounded. When it runs out
-//! the journal stops pushing, we report nothing new, and the cuts wait for us or for our twin.
+//! the journal stops pushing, we report nothing new, and the cuts wait for us or for our peer router.
 
 use crate::Config;
 use crate::merge::Merger;
@@ -65,7 +65,7 @@ impl Tails {
         if slice.unfinished {
             self.due = Time::ZERO;
         }
-        // A lost slice keeps its credit for ever, even if the twin has made up for its entries.
+        // A lost slice keeps its credit for ever, even if the peer router has made up for its entries.
         let is_unbroken = slice.after <= session.through;
         session.through = session.through.max(slice.through.index);
         if !merger.add_slice(slice) || !is_unbroken {
@@ -87,7 +87,7 @@ impl Tails {
 
     pub fn lost(&mut self, replica: NodeId, config: &Config, now: Time) {
         for session in self.sessions.values_mut().filter(|session| session.replica == replica) {
-            session.give_up_at = session.give_up_at.min(now + config.replica_patience / 4);
+            session.give_up_at = session.give_up_at.min(now + config.replica_timeout / 4);
             self.due = self.due.min(session.give_up_at);
         }
     }
@@ -130,7 +130,7 @@ impl Tails {
                     credit,
                 };
                 context.send(session.replica, ToJournal::Tail(tail));
-                session.give_up_at = session.give_up_at.min(context.now + config.replica_patience);
+                session.give_up_at = session.give_up_at.min(context.now + config.replica_timeout);
             }
             self.due = self.due.min(session.credit.renew_at).min(session.give_up_at);
         }

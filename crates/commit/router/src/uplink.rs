@@ -57,14 +57,14 @@ impl Uplink {
     }
 
     fn is_silent(&self, config: &Config, now: Time) -> bool {
-        now - self.heard_at > config.replica_patience
+        now - self.heard_at > config.replica_timeout
     }
 
     pub fn note_news(&mut self) {
         self.has_news = true;
     }
 
-    /// Storage's word can wait for the next heartbeat. A checker's seat may depend on its own.
+    /// Storage's word can wait for the next heartbeat. A checker's partition may depend on its own.
     pub fn relay(&mut self, node: NodeId, progress: Progress) {
         self.has_news |= matches!(progress, Progress::Checker { .. });
         self.progress.insert(node, progress);

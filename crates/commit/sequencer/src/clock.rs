@@ -1,7 +1,7 @@
 //! Time as a leader has lived it.
 //!
 //! Epochs and suspicions follow this clock, which stands still while the sequencer is paused or
-//! cannot commit. So its own troubles void no attempt and unseat no checker.
+//! cannot commit. So its own troubles void no attempt and cost no checker its partitions.
 
 use protocol::Time;
 use std::time::Duration;

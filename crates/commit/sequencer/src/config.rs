@@ -11,10 +11,10 @@ pub struct Config {
     /// The least time between cuts. `None` is the topology's tick.
     pub tick: Option<Duration>,
     /// Cuts do not wait for a router that has been silent for this long.
-    pub router_patience: Duration,
-    /// A checker whose stream has not moved for this long loses its seats.
-    pub checker_patience: Duration,
-    /// How long such a checker must do well before it gets seats back.
+    pub router_timeout: Duration,
+    /// A checker whose stream has not moved for this long loses its partitions.
+    pub checker_timeout: Duration,
+    /// How long such a checker must do well before it gets partitions back.
     pub checker_probation: Duration,
     /// Writes to a range are throttled while its second fastest replica is further behind.
     pub most_storage_lag: Duration,
@@ -34,8 +34,8 @@ impl Default for Config {
             timing: Timing::URGENT,
             segment_bytes: 4 << 20,
             tick: None,
-            router_patience: timing::STALL + timing::HEARTBEAT,
-            checker_patience: timing::FAILURE_TIMEOUT,
+            router_timeout: timing::STALL + timing::HEARTBEAT,
+            checker_timeout: timing::FAILURE_TIMEOUT,
             checker_probation: timing::MAX_DELAY,
             most_storage_lag: timing::STEP_TIMEOUT,
             least_retention: timing::IDLE_TIMEOUT,

@@ -2,10 +2,10 @@
 //!
 //! Nothing here is replicated, and a new leader learns it all again from their next reports.
 
+use crate::assignment::{LastLeader, PartitionAssignment};
 use crate::clock::Clock;
 use crate::history::{History, State};
 use crate::retention::{Retention, Verdict};
-use crate::seating::{LastLeader, Seating};
 use crate::watermark::Watermark;
 use crate::{Config, proposal};
 use consensus::Group;
@@ -13,8 +13,8 @@ use protocol::message::cut::{Cut, FromSequencer, Holdings};
 use protocol::message::stream::Progress;
 use protocol::message::tail::Trim;
 use protocol::{
-    CheckerSeat, Context, Difference, Epoch, Era, Fatal, JournalId, NodeId, Position, RangeMap, Role, Time,
-    Topology, codec, timing,
+    Context, Difference, Epoch, Era, Fatal, JournalId, NodeId, PartitionOwner, Position, RangeMap, Role,
+    Time, Topology, codec, timing,
 };
 use std::sync::Arc;
 use std::time::Duration;
@@ -38,7 +38,7 @@ pub struct Leader {
     /// Routers or journals have spoken since we last looked for something to cover.
     has_news: bool,
     watermark: Watermark,
-    seating: Seating,
+    assignment: PartitionAssignment,
     retention: Retention,
     verdict: Verdict,
     /// What the next cut brings in.
@@ -71,8 +71,8 @@ impl Leader {
             tick: Duration::ZERO,
             covered_at: None,
             has_news: false,
-            watermark: Watermark::new(&state.topology, config.router_patience),
-            seating: Seating::new(&state.topology, epoch, last_leader, config),
+            watermark: Watermark::new(&state.topology, config.router_timeout),
+            assignment: PartitionAssignment::new(&state.topology, epoch, last_leader, config),
             retention: Retention::new(epoch),
             verdict: Verdict { throttled: state.cut.throttled.clone(), unwanted, unneeded: unwanted },
             next_topology: None,
@@ -102,15 +102,15 @@ impl Leader {
                 }
                 Progress::Checker { incarnation, epoch, arriving_bytes, grace } => {
                     let streamed = self.watermark.streamed(topology, now).unwrap_or_default();
-                    self.seating.hear(
-                        CheckerSeat { node, incarnation },
+                    self.assignment.hear(
+                        PartitionOwner { node, incarnation },
                         epoch,
                         arriving_bytes,
                         streamed,
                         &self.config,
                         now,
                     );
-                    self.seating.allow(node, grace);
+                    self.assignment.allow(node, grace);
                 }
             }
         }
@@ -119,7 +119,7 @@ impl Leader {
     }
 
     pub fn hear_pong(&mut self, from: NodeId, is_behind: bool) {
-        self.seating.paths.hear_pong(from, is_behind, self.clock.now);
+        self.assignment.paths.hear_pong(from, is_behind, self.clock.now);
     }
 
     pub fn hear_journal(&mut self, replica: NodeId, journal: JournalId, position: Position) {
@@ -154,17 +154,22 @@ impl Leader {
                     Some(first) => proposal::combine(first, topology, current),
                     None => topology,
                 });
-                // Its seats are put right before it is cut, or that would take a second generation.
+                // Its partitions are put right before it is cut, or that would take a second generation.
                 self.review_at = Time::ZERO;
             }
             Err(reason) => tracing::debug!(version = topology.version, "refused a topology: {reason}"),
         }
     }
 
-    /// Whether a new generation with these `seats` has to wait.
-    fn is_too_soon(&self, seats: &RangeMap<Option<CheckerSeat>>) -> bool {
+    /// Whether a new generation with these `partitions` has to wait.
+    fn is_too_soon(&self, partitions: &RangeMap<Option<PartitionOwner>>) -> bool {
         let current = &self.proposed.topology;
-        self.seating.is_too_soon(current, *seats != current.checkers, self.next_epoch(), self.clock.now)
+        self.assignment.is_too_soon(
+            current,
+            *partitions != current.checkers,
+            self.next_epoch(),
+            self.clock.now,
+        )
     }
 
     fn next_epoch(&self) -> Epoch {
@@ -192,9 +197,9 @@ impl Leader {
         let now = self.clock.now;
         if now >= self.review_at {
             self.review(context);
-            // The heir is to find any new seats in the log.
+            // The heir is to find any new partitions in the log.
             if self.next_topology.is_none()
-                && let Some(heir) = self.seating.paths.heir(&self.proposed.topology, now)
+                && let Some(heir) = self.assignment.paths.heir(&self.proposed.topology, now)
             {
                 group.hand_over_to(heir);
             }
@@ -227,17 +232,17 @@ impl Leader {
         let unwanted = verdict.unwanted.max(self.verdict.unwanted);
         self.verdict = Verdict { unwanted, unneeded: verdict.unneeded.max(unwanted), ..verdict };
         if self.watermark.streamed(topology, now).is_none() {
-            self.seating.excuse_the_healthy(&self.config, now);
+            self.assignment.excuse_the_healthy(&self.config, now);
         }
-        self.seating.review_paths(topology, &self.config, now, context);
+        self.assignment.review_paths(topology, &self.config, now, context);
         let next = self.next_topology.as_ref().unwrap_or(topology);
-        // Seats that an accepted proposal has redrawn, or whose checkers it has removed, must be filled in any case.
+        // Partitions that an accepted proposal has redrawn, or whose checkers it has removed, must be assigned in any case.
         let may_stay = next.checkers == topology.checkers
-            && next.checkers.values().flatten().all(|seat| next.nodes.contains_key(&seat.node));
-        if let Some(seats) = self.seating.review(next, now)
-            && !(may_stay && self.is_too_soon(&seats))
+            && next.checkers.values().flatten().all(|owner| next.nodes.contains_key(&owner.node));
+        if let Some(partitions) = self.assignment.review(next, now)
+            && !(may_stay && self.is_too_soon(&partitions))
         {
-            self.next_topology.get_or_insert_with(|| Topology::clone(topology)).checkers = seats;
+            self.next_topology.get_or_insert_with(|| Topology::clone(topology)).checkers = partitions;
         }
     }
 
@@ -314,10 +319,10 @@ impl Leader {
         }
         let topology = self.next_topology.take().map(|mut next| {
             proposal::stamp(&mut next, current, era, epoch);
-            next.succession = self.seating.succession(current, &next, self.clock.now);
+            next.succession = self.assignment.succession(current, &next, self.clock.now);
             positions.retain(|(journal, _)| next.journals.contains_key(journal));
             if next.checkers != current.checkers {
-                self.seating.moved_at = epoch;
+                self.assignment.moved_at = epoch;
             }
             if next.shards != current.shards {
                 self.watermark.shards_changed();

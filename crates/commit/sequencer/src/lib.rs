@@ -10,6 +10,7 @@
 //! It hears from routers, journals and gateways' proxies, each of which sums up many transactions in a
 //! message, so its load does not grow with the rate of commits.
 
+mod assignment;
 mod audience;
 mod clock;
 mod config;
@@ -18,11 +19,11 @@ mod leader;
 mod paths;
 mod proposal;
 mod retention;
-mod seating;
 mod watermark;
 
 pub use config::Config;
 
+use assignment::LastLeader;
 use audience::Audience;
 use consensus::{Disk, Event, Group};
 use history::{History, State, decode};
@@ -36,7 +37,6 @@ use protocol::{
     Context, Detours, Difference, Epoch, Fatal, Message, Node, NodeId, NodeSpec, Position, Report, Role,
     Time, Topology, codec, limits,
 };
-use seating::LastLeader;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
@@ -134,8 +134,18 @@ impl Sequencer {
         };
         let reply = ReadIndex {
             voters: self.group.latest_voters().to_vec(),
-            tenures: self.group.latest_voters().iter().map(|voter| self.group.tenure_of(*voter)).collect(),
-            pulses: self.group.latest_voters().iter().map(|voter| self.group.pulse_of(*voter)).collect(),
+            incarnations: self
+                .group
+                .latest_voters()
+                .iter()
+                .map(|voter| self.group.incarnation_of(*voter))
+                .collect(),
+            rollback_counters: self
+                .group
+                .latest_voters()
+                .iter()
+                .map(|voter| self.group.rollback_counter_of(*voter))
+                .collect(),
             committed: history.newest.cut.snapshot(),
             synced: history.synced(&self.group)?.epoch,
         };

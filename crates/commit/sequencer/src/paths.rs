@@ -21,7 +21,7 @@ const FURTHER_LAPSE: Duration = timing::FAILURE_TIMEOUT;
 /// Two lapses within this time are no accident.
 const MEMORY: Duration = timing::STEP_TIMEOUT;
 
-/// It must last until the next lapse, or a checker behind a cut link would be seated again each time.
+/// It must last until the next lapse, or a checker behind a cut link would be given partitions again each time.
 pub fn blame_time(config: &Config) -> Duration {
     config.checker_probation.max(MEMORY)
 }

@@ -26,14 +26,14 @@ pub struct Watermark {
     routers: BTreeMap<NodeId, Router>,
     /// The furthest that any replica of each journal has reported.
     committed: BTreeMap<JournalId, Position>,
-    patience: Duration,
+    timeout: Duration,
 }
 
 impl Watermark {
     /// Every router starts with the benefit of the doubt.
-    pub fn new(topology: &Topology, patience: Duration) -> Watermark {
+    pub fn new(topology: &Topology, timeout: Duration) -> Watermark {
         let routers = topology.shards.values().flatten().map(|router| (*router, Router::default()));
-        Watermark { routers: routers.collect(), committed: BTreeMap::new(), patience }
+        Watermark { routers: routers.collect(), committed: BTreeMap::new(), timeout }
     }
 
     /// A router that has just joined holds nothing yet, but is alive.
@@ -68,14 +68,14 @@ impl Watermark {
     }
 
     pub fn live_routers(&self, now: Time) -> impl Iterator<Item = NodeId> {
-        self.routers.iter().filter(move |(_, router)| now - router.heard <= self.patience).map(|(id, _)| *id)
+        self.routers.iter().filter(move |(_, router)| now - router.heard <= self.timeout).map(|(id, _)| *id)
     }
 
     /// The live routers of each shard.
     fn shards<'a>(&'a self, topology: &'a Topology, now: Time) -> impl Iterator<Item = Vec<&'a Router>> {
         topology.shards.values().map(move |routers| {
             let known = routers.iter().filter_map(|router| self.routers.get(router));
-            known.filter(|router| now - router.heard <= self.patience).collect()
+            known.filter(|router| now - router.heard <= self.timeout).collect()
         })
     }
 

@@ -199,14 +199,14 @@ fn browse(subject: &mut Subject, arguments: &Arguments, random: &mut SmallRng) {
 }
 
 /// Returns how many bytes were copied.
-fn copy(sister: &mut Subject, mut newcomer: Subject) -> u64 {
-    newcomer.apply(sister.streamed, Changes::default());
+fn copy(peer: &mut Subject, mut newcomer: Subject) -> u64 {
+    newcomer.apply(peer.streamed, Changes::default());
     while newcomer.metric("storage_ranges_copying") > 0 {
-        newcomer.turn(sister.sent.pop());
+        newcomer.turn(peer.sent.pop());
         if let Some(request) = newcomer.sent.pop() {
-            sister.turn(Some(request));
-            while sister.sent.is_empty() {
-                sister.turn(None);
+            peer.turn(Some(request));
+            while peer.sent.is_empty() {
+                peer.turn(None);
             }
         } else {
             std::thread::sleep(Duration::from_micros(500));

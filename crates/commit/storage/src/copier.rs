@@ -73,13 +73,13 @@ struct Request<E: Engine> {
 }
 
 /// The longest wait for a page, as a multiple of the first.
-const MOST_PATIENCE: u32 = 32;
+const MAX_TIMEOUT_FACTOR: u32 = 32;
 
 struct Asked {
     id: u64,
     peer: NodeId,
     sent: Time,
-    patience: Duration,
+    timeout: Duration,
     delivery: Option<Delivery>,
 }
 
@@ -149,7 +149,7 @@ pub struct Copier<E: Engine> {
     paged_bytes: HashMap<Key, usize>,
     throttle: TokenBucket,
     /// How long the next page may take. It doubles whenever one is late, since a page may be a very long row.
-    patience: Duration,
+    timeout: Duration,
     /// Nothing is asked before this, because nobody could help.
     paused_until: Time,
     /// There was nothing more to ask for, and no request has ended since.
@@ -164,7 +164,7 @@ impl<E: Engine> Copier<E> {
     pub fn new(config: Config) -> Copier<E> {
         Copier {
             throttle: TokenBucket::new(config.copy_bytes_per_second),
-            patience: config.copy_patience,
+            timeout: config.copy_timeout,
             config,
             requests: Vec::new(),
             selector: ReplicaSelector::default(),
@@ -213,7 +213,7 @@ impl<E: Engine> Copier<E> {
             self.give_up(|_, asked| asked.id == id, now);
         } else if let Some(asked) = questions.find(|asked| asked.id == id) {
             asked.delivery = delivery;
-            self.patience = self.config.copy_patience.max(2 * (now - asked.sent));
+            self.timeout = self.config.copy_timeout.max(2 * (now - asked.sent));
             self.selector.answered(asked.peer, id, now);
         }
     }
@@ -246,13 +246,13 @@ impl<E: Engine> Copier<E> {
     pub fn tick(&mut self, store: &mut Store<E>, topology: &Topology, context: &mut Context) -> Result<Time> {
         let (now, copy_buffer_bytes) = (context.now, self.config.copy_buffer_bytes);
         for late in
-            self.requests.iter().filter_map(Request::unanswered).filter(|it| now >= it.sent + it.patience)
+            self.requests.iter().filter_map(Request::unanswered).filter(|it| now >= it.sent + it.timeout)
         {
-            self.patience =
-                (2 * late.patience).min(MOST_PATIENCE * self.config.copy_patience).max(self.patience);
+            self.timeout =
+                (2 * late.timeout).min(MAX_TIMEOUT_FACTOR * self.config.copy_timeout).max(self.timeout);
         }
         self.give_up(
-            |request, asked| now >= asked.sent + asked.patience || request.missed_bytes > copy_buffer_bytes,
+            |request, asked| now >= asked.sent + asked.timeout || request.missed_bytes > copy_buffer_bytes,
             now,
         );
         for place in 0..self.requests.len() {
@@ -274,7 +274,7 @@ impl<E: Engine> Copier<E> {
             self.ask(store, topology, context);
         }
         let due = |request: &Request<E>| match request.unanswered() {
-            Some(asked) => asked.sent + asked.patience,
+            Some(asked) => asked.sent + asked.timeout,
             None if request.is_ready_to_install() => now,
             None => Time::NEVER,
         };
@@ -380,22 +380,21 @@ impl<E: Engine> Copier<E> {
         peers.retain(|node| *node != context.me);
         peers.shuffle(&mut context.random);
         // After a pause of our own, all look as slow as a dead one, and each try of that takes twice as long as the last.
-        let is_silent =
-            |peer: &NodeId| self.selector.silence(*peer, context.now) >= self.config.copy_patience;
+        let is_silent = |peer: &NodeId| self.selector.silence(*peer, context.now) >= self.config.copy_timeout;
         if !peers.iter().all(is_silent) {
             peers.retain(|peer| !is_silent(peer));
         }
         let Some(peer) = self.selector.choose(&peers, context.now) else {
             self.requests.remove(place);
             self.is_idle = false;
-            self.paused_until = context.now + self.config.copy_patience;
+            self.paused_until = context.now + self.config.copy_timeout;
             return;
         };
         let id = self.last_id.unwrap_or_else(|| context.random.random::<u64>() >> 1) + 1;
         self.last_id = Some(id);
         self.selector.sent(peer, id, context.now);
         context.send(peer, request.message(id, store.era()));
-        request.asked = Some(Asked { id, peer, sent: context.now, patience: self.patience, delivery: None });
+        request.asked = Some(Asked { id, peer, sent: context.now, timeout: self.timeout, delivery: None });
     }
 
     /// Returns its place, unless nothing more is wanted.

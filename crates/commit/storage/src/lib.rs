@@ -14,10 +14,10 @@
 //! ```
 
 mod background;
-mod barren;
 mod cache;
 mod change_log;
 mod copier;
+mod empty_ranges;
 pub mod engine;
 mod flusher;
 mod fold;
@@ -110,11 +110,11 @@ pub struct Config {
     pub page_rows: usize,
     pub page_bytes: usize,
     /// A run of this many rows that scans keep filtering out is worth remembering.
-    pub least_barren_rows: usize,
+    pub least_empty_range_rows: usize,
 
     pub copy_bytes_per_second: u64,
-    /// A sister that takes longer over a page is passed over.
-    pub copy_patience: Duration,
+    /// A peer replica that takes longer over a page is passed over.
+    pub copy_timeout: Duration,
     /// So is one that has not answered by the time this much of the stream has gone by.
     pub copy_buffer_bytes: usize,
     /// A long copy is gathered into files with this many bytes of rows.
@@ -153,9 +153,9 @@ impl Default for Config {
             most_long_scans: limits::SHORT_QUEUE,
             page_rows: limits::KEYS_PER_TURN,
             page_bytes: 256 << 10,
-            least_barren_rows: 16,
+            least_empty_range_rows: 16,
             copy_bytes_per_second: 96 << 20,
-            copy_patience: timing::STEP_TIMEOUT,
+            copy_timeout: timing::STEP_TIMEOUT,
             copy_buffer_bytes: 16 << 20,
             copy_file_bytes: 128 << 20,
         }

@@ -41,7 +41,7 @@ struct Asked {
 }
 
 pub struct LogCopier {
-    patience: Duration,
+    timeout: Duration,
     pass: Option<Pass>,
     /// Those who did not answer when they were last asked. They are asked last.
     silent: BTreeSet<NodeId>,
@@ -51,7 +51,7 @@ pub struct LogCopier {
 impl LogCopier {
     pub fn new(config: &Config) -> LogCopier {
         LogCopier {
-            patience: config.copy_patience,
+            timeout: config.copy_timeout,
             pass: None,
             silent: BTreeSet::new(),
             paused_until: Time::ZERO,
@@ -129,7 +129,7 @@ impl LogCopier {
             let id = context.random.random();
             let question = Question::RowLog(question);
             context.send(peer, Probe { id, era: store.era(), snapshot: pass.through, question });
-            pass.asked = Some(Asked { id, peer, until: now + self.patience, page: None });
+            pass.asked = Some(Asked { id, peer, until: now + self.timeout, page: None });
         }
         Ok((self.pass.insert(pass).asked.as_ref().map_or(now, |asked| asked.until), false))
     }

@@ -69,7 +69,7 @@ pub struct Storage<E: Engine> {
     next_report: Time,
     rows_written: u64,
     /// Drawn when it is first asked for.
-    life: Option<u64>,
+    process_nonce: Option<u64>,
     corruptions: u64,
     overtaken_by_trimming: u64,
 }
@@ -105,7 +105,7 @@ impl<E: Engine> Storage<E> {
             is_ready: false,
             next_report: Time::ZERO,
             rows_written: 0,
-            life: None,
+            process_nonce: None,
             corruptions: 0,
             overtaken_by_trimming: 0,
             config,
@@ -433,7 +433,7 @@ impl<E: Engine> Storage<E> {
     }
 
     fn load(&mut self, GetLoad { large_bytes }: GetLoad, context: &mut Context) -> Load {
-        let life = *self.life.get_or_insert_with(|| context.random.random());
+        let process_nonce = *self.process_nonce.get_or_insert_with(|| context.random.random());
         let (reads_per_second, reads) = self.meter.take(context.now);
         let kept = |keys: &KeyRange| {
             let size_bytes = self.store.engine.size_bytes(keys);
@@ -442,7 +442,7 @@ impl<E: Engine> Storage<E> {
         };
         let (applied, durable) = (self.store.applied(), self.flusher.durable.epoch);
         Load {
-            life,
+            process_nonce,
             applied,
             durable,
             ranges: self.safe_ranges().map(kept).collect(),
@@ -461,7 +461,7 @@ impl<E: Engine> Storage<E> {
         Read { id, era, snapshot, lookup }: Read,
         context: &mut Context,
     ) {
-        // A sister's copy is load that will pass by itself.
+        // A peer replica's copy is load that will pass by itself.
         if node.is_visitor() {
             self.meter.count(|| load::span(&lookup), &mut context.random);
         }
@@ -537,7 +537,7 @@ impl<E: Engine> Node for Storage<E> {
             ("storage_cache_bytes", store.cache.used_bytes() as u64),
             ("storage_engine_bytes", store.engine.memory_bytes()),
             ("storage_cache_misses_total", store.cache.misses.get()),
-            ("storage_barren_jumps_total", store.barren.jumps.get()),
+            ("storage_barren_jumps_total", store.empty_ranges.jumps.get()),
             ("storage_rows_written_total", self.rows_written),
             ("storage_flushes_total", self.flusher.flushes),
             ("storage_reads_total", counters.reads),

@@ -350,7 +350,7 @@ impl Reader {
                 let rest = Some(KeyRange { start: keys.end, end: asked.end }).filter(|rest| !rest.is_empty());
                 asker.answer(Answer::Size { bytes, rest }, context);
             }
-            // If its sisters have restarted too, the reader must not go on asking.
+            // If its peer replicas have restarted too, the reader must not go on asking.
             (Subject::Read(_), None) if asker.snapshot < store.loaded_at() => {
                 self.call_too_old(asker, context)
             }
@@ -393,7 +393,7 @@ impl Reader {
             Lookup::Key(key) => version.held.around(key).map(|_| Work::Row(key.clone()))?,
             Lookup::Scan(scan) => {
                 let mut cursor = Cursor::new(scan.clone(), Sink::of(scan));
-                cursor.jump(&store.barren, asker.snapshot);
+                cursor.jump(&store.empty_ranges, asker.snapshot);
                 let Config { short_scan_rows, page_rows, page_bytes: most_bytes, .. } = self.config;
                 let (keys, most_rows) = (cursor.next_keys(&version.held)?, short_scan_rows.min(page_rows));
                 Work::Page { cursor: cursor.into(), keys, most_rows, most_bytes }
@@ -619,7 +619,7 @@ impl Reader {
     ) -> Result<bool> {
         let Config { page_rows, page_bytes, .. } = self.config;
         let Some(version) = store.at(asker.snapshot) else { return Ok(false) };
-        cursor.jump(&store.barren, asker.snapshot);
+        cursor.jump(&store.empty_ranges, asker.snapshot);
         let Some(keys) = cursor.next_keys(&version.held) else { return Ok(false) };
         let most_rows = page_rows.min(cursor.seen_rows + rows);
         match cursor.sink {
@@ -628,7 +628,7 @@ impl Reader {
                 &keys,
                 most_rows,
                 page_bytes,
-                Some(&store.barren),
+                Some(&store.empty_ranges),
             )?,
             // It is the disk that is to be checked.
             Sink::Checksum(_) => cursor.advance(&version.rows, &keys, most_rows, page_bytes, None)?,

@@ -1,6 +1,6 @@
 //! A scan that can stop after any row and go on in a later turn.
 
-use crate::barren::{Barren, passes};
+use crate::empty_ranges::{EmptyRangeCache, passes};
 use crate::engine::{Result, Snapshot, Walk};
 use bytes::Bytes;
 use protocol::message::probe::Contents;
@@ -74,15 +74,15 @@ impl Cursor {
         run.filter(|_| self.scan.limit > 0)?.intersection(rest)
     }
 
-    /// Whether it is of the kind that [`Barren`] can help.
+    /// Whether it is of the kind that [`EmptyRangeCache`] can help.
     fn can_jump(&self) -> bool {
         !self.scan.reverse && !self.scan.filters.is_empty()
     }
 
-    pub fn jump(&mut self, barren: &Barren, snapshot: Epoch) {
+    pub fn jump(&mut self, empty_ranges: &EmptyRangeCache, snapshot: Epoch) {
         if let Some(end) = self
             .can_jump()
-            .then(|| barren.jump(&self.scan.range.start, &self.scan.filters, snapshot))
+            .then(|| empty_ranges.jump(&self.scan.range.start, &self.scan.filters, snapshot))
             .flatten()
         {
             self.scan.range.start = end.clone();
@@ -96,7 +96,7 @@ impl Cursor {
         keys: &KeyRange,
         most_rows: usize,
         most_bytes: usize,
-        barren: Option<&Barren>,
+        empty_ranges: Option<&EmptyRangeCache>,
     ) -> Result<()> {
         let walk = Walk { reverse: self.scan.reverse, bulk: self.is_bulk() || self.seen_rows > 0 };
         let (mut last, failures_before) = (None, self.failures);
@@ -109,9 +109,9 @@ impl Cursor {
             last = Some(Key::from(key));
             ControlFlow::Break(())
         })?;
-        if let Some(barren) = barren.filter(|_| self.can_jump()) {
+        if let Some(empty_ranges) = empty_ranges.filter(|_| self.can_jump()) {
             let failures = self.failures_before_pass.unwrap_or(self.failures) - failures_before;
-            barren.sight(keys, &self.scan.filters, failures);
+            empty_ranges.sight(keys, &self.scan.filters, failures);
         }
         if self.scan.reverse {
             self.scan.range.end = last.unwrap_or_else(|| keys.start.clone());

@@ -18,9 +18,9 @@ pub use gaps::{Gap, PageLimit};
 pub use large::{LargeEpoch, Progress};
 
 use crate::Config;
-use crate::barren::Barren;
 use crate::cache::{Cache, Cached};
 use crate::change_log::ChangeLog;
+use crate::empty_ranges::EmptyRangeCache;
 use crate::engine::{Engine, Error, Result, Snapshot, Walk};
 use crate::fold::{Operations, Outcome, bring_up_to_date, by_key, emptied, fold};
 use crate::holds::Holds;
@@ -52,7 +52,7 @@ pub struct Replica {
     pub keys: KeyRange,
     pub since: Epoch,
     /// Sums a hash of each epoch after `since`: its number, and its changes in their order. `None`
-    /// until it is copied from a sister, if this node did not see them all.
+    /// until it is copied from a peer replica, if this node did not see them all.
     pub digest: Option<u64>,
 }
 
@@ -83,7 +83,7 @@ type Shared<E> = Arc<Version<<E as Engine>::Snapshot>>;
 pub struct Store<E: Engine> {
     pub engine: E,
     pub cache: Cache,
-    pub barren: Barren,
+    pub empty_ranges: EmptyRangeCache,
     pub holds: Holds<E>,
     pub log: ChangeLog,
     pub row_log: RowLog,
@@ -113,7 +113,7 @@ impl<E: Engine> Store<E> {
         Store {
             engine,
             cache: Cache::new(config.cache_bytes, config.cache_block_bytes),
-            barren: Barren::new(config.least_barren_rows),
+            empty_ranges: EmptyRangeCache::new(config.least_empty_range_rows),
             owner,
             applied: Epoch(0),
             loaded_at: Epoch(0),
@@ -210,7 +210,7 @@ impl<E: Engine> Store<E> {
         self.holds.unload();
         self.applied = Epoch(0);
         self.cache.forget(&KeyRange::all());
-        self.barren.forget_all();
+        self.empty_ranges.forget_all();
     }
 
     /// Starts an empty store at `epoch`. Epoch 0 is the only one at which no rows is all the rows.
@@ -309,11 +309,11 @@ impl<E: Engine> Store<E> {
         if let Some(keys) = self.cache.take_wish().and_then(held_from) {
             self.cache.fill(keys, &newest.rows, newest.epoch)?;
         }
-        if let Some((wished, filters)) = self.barren.take_wish()
+        if let Some((wished, filters)) = self.empty_ranges.take_wish()
             && let Some(keys) = held_from(wished.start.clone()).and_then(|held| held.intersection(&wished))
         {
             let now = self.applied.max(newest.epoch);
-            self.barren.learn(keys, filters, &self.cache.over(&newest.rows, now), now)?;
+            self.empty_ranges.learn(keys, filters, &self.cache.over(&newest.rows, now), now)?;
         }
         Ok(())
     }
@@ -349,7 +349,7 @@ impl<E: Engine> Store<E> {
         let unswept: KeySet = dropped.ranges().iter().chain(self.unswept.ranges()).cloned().collect();
         self.unswept = unswept.without(&self.assigned());
         if !dropped.ranges().is_empty() {
-            self.barren.forget_all();
+            self.empty_ranges.forget_all();
         }
         self.set_held(self.held.without(&dropped));
         self.set_gaps(self.gaps.without(&dropped));
@@ -361,7 +361,7 @@ impl<E: Engine> Store<E> {
         let (me, before) = (self.owner.node, std::mem::take(&mut self.replicas));
         before.iter().for_each(|replica| self.engine.delete(&Record::Replica.key(&replica.keys.start)));
         for (keys, spec) in topology.ranges.pieces() {
-            if spec.keepers().any(|node| node == me) {
+            if spec.all_replicas().any(|node| node == me) {
                 let known = before.iter().find(|old| old.keys == *keys && old.since == spec.since);
                 let digest = known.map_or((self.applied <= spec.since).then_some(0), |old| old.digest);
                 let replica = Replica { keys: keys.clone(), since: spec.since, digest };
@@ -404,7 +404,7 @@ impl<E: Engine> Store<E> {
                 }
                 if is_held {
                     self.engine.put(key, row);
-                    self.barren.write(key, row);
+                    self.empty_ranges.write(key, row);
                     written += 1;
                     continue;
                 }
@@ -444,7 +444,7 @@ impl<E: Engine> Store<E> {
             Ok(Outcome::Row(row)) => {
                 self.engine.put(key, &row);
                 self.cache.write(key, Some(&row), epoch);
-                self.barren.write(key, &row);
+                self.empty_ranges.write(key, &row);
             }
             // A delta that does not fit shows that the row changed in a gap, so a peer's will take its place.
             Err(Error::Misfit(_)) if !is_held => return Ok(false),
@@ -474,7 +474,7 @@ impl<E: Engine> Store<E> {
     pub fn advance(&mut self, epoch: Epoch, oldest: Epoch) {
         assert!(self.applied <= epoch, "{epoch} came after {}", self.applied);
         self.applied = epoch;
-        self.barren.forget_unused(epoch);
+        self.empty_ranges.forget_unused(epoch);
         while self.versions.get(1).is_some_and(|next| next.epoch <= oldest) {
             self.versions.pop_front();
         }

@@ -18,7 +18,7 @@ const ASK_AGAIN_AFTER_SILENCE: Duration = timing::STEP_TIMEOUT;
 const ASK_AGAIN_AFTER_REFUSAL: Duration = timing::STALL;
 /// A round ends when nobody has answered for this long. A replica that restarted or is still being
 /// copied may do better in the next round, at a newer epoch.
-const ROUND_PATIENCE: Duration = timing::LEASE;
+const ROUND_TIMEOUT: Duration = timing::LEASE;
 const MOST_ROUNDS: u32 = 10;
 
 #[derive(Clone, Debug, Default)]
@@ -223,7 +223,7 @@ impl Node for Verifier {
                 _ => {}
             }
         }
-        let deadline = *self.last_progress.get_or_insert(context.now) + ROUND_PATIENCE;
+        let deadline = *self.last_progress.get_or_insert(context.now) + ROUND_TIMEOUT;
         let next = self
             .round
             .as_mut()

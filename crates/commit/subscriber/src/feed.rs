@@ -155,7 +155,7 @@ impl Feed {
         self.through = batch.through;
         self.gaps.observe((now - self.advanced_at).saturating_sub(self.stride.duration()));
         self.advanced_at = now;
-        self.alarm_at = now + self.stride.duration() + routers.config.patience(&self.gaps);
+        self.alarm_at = now + self.stride.duration() + routers.config.timeout(&self.gaps);
         self.alarms = 0;
         self.restarts.note_progress();
     }
@@ -208,14 +208,14 @@ impl Feed {
         let home = routers.home(&self.ranges[0].start, context.me);
         if self.main.as_ref().map(|session| session.router) != home {
             replace(&mut self.main, home, routers, context);
-            self.alarm_at = context.now + self.stride.duration() + routers.config.patience(&self.gaps);
+            self.alarm_at = context.now + self.stride.duration() + routers.config.timeout(&self.gaps);
         }
         let is_exhausted =
             self.main.iter().chain(&self.backup).any(|session| session.credit.sender_is_blocked);
         if self.buffered_bytes >= routers.config.window_bytes / 2 || (is_exhausted && self.buffered_bytes > 0)
         {
             // The silence is of our own making.
-            self.alarm_at = context.now + routers.config.most_patience;
+            self.alarm_at = context.now + routers.config.max_timeout;
         } else if context.now >= self.alarm_at {
             self.sound_alarm(routers, context);
         }
@@ -253,7 +253,7 @@ impl Feed {
         let next = next.copied();
         let is_first = self.alarms == 0 && self.backup.is_none();
         self.alarms += 1;
-        self.alarm_at = context.now + routers.config.most_patience;
+        self.alarm_at = context.now + routers.config.max_timeout;
         if !is_first || next.is_none() {
             if !self.restarts.is_due(self.advanced_at, context.now) {
                 return;

@@ -36,9 +36,9 @@ pub struct Config {
     pub window_bytes: u64,
     pub renew_interval: Duration,
     /// A router counts as silent after a few times its usual delay, but no sooner than this…
-    pub least_patience: Duration,
+    pub min_timeout: Duration,
     /// …and no later than this, which must be more than the time between an idle cluster's cuts.
-    pub most_patience: Duration,
+    pub max_timeout: Duration,
     /// While one request for a snapshot is in flight, the next waits this long for company.
     pub snapshot_spacing: Duration,
     pub checker_report_interval: Duration,
@@ -50,8 +50,8 @@ impl Default for Config {
         Config {
             window_bytes: limits::BYTES_PER_TURN as u64,
             renew_interval: timing::RENEWAL_INTERVAL,
-            least_patience: timing::JITTER,
-            most_patience: timing::FAILURE_TIMEOUT,
+            min_timeout: timing::JITTER,
+            max_timeout: timing::FAILURE_TIMEOUT,
             snapshot_spacing: Duration::from_micros(500),
             checker_report_interval: timing::HEARTBEAT,
             storage_report_interval: Duration::from_millis(400),
@@ -61,8 +61,8 @@ impl Default for Config {
 
 impl Config {
     /// How long to wait for something that has this `latency`.
-    fn patience(&self, latency: &Latency) -> Duration {
-        latency.timeout().clamp(self.least_patience, self.most_patience)
+    fn timeout(&self, latency: &Latency) -> Duration {
+        latency.timeout().clamp(self.min_timeout, self.max_timeout)
     }
 }
 
@@ -172,7 +172,7 @@ impl Subscriber {
         self.snapshots.proxy = proxy;
     }
 
-    /// From now on offers this node for a checker's seat, and tells how far its streams have got.
+    /// From now on offers this node for a checker's partition, and tells how far its streams have got.
     pub fn offer_checker(&mut self, incarnation: u64) {
         self.reporting = Reporting::Checker { incarnation, grace: Duration::ZERO };
         self.next_report = Time::ZERO;
@@ -273,7 +273,7 @@ impl Subscriber {
             subscription
                 .feeds()
                 .iter_mut()
-                .for_each(|feed| feed.expect(epoch, now + self.routers.config.least_patience));
+                .for_each(|feed| feed.expect(epoch, now + self.routers.config.min_timeout));
             subscription.start_if_awaiting(answered.ticket, epoch, &self.routers.topology);
         }
         if answered.for_owner {
@@ -324,7 +324,7 @@ impl Subscriber {
             }
         };
         let first = serving.or_else(|| self.routers.all().choose(&mut context.random));
-        // A checker whose word is held up loses its seats, so it goes by two ways.
+        // A checker whose word is held up loses its partitions, so it goes by two ways.
         let others = self.routers.all().filter(|router| Some(*router) != first);
         let second = if matches!(progress, Progress::Checker { .. }) {
             others.choose(&mut context.random)

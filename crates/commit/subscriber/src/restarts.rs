@@ -20,18 +20,18 @@ pub struct Restarts {
     /// The numbers of the sessions that were given up, and when, oldest first.
     given_up: VecDeque<(u64, Time)>,
     /// How long a silence must last. Zero, unless a session has lately been given up too soon.
-    patience: Duration,
+    timeout: Duration,
 }
 
 impl Restarts {
     pub fn new() -> Restarts {
-        Restarts { given_up: VecDeque::new(), patience: Duration::ZERO }
+        Restarts { given_up: VecDeque::new(), timeout: Duration::ZERO }
     }
 
     /// Whether the sessions of a stream that last moved at `advanced_at` have had their time.
     pub fn is_due(&self, advanced_at: Time, now: Time) -> bool {
         let silent_since = self.given_up.back().map_or(advanced_at, |&(_, at)| at.max(advanced_at));
-        now >= silent_since + self.patience
+        now >= silent_since + self.timeout
     }
 
     pub fn give_up(&mut self, sessions: impl Iterator<Item = u64>, now: Time) {
@@ -42,17 +42,17 @@ impl Restarts {
     /// A batch has come for a session that is not open.
     pub fn note_stray(&mut self, session: u64, config: &Config, now: Time) {
         if let Some(&(_, at)) = self.given_up.iter().find(|(number, _)| *number == session) {
-            let needed = config.most_patience + 2 * (now - at);
-            self.patience = self.patience.max(needed.min(MOST_SLOWDOWN * config.most_patience));
+            let needed = config.max_timeout + 2 * (now - at);
+            self.timeout = self.timeout.max(needed.min(MOST_SLOWDOWN * config.max_timeout));
         }
     }
 
     pub fn note_progress(&mut self) {
-        self.patience -= self.patience / RECOVERY;
+        self.timeout -= self.timeout / RECOVERY;
     }
 
     /// Messages really were lost.
     pub fn forget_delays(&mut self) {
-        self.patience = Duration::ZERO;
+        self.timeout = Duration::ZERO;
     }
 }

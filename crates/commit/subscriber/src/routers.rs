@@ -45,7 +45,7 @@ impl Routers {
         }
     }
 
-    /// Random, so that nothing meant for an earlier life of this node is taken for ours.
+    /// Random, so that nothing meant for an earlier process of this node is taken for ours.
     pub fn fresh_number(context: &mut Context) -> u64 {
         context.random.random::<u64>() >> 8
     }

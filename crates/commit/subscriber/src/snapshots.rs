@@ -96,7 +96,7 @@ impl Snapshots {
         {
             return Time::NEVER;
         }
-        let is_healthy = |proxy| self.selector.silence(proxy, now) < self.patience(&routers.config);
+        let is_healthy = |proxy| self.selector.silence(proxy, now) < self.timeout(&routers.config);
         let proxy_alone = self.proxy.is_some_and(is_healthy);
         let usual = self.selector.usual();
         let spacing = match proxy_alone {
@@ -151,14 +151,14 @@ impl Snapshots {
         }
     }
 
-    fn patience(&self, config: &Config) -> Duration {
-        config.patience(self.selector.usual())
+    fn timeout(&self, config: &Config) -> Duration {
+        config.timeout(self.selector.usual())
     }
 
     /// The first router that is tried may be gone too, so it is tried after a stall at the latest.
     fn next_hedge(&self, config: &Config, now: Time) -> Time {
-        let first = self.patience(config).min(timing::STALL);
-        now + Backoff { first, longest: config.most_patience }.after_tries(self.misses)
+        let first = self.timeout(config).min(timing::STALL);
+        now + Backoff { first, longest: config.max_timeout }.after_tries(self.misses)
     }
 
     fn next_number(&mut self, context: &mut Context) -> u64 {

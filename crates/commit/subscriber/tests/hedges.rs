@@ -28,12 +28,12 @@ fn a_hedge_goes_to_another_machine() {
     assert_eq!(asked, [0, 3]);
 }
 
-/// Cuts come every 10 ms. The home router passes on what it has only every 200 ms, and its twin at once.
+/// Cuts come every 10 ms. The home router passes on what it has only every 200 ms, and its peer router at once.
 #[test]
 fn a_router_that_keeps_lapsing_holds_up_its_subscriber_only_at_first() {
     let mut topology = Topology::empty(1);
-    let twins = ["a", "b"].map(|machine| topology.add_node(NodeSpec::new(Role::Router, "", machine)));
-    topology.shards = RangeMap::even(vec![twins.into()]);
+    let replicas = ["a", "b"].map(|machine| topology.add_node(NodeSpec::new(Role::Router, "", machine)));
+    topology.shards = RangeMap::even(vec![replicas.into()]);
     let mut subscriber = Subscriber::new(Arc::new(topology), Config::default());
     subscriber.subscribe(vec![KeyRange::all()], Some(Epoch(0)));
     let mut context = Context::new(NodeId(6), 0, Waker::noop().clone());
@@ -41,7 +41,7 @@ fn a_router_that_keeps_lapsing_holds_up_its_subscriber_only_at_first() {
     for millis in (0..3_000).step_by(10) {
         context.now = Time::ZERO + Duration::from_millis(millis);
         for (&session, (router, sent)) in &mut sessions {
-            if *router != twins[0] || millis % 200 == 0 {
+            if *router != replicas[0] || millis % 200 == 0 {
                 let (after, through) = (std::mem::replace(sent, Epoch(millis)), Epoch(millis));
                 let batch = Batch { session, after, through, ..Batch::default() };
                 subscriber.receive(*router, FromRouter::Batch(batch), &mut context);

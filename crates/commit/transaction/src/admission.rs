@@ -32,7 +32,7 @@ pub struct Config {
     pub permit_lifetime: Duration,
     /// How long a transaction may wait. Waiting is free, while a refusal costs more than a read and its client
     /// comes straight back, so this must not be short.
-    pub patience: Duration,
+    pub timeout: Duration,
 }
 
 impl Default for Config {
@@ -41,7 +41,7 @@ impl Default for Config {
             permits: 256,
             statements_per_turn: 32,
             permit_lifetime: timing::STEP_TIMEOUT,
-            patience: timing::STEP_TIMEOUT,
+            timeout: timing::STEP_TIMEOUT,
         }
     }
 }
@@ -86,7 +86,7 @@ impl Admission {
     pub fn tick(&mut self, config: &Config, now: Time) -> Time {
         let mut next = Time::NEVER;
         for limiter in &mut self.limiters {
-            self.refusals += limiter.turn_away(|waited| waited > config.patience, now);
+            self.refusals += limiter.turn_away(|waited| waited > config.timeout, now);
             next = next.min(limiter.tick(now));
         }
         next

@@ -7,11 +7,11 @@
 pub(crate) mod attempts;
 mod early;
 mod entry;
-pub(crate) mod footprint;
 pub(crate) mod grants;
 pub(crate) mod journals;
 pub(crate) mod machine;
 pub(crate) mod outcome;
+pub(crate) mod read_write_set;
 
 use crate::commit::attempts::{Attempt, Fate};
 use crate::commit::machine::{Machine, Step, Validation};
@@ -25,10 +25,10 @@ use std::future::poll_fn;
 use std::hash::BuildHasher;
 use std::task::{self, Poll};
 
-/// How many large commits each checker's seat lets be under way at once.
-const LANES_OF_A_SEAT: u64 = 4;
+/// How many large commits each checker's partition lets be under way at once.
+const LANES_OF_A_PARTITION: u64 = 4;
 /// How many batches of loads may be under way at once, for each journal.
-const LANES_OF_A_JOURNAL: u64 = 4 * LANES_OF_A_SEAT;
+const LANES_OF_A_JOURNAL: u64 = 4 * LANES_OF_A_PARTITION;
 
 /// Is ready once the client no longer wants a commit to go on.
 pub type Stop<'a> = &'a dyn Fn(&mut task::Context) -> Poll<()>;
@@ -126,8 +126,8 @@ impl Transaction {
                         return Err(machine.obstacle);
                     }
                     Box::pin(self.reread_at_new_snapshot()).await?;
-                    // A million rows take longer than the commit's patience, and that work is owed an attempt.
-                    give_up.get_or_insert(self.database.now() + config.commit_patience);
+                    // A million rows take longer than the commit's timeout, and that work is owed an attempt.
+                    give_up.get_or_insert(self.database.now() + config.commit_timeout);
                     continue;
                 }
                 Step::Queue(key) => {
@@ -141,11 +141,11 @@ impl Transaction {
                 return Err(Error::Interrupted);
             }
             let now = self.database.now();
-            hurry_until.get_or_insert(now + config.commit_patience / 2);
+            hurry_until.get_or_insert(now + config.commit_timeout / 2);
             if was_cut_short {
-                // It might have committed in its full time, so our hurry must not use up the commit's patience.
+                // It might have committed in its full time, so our hurry must not use up the commit's timeout.
                 give_up = None;
-            } else if now >= *give_up.get_or_insert(now + config.commit_patience) {
+            } else if now >= *give_up.get_or_insert(now + config.commit_timeout) {
                 return Err(machine.obstacle);
             }
         }
@@ -182,42 +182,43 @@ impl Transaction {
             let lane = chance % lanes;
             return Some(Key::new(Key::bucket_for(&lane.to_be_bytes()), TableId::LANES, &lane.to_be_bytes()));
         }
-        // The seat of a key taken at random, so that seats are queued for as much as they are used.
+        // The partition of a key taken at random, so that partitions are queued for as much as they are used.
         let mut keys = state.writes.iter().map(|(key, _)| &key[..]);
         let key = keys.nth(chance as usize % keys.len())?;
         let bucket = self.database.topology().checkers.get(key).0.start.bucket();
-        Some(Key::new(bucket, TableId::LANES, &[((chance >> 32) % LANES_OF_A_SEAT) as u8]))
+        Some(Key::new(bucket, TableId::LANES, &[((chance >> 32) % LANES_OF_A_PARTITION) as u8]))
     }
 
     async fn attempt(&self, validated: bool, voids: u32, may_hurry: bool) -> Result<Fate> {
-        let topology = self.database.seated_topology().await?;
+        let topology = self.database.assigned_topology().await?;
         self.check_locks_are_known()?;
         let (fate, asked, transaction) = {
             let mut state = self.state();
             state.writes.trail.check_audiences(&topology)?;
             let id = state.early_attempt.take().unwrap_or_else(|| self.database.attempt_id());
-            let mut footprints = state.footprints(&topology, validated, self.database.config());
-            self.database.filtered_tables(|it| it.show_images(&state, &Expected::default(), &mut footprints));
+            let mut read_write_sets = state.read_write_sets(&topology, validated, self.database.config());
+            self.database
+                .filtered_tables(|it| it.show_images(&state, &Expected::default(), &mut read_write_sets));
             let holdings = state.holdings(&topology);
             let changes = state.changes(
                 id,
-                &footprints,
+                &read_write_sets,
                 &holdings,
                 self.database.receipt_key(),
                 self.database.config().row_piece_bytes,
                 &state.trail(id, &topology, self.database.now(), self.database.config().row_piece_bytes),
             );
-            state.ask_lock_keepers(&holdings, &topology, &mut footprints);
+            state.ask_lock_checkers(&holdings, &topology, &mut read_write_sets);
             state.places.set_committing(true);
-            let asked: Vec<NodeId> = footprints.keys().copied().collect();
+            let asked: Vec<NodeId> = read_write_sets.keys().copied().collect();
             let (transaction, generation) = (state.id, topology.generation);
             (
                 self.database.attempt(Attempt {
                     id,
                     transaction,
                     generation,
-                    footprints,
-                    tenures: holdings.iter().map(|it| (it.checker, it.tenure)).collect(),
+                    read_write_sets,
+                    lease_ids: holdings.iter().map(|it| (it.checker, it.lease_id)).collect(),
                     changes,
                     voids,
                     may_hurry,
@@ -255,8 +256,8 @@ impl Transaction {
             return Err(Error::Conflict(key));
         }
         // If the row changed, the next attempt finds out whether that matters.
-        if let Some(tenure) = self.queue_for_key(&key, mode, wait).await?.and_then(|news| news.turn) {
-            self.state().hold(&key, mode, tenure);
+        if let Some(lease_id) = self.queue_for_key(&key, mode, wait).await?.and_then(|news| news.turn) {
+            self.state().hold(&key, mode, lease_id);
         }
         Ok(())
     }

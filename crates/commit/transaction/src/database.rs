@@ -60,7 +60,7 @@ pub struct Config {
     pub stream_stride: Stride,
     pub admission: admission::Config,
     /// A read fails after this long, the wait for its snapshot included.
-    pub read_patience: Duration,
+    pub read_timeout: Duration,
     /// A lookup is hedged once its replica has said nothing for much longer than usual, and at least this long.
     /// A read also waits this long for a cache that is behind, before it goes to storage.
     pub hedge_after: Duration,
@@ -71,7 +71,7 @@ pub struct Config {
     /// The least time that an attempt is given to be ordered.
     pub least_deadline: Duration,
     /// How long a commit goes on making attempts, and how long it waits for the fate of one.
-    pub commit_patience: Duration,
+    pub commit_timeout: Duration,
     /// A commit that writes more than this waits for a lane.
     pub large_commit_bytes: usize,
     /// Checkers are sent a summary of more reads than this, and are asked about a refresh in parts of this size.
@@ -99,12 +99,12 @@ impl Default for Config {
             subscriber: subscriber::Config::default(),
             stream_stride: Stride(32),
             admission: admission::Config::default(),
-            read_patience: timing::MAX_DELAY - timing::HEARTBEAT,
+            read_timeout: timing::MAX_DELAY - timing::HEARTBEAT,
             hedge_after: timing::JITTER,
             ask_again_after: timing::STALL,
             retry_after: timing::RESOLUTION,
             least_deadline: Duration::from_millis(40),
-            commit_patience: Duration::from_secs(5),
+            commit_timeout: Duration::from_secs(5),
             large_commit_bytes: 256 << 10,
             most_exact_reads: 16_384,
             row_piece_bytes: 128 << 10,
@@ -285,15 +285,15 @@ impl Database {
     }
 
     /// Lets a new transaction in, and says how long that took.
-    pub(crate) async fn admit(&self, class: Class, patience: Duration) -> Result<(Permit, Duration)> {
+    pub(crate) async fn admit(&self, class: Class, timeout: Duration) -> Result<(Permit, Duration)> {
         if let Some(permit) = self.parts().admission.limiter(class).try_acquire() {
             return Ok((permit, Duration::ZERO));
         }
         let turn = self.request(|parts, sender| parts.admission.limiter(class).wait(sender));
-        if patience > self.config().admission.patience {
+        if timeout > self.config().admission.timeout {
             return turn.await.ok_or(Error::Overloaded);
         }
-        match select(turn, pin!(self.sleep(patience))).await {
+        match select(turn, pin!(self.sleep(timeout))).await {
             Either::Left((admitted, _)) => admitted.ok_or(Error::Overloaded),
             Either::Right(_) => Err(Error::Overloaded),
         }
@@ -341,9 +341,9 @@ impl Database {
         blocks_others: bool,
         inflow: &SharedInflow,
     ) -> Receiver<Result<Answer>> {
-        let patience = self.config().read_patience.saturating_sub(waited);
+        let timeout = self.config().read_timeout.saturating_sub(waited);
         self.request(|parts, sender| {
-            parts.reads.start(snapshot, lookup, patience, blocks_others, inflow, sender)
+            parts.reads.start(snapshot, lookup, timeout, blocks_others, inflow, sender)
         })
     }
 
@@ -442,15 +442,15 @@ impl Database {
         self.request(|parts, sender| parts.attempts.submit(attempt, sender))
     }
 
-    /// Only a new cluster has empty seats.
-    pub(crate) async fn seated_topology(&self) -> Result<Arc<Topology>> {
+    /// Only a new cluster has unassigned partitions.
+    pub(crate) async fn assigned_topology(&self) -> Result<Arc<Topology>> {
         let mut waited = Duration::ZERO;
         loop {
             let topology = self.topology();
             if topology.checkers.values().all(Option::is_some) {
                 return Ok(topology);
             }
-            if waited >= self.config().read_patience {
+            if waited >= self.config().read_timeout {
                 return Err(Error::Unavailable("a checker"));
             }
             self.sleep(self.config().ask_again_after).await;
@@ -459,7 +459,7 @@ impl Database {
     }
 
     pub(crate) async fn checker_of(&self, key: &Key) -> Result<NodeId> {
-        Ok(self.seated_topology().await?.checkers.get(key).1.expect("every seat is filled").node)
+        Ok(self.assigned_topology().await?.checkers.get(key).1.expect("every seat is filled").node)
     }
 
     pub(crate) fn transaction_id(&self, began: Epoch) -> TransactionId {
@@ -611,9 +611,9 @@ impl Node for Database {
             .map(|(name, value)| (name.into(), value))
             .chain(stages.into_iter().flat_map(|(stage, stopwatch)| stopwatch.metrics(stage)))
             .chain(parts.stream.subscriber.metrics());
-        let seated = parts.stream.topology().checkers.values().all(Option::is_some);
+        let assigned = parts.stream.topology().checkers.values().all(Option::is_some);
         Report {
-            ready: seated && parts.stream.is_flowing(parts.now),
+            ready: assigned && parts.stream.is_flowing(parts.now),
             leader: false,
             epoch: parts.stream.position(),
             metrics: metrics.collect(),

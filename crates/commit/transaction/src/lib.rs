@@ -20,8 +20,8 @@ mod temporary;
 mod trace;
 
 pub use commit::Stop;
-pub use commit::footprint::Expected;
 pub use commit::outcome::Outcome;
+pub use commit::read_write_set::Expected;
 pub use database::{Config, Database};
 pub use locks::MOST_LOCKS_OF_BULK_WORK;
 pub use locks::Wait;

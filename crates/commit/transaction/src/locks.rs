@@ -22,7 +22,7 @@ use crate::locks::positions::{Ahead, MOST_KEYS_AT_ONCE, Standing};
 use crate::locks::request::Inquiry;
 use crate::locks::waiting::Waited;
 use crate::{Error, Isolation, LockMode, Result, Transaction};
-use protocol::message::check::{ClaimMode, News, Patience, Question, Reply};
+use protocol::message::check::{ClaimMode, News, Question, Reply, WaitLimit};
 use protocol::{Epoch, Key, Node, Topology};
 use std::time::Duration;
 
@@ -46,24 +46,25 @@ impl Transaction {
         let wanted = self.state().still_to_claim(keys, mode.claim_mode(), mode == LockMode::Write);
         let is_shy = self.is_shy(keys);
         let (topology, mode) = (self.database.topology(), mode.claim_mode());
-        let Some(keys) = by_seat(&wanted, &topology).next() else { return };
+        let Some(keys) = by_partition(&wanted, &topology).next() else { return };
         let is_known = self.state().places.ahead.as_mut().is_some_and(|ahead| {
             ahead.is_reached |= ahead.covers(keys, mode);
             ahead.covers(keys, mode)
         });
-        let Some(seat) = topology.checkers.get(keys[0]).1.filter(|_| self.has_snapshot() && !is_known) else {
+        let Some(owner) = topology.checkers.get(keys[0]).1.filter(|_| self.has_snapshot() && !is_known)
+        else {
             return;
         };
         let is_newcomer = self.state().places.is_empty();
         // A checker that is behind hears only of the rows that turn out to be wanted.
-        if is_newcomer && !self.database.backlog(seat.node, Backlog::try_admit) {
+        if is_newcomer && !self.database.backlog(owner.node, Backlog::try_admit) {
             return;
         }
         // Any other could be in a deadlock, and must hear at once whom it waits for.
-        let wait = if is_newcomer && !is_shy { Patience::UntilChanged } else { Patience::None };
-        let (claim, mut inquiry) = (self.enter_queues(seat.node, keys, mode), Inquiry::default());
-        let check = self.check_with_claim(seat.node, keys, mode);
-        inquiry.ask(&self.database, seat.node, Question::Claim { claim, wait, check });
+        let wait = if is_newcomer && !is_shy { WaitLimit::UntilChanged } else { WaitLimit::None };
+        let (claim, mut inquiry) = (self.enter_queues(owner.node, keys, mode), Inquiry::default());
+        let check = self.check_with_claim(owner.node, keys, mode);
+        inquiry.ask(&self.database, owner.node, Question::Claim { claim, wait, check });
         self.state().places.ahead = Some(Ahead::new(keys, mode, inquiry, true));
     }
 
@@ -197,8 +198,8 @@ impl Transaction {
             let wanted = self.state().still_to_claim(statement, mode, is_write);
             let mut rest = &wanted[..];
             while !rest.is_empty() {
-                let topology = self.database.seated_topology().await?;
-                let keys = by_seat(rest, &topology).next().expect("some keys are left");
+                let topology = self.database.assigned_topology().await?;
+                let keys = by_partition(rest, &topology).next().expect("some keys are left");
                 match self.claim_among(keys, statement, mode, wait).await? {
                     Waited::Granted(_) => rest = &rest[keys.len()..],
                     Waited::Divided => {}
@@ -266,7 +267,7 @@ impl Transaction {
         })?;
         let mut state = self.state();
         news.rows.into_iter().for_each(|(key, row)| state.nearby.keep(key, row));
-        let inquiry = news.turn.map(|tenure| Inquiry::answered(Reply::Turn(tenure))).unwrap_or_default();
+        let inquiry = news.turn.map(|lease_id| Inquiry::answered(Reply::Turn(lease_id))).unwrap_or_default();
         state.places.ahead = Some(Ahead::new(keys, mode, inquiry, false));
         Ok(())
     }
@@ -287,7 +288,7 @@ impl Transaction {
 }
 
 /// The first of some keys that are in order, in one group for each checker.
-fn by_seat<'a>(keys: &'a [&'a Key], topology: &Topology) -> impl Iterator<Item = &'a [&'a Key]> {
+fn by_partition<'a>(keys: &'a [&'a Key], topology: &Topology) -> impl Iterator<Item = &'a [&'a Key]> {
     keys[..keys.len().min(MOST_KEYS_AT_ONCE)]
         .chunk_by(|first, next| topology.checkers.get(first).0.contains(next))
 }

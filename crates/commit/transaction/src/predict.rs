@@ -19,7 +19,7 @@ mod recipe;
 pub use recipe::Values;
 
 use crate::Transaction;
-use crate::commit::footprint::{Expected, merged};
+use crate::commit::read_write_set::{Expected, merged};
 use crate::state::State;
 use crate::state::buffer::{Target, Write};
 use forecast::{Forecast, Sequel};

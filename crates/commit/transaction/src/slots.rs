@@ -67,7 +67,7 @@ impl Database {
         edit: impl Fn(&mut BTreeMap<String, Slot>),
     ) -> Result<BTreeMap<String, Slot>> {
         let mut current = self.fresh_topology().await?;
-        let give_up_at = self.now() + self.config().commit_patience;
+        let give_up_at = self.now() + self.config().commit_timeout;
         loop {
             let mut slots = current.slots.clone();
             edit(&mut slots);

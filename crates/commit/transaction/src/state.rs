@@ -113,7 +113,7 @@ pub(crate) struct State {
     has_made_savepoint: bool,
     /// Set if it is read-only: how many reads it remembers.
     most_reads: Option<usize>,
-    /// How much of the statement's patience its snapshot has used up.
+    /// How much of the statement's timeout its snapshot has used up.
     pub waited: Duration,
     /// Present while a statement runs that has read little so far.
     short_read: Option<ShortRead>,
@@ -386,11 +386,11 @@ impl Transaction {
         self.state().statements.reruns
     }
 
-    /// Counts `time` against the statement's patience for reads, and returns what is left of that.
+    /// Counts `time` against the statement's timeout for reads, and returns what is left of that.
     pub fn count_wait(&self, time: Duration) -> Duration {
         let mut state = self.state();
         state.waited += time;
-        self.database.config().read_patience.saturating_sub(state.waited)
+        self.database.config().read_timeout.saturating_sub(state.waited)
     }
 
     /// Runs `work` in `helper`, on behalf of this transaction's statement. The two share one time limit for reads.
@@ -773,7 +773,7 @@ impl Transaction {
             return false;
         }
         state.waited = Duration::ZERO;
-        now < *give_up.get_or_insert(now + config.commit_patience)
+        now < *give_up.get_or_insert(now + config.commit_timeout)
     }
 
     /// The commit fails, at any isolation level, if the row at `key` is [retired](Self::retire) first. Any other

@@ -62,7 +62,7 @@ pub struct Stream {
     pub(crate) listeners: notifications::Listeners,
     /// Oldest first. There is at most one for each transaction.
     waiters: VecDeque<Waiter>,
-    /// No waiter runs out of patience before this. The oldest need not be the first to.
+    /// No waiter times out before this. The oldest need not be the first to.
     next_limit: Time,
     pub stopwatch: Stopwatch,
 }
@@ -309,9 +309,8 @@ impl Stream {
         let stride = if context.now < self.eager_until { Stride::EVERY_CUT } else { config.stream_stride };
         self.subscriber.set_stride(self.subscription, stride);
         let now = context.now;
-        let limit = |waiter: &Waiter| {
-            waiter.since.unwrap_or(now) + config.read_patience.saturating_sub(waiter.waited)
-        };
+        let limit =
+            |waiter: &Waiter| waiter.since.unwrap_or(now) + config.read_timeout.saturating_sub(waiter.waited);
         for waiter in self.waiters.iter_mut().rev().take_while(|waiter| waiter.since.is_none()) {
             waiter.since = Some(now);
             self.next_limit = self.next_limit.min(limit(waiter));

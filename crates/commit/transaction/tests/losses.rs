@@ -2,7 +2,7 @@
 
 use futures_util::FutureExt;
 use protocol::message::append::{AppendReply, Entry};
-use protocol::message::check::{Check, FromChecker, Grant, Tenure, ToChecker};
+use protocol::message::check::{Check, FromChecker, Grant, LockLeaseId, ToChecker};
 use protocol::message::cut::Snapshot;
 use protocol::message::detour::Detour;
 use protocol::message::stream::{Batch, FromRouter, ToRouter};
@@ -41,7 +41,7 @@ impl Scene {
         let [router, checker, first, second] = [Role::Router, Role::Checker, Role::Journal, Role::Journal]
             .map(|role| topology.add_node(NodeSpec::new(role, "", "elsewhere")));
         topology.shards = RangeMap::even(vec![vec![router]]);
-        topology.checkers = RangeMap::even(vec![Some(CheckerSeat { node: checker, incarnation: 1 })]);
+        topology.checkers = RangeMap::even(vec![Some(PartitionOwner { node: checker, incarnation: 1 })]);
         for (id, replica) in [(0, first), (1, second)] {
             topology
                 .journals
@@ -114,7 +114,7 @@ impl Scene {
 
     fn note_check(&mut self, check: Check) -> Option<Message> {
         let Check { attempt, revision, deadline, .. } = check;
-        let grant = Grant { snapshot: check.footprint.snapshot, deadline, tenure: Tenure(1) };
+        let grant = Grant { snapshot: check.read_write_set.snapshot, deadline, lease_id: LockLeaseId(1) };
         self.checks.push(check);
         self.grants.then(|| FromChecker::Checked { attempt, revision, result: Ok(grant) }.into())
     }
@@ -170,8 +170,8 @@ fn so_is_one_that_went_by_a_way_that_has_been_left() {
 
 #[test]
 fn slow_checks_do_not_stretch_the_wait_for_an_append_that_is_lost() {
-    // Only in the first half of its patience is a commit hurried.
-    let mut scene = Scene::with(1, Config { commit_patience: Duration::from_secs(10), ..Config::default() });
+    // Only in the first half of its timeout is a commit hurried.
+    let mut scene = Scene::with(1, Config { commit_timeout: Duration::from_secs(10), ..Config::default() });
     scene.stretch_deadline();
     scene.grants = true;
     scene.pass(4_000);
@@ -181,7 +181,7 @@ fn slow_checks_do_not_stretch_the_wait_for_an_append_that_is_lost() {
 }
 
 #[test]
-fn nor_do_they_with_the_usual_patience() {
+fn nor_do_they_with_the_usual_timeout() {
     let mut scene = Scene::new(1);
     scene.stretch_deadline();
     scene.grants = true;
@@ -192,7 +192,7 @@ fn nor_do_they_with_the_usual_patience() {
 }
 
 #[test]
-fn attempts_that_are_cut_short_use_up_no_patience() {
+fn attempts_that_are_cut_short_use_up_none_of_the_timeout() {
     let mut scene = Scene::new(1);
     scene.grants = true;
     scene.pass(9_000);
@@ -209,7 +209,7 @@ fn yet_a_commit_that_is_never_ordered_gives_up() {
 }
 
 #[test]
-fn a_commit_that_has_used_half_of_its_patience_is_not_hurried() {
+fn a_commit_that_has_used_half_of_its_timeout_is_not_hurried() {
     let mut scene = Scene::new(1);
     scene.pass(2_600);
     scene.grants = true;

@@ -23,7 +23,7 @@ fn commit(wait: Duration, refuse: impl Fn(usize) -> Refusal) -> (Error, usize) {
     let [router, checker] =
         [Role::Router, Role::Checker].map(|role| topology.add_node(NodeSpec::new(role, "", "")));
     topology.shards = RangeMap::even(vec![vec![router]]);
-    topology.checkers = RangeMap::even(vec![Some(CheckerSeat { node: checker, incarnation: 1 })]);
+    topology.checkers = RangeMap::even(vec![Some(PartitionOwner { node: checker, incarnation: 1 })]);
     let mut context = Context::new(NodeId::visitor(1), 1, Waker::noop().clone());
     let mut database = Database::new(context.me, Arc::new(topology), Config::default());
     let transaction = database.begin(Isolation::Snapshot);
@@ -103,7 +103,7 @@ fn a_commit_waits_as_long_as_it_takes_for_its_first_turn_at_each_row() {
 }
 
 #[test]
-fn a_read_that_has_waited_before_runs_out_of_patience_ahead_of_those_in_front_of_it() {
+fn a_read_that_has_waited_before_runs_out_of_time_ahead_of_those_in_front_of_it() {
     let mut context = Context::new(NodeId::visitor(1), 1, Waker::noop().clone());
     let mut database = Database::new(context.me, Arc::new(Topology::empty(1)), Config::default());
     let [first, second] = [(); 2].map(|()| database.begin(Isolation::Snapshot));

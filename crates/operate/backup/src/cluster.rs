@@ -18,7 +18,7 @@ use crate::format::Rows;
 const JOBS_PER_THREAD: usize = 4;
 const PAGE_ROWS: u32 = 4096;
 /// How long one step is retried while the cluster is unwell.
-pub const PATIENCE: Duration = Duration::from_secs(120);
+pub const TIMEOUT: Duration = Duration::from_secs(120);
 
 /// The way to a running cluster.
 #[derive(Clone)]
@@ -99,7 +99,7 @@ pub async fn persist<T>(
 ) -> Result<T> {
     // The first turn sets the clock.
     database.sleep(Duration::ZERO).await;
-    let give_up = database.now() + PATIENCE;
+    let give_up = database.now() + TIMEOUT;
     loop {
         match step().await {
             Err(error @ (Error::TooLarge(_) | Error::HistoryLost)) => return Err(error.into()),

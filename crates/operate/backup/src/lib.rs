@@ -19,7 +19,7 @@ mod snapshot;
 mod take;
 
 pub use archive::{Archive, Store};
-pub use cluster::{Cluster, PATIENCE, TableScan, persist};
+pub use cluster::{Cluster, TIMEOUT, TableScan, persist};
 pub use follow::{follow, stop_following};
 pub use format::{Beginning, Manifest, Rows};
 pub use legacy::{LegacyBackup, Release};

@@ -16,7 +16,7 @@ const FOLLOW_INTERVAL_PER_MACHINE: Duration = Duration::from_millis(2);
 /// How often the other nodes are asked, once they have said that they are ready.
 const SURVEY_INTERVAL: Duration = Duration::from_secs(1);
 /// A node that leaves a question open for this long is silent.
-const PATIENCE: Duration = Duration::from_secs(1);
+const TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Scope {
@@ -50,7 +50,7 @@ pub(crate) struct Contact {
 
 impl Contact {
     fn is_overdue(&self, now: Time) -> bool {
-        self.asked.is_some_and(|asked| now - asked >= PATIENCE)
+        self.asked.is_some_and(|asked| now - asked >= TIMEOUT)
     }
 }
 

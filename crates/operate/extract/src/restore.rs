@@ -8,7 +8,7 @@
 
 use crate::schema::{Schema, decode, plain, storage_of};
 use anyhow::{Context, Result};
-use backup::{Cluster, PATIENCE, Rows, Snapshot};
+use backup::{Cluster, Rows, Snapshot, TIMEOUT};
 use bytes::Bytes;
 use catalog::{CATALOG, Column, FOUNDER_NAME, Object, Table};
 use futures_util::future::LocalBoxFuture;
@@ -54,7 +54,7 @@ pub fn restore_table(
         };
         // This code says that nothing was committed, as when the cluster is unwell.
         let may_pass = error.code == code::SERIALIZATION_FAILURE;
-        if !may_pass || Instant::now() > *give_up.get_or_insert_with(|| Instant::now() + PATIENCE) {
+        if !may_pass || Instant::now() > *give_up.get_or_insert_with(|| Instant::now() + TIMEOUT) {
             return Err(plain(error));
         }
         std::thread::sleep(RETRY_PAUSE);

@@ -12,7 +12,7 @@ use crate::source::Table;
 use crate::state::State;
 use crate::{Arguments, PROGRESS_EVERY, RETRY_PAUSE, sql, state};
 
-/// A piece that keeps failing for a reason that should pass is left to the import's own patience.
+/// A piece that keeps failing for a reason that should pass is left to the import's own timeout.
 const MOST_TRIES: u32 = 5;
 
 /// Some pages of a table or of one of its partitions.

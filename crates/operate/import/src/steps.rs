@@ -18,7 +18,7 @@ use crate::{Arguments, CONNECT_LIMIT, compare, copy, fence, files, is_passing, p
 
 const POLL: Duration = Duration::from_millis(100);
 /// The sessions of an importer that was killed take a moment to end.
-const LOCK_PATIENCE: Duration = Duration::from_secs(5);
+const LOCK_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// What one command remembers from attempt to attempt. Between two, another importer may do the rest.
 #[derive(Default)]
@@ -124,7 +124,7 @@ impl<'a> Import<'a> {
             } else {
                 // One that took over from this one may be in the middle of the cut-over, and must not be stopped.
                 ensure!(
-                    self.memory.has_had_lock.get() || began.elapsed() < LOCK_PATIENCE,
+                    self.memory.has_had_lock.get() || began.elapsed() < LOCK_TIMEOUT,
                     "another importer is at work on the source. Stop it first"
                 );
             }

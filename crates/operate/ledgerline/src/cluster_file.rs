@@ -146,7 +146,7 @@ impl ClusterFile {
             sequencer: groups(Role::Sequencer, REPLICAS)?.concat(),
             journals: (0..).zip(groups(Role::Journal, REPLICAS)?).map(journal).collect(),
             shards: RangeMap::even(groups(Role::Router, ROUTERS_PER_SHARD)?),
-            checkers: RangeMap::even(vec![None; placement::seats_for(self.total(Role::Checker))]),
+            checkers: RangeMap::even(vec![None; placement::partitions_for(self.total(Role::Checker))]),
             ranges: RangeMap::even(ranges.collect()),
             nodes,
             ..Topology::empty(self.name()?)

@@ -19,7 +19,7 @@
 
 mod ownership;
 
-pub use ownership::{Mark, Seat};
+pub use ownership::{MachineAddress, Mark};
 
 use crate::credentials::Credentials;
 use crate::privacy;

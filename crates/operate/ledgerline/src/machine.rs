@@ -6,7 +6,7 @@
 use crate::cluster_file::ClusterFile;
 use crate::console_password::ConsolePassword;
 use crate::credentials::Credentials;
-use crate::directory::{Directory, Mark, Place, Seat, Site, Tuning};
+use crate::directory::{Directory, MachineAddress, Mark, Place, Site, Tuning};
 use crate::supervisor::Supervisor;
 use crate::{joining, node, ports, switch};
 use anyhow::{Result, bail, ensure};
@@ -85,10 +85,12 @@ pub fn run(arguments: Arguments, tuning: Tuning) -> Result<()> {
 
 /// Sees to it that the directory has this cluster's topology. One that is anybody else's is left as it is.
 fn take_directory(directory: &Directory, file: &ClusterFile, host: &str, site: &Site) -> Result<()> {
-    let (path, seat) =
-        (directory.path().display(), Seat { host: host.to_owned(), first_port: file.ports.first_node });
+    let (path, address) = (
+        directory.path().display(),
+        MachineAddress { host: host.to_owned(), first_port: file.ports.first_node },
+    );
     directory.ensure_our_format()?;
-    directory.ensure_seat(&seat)?;
+    directory.ensure_address(&address)?;
     ensure!(
         !directory.has_mark(Mark::Replaced),
         "{path} was replaced, or has commits that `force-rejoin` lost; to use this machine again, empty the directory"
@@ -111,7 +113,7 @@ fn take_directory(directory: &Directory, file: &ClusterFile, host: &str, site: &
         }
         directory.clear_mark(Mark::Founder)?;
     }
-    directory.save_seat(&seat)
+    directory.save_address(&address)
 }
 
 /// Runs a site's processes and its console, until it is told to stop or `meanwhile` returns.

@@ -1,6 +1,6 @@
 //! Whether this machine is still the one that is found under its name.
 //!
-//! A machine that hangs may be replaced, and then wake. Tenures keep its replicas from doing harm, but each group
+//! A machine that hangs may be replaced, and then wake. Incarnations keep its replicas from doing harm, but each group
 //! judges alone, and the other roles have none. The name decides for the whole machine, and alike for both rivals.
 //!
 //! Rivals may even have one address on one network. The neighbours then talk with one, and the other hears nothing, as if
@@ -27,7 +27,7 @@ const CHECK_INTERVAL: Duration = timing::MAX_DELAY;
 const NEIGHBOURS: usize = 3;
 /// An address that two machines hold changes sides every half minute or so, and it is the replaced one that should stop.
 /// So a machine yields to a rival at its own address that is no newer only after so many checks, which take five minutes.
-const CHECKS_OF_PATIENCE: u32 = 100;
+const MOST_LOST_CHECKS: u32 = 100;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Holder {
@@ -48,7 +48,7 @@ pub struct Name {
     /// The switch's port, on which rivals at one address meet. Absent on loopback.
     meeting_port: Option<u16>,
     /// It only decides which of two rivals is patient, so a wrong clock stops no machine that the neighbours find.
-    seated_at: u64,
+    address_saved_at: u64,
     access: Access,
     /// Behind some kinds of address translation it never does.
     has_led_here: Cell<bool>,
@@ -58,8 +58,8 @@ impl Name {
     pub fn of(site: &Site, directory: &Directory) -> Result<Name> {
         let (host, access) = (site.host().to_owned(), site.access()?);
         let meeting_port = site.switch().filter(|_| !ports::is_loopback(&host)).map(|switch| switch.port);
-        let seated_at = directory.seated_at().unwrap_or_default();
-        Ok(Name { host, meeting_port, seated_at, access, has_led_here: Cell::new(false) })
+        let address_saved_at = directory.address_saved_at().unwrap_or_default();
+        Ok(Name { host, meeting_port, address_saved_at, access, has_led_here: Cell::new(false) })
     }
 
     pub fn has_led_here(&self) -> bool {
@@ -91,13 +91,14 @@ impl Name {
                 (Some(Holder::Another), _) => return,
                 (Some(Holder::ThisMachine(Witness::Neighbours)), Some(nearby)) => {
                     checks_lost = 0;
-                    let answer = async || (self.holder(&topology).await == holder).then_some(self.seated_at);
+                    let answer =
+                        async || (self.holder(&topology).await == holder).then_some(self.address_saved_at);
                     nearby.serve(&subject(nearby), next, answer).await;
                 }
                 (Some(_), Some(nearby)) if self.asks_neighbours(&topology) => {
-                    if let Ok(Ok(rival_seated_at)) = timeout_at(next, nearby.ask(&subject(nearby))).await {
+                    if let Ok(Ok(rival_saved_at)) = timeout_at(next, nearby.ask(&subject(nearby))).await {
                         checks_lost += 1;
-                        if rival_seated_at > self.seated_at || checks_lost > CHECKS_OF_PATIENCE {
+                        if rival_saved_at > self.address_saved_at || checks_lost > MOST_LOST_CHECKS {
                             return;
                         }
                     }
@@ -119,14 +120,22 @@ impl Name {
         // Two machines cannot share a name that is on loopback.
         for (node, spec) in nodes.rev().filter(|_| !ports::is_loopback(&self.host)) {
             let local = format!("127.0.0.1:{}", spec.address.rsplit_once(':')?.1);
-            let local_life =
-                || life(Call::dial_address(topology.cluster, &local, &self.access), Admin::GetLife, topology);
-            let Some(ours) = local_life().await else { continue };
-            let agreed = self.life_for_neighbours(*node, topology).await;
+            let local_nonce = || {
+                ask_for_nonce(
+                    Call::dial_address(topology.cluster, &local, &self.access),
+                    Admin::GetProcessNonce,
+                    topology,
+                )
+            };
+            let Some(ours) = local_nonce().await else { continue };
+            let agreed = self.nonce_for_neighbours(*node, topology).await;
             let witness = if agreed.is_some() { Witness::Neighbours } else { Witness::Ourselves };
             let named = match agreed {
                 // Only the same node is a rival. A name may also stray to a machine that has another at that port.
-                None => life(Call::dial(topology, *node, &self.access), Admin::GetLife, topology).await,
+                None => {
+                    ask_for_nonce(Call::dial(topology, *node, &self.access), Admin::GetProcessNonce, topology)
+                        .await
+                }
                 agreed => agreed,
             };
             if named == Some(ours) {
@@ -134,22 +143,25 @@ impl Name {
                 return Some(Holder::ThisMachine(witness));
             }
             // Ours may have restarted in between.
-            if local_life().await == Some(ours) {
+            if local_nonce().await == Some(ours) {
                 return Some(if named.is_some() { Holder::Another } else { Holder::Nobody });
             }
         }
         None
     }
 
-    /// The life of `node` that most of our neighbours find. Our own name may lead us here, wherever it leads them.
-    async fn life_for_neighbours(&self, node: NodeId, topology: &Topology) -> Option<u64> {
+    /// The process nonce of `node` that most of our neighbours find. Our own name may lead us here, wherever it leads them.
+    async fn nonce_for_neighbours(&self, node: NodeId, topology: &Topology) -> Option<u64> {
         if !self.asks_neighbours(topology) {
             return None;
         }
-        let ask = |other| life(Call::dial(topology, other, &self.access), Admin::GetLifeOf(node), topology);
-        let lives = join_all(self.neighbours(topology).into_iter().map(ask)).await;
-        let votes = |life: &u64| lives.iter().filter(|it| **it == Some(*life)).count();
-        lives.iter().flatten().copied().find(|life| 2 * votes(life) > NEIGHBOURS)
+        let ask = |other| {
+            ask_for_nonce(Call::dial(topology, other, &self.access), Admin::GetProcessNonceOf(node), topology)
+        };
+        let process_nonces = join_all(self.neighbours(topology).into_iter().map(ask)).await;
+        let votes =
+            |process_nonce: &u64| process_nonces.iter().filter(|it| **it == Some(*process_nonce)).count();
+        process_nonces.iter().flatten().copied().find(|process_nonce| 2 * votes(process_nonce) > NEIGHBOURS)
     }
 
     /// A machine with a log does not, since its replicas decide that case, and might decide otherwise.
@@ -167,13 +179,17 @@ impl Name {
     }
 }
 
-async fn life(
+async fn ask_for_nonce(
     call: impl Future<Output = io::Result<Call>>,
     question: Admin,
     topology: &Topology,
 ) -> Option<u64> {
     match timeout(timing::STEP_TIMEOUT, async { call.await?.ask(question).await }).await {
-        Ok(Ok(Message::Admin(Admin::Life { cluster, life }))) if cluster == topology.cluster => Some(life),
+        Ok(Ok(Message::Admin(Admin::ProcessNonce { cluster, process_nonce })))
+            if cluster == topology.cluster =>
+        {
+            Some(process_nonce)
+        }
         _ => None,
     }
 }

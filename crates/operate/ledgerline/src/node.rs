@@ -18,7 +18,7 @@ pub struct Arguments {
     node: u64,
     #[arg(long)]
     supervisor: i32,
-    /// How many of its lives in a row have just ended unasked
+    /// How many of its processes in a row have just ended unasked
     #[arg(long, default_value_t = 0)]
     crashes: u32,
     #[command(flatten)]

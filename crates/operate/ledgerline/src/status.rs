@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 const MAX_PROBLEMS_SHOWN: usize = 12;
 /// When every node is silent at once, it is more likely that this machine has stalled than that they are gone.
-const STALL_PATIENCE: Duration = Duration::from_secs(20);
+const STALL_TIMEOUT: Duration = Duration::from_secs(20);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -67,7 +67,7 @@ pub fn observe<T>(directory: &Directory, task: impl AsyncFnOnce(&Monitor) -> Res
 }
 
 pub async fn ensure_running(monitor: &Monitor) -> Result<()> {
-    let answers = tokio::time::timeout(STALL_PATIENCE, monitor.hear_anyone()).await.unwrap_or(false);
+    let answers = tokio::time::timeout(STALL_TIMEOUT, monitor.hear_anyone()).await.unwrap_or(false);
     ensure!(answers, "the cluster is not running, or none of it can be reached");
     Ok(())
 }

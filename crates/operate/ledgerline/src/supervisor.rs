@@ -29,7 +29,7 @@ const MAX_BACK_OFF: Duration = Duration::from_secs(5);
 const STABLE_TIME: Duration = Duration::from_secs(3);
 /// The exit code of a replica that has found its cluster in another history.
 const FORKED: i32 = 3;
-/// That of one which has heard of a later life, which may be over.
+/// That of one which has heard of a later process, which may be over.
 const SUPERSEDED: i32 = 4;
 /// That of one which has found another machine running in its place.
 const REPLACED: i32 = 5;
@@ -53,10 +53,10 @@ struct Child {
     back_off: Duration,
     /// The codes with which its last two processes ended, the latest first.
     exits: [Option<i32>; 2],
-    /// How many of its lives in a row have ended unasked, with no settled one between them.
+    /// How many of its processes in a row have ended unasked, with no settled one between them.
     crashes: u32,
     /// A gateway's port stays open while it restarts, so that clients wait and are not refused.
-    /// A journal or a sequencer is given memory instead, for the [`consensus::Witness`] that it leaves its next life.
+    /// A journal or a sequencer is given memory instead, for the [`consensus::Witness`] that it leaves its next process.
     inheritance: Option<OwnedFd>,
 }
 

@@ -15,7 +15,7 @@ pub fn plan(topology: &mut Topology, survey: &Survey, config: &Config, steps: &m
     planner.open_and_close_journals();
     planner.replace_members();
     planner.reshape_shards();
-    planner.reshape_seats();
+    planner.reshape_partitions();
 }
 
 /// Those that are closed in `current`. The sequencer keeps them until their entries can no longer be replayed.
@@ -28,8 +28,8 @@ pub fn members(topology: &Topology, role: Role) -> Vec<NodeId> {
         Role::Sequencer => topology.sequencer.clone(),
         Role::Journal => topology.journals.values().flat_map(|journal| journal.replicas.clone()).collect(),
         Role::Router => topology.shards.values().flatten().copied().collect(),
-        Role::Checker => topology.checkers.values().flatten().map(|seat| seat.node).collect(),
-        Role::Storage => topology.ranges.values().flat_map(|range| range.keepers()).collect(),
+        Role::Checker => topology.checkers.values().flatten().map(|owner| owner.node).collect(),
+        Role::Storage => topology.ranges.values().flat_map(|range| range.all_replicas()).collect(),
         Role::Gateway => Vec::new(),
     }
 }
@@ -42,16 +42,16 @@ pub fn spares(topology: &Topology, role: Role) -> impl Iterator<Item = NodeId> {
 
 /// A third of the checkers stand by, and at least one. So losing any one neither stops commits nor
 /// doubles another's work, and a third of their machines can be relieved at once.
-pub fn checkers_for(seats: usize) -> usize {
-    seats + (seats / 2).max(1)
+pub fn checkers_for(partitions: usize) -> usize {
+    partitions + (partitions / 2).max(1)
 }
 
-pub fn seats_for(checkers: usize) -> usize {
-    (1..=BUCKETS).take_while(|seats| checkers_for(*seats) <= checkers).last().unwrap_or(1)
+pub fn partitions_for(checkers: usize) -> usize {
+    (1..=BUCKETS).take_while(|partitions| checkers_for(*partitions) <= checkers).last().unwrap_or(1)
 }
 
-pub fn wanted_seats(topology: &Topology) -> usize {
-    seats_for(topology.nodes_in(Role::Checker).filter(|node| !topology.nodes[node].draining).count())
+pub fn wanted_partitions(topology: &Topology) -> usize {
+    partitions_for(topology.nodes_in(Role::Checker).filter(|node| !topology.nodes[node].draining).count())
 }
 
 struct Planner<'a> {
@@ -161,7 +161,7 @@ impl Planner<'_> {
         };
         let leaver = group.remove(place);
         let may_go = match dead {
-            // Routers have no state to lose, so a dead one is replaced whatever its twin is doing.
+            // Routers have no state to lose, so a dead one is replaced whatever its peer router is doing.
             Some(_) if role == Role::Router => true,
             // If it died while it was joining, the others will not be ready until it is replaced.
             // One of them must lead, or the list could move on until it names no voter at all.
@@ -214,9 +214,9 @@ impl Planner<'_> {
         }
         while let Some(first) = spares.pop().filter(|_| shards.len() < BUCKETS) {
             let crowding = |node: &NodeId| crowding(self.topology, &self.topology.nodes[node], &[first]);
-            let twin =
+            let peer =
                 spares.iter().enumerate().filter_map(|(place, node)| Some((crowding(node)?, place))).min();
-            shards.extend(twin.map(|(_, place)| vec![first, spares.remove(place)]));
+            shards.extend(peer.map(|(_, place)| vec![first, spares.remove(place)]));
         }
         if !shards.iter().eq(self.topology.shards.values()) {
             self.topology.shards = RangeMap::even(shards);
@@ -224,11 +224,11 @@ impl Planner<'_> {
         }
     }
 
-    /// Makes the right number of seats, and leaves it to the sequencer to fill them.
-    fn reshape_seats(&mut self) {
+    /// Makes the right number of partitions, and leaves it to the sequencer to assign them.
+    fn reshape_partitions(&mut self) {
         let staying = self.topology.nodes_in(Role::Checker).filter(|node| !self.is_draining(*node));
         let (wanted, are_sound) =
-            (wanted_seats(self.topology), { staying }.all(|node| self.survey.is_sound(node)));
+            (wanted_partitions(self.topology), { staying }.all(|node| self.survey.is_sound(node)));
         if are_sound && wanted != self.topology.checkers.pieces().len() {
             self.topology.checkers = RangeMap::even(vec![None; wanted]);
             self.steps.count("reseatings");

@@ -12,12 +12,12 @@
 
 mod groups;
 mod node;
+mod partitions;
 mod ranges;
-mod seats;
 mod sites;
 mod survey;
 
-pub use groups::{checkers_for, seats_for, spares};
+pub use groups::{checkers_for, partitions_for, spares};
 pub use node::Placement;
 
 use protocol::{BUCKETS, NodeId, ROUTERS_PER_SHARD, Role, Topology, timing};
@@ -31,7 +31,7 @@ pub struct Config {
     /// A node must be hot for this many rounds in a row before anything is done about it.
     pub rounds_until_hot: u32,
     /// A range must be cool for this many before it gives back replicas or is merged. A machine that was
-    /// starved must be calm for as long before it is given seats just to even them out.
+    /// starved must be calm for as long before it is given partitions just to even them out.
     pub rounds_until_cool: u32,
     /// How often the checkers and the sequencer's replicas are asked how busy they are, and how starved their machines.
     pub glance: Duration,
@@ -50,7 +50,7 @@ pub struct Config {
     pub least_node_bytes: u64,
     /// A node is hot only if it serves this many reads per second more than the mean.
     pub least_excess_reads: u64,
-    /// The seats' bounds stay as they are until some checker gets this many checks and claims a second.
+    /// The partitions' bounds stay as they are until some checker gets this many checks and claims a second.
     pub least_checker_requests: u64,
 }
 
@@ -99,5 +99,5 @@ pub fn is_settled(topology: &Topology, is_up: impl Fn(NodeId) -> bool) -> bool {
         && topology.ranges.values().all(|range| range.joining.is_empty())
         && (idle(Role::Storage) == 0 || every_bucket_is_apart)
         && idle(Role::Router) < ROUTERS_PER_SHARD
-        && topology.checkers.pieces().len() == groups::wanted_seats(topology)
+        && topology.checkers.pieces().len() == groups::wanted_partitions(topology)
 }

@@ -1,6 +1,6 @@
 //! The rounds: ask, wait for the answers, plan, propose. Between them, glances at what has to move quickly.
 
-use crate::seats::Seats;
+use crate::partitions::Partitions;
 use crate::survey::Survey;
 use crate::{Config, groups, ranges};
 use protocol::message::admin::Admin;
@@ -47,7 +47,7 @@ pub struct Placement {
     /// `None` while the host does not lead.
     survey: Option<Survey>,
     history: ranges::History,
-    seats: Seats,
+    partitions: Partitions,
     next_round: Time,
     next_glance: Time,
     /// The host has yet to answer in this round. Its later answers, to glances, would make storage look behind.
@@ -59,14 +59,14 @@ pub struct Placement {
 
 impl Placement {
     pub fn new(host: NodeId, seed: Arc<Topology>, config: Config) -> Placement {
-        let (survey, history, seats, next_round, steps) = Default::default();
+        let (survey, history, partitions, next_round, steps) = Default::default();
         Placement {
             config,
             host,
             topology: seed,
             survey,
             history,
-            seats,
+            partitions,
             next_round,
             next_glance: Time::ZERO,
             awaits_host: false,
@@ -94,7 +94,7 @@ impl Placement {
         self.next_glance = context.now + self.config.glance;
         context.send(self.host, Admin::Inspect);
         if self.survey.is_some() {
-            self.seats.glance(self.host, &self.topology, &self.config, &mut self.steps, context);
+            self.partitions.glance(self.host, &self.topology, &self.config, &mut self.steps, context);
         }
     }
 
@@ -103,7 +103,7 @@ impl Placement {
             (self.survey, self.history) = Default::default();
         } else if self.survey.is_none() {
             self.survey = Some(Survey::new(&self.config));
-            self.seats.take_over(self.host, &self.topology, context.now);
+            self.partitions.take_over(self.host, &self.topology, context.now);
         }
         if topology_version > self.topology.version {
             context.send(self.host, Admin::GetUpdate { known: self.topology.version });
@@ -139,13 +139,20 @@ impl Node for Placement {
                     self.hear_host(&report, topology_version, context);
                 }
                 let Some(survey) = &mut self.survey else { return };
-                self.seats.hear_report(from, &report, &self.topology);
+                self.partitions.hear_report(from, &report, &self.topology);
                 if from != self.host || std::mem::take(&mut self.awaits_host) {
                     survey.hear_report(from, &report);
                 }
             }
-            Message::Seating(message) if self.survey.is_some() => {
-                self.seats.hear_checker(from, message, self.host, &self.topology, &mut self.steps, context);
+            Message::Partitioning(message) if self.survey.is_some() => {
+                self.partitions.hear_checker(
+                    from,
+                    message,
+                    self.host,
+                    &self.topology,
+                    &mut self.steps,
+                    context,
+                );
             }
             Message::Admin(Admin::Update(update)) => {
                 update.apply(&self.topology).into_iter().for_each(|topology| self.topology = topology);

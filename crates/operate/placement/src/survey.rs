@@ -25,10 +25,10 @@ struct Contact {
     /// Rises with each silent round and falls twice as fast with each answer, so a node that keeps
     /// crashing dies too, and one that comes back has to prove itself before it is given work.
     suspicion: u32,
-    /// For storage: its last life, how many have followed each other closely, and how long this one has lasted.
-    life: Option<u64>,
+    /// For storage: its last process, how many have followed each other closely, and how long this one has lasted.
+    process_nonce: Option<u64>,
     restarts: u32,
-    rounds_of_life: u32,
+    rounds_of_process: u32,
     /// It answers, but its disk does not.
     disk_hangs: bool,
     draining_rounds: u32,
@@ -86,9 +86,13 @@ impl Survey {
     pub fn hear_load(&mut self, node: NodeId, load: Load) {
         self.row_log_overrun = self.row_log_overrun.max(load.row_log_overrun);
         let Some(contact) = self.contacts.get_mut(&node) else { return };
-        if contact.life.replace(load.life).is_some_and(|life| life != load.life) && !contact.is_in_maintenance
+        if contact
+            .process_nonce
+            .replace(load.process_nonce)
+            .is_some_and(|process_nonce| process_nonce != load.process_nonce)
+            && !contact.is_in_maintenance
         {
-            (contact.restarts, contact.rounds_of_life) = (contact.restarts.saturating_add(1), 0);
+            (contact.restarts, contact.rounds_of_process) = (contact.restarts.saturating_add(1), 0);
         }
         contact.word = Some(Word::Load(load));
     }
@@ -110,13 +114,13 @@ impl Survey {
             return false;
         }
         self.epoch = epoch;
-        let keepers: HashSet<_> = topology.ranges.values().flat_map(|range| range.keepers()).collect();
+        let replicas: HashSet<_> = topology.ranges.values().flat_map(|range| range.all_replicas()).collect();
         for (node, contact) in &mut self.contacts {
-            contact.relieved_by = contact.relieved_by.or(Some(epoch)).filter(|_| !keepers.contains(node));
+            contact.relieved_by = contact.relieved_by.or(Some(epoch)).filter(|_| !replicas.contains(node));
             contact.relieved_rounds =
                 contact.relieved_by.map_or(0, |_| contact.relieved_rounds.saturating_add(1));
-            contact.rounds_of_life = contact.rounds_of_life.saturating_add(1);
-            if contact.rounds_of_life > self.rounds_until_dead {
+            contact.rounds_of_process = contact.rounds_of_process.saturating_add(1);
+            if contact.rounds_of_process > self.rounds_until_dead {
                 contact.restarts = 0;
             }
             contact.suspicion = match contact.word {

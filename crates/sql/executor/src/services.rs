@@ -161,8 +161,8 @@ impl Services {
         database: Oid,
     ) -> Outcome<Rc<Catalog>> {
         let began = self.database.now();
-        let patience = pin!(self.database.sleep(transaction.count_wait(Duration::ZERO)));
-        let Either::Left((_turn, _)) = select(self.loading.lock(), patience).await else {
+        let timeout = pin!(self.database.sleep(transaction.count_wait(Duration::ZERO)));
+        let Either::Left((_turn, _)) = select(self.loading.lock(), timeout).await else {
             return Err(transaction::Error::Unavailable("the catalog").into());
         };
         let turn_came = self.database.now();

@@ -28,7 +28,7 @@ pub fn spawn(arrival: Arrival, worker: Rc<Worker>) {
     tokio::task::spawn_local(serve(arrival, worker));
 }
 
-async fn serve(Arrival { caller, seat: _seat, mut slot, eviction }: Arrival, worker: Rc<Worker>) {
+async fn serve(Arrival { caller, assignment: _assignment, mut slot, eviction }: Arrival, worker: Rc<Worker>) {
     let address = caller.address();
     let Ok(socket) = Socket::new(caller, worker.unfinished.clone()) else { return };
     let greeting =

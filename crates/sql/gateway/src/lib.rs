@@ -133,9 +133,10 @@ async fn accept(next: impl AsyncFn() -> io::Result<Caller>, crew: &Arc<Crew>) ->
     while !crew.is_stopping() {
         match next().await {
             Ok(caller) => {
-                let seat = crew.seat();
+                let assignment = crew.assign_worker();
                 let (slot, eviction) = crew.connections.open().await;
-                crew.tell(seat.worker, Command::Serve(Arrival { caller, seat, slot, eviction })).await;
+                crew.tell(assignment.worker, Command::Serve(Arrival { caller, assignment, slot, eviction }))
+                    .await;
             }
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a client");

@@ -34,7 +34,7 @@ const IDLE_BYTES: usize = limits::IDLE_BUFFER_BYTES;
 /// Short messages of COPY data are joined up to about this size.
 const COPY_PIECE_BYTES: usize = 4 * FULL_BYTES;
 /// How long answers that nobody has asked for yet are kept back, while the rest of their pipeline is awaited.
-const PATIENCE_FOR_THE_REST: Duration = timing::STALL;
+const TIMEOUT_FOR_THE_REST: Duration = timing::STALL;
 /// A client whose machine has vanished is noticed after about four of these.
 const PROBE_EVERY: Duration = timing::IDLE_TIMEOUT;
 
@@ -249,7 +249,7 @@ impl Socket {
         if self.expects_more
             && !self.output.is_empty()
             && !self.is_full()
-            && let Ok(filled) = Box::pin(tokio::time::timeout(PATIENCE_FOR_THE_REST, self.fill())).await
+            && let Ok(filled) = Box::pin(tokio::time::timeout(TIMEOUT_FOR_THE_REST, self.fill())).await
         {
             return filled;
         }

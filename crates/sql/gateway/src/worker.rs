@@ -44,7 +44,7 @@ pub enum Command {
 /// A client that has just connected.
 pub struct Arrival {
     pub caller: Caller,
-    pub seat: Seat,
+    pub assignment: WorkerAssignment,
     pub slot: Slot,
     pub eviction: Eviction,
 }
@@ -78,12 +78,12 @@ pub struct Status {
 }
 
 /// Counts as one of a worker's clients until it is dropped.
-pub struct Seat {
+pub struct WorkerAssignment {
     crew: Arc<Crew>,
     pub worker: usize,
 }
 
-impl Drop for Seat {
+impl Drop for WorkerAssignment {
     fn drop(&mut self) {
         self.crew.members[self.worker].clients.fetch_sub(1, Ordering::Relaxed);
     }
@@ -138,12 +138,12 @@ impl Crew {
         Ok((crew, failures))
     }
 
-    /// A seat at the worker with the fewest clients.
-    pub fn seat(self: &Arc<Crew>) -> Seat {
+    /// Assigns a client to the worker with the fewest clients.
+    pub fn assign_worker(self: &Arc<Crew>) -> WorkerAssignment {
         let clients = |&index: &usize| self.members[index].clients.load(Ordering::Relaxed);
         let worker = (0..self.members.len()).min_by_key(clients).expect("there is a worker");
         self.members[worker].clients.fetch_add(1, Ordering::Relaxed);
-        Seat { crew: self.clone(), worker }
+        WorkerAssignment { crew: self.clone(), worker }
     }
 
     /// From now on, a session ends instead of beginning a transaction. So no client is left in doubt about a commit.

@@ -3,7 +3,7 @@
 use crate::support::story::{tell, tell_at};
 use crate::support::{Connection, World};
 use futures_util::future::{Either, join_all, select, select_all};
-use protocol::{Audience, CheckerSeat, RangeMap, Role, Slot, Topology};
+use protocol::{Audience, PartitionOwner, RangeMap, Role, Slot, Topology};
 use simulator::{Disturbance, Effect};
 use std::time::Duration;
 use transaction::Isolation;
@@ -115,12 +115,14 @@ fn an_insert_does_not_commit_under_a_shared_lock_that_has_died_with_its_checker(
 }
 
 #[test]
-fn locks_outlast_a_redrawing_of_the_seats_that_leaves_a_checker_without_any() {
+fn locks_outlast_a_redrawing_of_the_partitions_that_leaves_a_checker_without_any() {
     let mut world = World::new();
     world.set_up(&format!("{SETUP}; INSERT INTO jobs SELECT generate_series(3, 50), 0, ''"));
     let (mut holder, mut rival) = (world.connect(), world.connect());
     world.ask(&mut holder, "BEGIN; SELECT FROM jobs FOR UPDATE; INSERT INTO done VALUES (1)");
-    world.cluster.rearrange(|topology| topology.checkers = RangeMap::<Option<CheckerSeat>>::even(vec![None]));
+    world
+        .cluster
+        .rearrange(|topology| topology.checkers = RangeMap::<Option<PartitionOwner>>::even(vec![None]));
     assert_eq!(world.ask(&mut rival, &format!("SELECT count(*) FROM ({FREE}) free")), "0");
     assert_eq!(world.ask(&mut holder, "COMMIT"), "COMMIT");
 }
@@ -144,7 +146,7 @@ fn hold_through(late_link: [Role; 2], changes: [&dyn Fn(&mut Topology); 2]) -> [
 fn give_all_keys_to_checker(number: usize) -> impl Fn(&mut Topology) {
     move |topology| {
         let node = topology.nodes_in(Role::Checker).nth(number).unwrap();
-        topology.checkers = RangeMap::even(vec![Some(CheckerSeat { node, incarnation: 0 })]);
+        topology.checkers = RangeMap::even(vec![Some(PartitionOwner { node, incarnation: 0 })]);
     }
 }
 
@@ -177,10 +179,10 @@ fn old_locks_are_vouched_for_by_the_checker_that_hands_them_over() {
             world.set_up(&format!("{SETUP}; INSERT INTO jobs SELECT generate_series(3, 50), 0, ''"));
         let mut holder = world.connect();
         world.ask(&mut holder, &format!("BEGIN; SELECT FROM jobs {lock}"));
-        for seats in [1, 2, 1] {
+        for partitions in [1, 2, 1] {
             world.cluster.block_on(other.wait(1500));
             world.ask(&mut other, "INSERT INTO done VALUES (1)");
-            world.cluster.rearrange(|topology| topology.checkers = RangeMap::even(vec![None; seats]));
+            world.cluster.rearrange(|topology| topology.checkers = RangeMap::even(vec![None; partitions]));
         }
         assert_eq!(world.ask(&mut holder, "COMMIT"), "COMMIT", "{lock}");
     }

@@ -225,8 +225,8 @@ fn run(seed: u64, has_faults: bool) {
         if has_faults && dice.percent(50) {
             world.cluster.restart(Role::Checker);
         } else {
-            let seats = dice.between(1..=3);
-            world.cluster.rearrange(|topology| topology.checkers = RangeMap::even(vec![None; seats]));
+            let partitions = dice.between(1..=3);
+            world.cluster.rearrange(|topology| topology.checkers = RangeMap::even(vec![None; partitions]));
         }
     }
     judge(&ended.borrow(), has_faults, seed);

@@ -27,12 +27,12 @@ fn an_idle_transaction_keeps_its_locks() {
 /// Planned changes after which every key has another checker.
 const MOVES: [fn(&mut Topology); 2] = [
     |topology| {
-        let owners: Vec<_> = topology.checkers.values().flatten().map(|seat| seat.node).collect();
+        let owners: Vec<_> = topology.checkers.values().flatten().map(|partition| partition.node).collect();
         owners.into_iter().for_each(|owner| topology.drain(owner));
     },
     |topology| {
         let mut owners: Vec<_> = topology.checkers.values().copied().collect();
-        topology.checkers.values_mut().for_each(|seat| *seat = owners.pop().unwrap());
+        topology.checkers.values_mut().for_each(|partition| *partition = owners.pop().unwrap());
     },
 ];
 

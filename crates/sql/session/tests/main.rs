@@ -14,7 +14,6 @@ mod notifications;
 mod oids;
 mod online_builds;
 mod outcomes;
-mod patience;
 mod read_committed;
 mod replication;
 mod reports;
@@ -29,6 +28,7 @@ mod shares;
 mod sizes;
 mod statement_costs;
 mod support;
+mod timeouts;
 
 #[test]
 fn every_file_of_tests_is_a_module() {

@@ -684,8 +684,8 @@ fn nobody_waits_long_for_an_index_whose_builder_is_gone() {
             break;
         }
         drop(builder);
-        let patience = pin!(world.cluster.clock().sleep(Duration::from_secs(20)));
-        match world.cluster.block_on(select(Box::pin(other.ask(create)), patience)) {
+        let timeout = pin!(world.cluster.clock().sleep(Duration::from_secs(20)));
+        match world.cluster.block_on(select(Box::pin(other.ask(create)), timeout)) {
             Either::Left((answer, _)) => answers.insert(answer),
             Either::Right(_) => panic!("it still waits, after {steps} steps"),
         };

@@ -164,7 +164,7 @@ pub(crate) struct Audit {
     #[arg(long, default_value = "8")]
     pub connections: NonZeroUsize,
     /// When to give up. It reads every order, so a large history needs more
-    #[arg(long, value_name = "SECONDS", default_value_t = crate::session::PATIENCE.as_secs())]
+    #[arg(long, value_name = "SECONDS", default_value_t = crate::session::TIMEOUT.as_secs())]
     pub time_limit: u64,
     #[command(flatten)]
     pub company: Company,

@@ -25,7 +25,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 pub struct Meeting<'a> {
     session: Session<'a>,
     part: Part,
-    patience: Duration,
+    timeout: Duration,
     id: u64,
     turn: u32,
     /// How long the chair may have to wait for the last reports.
@@ -45,7 +45,7 @@ impl<'a> Meeting<'a> {
         let mut meeting = Meeting {
             session: Session::open(urls, 0, &[]).await?,
             part: company.part,
-            patience: Duration::from_secs(company.patience.into()),
+            timeout: Duration::from_secs(company.patience.into()),
             id: rand::random(),
             turn: 0,
             slack: Duration::ZERO,
@@ -59,7 +59,7 @@ impl<'a> Meeting<'a> {
         let outcome = work(&mut meeting).await;
         if let Err(error) = &outcome {
             let (place, reason) = (meeting.farewell(meeting.part.index), format!("{error:#}"));
-            let _ = tokio::time::timeout(meeting.patience, meeting.write(&place, &reason)).await;
+            let _ = tokio::time::timeout(meeting.timeout, meeting.write(&place, &reason)).await;
         }
         outcome
     }
@@ -85,7 +85,7 @@ impl<'a> Meeting<'a> {
             self.write(&self.place(self.part.index), &own).await?;
             return Ok(vec![own]);
         }
-        let (mut reports, deadline) = (vec![own], Instant::now() + slack + self.patience);
+        let (mut reports, deadline) = (vec![own], Instant::now() + slack + self.timeout);
         for part in self.present.clone().into_keys().skip(1) {
             match self.hear(part, deadline).await {
                 Ok(report) => reports.push(report),
@@ -109,7 +109,7 @@ impl<'a> Meeting<'a> {
             return Ok(proposal);
         }
         let decision;
-        (self.present, decision) = self.hear(0, Instant::now() + 3 * (self.slack + self.patience)).await?;
+        (self.present, decision) = self.hear(0, Instant::now() + 3 * (self.slack + self.timeout)).await?;
         ensure!(
             self.present.contains_key(&self.part.index),
             "this part was late, and the run went on without it"
@@ -142,7 +142,7 @@ impl<'a> Meeting<'a> {
 
     /// The table may still hold an earlier meeting, so a part answers every call until a roll has its number.
     async fn answer_roll(&mut self) -> Result<()> {
-        let (own, deadline) = (self.id, Instant::now() + 3 * self.patience);
+        let (own, deadline) = (self.id, Instant::now() + 3 * self.timeout);
         while Instant::now() < deadline {
             if let Some(id) = self.read(CALL).await? {
                 if id != self.id {

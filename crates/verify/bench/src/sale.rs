@@ -113,7 +113,7 @@ async fn close(
         }
         if !client.no_audit {
             closing.audit = Some(
-                audit::audit_together(&client.urls, audit::CONNECTIONS, crate::session::PATIENCE, meeting)
+                audit::audit_together(&client.urls, audit::CONNECTIONS, crate::session::TIMEOUT, meeting)
                     .await?,
             );
         }

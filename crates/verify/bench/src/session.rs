@@ -9,7 +9,7 @@ pub const CONNECT_LIMIT: Duration = Duration::from_secs(10);
 const CONNECT_PAUSE: Duration = Duration::from_millis(50);
 const HOMESICK_AFTER: Duration = Duration::from_secs(2);
 /// How long work that is not measured keeps trying: enough for a whole cluster to restart.
-pub const PATIENCE: Duration = Duration::from_secs(120);
+pub const TIMEOUT: Duration = Duration::from_secs(120);
 
 pub struct Session<'a> {
     urls: &'a [Url],
@@ -39,7 +39,7 @@ impl<'a> Session<'a> {
         let mut failures = 0;
         while let Err(error) = session.reconnect().await {
             failures += usize::from(!error.is_retryable());
-            if failures == urls.len() || session.connected_at.elapsed() > PATIENCE {
+            if failures == urls.len() || session.connected_at.elapsed() > TIMEOUT {
                 return Err(error).context(format!("connecting to {}", urls[session.gateway]));
             }
         }
@@ -83,7 +83,7 @@ impl<'a> Session<'a> {
         &mut self,
         work: impl AsyncFnMut(&mut Connection) -> client::Result<T>,
     ) -> client::Result<T> {
-        self.persist_for(PATIENCE, work).await
+        self.persist_for(TIMEOUT, work).await
     }
 
     /// As [`Self::persist`], for work that may take up to `limit`.

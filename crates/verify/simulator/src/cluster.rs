@@ -358,7 +358,7 @@ impl Cluster {
     }
 }
 
-/// The same in every life, so that a partition of the host outlasts a restart.
+/// The same in every process, so that a partition of the host outlasts a restart.
 pub fn planner_of(host: NodeId) -> NodeId {
     NodeId::visitor(1 << 32 | host.0)
 }

@@ -58,9 +58,13 @@ impl Disk {
     }
 
     /// The highest of `replica` that the witness has.
-    pub fn pulse_of(&self, replica: NodeId) -> u64 {
-        let pulses = self.witness().into_iter().flat_map(|witness| witness.pulses);
-        pulses.filter(|(id, _)| *id == replica).map(|(_, pulse)| pulse).max().unwrap_or(0)
+    pub fn rollback_counter_of(&self, replica: NodeId) -> u64 {
+        let rollback_counters = self.witness().into_iter().flat_map(|witness| witness.rollback_counters);
+        rollback_counters
+            .filter(|(id, _)| *id == replica)
+            .map(|(_, rollback_counter)| rollback_counter)
+            .max()
+            .unwrap_or(0)
     }
 
     pub fn set_witness(&self, witness: Option<Witness>) {

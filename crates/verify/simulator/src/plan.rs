@@ -42,7 +42,7 @@ struct Shape {
     machines: usize,
     journals: u32,
     shards: usize,
-    seats: usize,
+    partitions: usize,
     checkers: usize,
     ranges: usize,
     storage: usize,
@@ -51,7 +51,7 @@ struct Shape {
 /// A large cluster in which each role has machines of its own. The gateways' come first.
 pub struct Fleet {
     pub gateways: usize,
-    pub seats: usize,
+    pub partitions: usize,
     pub shards: usize,
     pub journals: usize,
     pub storage: usize,
@@ -63,7 +63,7 @@ impl Plan {
     /// Two of most things, as shipped, on a fast network.
     pub fn ordinary() -> Plan {
         let shape =
-            Shape { machines: 3, journals: 2, shards: 2, seats: 2, checkers: 3, ranges: 2, storage: 3 };
+            Shape { machines: 3, journals: 2, shards: 2, partitions: 2, checkers: 3, ranges: 2, storage: 3 };
         let settings = Settings::default();
         Plan::new(&shape, &mut Dice::new(0), (50, 100), settings)
     }
@@ -71,7 +71,7 @@ impl Plan {
     /// Enough of everything that one frozen process is met as often as in a large cluster.
     pub fn wide(checkers: usize, latency_micros: u64) -> Plan {
         let shape =
-            Shape { machines: 32, journals: 6, shards: 4, seats: 1, checkers, ranges: 1, storage: 12 };
+            Shape { machines: 32, journals: 6, shards: 4, partitions: 1, checkers, ranges: 1, storage: 12 };
         let mut settings = Settings::default();
         // The waits of a cluster of five hundred nodes.
         let tick = Duration::from_micros(2_500);
@@ -94,14 +94,15 @@ impl Plan {
 
     /// About the customer's proportions on so many hosts, nearly all with a single process.
     pub fn of_hosts(hosts: usize) -> Plan {
-        let (seats, shards, journals, storage) = (hosts / 64, hosts / 125, hosts / 21, 3 * (hosts / 5));
-        let gateways = hosts - (3 + placement::checkers_for(seats) + 2 * shards + 2 * journals + storage);
-        Plan::fleet(Fleet { gateways, seats, shards, journals, storage, is_packed: false }, 500)
+        let (partitions, shards, journals, storage) = (hosts / 64, hosts / 125, hosts / 21, 3 * (hosts / 5));
+        let gateways =
+            hosts - (3 + placement::checkers_for(partitions) + 2 * shards + 2 * journals + storage);
+        Plan::fleet(Fleet { gateways, partitions, shards, journals, storage, is_packed: false }, 500)
     }
 
     /// The settings are as shipped. Each journal's leader is on a gateway's machine.
     pub fn fleet(fleet: Fleet, latency_micros: u64) -> Plan {
-        let Fleet { gateways, seats, shards, journals, storage, is_packed } = fleet;
+        let Fleet { gateways, partitions, shards, journals, storage, is_packed } = fleet;
         let mut topology = Topology::empty(1);
         let mut add = |role, count: usize, host_role: Role, hosts: usize| -> Vec<NodeId> {
             let on_host = |host| NodeSpec::new(role, "", format!("{host_role}{}", host % hosts));
@@ -111,7 +112,7 @@ impl Plan {
         let leaders = add(Role::Journal, journals, Role::Gateway, gateways);
         let mut pack =
             |role, count: usize, each| add(role, count, role, if is_packed { count / each } else { count });
-        pack(Role::Checker, placement::checkers_for(seats), 3);
+        pack(Role::Checker, placement::checkers_for(partitions), 3);
         let (sequencer, routers) = (pack(Role::Sequencer, 3, 1), pack(Role::Router, 2 * shards, 1));
         let (followers, storage) = (pack(Role::Journal, 2 * journals, 8), pack(Role::Storage, storage, 10));
         let journal = |(id, (leader, followers)): (u32, (&NodeId, &[NodeId]))| {
@@ -128,7 +129,7 @@ impl Plan {
             sequencer,
             journals: (0..).zip(leaders.iter().zip(followers.chunks(2))).map(journal).collect(),
             shards: RangeMap::even(routers.chunks(2).map(<[_]>::to_vec).collect()),
-            checkers: RangeMap::even(vec![None; seats]),
+            checkers: RangeMap::even(vec![None; partitions]),
             ranges: RangeMap::even((0..).zip(storage.chunks(3)).map(range).collect()),
             ..topology
         };
@@ -145,7 +146,7 @@ impl Plan {
             machines,
             journals: dice.pick(&[1, 2, 2, 3]),
             shards: dice.pick(&[1, 1, 2, 2, 3]),
-            seats: dice.between(1..=3),
+            partitions: dice.between(1..=3),
             checkers: dice.between(2..=3),
             ranges: dice.between(1..=4),
             storage: dice.between(3..=machines),
@@ -200,7 +201,7 @@ impl Plan {
             sequencer,
             journals,
             shards: divide(shards, dice),
-            checkers: divide(vec![None; shape.seats], dice),
+            checkers: divide(vec![None; shape.partitions], dice),
             ranges: divide(ranges, dice),
             ..Topology::empty(dice.number())
         };
@@ -303,7 +304,7 @@ impl Shrinker {
         shrink! { self, subscriber::Config::default();
             window_bytes: count 512..=8_192,
             renew_interval: millis 100..=500,
-            least_patience: millis 1..=10,
+            min_timeout: millis 1..=10,
             storage_report_interval: millis 40..=200,
         }
     }
@@ -321,8 +322,8 @@ impl Shrinker {
         };
         shrink! { self, brisk;
             segment_bytes: count 512..=16_384,
-            router_patience: millis 70..=150,
-            checker_patience: millis 200..=400,
+            router_timeout: millis 70..=150,
+            checker_timeout: millis 200..=400,
             checker_probation: millis 50..=500,
             most_storage_lag: millis 700..=1_000,
             cuts_bytes: count 64..=1_024,
@@ -400,10 +401,10 @@ impl Shrinker {
             long_scan_rows_per_turn: count 1..=8,
             most_long_scans: count 1..=2,
             page_rows: count 4..=32,
-            least_barren_rows: count 1..=2,
+            least_empty_range_rows: count 1..=2,
             page_bytes: count 256..=2_048,
             copy_bytes_per_second: count 50_000..=500_000,
-            copy_patience: millis 50..=300,
+            copy_timeout: millis 50..=300,
             copy_buffer_bytes: count 256..=4_096,
             copy_file_bytes: count 1..=1_024,
         };
@@ -421,7 +422,7 @@ impl Shrinker {
             permits: count 2..=4,
             statements_per_turn: count 1..=3,
             permit_lifetime: millis 50..=200,
-            patience: millis 50..=150,
+            timeout: millis 50..=150,
         }
     }
 
@@ -451,12 +452,12 @@ impl Shrinker {
             ..Default::default()
         };
         shrink! { self, usual;
-            read_patience: millis 200..=1_000,
+            read_timeout: millis 200..=1_000,
             hedge_after: millis 2..=10,
             ask_again_after: millis 20..=60,
             stream_stride.0: count 1..=64,
             least_deadline: millis 1..=16,
-            commit_patience: millis 200..=1_000,
+            commit_timeout: millis 200..=1_000,
             large_commit_bytes: count 40..=400,
             hold_after: millis 20..=500,
             renew_holds_every: millis 50..=300,

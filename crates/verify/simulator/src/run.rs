@@ -29,7 +29,7 @@ use std::time::Duration;
 use transaction::Database;
 
 /// How long anything may take once the faults have stopped.
-const PATIENCE: Duration = Duration::from_secs(30);
+const TIMEOUT: Duration = Duration::from_secs(30);
 
 /// What a run that kept every promise went through.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -285,7 +285,7 @@ impl Run {
     }
 
     pub fn await_none(&mut self, complaint: &str, laggards: impl Fn(&Run) -> Vec<NodeId>) {
-        let limit = self.now() + PATIENCE;
+        let limit = self.now() + TIMEOUT;
         while let laggards @ [first, ..] = &laggards(self)[..] {
             assert!(
                 self.now() < limit,
@@ -356,7 +356,8 @@ impl Run {
         let wanted: Vec<_> = if keys.covers(&present) {
             // If the range has been split, it must have each part that has not been taken from it.
             let parts = topology.ranges.pieces().iter().filter(|(part, _)| keys.covers(part));
-            let kept = parts.filter(|(part, spec)| *part == present || spec.keepers().any(|it| it == id));
+            let kept =
+                parts.filter(|(part, spec)| *part == present || spec.all_replicas().any(|it| it == id));
             kept.map(|(part, _)| part.clone()).collect()
         } else {
             // It has yet to hear that its range was merged with keys that it never claimed to have. So the disk must

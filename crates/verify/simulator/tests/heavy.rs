@@ -28,14 +28,14 @@ fn put(cluster: &mut Cluster, database: &Database, key: Key, row: Bytes) {
 fn cluster_with_watched_checkers() -> (Cluster, Database) {
     let mut cluster = Cluster::start();
     cluster.world.wiretap = Box::new(|_, _, message| {
-        let footprint = match message {
-            Message::ToChecker(ToChecker::Check(check)) => &check.footprint,
-            Message::ToChecker(ToChecker::Ask { question: Question::Refresh { footprint, .. }, .. }) => {
-                footprint
-            }
+        let read_write_set = match message {
+            Message::ToChecker(ToChecker::Check(check)) => &check.read_write_set,
+            Message::ToChecker(ToChecker::Ask {
+                question: Question::Refresh { read_write_set, .. }, ..
+            }) => read_write_set,
             _ => return,
         };
-        let asked = footprint.keys.len() + footprint.ranges.len();
+        let asked = read_write_set.keys.len() + read_write_set.ranges.len();
         assert!(asked <= MOST_CHECKED, "a checker is asked about {asked} keys and ranges at once");
     });
     let database = cluster.add_gateway();
@@ -133,7 +133,7 @@ fn a_huge_row_is_sent_once_by_each_replica_however_often_it_is_asked_for() {
 }
 
 #[test]
-fn a_checker_keeps_its_seat_while_a_huge_epoch_reaches_it() {
+fn a_checker_keeps_its_partition_while_a_huge_epoch_reaches_it() {
     let mut cluster = Cluster::start();
     let (database, clock) = (cluster.add_gateway(), cluster.clock());
     put(&mut cluster, &database, key(0), Bytes::new());

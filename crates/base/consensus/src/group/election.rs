@@ -67,7 +67,7 @@ impl Group {
                 self.timers.next = context.now + timing.election
             }
             MsgRequestPreVoteResponse | MsgTimeoutNow if self.raft.state == StateRole::Candidate => {
-                self.timers.next = context.now + self.patience(8 * timing.election, context);
+                self.timers.next = context.now + self.random_timeout(8 * timing.election, context);
             }
             _ => {}
         }
@@ -82,7 +82,7 @@ impl Group {
     }
 
     /// How long to wait for a campaign. It doubles each time, so that slow disks can finish one.
-    fn patience(&self, limit: Duration, context: &mut Context) -> Duration {
+    fn random_timeout(&self, limit: Duration, context: &mut Context) -> Duration {
         let wait = (self.config.timing.heartbeat * (1 << self.timers.campaigns.min(8))).min(limit);
         wait + up_to(wait, context)
     }
@@ -110,7 +110,7 @@ impl Group {
     }
 
     fn campaign(&mut self, context: &mut Context) {
-        self.timers.next = context.now + self.patience(self.config.timing.election / 2, context);
+        self.timers.next = context.now + self.random_timeout(self.config.timing.election / 2, context);
         // The library insists that a new leader's log is durable, and a lone voter wins at once.
         let is_durable =
             self.raft.raft_log.persisted == self.last().index && self.log().unsynced_bytes() == 0;

@@ -3,7 +3,7 @@
 //! A disk restored from an old copy cannot tell that it is old, so a replica without a [`crate::Witness`] starts by
 //! assuming that it has forgotten votes and acknowledgements. It takes no part in Raft until:
 //!
-//! 1. Every other voter has granted it a new tenure, and then told it its term and the end of its log.
+//! 1. Every other voter has granted it a new incarnation, and then told it its term and the end of its log.
 //! 2. Its own disk is as up to date as the best of those. It copies from any peer that has as much, leader or not.
 //! 3. It has taken the highest term as one in which it has voted.
 //!
@@ -11,34 +11,34 @@
 //! forgotten. Recovering replicas answer one another, so a group that restarts all at once recovers
 //! by itself. The rule assumes that fewer than a majority of disks are lost or old at one time.
 //!
-//! Only the disk with a voter's latest tenure speaks for it. So a disk that is empty, or that has had a successor, first
-//! hears from the others and copies, and claims a tenure only then.
+//! Only the disk with a voter's latest incarnation speaks for it. So a disk that is empty, or that has had a
+//! successor, first hears from the others and copies, and claims an incarnation only then.
 
 use super::Group;
 use super::library::to_message;
-use super::pulse::first_of_tenure;
+use super::rollback_counter::first_of_incarnation;
 use crate::log::Log;
-use protocol::message::replication::{Base, Body, Raft, Status, Tenure, Transfer};
+use protocol::message::replication::{Base, Body, Incarnation, Raft, Status, Transfer};
 use protocol::{Context, NodeId, Position, Time};
 use rand::Rng;
 use std::collections::{BTreeMap, BTreeSet};
 
 /// A source that leaves this many rounds of probes unanswered is left for another.
-const SOURCE_PATIENCE: u64 = 4;
+const SOURCE_TIMEOUT: u64 = 4;
 /// For this many rounds of probes, a disk that has had a successor listens for word that this one still runs. A round
 /// counts only if all the voters answer, since the successor may be with one that does not.
-const SUCCESSOR_PATIENCE: u32 = 8;
+const SUCCESSOR_TIMEOUT: u32 = 8;
 
 #[derive(Default)]
 pub struct Recovery {
-    /// The tenure that this life has claimed. From then on, only the answers that grant it count.
-    claim: Option<Tenure>,
+    /// The incarnation that this process has claimed. From then on, only the answers that grant it count.
+    claim: Option<Incarnation>,
     /// For how many rounds an earlier disk has left the place to its successor.
     rounds_yielded: u32,
-    /// Its successor has been heard since this life began.
+    /// Its successor has been heard since this process began.
     pub is_replaced: bool,
-    /// The highest that our peers know of this replica, from any of its lives.
-    pub pulse_told: u64,
+    /// The highest that our peers know of this replica, from any of its processes.
+    pub rollback_counter_told: u64,
     answers: BTreeMap<NodeId, Status>,
     /// The end of each peer's log in its latest answer, and the round of probes in which that came.
     latest: BTreeMap<NodeId, (Position, u64)>,
@@ -64,11 +64,11 @@ fn status_of(log: &Log) -> Status {
     electorates.dedup();
     electorates.retain(|voters| !voters.is_empty());
     let (term, last, commit) = (log.ballot().term, log.last(), log.commit());
-    Status { term, last, commit, electorates, granted: Tenure::default(), is_taken: false }
+    Status { term, last, commit, electorates, granted: Incarnation::default(), is_taken: false }
 }
 
 impl Recovery {
-    /// Drops what `peer` said under an earlier tenure.
+    /// Drops what `peer` said under an earlier incarnation.
     pub fn forget(&mut self, peer: NodeId) {
         self.answers.remove(&peer);
         self.latest.remove(&peer);
@@ -84,7 +84,7 @@ impl Recovery {
     fn choose_source(&mut self, goal: Position) -> Option<NodeId> {
         let candidates = self.latest.iter().filter(|(_, (last, _))| recency(*last) >= recency(goal));
         let source = candidates.max_by_key(|(peer, (_, round))| {
-            (round + SOURCE_PATIENCE >= self.round && self.source == Some(**peer), *round)
+            (round + SOURCE_TIMEOUT >= self.round && self.source == Some(**peer), *round)
         });
         self.source = source.map(|(peer, _)| *peer);
         self.source
@@ -115,7 +115,7 @@ impl Group {
     /// Any replica answers at any time, from memory: what it has not synced only asks more of the prober.
     pub(super) fn answer_probe(&self, to: NodeId, copy_after: Option<u64>, context: &mut Context) {
         let copy = copy_after.and_then(|index| self.piece_after(index));
-        let (granted, is_taken) = (self.log().synced_tenure(to), self.is_place_taken(to));
+        let (granted, is_taken) = (self.log().synced_incarnation(to), self.is_place_taken(to));
         let status = Box::new(Status { granted, is_taken, ..status_of(self.log()) });
         self.send(to, Body::Status { status, copy }, context);
     }
@@ -144,7 +144,7 @@ impl Group {
         let is_ahead = recency(status.last) > recency(own.last);
         recovery.latest.insert(from, (status.last, recovery.round));
 
-        // Any answer from this life will do. Once there are enough, keep each peer's lowest, so
+        // Any answer from this process will do. Once there are enough, keep each peer's lowest, so
         // as not to chase a log that grows, nor wait for entries that a peer lost in a crash.
         let had_enough = recovery.has_heard_enough(self.config.me, &own, has_forgotten);
         let known = recovery.answers.get(&from);
@@ -191,7 +191,7 @@ impl Group {
 
     /// Whether this disk has stood for the replica, and another has since. An empty one is meant to take over.
     fn is_earlier_disk(&self) -> bool {
-        self.is_superseded() && self.own_tenure() > Tenure::default()
+        self.is_superseded() && self.own_incarnation() > Incarnation::default()
     }
 
     /// Asks for whatever is still missing, or ends the recovery.
@@ -206,9 +206,10 @@ impl Group {
         if is_superseded && recovery.claim.take().is_some() {
             recovery.rounds_yielded = 0;
         }
-        // A life that claimed at the same time has counted pulses from where we would start, so we claim again.
-        recovery.claim.take_if(|claim| recovery.pulse_told >= first_of_tenure(claim.number));
-        let yields = is_earlier && recovery.rounds_yielded < SUCCESSOR_PATIENCE;
+        // A process that claimed at the same time has raised its rollback counter from where we would start, so we
+        // claim again.
+        recovery.claim.take_if(|claim| recovery.rollback_counter_told >= first_of_incarnation(claim.number));
+        let yields = is_earlier && recovery.rounds_yielded < SUCCESSOR_TIMEOUT;
         let own = status_of(self.raft.store());
         let has_heard_enough = recovery.has_heard_enough(me, &own, has_forgotten) && !yields;
         let best = recovery.best(&own).clone();
@@ -258,11 +259,11 @@ impl Group {
     }
 
     fn claim(&mut self, context: &mut Context) {
-        let claim = self.successor.max(self.tenure_of(self.config.me)).next(context.random.random());
-        self.raft.mut_store().raise_tenure(self.config.me, claim);
+        let claim = self.successor.max(self.incarnation_of(self.config.me)).next(context.random.random());
+        self.raft.mut_store().raise_incarnation(self.config.me, claim);
         let Some(recovery) = &mut self.recovery else { return };
         recovery.claim = Some(claim);
-        // An earlier life may have helped to commit more since these were given.
+        // An earlier process may have helped to commit more since these were given.
         if !recovery.overridden {
             recovery.answers.clear();
         }
@@ -275,7 +276,7 @@ impl Group {
             self.last()
         );
         self.recovery = None;
-        self.start_pulse();
+        self.start_rollback_counter();
         self.raft.become_follower(term, raft::INVALID_ID);
         // A vote for ourselves in a term that we will never campaign in is a vote for nobody else.
         self.raft.vote = self.raft.id;

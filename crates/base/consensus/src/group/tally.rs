@@ -3,7 +3,7 @@
 //! The leader, or every voter, tells the followers how far it has synced, and each follower counts as a leader does.
 //!
 //! Invariant: a follower commits only what its leader would, given the same acknowledgements: an
-//! entry of the current term that a majority of the voters synced during that term, and in the lives
+//! entry of the current term that a majority of the voters synced during that term, and in the processes
 //! that we know. While the voters are changing, it waits for the leader's word.
 
 use super::Group;

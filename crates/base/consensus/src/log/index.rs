@@ -1,6 +1,6 @@
 //! What a log holds, and where. Writing a record and replaying it change this in the same way.
 
-use super::record::{Ballot, Header, Record, Tenures};
+use super::record::{Ballot, Header, Incarnations, Record};
 use protocol::message::replication::{Base, Content, Members};
 use protocol::{NodeId, Position};
 use std::collections::{BTreeMap, VecDeque};
@@ -23,8 +23,8 @@ pub struct Slot {
 #[derive(Default)]
 pub struct Index {
     pub ballot: Ballot,
-    pub tenures: Tenures,
-    pub pulses: BTreeMap<NodeId, u64>,
+    pub incarnations: Incarnations,
+    pub rollback_counters: BTreeMap<NodeId, u64>,
     /// A lower bound after a restart. Never below the base.
     pub commit: u64,
     pub base: Base,
@@ -64,8 +64,10 @@ impl Index {
             Record::State { ballot, commit } => {
                 (self.ballot, self.commit) = (*ballot, self.commit.max(*commit))
             }
-            Record::Tenures(tenures) => self.tenures = tenures.clone(),
-            Record::Pulses(pulses) => self.pulses.extend(pulses.iter().copied()),
+            Record::Incarnations(incarnations) => self.incarnations = incarnations.clone(),
+            Record::RollbackCounters(rollback_counters) => {
+                self.rollback_counters.extend(rollback_counters.iter().copied())
+            }
             Record::Trim(base) => self.rebase(base, location),
             Record::Install(base) => {
                 self.slots.clear();

@@ -5,7 +5,7 @@
 
 use protocol::NodeId;
 use protocol::codec;
-use protocol::message::replication::{Base, LogEntry, Override, Tenure};
+use protocol::message::replication::{Base, Incarnation, LogEntry, Override};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -52,15 +52,15 @@ pub enum Record {
     /// Replaces all entries.
     Install(Base),
     /// Repeated at the start of each segment, so that it is never trimmed away.
-    Tenures(Tenures),
+    Incarnations(Incarnations),
     /// Those that have risen since the last such record. It rides along with a batch, and never causes a sync.
-    Pulses(Vec<(NodeId, u64)>),
+    RollbackCounters(Vec<(NodeId, u64)>),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Tenures {
+pub struct Incarnations {
     /// The latest that is known of each replica. The log's own is the last that it has claimed.
-    pub latest: BTreeMap<NodeId, Tenure>,
+    pub latest: BTreeMap<NodeId, Incarnation>,
     pub overrides: BTreeSet<Override>,
 }
 

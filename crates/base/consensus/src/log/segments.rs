@@ -38,7 +38,7 @@ pub struct Segments {
     me: NodeId,
     segment_bytes: u64,
     chain: VecDeque<Segment>,
-    /// Whether records may be added to the chain's last segment. Not to one from an earlier life,
+    /// Whether records may be added to the chain's last segment. Not to one from an earlier process,
     /// where an intact record beyond a torn one could come back to life behind a new one.
     writable: bool,
     spare: VecDeque<File>,
@@ -146,8 +146,8 @@ impl Segments {
         let file = self.spare.pop_front().unwrap_or(File { id: FileId(self.next_number), length: 0 });
         let mut segment = Segment { file, header, end: 0 };
         segment.write(&mut self.batch, Salt::HEADER, &versioned);
-        if !index.tenures.latest.is_empty() {
-            segment.write(&mut self.batch, segment.salt(), &Record::Tenures(index.tenures.clone()));
+        if !index.incarnations.latest.is_empty() {
+            segment.write(&mut self.batch, segment.salt(), &Record::Incarnations(index.incarnations.clone()));
         }
         self.chain.push_back(segment);
         self.next_number += 1;

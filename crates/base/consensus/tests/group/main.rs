@@ -1,9 +1,9 @@
 //! Stories of one group, told in simulated time.
 
+mod duplicates;
 mod reader;
 mod storm;
 mod tally;
-mod twins;
 mod world;
 
 use bytes::Bytes;
@@ -51,7 +51,7 @@ fn an_old_disk_does_not_vote_a_commit_away() {
 }
 
 #[test]
-fn an_acknowledgement_from_an_earlier_life_is_not_believed() {
+fn an_acknowledgement_from_an_earlier_process_is_not_believed() {
     let mut world = running();
     world.isolate(2);
     world.group(0).propose("unsafe".into());

@@ -2,12 +2,12 @@
 
 use crate::world::World;
 use protocol::NodeId;
-use protocol::message::replication::Tenure;
+use protocol::message::replication::Incarnation;
 use rand::Rng;
 use std::collections::BTreeMap;
 
-/// A replica's voters, their tenures and pulses, and the last command that it had synced.
-type Reply = (Vec<NodeId>, Vec<(Tenure, u64)>, u64);
+/// A replica's voters, their incarnations and rollback counters, and the last command that it had synced.
+type Reply = (Vec<NodeId>, Vec<(Incarnation, u64)>, u64);
 
 pub struct Reader {
     /// The last command that was committed when it asked.
@@ -27,18 +27,22 @@ impl Reader {
         Reader { published: last_command(world, u64::MAX), haste, said: BTreeMap::new() }
     }
 
-    /// Whether it holds a reply that another replica gave before it had the commit, or had heard of `node` beyond `pulse`.
-    pub fn has_reply_from_before(&self, node: usize, pulse: u64) -> bool {
+    /// Whether it holds a reply that another replica gave before it had the commit, or had heard of `node` beyond
+    /// `rollback_counter`.
+    pub fn has_reply_from_before(&self, node: usize, rollback_counter: u64) -> bool {
         let id = NodeId(node as u64);
         let mut others = self.said.iter().filter(|(replica, _)| **replica != id);
-        others.any(|(_, (voters, lives, synced))| {
+        others.any(|(_, (voters, standings, synced))| {
             *synced < self.published
-                && voters.iter().zip(lives).any(|(voter, life)| *voter == id && life.1 <= pulse)
+                && voters
+                    .iter()
+                    .zip(standings)
+                    .any(|(voter, standing)| *voter == id && standing.1 <= rollback_counter)
         })
     }
 
     pub fn listen(&mut self, world: &mut World) {
-        world.as_twin(|world, node| self.listen_to(world, node));
+        world.as_duplicate(|world, node| self.listen_to(world, node));
         (0..world.processes.len()).for_each(|node| self.listen_to(world, node));
     }
 
@@ -54,12 +58,19 @@ impl Reader {
             group.read(*index, 0).is_ok_and(|read| read.first().is_some_and(|(_, data)| !data.is_empty()))
         };
         let synced = (applied + 1..=group.synced()).rfind(is_command);
-        let tenures = voters.iter().map(|voter| (group.tenure_of(*voter), group.pulse_of(*voter))).collect();
-        self.said
-            .insert(id, (voters.to_vec(), tenures, synced.unwrap_or_else(|| last_command(world, applied))));
+        let incarnations = voters
+            .iter()
+            .map(|voter| (group.incarnation_of(*voter), group.rollback_counter_of(*voter)))
+            .collect();
+        self.said.insert(
+            id,
+            (voters.to_vec(), incarnations, synced.unwrap_or_else(|| last_command(world, applied))),
+        );
         let denies = |(place, voter): &(usize, &NodeId)| {
-            let Some((theirs, tenures, synced)) = self.said.get(voter) else { return false };
-            let is_later = |(tenure, pulse)| tenure > tenures[*place].0 || pulse > tenures[*place].1 + 1;
+            let Some((theirs, incarnations, synced)) = self.said.get(voter) else { return false };
+            let is_later = |(incarnation, rollback_counter)| {
+                incarnation > incarnations[*place].0 || rollback_counter > incarnations[*place].1 + 1
+            };
             let is_outdated = || self.said.values().any(|it| it.0 == voters && is_later(it.1[*place]));
             theirs == voters && *synced < self.published && !is_outdated()
         };

@@ -11,7 +11,7 @@ use rand::seq::IndexedRandom;
 struct Kind {
     followers_announce: bool,
     drags: bool,
-    twins: bool,
+    duplicates: bool,
     images: bool,
 }
 
@@ -20,10 +20,10 @@ struct Storm {
     old_disks: Vec<(usize, MemoryDisk)>,
     /// The one replica whose disk may have lost something, until it is ready again.
     damaged: Option<usize>,
-    /// The twin has yet to rejoin, and so may take its place back at any time.
-    twin_may_claim: bool,
+    /// The duplicate has yet to rejoin, and so may take its place back at any time.
+    duplicate_may_claim: bool,
     readers: Vec<Reader>,
-    /// A machine with its memory, and its pulse at that time.
+    /// A machine with its memory, and its rollback counter at that time.
     image: Option<(usize, MemoryDisk, u64)>,
 }
 
@@ -46,7 +46,8 @@ impl Storm {
                 _ => {}
             }
         }
-        self.damaged.take_if(|node| world.is_ready(*node) && world.is_current(*node) && !self.twin_may_claim);
+        self.damaged
+            .take_if(|node| world.is_ready(*node) && world.is_current(*node) && !self.duplicate_may_claim);
     }
 
     /// Machines that are replaced or cloned while they run, and that reach some of their peers again.
@@ -56,21 +57,23 @@ impl Storm {
         let count = world.processes.len();
         let (roll, any) = (world.random.random_range(0..2000), world.random.random_range(0..count));
         let side = (0..count).filter(|_| world.random.random_bool(0.3)).collect();
-        match (roll, &mut world.twin) {
+        match (roll, &mut world.duplicate) {
             (0..10, None) if self.damaged.is_none() => {
                 let disk = if roll < 5 { MemoryDisk::default() } else { world.disks[any].copy() };
-                self.twin_may_claim =
+                self.duplicate_may_claim =
                     world.processes[any].as_ref().is_some_and(|it| !it.group.has_rejoined());
                 world.replace(any, disk);
                 self.damaged = Some(any);
             }
-            (0..6, Some(twin)) => twin.side = side,
-            (6..10, Some(twin)) => twin.process.iter_mut().for_each(|process| process.paused = roll < 8),
-            (10, Some(twin)) if self.damaged.is_none_or(|node| node == twin.node) => {
-                (self.damaged, self.twin_may_claim) = (Some(twin.node), true);
-                world.as_twin(|world, node| world.restart_on(node, world.disks[node].clone()));
+            (0..6, Some(duplicate)) => duplicate.side = side,
+            (6..10, Some(duplicate)) => {
+                duplicate.process.iter_mut().for_each(|process| process.paused = roll < 8)
             }
-            (11, Some(_)) => (world.twin, self.twin_may_claim) = (None, false),
+            (10, Some(duplicate)) if self.damaged.is_none_or(|node| node == duplicate.node) => {
+                (self.damaged, self.duplicate_may_claim) = (Some(duplicate.node), true);
+                world.as_duplicate(|world, node| world.restart_on(node, world.disks[node].clone()));
+            }
+            (11, Some(_)) => (world.duplicate, self.duplicate_may_claim) = (None, false),
             _ => {}
         }
         match roll {
@@ -86,7 +89,7 @@ impl Storm {
             }
             _ => {}
         }
-        world.as_twin(|world, node| {
+        world.as_duplicate(|world, node| {
             if world.processes[node].as_ref().is_some_and(|process| !process.paused) && roll % 20 == 0 {
                 world.group(node).propose(format!("the twin at {roll}").into());
             }
@@ -99,18 +102,21 @@ impl Storm {
         let (roll, any) =
             (world.random.random_range(0..200), world.random.random_range(0..world.processes.len()));
         if roll == 0 && self.damaged != Some(any) && world.processes[any].is_some() {
-            self.image = Some((any, world.image_of(any), world.group(any).pulse_of(NodeId(any as u64))));
+            self.image =
+                Some((any, world.image_of(any), world.group(any).rollback_counter_of(NodeId(any as u64))));
         }
-        let is_known = |(node, _, pulse): &mut (usize, _, u64)| {
+        let is_known = |(node, _, rollback_counter): &mut (usize, _, u64)| {
             let mut running = world.processes.iter().flatten();
-            running.all(|process| process.group.pulse_of(NodeId(*node as u64)) > *pulse + 1)
+            running.all(|process| {
+                process.group.rollback_counter_of(NodeId(*node as u64)) > *rollback_counter + 1
+            })
         };
         if (1..10).contains(&roll)
             && self.damaged.is_none()
-            && let Some((node, image, pulse)) = self.image.take_if(is_known)
+            && let Some((node, image, rollback_counter)) = self.image.take_if(is_known)
         {
             // For such a reader, that replica had not heard from it since the image was taken.
-            self.readers.retain(|reader| !reader.has_reply_from_before(node, pulse + 1));
+            self.readers.retain(|reader| !reader.has_reply_from_before(node, rollback_counter + 1));
             world.put_back(node, image);
             self.damaged = Some(node);
         }
@@ -192,12 +198,12 @@ impl Storm {
     }
 }
 
-fn check(seed: u64, Kind { followers_announce, drags, twins, images }: Kind) {
+fn check(seed: u64, Kind { followers_announce, drags, duplicates, images }: Kind) {
     let mut storm = Storm {
         world: World::with(seed, followers_announce),
         old_disks: Vec::new(),
         damaged: None,
-        twin_may_claim: false,
+        duplicate_may_claim: false,
         readers: Vec::new(),
         image: None,
     };
@@ -212,7 +218,7 @@ fn check(seed: u64, Kind { followers_announce, drags, twins, images }: Kind) {
         if images {
             storm.put_back();
         }
-        if twins {
+        if duplicates {
             storm.haunt();
         }
         if storm.world.random.random_bool(fault_chance) {
@@ -223,7 +229,7 @@ fn check(seed: u64, Kind { followers_announce, drags, twins, images }: Kind) {
 
     (storm.world.mischief, storm.world.hung_disk) = (0.0, None);
     storm.world.lags.clear();
-    storm.world.twin = None;
+    storm.world.duplicate = None;
     // Healing goes on, because a sync that is yet to fail stops its process once more.
     let mut is_serving = || {
         storm.heal();
@@ -235,26 +241,27 @@ fn check(seed: u64, Kind { followers_announce, drags, twins, images }: Kind) {
         wanted.into_iter().all(has_it)
     };
     assert!((0..60).any(|_| is_serving()), "the group did not recover:\n{}", storm.world.describe());
-    // A life that has lost its place to a twin may hear of that one's pulse before it hears of its tenure.
+    // A process that has lost its place to a duplicate may hear of that one's rollback counter before it hears of
+    // its incarnation.
     let put_back = |complaints: &[String]| complaints.iter().filter(|it| *it == PUT_BACK).count();
-    let excused = if twins { put_back(&storm.world.complaints_of_the_replaced) } else { 0 };
+    let excused = if duplicates { put_back(&storm.world.complaints_of_the_replaced) } else { 0 };
     assert!(images || put_back(&storm.world.complaints) == excused, "a sound replica stopped");
 }
 
 #[test]
 fn no_storm_loses_a_commit_and_the_group_recovers_from_each() {
-    check_all(Kind { followers_announce: false, drags: false, twins: false, images: false });
+    check_all(Kind { followers_announce: false, drags: false, duplicates: false, images: false });
 }
 
 #[test]
 fn nor_does_one_in_which_followers_announce() {
-    check_all(Kind { followers_announce: true, drags: false, twins: false, images: false });
+    check_all(Kind { followers_announce: true, drags: false, duplicates: false, images: false });
 }
 
 #[test]
 fn nor_does_one_in_which_links_and_disks_drag() {
     for followers_announce in [false, true] {
-        let kind = Kind { followers_announce, drags: true, twins: false, images: false };
+        let kind = Kind { followers_announce, drags: true, duplicates: false, images: false };
         // It lost a commit that the old voters had made after a change of members.
         check(301_730, kind);
         check_all(kind);
@@ -264,8 +271,8 @@ fn nor_does_one_in_which_links_and_disks_drag() {
 #[test]
 fn nor_does_one_in_which_replaced_machines_run_on() {
     for drags in [false, true] {
-        let kind = Kind { followers_announce: drags, drags, twins: true, images: false };
-        // A sound replica stopped for the pulses of a life that had claimed at the same time.
+        let kind = Kind { followers_announce: drags, drags, duplicates: true, images: false };
+        // A sound replica stopped for the rollback counter of a process that had claimed at the same time.
         [900_365, 900_720, 7_101_178].into_iter().for_each(|seed| check(seed, kind));
         check_all(kind);
     }
@@ -274,8 +281,8 @@ fn nor_does_one_in_which_replaced_machines_run_on() {
 #[test]
 fn nor_does_one_in_which_machines_are_put_back_with_their_memory() {
     for drags in [false, true] {
-        let kind = Kind { followers_announce: drags, drags, twins: false, images: true };
-        // Its pulse caught up on the word of a peer that had lost its power.
+        let kind = Kind { followers_announce: drags, drags, duplicates: false, images: true };
+        // Its rollback counter caught up on the word of a peer that had lost its power.
         check(1495, kind);
         check_all(kind);
     }

@@ -5,7 +5,7 @@
 
 use bytes::Bytes;
 use consensus::{Config, Disk, Event, Group, MemoryDisk, Timing};
-use protocol::message::replication::{Replication, Tenure};
+use protocol::message::replication::{Incarnation, Replication};
 use protocol::{Context, Message, NodeId, Position, Time};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -22,7 +22,7 @@ pub struct Process {
 }
 
 /// A second machine that stands for the same replica.
-pub struct Twin {
+pub struct Duplicate {
     pub node: usize,
     pub process: Option<Process>,
     pub disk: MemoryDisk,
@@ -42,14 +42,14 @@ pub struct World {
     pub millis: u64,
     pub disks: Vec<MemoryDisk>,
     pub processes: Vec<Option<Process>>,
-    pub twin: Option<Twin>,
+    pub duplicate: Option<Duplicate>,
     /// The highest that each replica has told anyone.
-    tenures: BTreeMap<usize, Tenure>,
+    incarnations: BTreeMap<usize, Incarnation>,
     /// The highest that was known of each replica when it was last put back.
-    pulses: BTreeMap<usize, u64>,
+    rollback_counters: BTreeMap<usize, u64>,
     /// Why replicas have stopped themselves.
     pub complaints: Vec<String>,
-    /// Those of lives that had a successor, and so had to stop.
+    /// Those of processes that had a successor, and so had to stop.
     pub complaints_of_the_replaced: Vec<String>,
     pub network: Vec<Packet>,
     /// Directed links that lose everything.
@@ -63,7 +63,7 @@ pub struct World {
     pub lags: BTreeMap<(usize, usize), u64>,
     pub wanted: (u64, Vec<NodeId>),
     pub committed: BTreeMap<u64, (Position, Bytes)>,
-    leaders: BTreeMap<u64, (usize, Tenure)>,
+    leaders: BTreeMap<u64, (usize, Incarnation)>,
     /// The furthest that any replica has applied while it led, and so may have acknowledged.
     acknowledged: u64,
     followers_announce: bool,
@@ -95,9 +95,9 @@ impl World {
             millis: 0,
             disks: Vec::new(),
             processes: Vec::new(),
-            twin: None,
-            tenures: BTreeMap::new(),
-            pulses: BTreeMap::new(),
+            duplicate: None,
+            incarnations: BTreeMap::new(),
+            rollback_counters: BTreeMap::new(),
             complaints: Vec::new(),
             complaints_of_the_replaced: Vec::new(),
             network: Vec::new(),
@@ -179,8 +179,9 @@ impl World {
     /// Puts the machine back to an [image](Self::image_of).
     pub fn put_back(&mut self, node: usize, image: MemoryDisk) {
         self.crash(node);
-        let told = self.processes.iter().flatten().map(|it| it.group.pulse_of(NodeId(node as u64)));
-        self.pulses.insert(node, told.max().unwrap_or(0));
+        let told =
+            self.processes.iter().flatten().map(|it| it.group.rollback_counter_of(NodeId(node as u64)));
+        self.rollback_counters.insert(node, told.max().unwrap_or(0));
         self.disks[node] = image;
         self.start(node);
     }
@@ -188,14 +189,14 @@ impl World {
     /// Starts another machine on `disk`, under the same name. The old one runs on, and nobody hears it for now.
     pub fn replace(&mut self, node: usize, disk: MemoryDisk) {
         let (process, disk) = (self.processes[node].take(), std::mem::replace(&mut self.disks[node], disk));
-        self.twin = Some(Twin { node, process, disk, side: BTreeSet::new() });
+        self.duplicate = Some(Duplicate { node, process, disk, side: BTreeSet::new() });
         self.start(node);
     }
 
-    /// Does something with the twin in the place of the other machine.
-    pub fn as_twin(&mut self, action: impl FnOnce(&mut World, usize)) {
+    /// Does something with the duplicate in the place of the other machine.
+    pub fn as_duplicate(&mut self, action: impl FnOnce(&mut World, usize)) {
         let swap = |world: &mut World| {
-            let Twin { node, process, disk, .. } = world.twin.as_mut()?;
+            let Duplicate { node, process, disk, .. } = world.duplicate.as_mut()?;
             std::mem::swap(process, &mut world.processes[*node]);
             std::mem::swap(disk, &mut world.disks[*node]);
             Some(*node)
@@ -206,13 +207,15 @@ impl World {
         }
     }
 
-    /// Whether it runs, no other life has claimed its place, and it is not behind where it was put back from.
+    /// Whether it runs, no other process has claimed its place, and it is not behind where it was put back from.
     pub fn is_current(&self, node: usize) -> bool {
-        let tenure = self.processes[node].as_ref().map(|it| it.group.tenure_of(NodeId(node as u64)));
-        let pulse = self.processes[node].as_ref().map(|it| it.group.pulse_of(NodeId(node as u64)));
-        tenure.is_some()
-            && tenure >= self.tenures.get(&node).copied()
-            && pulse >= self.pulses.get(&node).copied()
+        let incarnation =
+            self.processes[node].as_ref().map(|it| it.group.incarnation_of(NodeId(node as u64)));
+        let rollback_counter =
+            self.processes[node].as_ref().map(|it| it.group.rollback_counter_of(NodeId(node as u64)));
+        incarnation.is_some()
+            && incarnation >= self.incarnations.get(&node).copied()
+            && rollback_counter >= self.rollback_counters.get(&node).copied()
     }
 
     /// For a story that goes beyond the fault model: what was committed so far may be lost.
@@ -305,7 +308,7 @@ impl World {
     pub fn step(&mut self) {
         self.millis += 1;
         (0..self.processes.len()).for_each(|node| self.turn(node, false));
-        self.as_twin(|world, node| world.turn(node, true));
+        self.as_duplicate(|world, node| world.turn(node, true));
         let newest =
             self.committed.last_key_value().map_or(Position::default(), |(_, (position, _))| *position);
         for node in 0..self.processes.len() {
@@ -324,9 +327,14 @@ impl World {
         }
     }
 
-    fn turn(&mut self, node: usize, is_twin: bool) {
-        let side = self.twin.as_ref().filter(|twin| twin.node == node).map(|twin| twin.side.clone());
-        let is_connected = |peer: usize| side.as_ref().is_none_or(|side| side.contains(&peer) == is_twin);
+    fn turn(&mut self, node: usize, is_duplicate: bool) {
+        let side = self
+            .duplicate
+            .as_ref()
+            .filter(|duplicate| duplicate.node == node)
+            .map(|duplicate| duplicate.side.clone());
+        let is_connected =
+            |peer: usize| side.as_ref().is_none_or(|side| side.contains(&peer) == is_duplicate);
         if self.random.random_bool(self.disk_speed) && self.hung_disk != Some(node) {
             self.disks[node].complete_sync();
         }
@@ -347,7 +355,7 @@ impl World {
             group.receive(NodeId(packet.from as u64), packet.message, context);
         }
         if let Err(fatal) = self.apply(node, &mut process) {
-            if Some(&process.group.tenure_of(NodeId(node as u64))) < self.tenures.get(&node) {
+            if Some(&process.group.incarnation_of(NodeId(node as u64))) < self.incarnations.get(&node) {
                 self.complaints_of_the_replaced.push(fatal.0.clone());
             }
             self.complaints.push(fatal.0);
@@ -356,8 +364,8 @@ impl World {
         process.group.flush(&mut process.context);
         for (to, message) in process.context.outbox.drain(..) {
             let Message::Replication(message) = message else { panic!("a group sent {message:?}") };
-            let highest = self.tenures.entry(node).or_default();
-            *highest = message.tenure.max(*highest);
+            let highest = self.incarnations.entry(node).or_default();
+            *highest = message.incarnation.max(*highest);
             if is_connected(to.0 as usize) {
                 self.send(node, to.0 as usize, message);
             }
@@ -381,8 +389,12 @@ impl World {
             }
         }
         if let Some(term) = group.leading() {
-            let life = (node, group.tenure_of(context.me));
-            assert_eq!(*self.leaders.entry(term).or_insert(life), life, "term {term} has two leaders");
+            let identity = (node, group.incarnation_of(context.me));
+            assert_eq!(
+                *self.leaders.entry(term).or_insert(identity),
+                identity,
+                "term {term} has two leaders"
+            );
             self.acknowledged = self.acknowledged.max(group.applied().index);
         }
         Ok(())

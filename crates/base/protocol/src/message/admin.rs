@@ -34,13 +34,13 @@ pub enum Admin {
     /// whatever it applies durable soon.
     Flush,
     /// Tells apart two processes that stand for one node. The driver answers with a number that it has drawn.
-    GetLife,
-    Life {
+    GetProcessNonce,
+    ProcessNonce {
         cluster: u64,
-        life: u64,
+        process_nonce: u64,
     },
-    /// The driver calls that node at its address, and passes on its [`Admin::Life`] if it gets one.
-    GetLifeOf(NodeId),
+    /// The driver calls that node at its address, and passes on its [`Admin::ProcessNonce`] if it gets one.
+    GetProcessNonceOf(NodeId),
 }
 
 /// How often a journal that is short of room repeats [`Admin::Flush`].

@@ -42,19 +42,19 @@ pub enum ToChecker {
     /// From the checker that had some of the receiver's keys until now.
     Transfer(LockTransfer),
     /// Follows a transfer, for whoever comes to those keys later with an older snapshot. Nobody waits for it.
-    Legacy(Vec<LastChanges>),
+    InheritedHistory(Vec<LastChanges>),
 }
 
 /// A stretch of time in which one checker takes none of a transaction's places away. Every turn and every grant names
 /// it, so a gateway that hears the same at both knows that the lock has been held throughout.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Tenure(pub u64);
+pub struct LockLeaseId(pub u64);
 
 /// All that goes with one key's lock to another checker.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LockQueue {
-    /// Those who hold it or wait for it, in order. Each has had its place without a break under these tenures.
-    pub places: Vec<(TransactionId, ClaimMode, Vec<Tenure>)>,
+    /// Those who hold it or wait for it, in order. Each has had its place without a break under these lease ids.
+    pub places: Vec<(TransactionId, ClaimMode, Vec<LockLeaseId>)>,
     pub unchanged: Option<Unchanged>,
 }
 
@@ -105,7 +105,7 @@ pub enum FromChecker {
     /// What the reply to a claim will be, if the previewed entry commits.
     Preview {
         id: u64,
-        turn: Option<Tenure>,
+        turn: Option<LockLeaseId>,
         preview: Box<Preview>,
     },
     /// Locks of these transactions have been [transferred](LockTransfer), and are to be renewed or released at
@@ -140,28 +140,28 @@ pub struct Preview {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Check {
     pub attempt: AttemptId,
-    /// A gateway may ask before it knows the attempt's footprint for sure. A higher revision replaces a lower.
+    /// A gateway may ask before it knows the attempt's read and write set for sure. A higher revision replaces a lower.
     pub revision: u32,
     pub transaction: TransactionId,
     pub deadline: Epoch,
-    pub footprint: Footprint,
+    pub read_write_set: ReadWriteSet,
     /// It was sent before COMMIT, so the transaction may never do what it says.
     pub is_early: bool,
 }
 
-/// A checker's promise about a footprint: no commit that conflicts with it is ordered after `snapshot` and by
-/// `deadline`, in the footprint's generation. It holds until the gateway revises or abandons the attempt.
+/// A checker's promise about a read and write set: no commit that conflicts with it is ordered after `snapshot` and by
+/// `deadline`, in the read and write set's generation. It holds until the gateway revises or abandons the attempt.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Grant {
     pub snapshot: Epoch,
     pub deadline: Epoch,
     /// That of the transaction's locks at this checker, which lasts for as long as the grant does.
-    pub tenure: Tenure,
+    pub lease_id: LockLeaseId,
 }
 
 /// What a transaction has done to one checker's keys since its snapshot.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Footprint {
+pub struct ReadWriteSet {
     /// The generation by which the keys were divided among checkers.
     pub generation: Generation,
     pub snapshot: Epoch,
@@ -184,7 +184,7 @@ pub const LONGEST_IMAGE: usize = 1024;
 /// A range that was read. It covers absent keys too.
 ///
 /// With filters it is a *precision lock*, and says only that no row has come to match them. The rows that
-/// matched at the snapshot must then be listed among the footprint's keys.
+/// matched at the snapshot must then be listed among the read and write set's keys.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RangeRead {
     pub range: KeyRange,
@@ -218,7 +218,7 @@ pub fn image_of(images: &[(Key, Image)], key: &Key) -> Option<Image> {
     images.binary_search_by(|(other, _)| other.cmp(key)).ok().map(|place| images[place].1.clone())
 }
 
-impl Footprint {
+impl ReadWriteSet {
     /// What it costs a checker to judge, in keys. A range costs about as much as two.
     pub fn size(&self) -> usize {
         self.keys.len() + self.counters.len() + self.allowances.len() + 2 * self.ranges.len()
@@ -230,7 +230,7 @@ impl Footprint {
     }
 
     /// Whether a grant of this would promise all that a grant of `needed` would, their snapshots aside.
-    pub fn covers(&self, needed: &Footprint) -> bool {
+    pub fn covers(&self, needed: &ReadWriteSet) -> bool {
         let has_key =
             |(key, access): &(Key, Access)| self.access(key).is_some_and(|own| own.includes(*access));
         let has_range = |read: &RangeRead| self.ranges.iter().any(|own| own.includes(read));
@@ -348,27 +348,27 @@ pub enum Refusal {
     NotNow,
     /// The deadline has passed. Try again with more time.
     Late,
-    /// The gateway's own objection to a grant: some lock was granted under another tenure. Ask whether it still
+    /// The gateway's own objection to a grant: some lock was granted under another lease id. Ask whether it still
     /// [holds](Question::Holds), then try again.
-    OtherTenure,
+    OtherLeaseId,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Question {
     /// May the transaction move its snapshot up to `to`?
-    Refresh { footprint: Footprint, to: Epoch },
+    Refresh { read_write_set: ReadWriteSet, to: Epoch },
     /// Takes a place in each key's queue, or keeps the one that it has.
     ///
     /// A `check` is judged as soon as the turn comes: from the epoch of the news if there is any, and with its
     /// deadline put off for as long as it waited. It is refused for the time being if it has to wait.
-    Claim { claim: Claim, wait: Patience, check: Option<Box<Check>> },
+    Claim { claim: Claim, wait: WaitLimit, check: Option<Box<Check>> },
     /// Claims up to `want` of the first `eligible` keys that are free and unchanged. No key is called busy until the
     /// checker has seen every commit up to the claim's snapshot.
     Pick { claim: Claim, eligible: u32, want: u32 },
     /// Its reply shows that every earlier question has been read.
     Ping,
-    /// Has the transaction held these locks without a break since it was granted them, under `tenure`?
-    Holds { transaction: TransactionId, tenure: Tenure, keys: Vec<Key> },
+    /// Has the transaction held these locks without a break since it was granted them, under `lease_id`?
+    Holds { transaction: TransactionId, lease_id: LockLeaseId, keys: Vec<Key> },
     /// Which of these keys are known to have been last deleted after `from`, and by `to`? It is answered once the stream has reached `to`.
     Deleted { keys: Vec<Key>, from: Epoch, to: Epoch },
     /// What first became of the row that was at each key at its epoch in `from`, by `to`? It is answered as late.
@@ -444,7 +444,7 @@ impl ClaimMode {
 
 /// How long a checker may hold back its reply to a claim.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Patience {
+pub enum WaitLimit {
     None,
     /// Until its turn or until a key changes, since most who see the change will want it no more.
     UntilChanged,
@@ -458,7 +458,7 @@ pub enum Patience {
 pub enum Reply {
     Refreshed(Result<(), Refusal>),
     /// The keys are the transaction's, and unchanged since its snapshot.
-    Turn(Tenure),
+    Turn(LockLeaseId),
     /// A key has changed. The transaction keeps its places.
     Changed(News),
     /// It is still waiting for `key`: for the first of `chain`, which waits for the second, and so on.
@@ -467,12 +467,12 @@ pub enum Reply {
         chain: Vec<TransactionId>,
     },
     /// What became of each key.
-    Picked(Vec<Pick>, Tenure),
+    Picked(Vec<Pick>, LockLeaseId),
     Pong {
         is_behind: bool,
     },
-    /// The present tenure, or a key whose lock has been lost.
-    Held(Result<Tenure, Key>),
+    /// The present lease id, or a key whose lock has been lost.
+    Held(Result<LockLeaseId, Key>),
     /// A key's locks are another checker's or on their way, or there is no room for them. Ask its checker again soon.
     Moved,
     Deleted(Vec<Key>),
@@ -499,7 +499,7 @@ pub struct News {
     /// The snapshot to move to. It is no earlier than the change.
     pub epoch: Epoch,
     /// Present if the keys are the transaction's once it has moved there.
-    pub turn: Option<Tenure>,
+    pub turn: Option<LockLeaseId>,
     /// Some of the rows, as they are at `epoch`.
     pub rows: Vec<(Key, Option<Bytes>)>,
 }

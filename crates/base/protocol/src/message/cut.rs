@@ -1,6 +1,6 @@
 //! Between the sequencer and those who talk to it: routers, the replicas of journals, and gateways' proxies.
 
-use super::replication::Tenure;
+use super::replication::Incarnation;
 use super::stream::Progress;
 use super::tail::Trim;
 use crate::{
@@ -90,9 +90,9 @@ pub struct ReadIndex {
     /// Those of the last change in its log, committed or not.
     pub voters: Vec<NodeId>,
     /// The latest that it knows of each voter, itself included.
-    pub tenures: Vec<Tenure>,
-    /// Likewise, their highest [pulses](super::replication::Pulses).
-    pub pulses: Vec<u64>,
+    pub incarnations: Vec<Incarnation>,
+    /// Likewise, their highest [rollback counters](super::replication::RollbackCounters).
+    pub rollback_counters: Vec<u64>,
     /// The newest cut that it knows to be committed.
     pub committed: Snapshot,
     /// The newest epoch on its disk, committed or not. Never less than `committed`.

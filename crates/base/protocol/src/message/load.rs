@@ -13,7 +13,7 @@ pub struct GetLoad {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Load {
     /// Differs after each restart.
-    pub life: u64,
+    pub process_nonce: u64,
     pub applied: Epoch,
     pub durable: Epoch,
     /// The ranges that it has whole, and would still have after a crash.
@@ -41,7 +41,7 @@ pub struct KeptRange {
 
 /// Between placement and a checker. None of it bears on safety.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Seating {
+pub enum Partitioning {
     GetLoad,
     /// The checks and claims since it was last asked. Each of the keys stands for an equal share of them.
     Load {

@@ -5,42 +5,42 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
-/// Names both ends, so that nothing said by or to a replica's earlier life is believed.
+/// Names both ends, so that nothing said by or to a replica's earlier process is believed.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Replication {
     pub from: Stamp,
     /// The last stamp that the sender saw from the receiver.
     pub to: Option<Stamp>,
     /// The last that the sender's disk has claimed.
-    pub tenure: Tenure,
+    pub incarnation: Incarnation,
     pub roll: Roll,
-    pub pulses: Pulses,
+    pub rollback_counters: RollbackCounters,
     pub body: Body,
 }
 
-/// Orders the lives that have stood for one replica, on whichever disks. Zero is before the first.
+/// Orders the processes that have stood for one replica, on whichever disks. Zero is before the first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Tenure {
-    /// The upper half counts. The lower tells apart two lives that claim at once.
+pub struct Incarnation {
+    /// The upper half counts. The lower tells apart two processes that claim at once.
     pub number: u64,
 }
 
-impl Tenure {
-    /// The lot of a tenure that no life holds. It beats any claim that was made at the same time.
+impl Incarnation {
+    /// The lot of an incarnation that no process holds. It beats any claim that was made at the same time.
     const GIVEN_UP: u32 = u32::MAX;
 
-    /// The one that a life claims.
-    pub fn next(self, lot: u32) -> Tenure {
-        self.next_with(lot.min(Tenure::GIVEN_UP - 1))
+    /// The one that a process claims.
+    pub fn next(self, lot: u32) -> Incarnation {
+        self.next_with(lot.min(Incarnation::GIVEN_UP - 1))
     }
 
     /// The one that an override puts over a silent voter.
-    pub fn given_up(self) -> Tenure {
-        self.next_with(Tenure::GIVEN_UP)
+    pub fn given_up(self) -> Incarnation {
+        self.next_with(Incarnation::GIVEN_UP)
     }
 
-    fn next_with(self, lot: u32) -> Tenure {
-        Tenure { number: ((self.number >> 32) + 1) << 32 | u64::from(lot) }
+    fn next_with(self, lot: u32) -> Incarnation {
+        Incarnation { number: ((self.number >> 32) + 1) << 32 | u64::from(lot) }
     }
 }
 
@@ -54,22 +54,23 @@ pub struct Override {
     pub end: Position,
 }
 
-/// The highest that the sender knows. A replica's pulse only rises, unless its machine is put back with its memory.
+/// The highest that the sender knows. A replica's rollback counter only rises, unless its machine is put back with
+/// its memory.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Pulses {
+pub struct RollbackCounters {
     pub sender: u64,
     pub receiver: u64,
     /// Those of the other voters, in a heartbeat or a status.
     pub others: Vec<(NodeId, u64)>,
 }
 
-/// The latest tenures that a replica knows of the others, and all overrides.
+/// The latest incarnations that a replica knows of the others, and all overrides.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Roll {
     /// The receiver has shown that it knows the same. This is their sum, with the sender's own.
     Sum(u64),
     Whole {
-        others: Vec<(NodeId, Tenure)>,
+        others: Vec<(NodeId, Incarnation)>,
         overrides: BTreeSet<Override>,
     },
 }
@@ -77,8 +78,8 @@ pub enum Roll {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stamp {
     /// Drawn at random when the replica starts.
-    pub life: u64,
-    /// How often this replica has seen the other end's life change.
+    pub process_nonce: u64,
+    /// How often this replica has seen the other end's process nonce change.
     pub changes: u64,
 }
 
@@ -178,8 +179,8 @@ pub struct Status {
     /// The voters in force, then those of a change that is in the log but not known to be committed.
     /// Empty if the log is.
     pub electorates: Vec<Vec<NodeId>>,
-    /// The receiver's latest tenure that is durable on the sender's disk.
-    pub granted: Tenure,
-    /// Another life, with a later tenure than the receiver's, has spoken since the receiver first did.
+    /// The receiver's latest incarnation that is durable on the sender's disk.
+    pub granted: Incarnation,
+    /// Another process, with a later incarnation than the receiver's, has spoken since the receiver first did.
     pub is_taken: bool,
 }

@@ -1,7 +1,7 @@
 //! Between a router and a journal.
 //!
 //! A router *tails* each journal's leader for new entries, and *fetches* old ones from any replica
-//! or from a twin. Either way the entries are cut down to the keys that it names. A tail runs ahead of
+//! or from a peer router. Either way the entries are cut down to the keys that it names. A tail runs ahead of
 //! the journal's replication, so what it brings may yet be replaced by another leader's entries.
 
 use super::Credit;
@@ -74,7 +74,7 @@ pub struct Trim {
     /// Nobody is expected to ask for the entries up to here.
     pub unwanted: u64,
     /// Two replicas of every range have made the entries up to here durable. A journal that is
-    /// short of disk trims this far, and a laggard must then copy a sister.
+    /// short of disk trims this far, and a laggard must then copy a peer replica.
     pub unneeded: u64,
 }
 

@@ -18,7 +18,7 @@ pub fn rows_under(key: &Key) -> Option<KeyRange> {
     (key.len() == Key::PREFIX_LENGTH).then(|| KeyRange::with_prefix(key.clone()))
 }
 
-/// Whether a lock on `key` matters to the checker of `range`. A seat may end in the middle of a table.
+/// Whether a lock on `key` matters to the checker of `range`. A partition may end in the middle of a table.
 pub fn concerns(key: &Key, range: &KeyRange) -> bool {
     rows_under(key).map_or(range.contains(key), |rows| rows.intersection(range).is_some())
 }
@@ -66,7 +66,7 @@ impl Claimant {
 
 impl Claims {
     /// Must come before `claim` joins any queue.
-    pub(super) fn seat_holders_of_tables(&mut self, claim: &Claim) {
+    pub(super) fn enqueue_holders_of_tables(&mut self, claim: &Claim) {
         for slot in &claim.slots {
             let Some(holder) = slot.other_holder_of_table(claim.transaction) else { continue };
             let (place, mut queue) = ((holder, ClaimMode::Table), slot.queue.borrow_mut());

@@ -1,6 +1,6 @@
 //! Stories of the ordering tier. Times are simulated, so they are the same on every machine.
 
 mod cluster;
-mod seats;
+mod partitions;
 mod subscriptions;
 mod watermark;

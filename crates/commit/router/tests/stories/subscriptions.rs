@@ -185,7 +185,7 @@ fn snapshots_go_around_a_shard_whose_routers_are_both_slow() {
 }
 
 #[test]
-fn an_epoch_larger_than_the_ring_is_sent_in_parts_and_resumed_at_the_twin() {
+fn an_epoch_larger_than_the_ring_is_sent_in_parts_and_resumed_at_the_peer() {
     let mut cluster = with_small_routers();
     let keys: Vec<_> = (0..2000u16).map(u16::to_be_bytes).collect();
     cluster.write(0, &keys.iter().map(|key| &key[..]).collect::<Vec<_>>());
@@ -216,7 +216,7 @@ fn lost_messages_leave_no_gap() {
 #[test]
 fn a_router_that_lost_a_window_of_slices_can_still_serve_alone() {
     let mut cluster = with_small_routers();
-    let [router, twin] = SHARDS[0];
+    let [router, peer] = SHARDS[0];
     cluster.sell_for(20);
     cluster.severed.extend(JOURNALS.iter().flatten().map(|replica| (*replica, router)));
     let keys: Vec<_> = (0..200u16).map(u16::to_be_bytes).collect();
@@ -224,7 +224,7 @@ fn a_router_that_lost_a_window_of_slices_can_still_serve_alone() {
     cluster.run_for(50);
     cluster.severed.clear();
     cluster.run_for(2000);
-    cluster.frozen.insert(twin);
+    cluster.frozen.insert(peer);
     cluster.write(0, &[b"alone"]);
     cluster.run_until(|cluster| cluster.listener(STORAGE[0]).has(b"alone"));
 }
@@ -259,7 +259,7 @@ fn a_journal_can_go_only_once_it_is_closed_and_trimmed() {
 }
 
 #[test]
-fn a_laggard_catches_up_though_every_answer_comes_after_its_patience_has_run_out() {
+fn a_laggard_catches_up_though_every_answer_comes_after_its_timeout_has_run_out() {
     for round_trip in [300, 900] {
         let mut cluster = Cluster::start();
         cluster.frozen.insert(STORAGE[0]);

@@ -53,7 +53,7 @@ fn no_cut_covers_what_a_shard_cannot_get() {
 }
 
 #[test]
-fn a_router_gets_from_its_twin_what_the_journal_never_sent_it() {
+fn a_router_gets_from_its_peer_what_the_journal_never_sent_it() {
     let mut cluster = Cluster::start();
     cluster.severed.extend(JOURNALS[0].map(|replica| (replica, SHARDS[0][0])));
     cluster.severed.insert((SHARDS[0][1], STORAGE[0]));
@@ -139,7 +139,7 @@ fn a_gateway_whose_only_router_is_cut_off_from_the_sequencers_leader_is_still_se
 }
 
 #[test]
-fn commits_go_on_when_one_twin_cannot_reach_the_journal_and_the_other_cannot_reach_the_sequencer() {
+fn commits_go_on_when_one_router_cannot_reach_the_journal_and_the_other_cannot_reach_the_sequencer() {
     let mut cluster = Cluster::start();
     for (leader, router) in
         [cluster.leader(&JOURNALS[0]), cluster.leader(&SEQUENCERS)].into_iter().zip(SHARDS[0])

@@ -54,7 +54,7 @@ impl<E: Engine> Store<E> {
             .ranges
             .pieces()
             .iter()
-            .filter(|(_, spec)| spec.keepers().any(|it| it == self.owner.node));
+            .filter(|(_, spec)| spec.all_replicas().any(|it| it == self.owner.node));
         topology.era() == self.era()
             && own.map(|(keys, _)| keys.clone()).collect::<KeySet>() == self.assigned()
     }

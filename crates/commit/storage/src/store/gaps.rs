@@ -82,7 +82,7 @@ impl<E: Engine> Store<E> {
         }
         self.log.forget_through(present, &mut self.engine);
         self.cache.forget(&KeyRange::all());
-        self.barren.forget_all();
+        self.empty_ranges.forget_all();
         self.applied = present;
         // Or the last version before the gap would pass for those within it.
         self.publish(first_missed)

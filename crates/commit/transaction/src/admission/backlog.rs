@@ -80,15 +80,15 @@ impl Backlog {
         question <= self.read
     }
 
-    /// Waiters are turned away once the checker has said nothing for as long as the `patience`.
-    pub fn tick(&mut self, checker: NodeId, patience: Duration, context: &mut Context) -> Time {
+    /// Waiters are turned away once the checker has said nothing for as long as the `timeout`.
+    pub fn tick(&mut self, checker: NodeId, timeout: Duration, context: &mut Context) -> Time {
         let (now, next) = (context.now, self.limiter.tick(context.now));
         let (ping, pinged_at) = self.ping;
         if self.limiter.has_waiters() && (self.has_read(ping) || now - pinged_at >= PERIOD) {
             self.missed_pings += u32::from(!self.has_read(ping));
             self.ping = (self.next_question(), now);
             context.send(checker, ToChecker::Ask { id: self.ping.0, question: Question::Ping });
-            if PERIOD * (self.missed_pings + 1) >= patience {
+            if PERIOD * (self.missed_pings + 1) >= timeout {
                 self.limiter.turn_away(|_| true, now);
                 self.missed_pings = 0;
             }

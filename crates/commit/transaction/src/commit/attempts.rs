@@ -4,7 +4,7 @@
 //! deadline or its generation without its receipt. Its intents are given back early only if it was
 //! never sent, or is void.
 
-use crate::commit::grants::{Grants, Progress, Tenures};
+use crate::commit::grants::{Grants, LeaseIds, Progress};
 use crate::commit::journals::Journals;
 use crate::oneshot::Sender;
 use crate::stopwatch::Stopwatch;
@@ -12,7 +12,7 @@ use crate::stream::Stream;
 use crate::{Config, Trace};
 use flow::{Backoff, Latency};
 use protocol::message::append::{Appended, Entry, Verdict};
-use protocol::message::check::{Check, Footprint, Grant, Refusal, ToChecker};
+use protocol::message::check::{Check, Grant, ReadWriteSet, Refusal, ToChecker};
 use protocol::message::cut::Cut;
 use protocol::{
     AttemptId, Changes, Context, Epoch, Generation, HashMap, JournalId, NodeId, Position, Throttled, Time,
@@ -31,8 +31,8 @@ pub struct Attempt {
     pub id: AttemptId,
     pub transaction: TransactionId,
     pub generation: Generation,
-    pub footprints: BTreeMap<NodeId, Footprint>,
-    pub tenures: Tenures,
+    pub read_write_sets: BTreeMap<NodeId, ReadWriteSet>,
+    pub lease_ids: LeaseIds,
     pub changes: Changes,
     /// How many of the transaction's attempts have gone void. Each doubles the time allowed.
     pub voids: u32,
@@ -402,7 +402,7 @@ impl Attempts {
             *since = Some(now);
         }
         let too_long =
-            |since: &Option<Time>| since.is_some_and(|since| now - since >= config.commit_patience / 2);
+            |since: &Option<Time>| since.is_some_and(|since| now - since >= config.commit_timeout / 2);
         while let Some((attempt, sender, _)) = self.submitted.pop_front_if(|(_, _, since)| too_long(since)) {
             // Its early grants have long run out.
             self.close_early(attempt.id);
@@ -418,9 +418,18 @@ impl Attempts {
         config: &Config,
         context: &mut Context,
     ) {
-        let Attempt { id, transaction, generation, footprints, tenures, changes, voids, may_hurry, trace } =
-            attempt;
-        let keys_checked: usize = footprints.values().map(Footprint::size).sum();
+        let Attempt {
+            id,
+            transaction,
+            generation,
+            read_write_sets,
+            lease_ids,
+            changes,
+            voids,
+            may_hurry,
+            trace,
+        } = attempt;
+        let keys_checked: usize = read_write_sets.values().map(ReadWriteSet::size).sum();
         let size = changes.as_bytes().len() + 16 * keys_checked;
         let for_size = Duration::from_millis((size / BYTES_PER_MILLISECOND) as u64);
         let doublings = voids.max(self.doublings);
@@ -430,13 +439,13 @@ impl Attempts {
         let allowed = (usual + 4 * for_size).min(LONGEST_DEADLINE) + for_size * (1 + voids);
         let (due, deadline) = (present.after(for_size), present.after(allowed));
         let mut grants = self.close_early(id).unwrap_or_else(|| Grants::new(id, transaction));
-        grants.require_tenures(tenures);
-        for checker in grants.drop_others(|checker| footprints.contains_key(&checker)) {
+        grants.require_lease_ids(lease_ids);
+        for checker in grants.drop_others(|checker| read_write_sets.contains_key(&checker)) {
             context.send(checker, ToChecker::Abandon(id));
         }
-        for (checker, footprint) in footprints {
+        for (checker, read_write_set) in read_write_sets {
             self.checks += 1;
-            match grants.require(checker, footprint, deadline) {
+            match grants.require(checker, read_write_set, deadline) {
                 Some(check) => {
                     trace.note(format_args!("asks checker {checker}"));
                     context.send(checker, ToChecker::Check(check));
@@ -448,7 +457,7 @@ impl Attempts {
             self.checking.add(Duration::ZERO);
             self.granted.push_back(id);
         }
-        let give_up = self.time_awake + allowed + config.commit_patience;
+        let give_up = self.time_awake + allowed + config.commit_timeout;
         self.live.insert(
             id,
             Live {
@@ -549,8 +558,8 @@ mod tests {
             id,
             transaction: TransactionId::default(),
             generation: Generation(1),
-            footprints: BTreeMap::new(),
-            tenures: Tenures::new(),
+            read_write_sets: BTreeMap::new(),
+            lease_ids: LeaseIds::new(),
             changes: Changes::default(),
             voids: 0,
             may_hurry: true,

@@ -4,13 +4,13 @@
 //! transactions need. And once every key that a transaction will use can be foreseen, all of them are checked
 //! beside whatever it is reading then.
 //!
-//! Invariant: a wrong guess costs time and changes no answer. The commit compares its real footprint with what
+//! Invariant: a wrong guess costs time and changes no answer. The commit compares its real read and write set with what
 //! was granted, and asks again wherever that falls short.
 
 use crate::Transaction;
-use crate::commit::footprint::Expected;
 use crate::commit::grants::Grants;
 use crate::commit::machine::Validation;
+use crate::commit::read_write_set::Expected;
 use crate::state::State;
 use protocol::message::check::{Access, Check, ClaimMode, ToChecker};
 use protocol::{Key, Node, NodeId, Topology, limits};
@@ -32,13 +32,17 @@ impl Transaction {
         }
         let adds = expected.keys.iter().any(|(_, access)| access.changes() && !access.exclusive);
         let validation = Validation::first(state.isolation, adds || state.writes.has_deltas());
-        let mut footprints =
-            state.footprints_with(expected, &topology, validation.covers_reads(), self.database.config());
-        self.database.filtered_tables(|it| it.show_images(state, expected, &mut footprints));
-        state.ask_lock_keepers(&state.holdings(&topology), &topology, &mut footprints);
-        for (checker, footprint) in footprints {
+        let mut read_write_sets = state.read_write_sets_with(
+            expected,
+            &topology,
+            validation.covers_reads(),
+            self.database.config(),
+        );
+        self.database.filtered_tables(|it| it.show_images(state, expected, &mut read_write_sets));
+        state.ask_lock_checkers(&state.holdings(&topology), &topology, &mut read_write_sets);
+        for (checker, read_write_set) in read_write_sets {
             let ask = |grants: &mut Grants| {
-                (!grants.expects(checker, &footprint)).then(|| grants.ask_early(checker, footprint))
+                (!grants.expects(checker, &read_write_set)).then(|| grants.ask_early(checker, read_write_set))
             };
             if let Some(check) = self.early_grants(state, ask) {
                 state.trace.note(format_args!("asks checker {checker} ahead of COMMIT"));
@@ -65,8 +69,8 @@ impl Transaction {
             return None;
         }
         let keys = keys.iter().map(|&key| (key.clone(), Access::EXCLUSIVE)).collect();
-        let footprint = state.footprint_of_only(keys, &topology).remove(&checker)?;
-        Some(Box::new(self.early_grants(state, |grants| grants.ask_early(checker, footprint))))
+        let read_write_set = state.read_write_set_of_only(keys, &topology).remove(&checker)?;
+        Some(Box::new(self.early_grants(state, |grants| grants.ask_early(checker, read_write_set))))
     }
 
     /// Gives back the early grants, which stand in others' way for as long as they last.

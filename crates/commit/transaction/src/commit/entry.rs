@@ -4,7 +4,7 @@ use crate::locks::lost::Holding;
 use crate::state::buffer::Write;
 use crate::state::{MOST_WRITTEN_BYTES, State};
 use bytes::Bytes;
-use protocol::message::check::Footprint;
+use protocol::message::check::ReadWriteSet;
 use protocol::row::Delta;
 use protocol::{AttemptId, Change, Changes, ChangesBuilder, Key, NodeId, Operation, Time, Topology};
 use std::collections::BTreeMap;
@@ -29,19 +29,19 @@ impl State {
     pub(super) fn changes(
         &self,
         attempt: AttemptId,
-        footprints: &BTreeMap<NodeId, Footprint>,
+        read_write_sets: &BTreeMap<NodeId, ReadWriteSet>,
         holdings: &[Holding],
         receipt: Key,
         row_piece_bytes: usize,
         trail: &[(Key, Bytes)],
     ) -> Changes {
         let only_read =
-            footprints.values().filter(|part| !part.keys.iter().any(|(_, access)| access.changes()));
+            read_write_sets.values().filter(|part| !part.keys.iter().any(|(_, access)| access.changes()));
         let mut marks: Vec<Change> = only_read
             .filter_map(|part| {
                 part.keys.first().map(|(key, _)| key).or(part.ranges.first().map(|read| &read.range.start))
             })
-            .chain(holdings.iter().filter(|it| !footprints.contains_key(&it.checker)).map(|it| &it.keys))
+            .chain(holdings.iter().filter(|it| !read_write_sets.contains_key(&it.checker)).map(|it| &it.keys))
             .chain([&receipt])
             .map(|key| Change { key, attempt, operation: Operation::Mark })
             .collect();

@@ -1,19 +1,19 @@
 //! What each checker has been asked about one attempt, and what it has answered.
 //!
-//! A checker may be asked before COMMIT, about a footprint that is only expected. If the real one turns out to
+//! A checker may be asked before COMMIT, about a read and write set that is only expected. If the real one turns out to
 //! lie within it, the grant is used as it is. Otherwise the checker is asked again, under a higher revision.
 //! So it is if the question or its answer may have been lost.
 //!
 //! Invariant: only the latest revision that was sent to a checker is relied on, since it replaces the others.
 
-use protocol::message::check::{Check, Footprint, Grant, Refusal, Tenure};
+use protocol::message::check::{Check, Grant, LockLeaseId, ReadWriteSet, Refusal};
 use protocol::{AttemptId, Epoch, Generation, Key, NodeId, TransactionId, limits};
 use smallvec::SmallVec;
 
 /// Those under which a transaction holds its locks, each with the checker that has the keys now.
-pub type Tenures = SmallVec<[(NodeId, Tenure); 2]>;
+pub type LeaseIds = SmallVec<[(NodeId, LockLeaseId); 2]>;
 
-/// No copy is kept of a larger footprint, so its check is not repeated. Its attempt goes void instead.
+/// No copy is kept of a larger read and write set, so its check is not repeated. Its attempt goes void instead.
 const MOST_KEYS_KEPT: usize = limits::KEYS_PER_TURN;
 
 pub struct Grants {
@@ -22,7 +22,7 @@ pub struct Grants {
     last_revision: u32,
     parts: SmallVec<[Part; 4]>,
     /// Known from COMMIT on.
-    tenures: Tenures,
+    lease_ids: LeaseIds,
 }
 
 /// One checker's part of the attempt.
@@ -30,9 +30,9 @@ struct Part {
     checker: NodeId,
     revision: u32,
     /// What was asked, if that was before COMMIT.
-    expected: Option<Footprint>,
-    /// The real footprint, for as long as it waits for an answer, which may be about the expected one.
-    needed: Option<Footprint>,
+    expected: Option<ReadWriteSet>,
+    /// The real read and write set, for as long as it waits for an answer, which may be about the expected one.
+    needed: Option<ReadWriteSet>,
     answer: Answer,
     /// The way to the checker has broken or changed since it was asked.
     was_cut_off: bool,
@@ -65,16 +65,16 @@ pub enum Evidence {
 
 impl Grants {
     pub fn new(attempt: AttemptId, transaction: TransactionId) -> Grants {
-        Grants { attempt, transaction, last_revision: 0, parts: SmallVec::new(), tenures: Tenures::new() }
+        Grants { attempt, transaction, last_revision: 0, parts: SmallVec::new(), lease_ids: LeaseIds::new() }
     }
 
     pub fn checkers(&self) -> impl Iterator<Item = NodeId> {
         self.parts.iter().map(|part| part.checker)
     }
 
-    /// Whether `checker` has been asked about all of `footprint`, and has not refused.
-    pub fn expects(&self, checker: NodeId, footprint: &Footprint) -> bool {
-        self.parts.iter().any(|part| part.checker == checker && part.may_serve(footprint))
+    /// Whether `checker` has been asked about all of `read_write_set`, and has not refused.
+    pub fn expects(&self, checker: NodeId, read_write_set: &ReadWriteSet) -> bool {
+        self.parts.iter().any(|part| part.checker == checker && part.may_serve(read_write_set))
     }
 
     /// Whether some checker has been asked for `key` exclusively.
@@ -87,8 +87,8 @@ impl Grants {
     }
 
     /// The check to send before COMMIT. Its deadline is for the sender to set.
-    pub fn ask_early(&mut self, checker: NodeId, footprint: Footprint) -> Check {
-        self.revise(checker, Some(footprint.clone()), footprint, Epoch::default())
+    pub fn ask_early(&mut self, checker: NodeId, read_write_set: ReadWriteSet) -> Check {
+        self.revise(checker, Some(read_write_set.clone()), read_write_set, Epoch::default())
     }
 
     /// The check that takes back what `checker` was asked before COMMIT. To abandon the attempt there instead could
@@ -96,21 +96,21 @@ impl Grants {
     pub fn take_back(&mut self, checker: NodeId) -> Option<Check> {
         let asked = self.parts.iter().find(|part| part.checker == checker)?.expected.as_ref()?;
         let (generation, snapshot) = (asked.generation, asked.snapshot);
-        Some(self.ask_early(checker, Footprint { generation, snapshot, ..Footprint::default() }))
+        Some(self.ask_early(checker, ReadWriteSet { generation, snapshot, ..ReadWriteSet::default() }))
     }
 
-    /// At COMMIT: no grant will do that names another tenure.
-    pub fn require_tenures(&mut self, tenures: Tenures) {
-        self.tenures = tenures;
+    /// At COMMIT: no grant will do that names another lease id.
+    pub fn require_lease_ids(&mut self, lease_ids: LeaseIds) {
+        self.lease_ids = lease_ids;
     }
 
     /// Whether a grant of `checker` shows that none of the transaction's locks there has been lost.
     fn keeps_locks(&self, checker: NodeId, grant: Grant) -> bool {
-        self.tenures.iter().all(|&(other, tenure)| other != checker || tenure == grant.tenure)
+        self.lease_ids.iter().all(|&(other, lease_id)| other != checker || lease_id == grant.lease_id)
     }
 
     /// At COMMIT: the check to send for `needed`, unless an early one serves, or yet may.
-    pub fn require(&mut self, checker: NodeId, needed: Footprint, deadline: Epoch) -> Option<Check> {
+    pub fn require(&mut self, checker: NodeId, needed: ReadWriteSet, deadline: Epoch) -> Option<Check> {
         let early = self.parts.iter().position(|part| part.checker == checker && part.may_serve(&needed));
         match early.map(|place| (self.parts[place].answer, place)) {
             Some((Answer::Granted(grant), _))
@@ -165,7 +165,7 @@ impl Grants {
         deadline: Epoch,
     ) -> Progress {
         let keeps_locks = result.as_ref().is_ok_and(|grant| self.keeps_locks(checker, *grant));
-        let result = result.and_then(|grant| keeps_locks.then_some(grant).ok_or(Refusal::OtherTenure));
+        let result = result.and_then(|grant| keeps_locks.then_some(grant).ok_or(Refusal::OtherLeaseId));
         let Some(part) = self.open_part(checker, revision) else { return Progress::Nothing };
         match (result, part.needed.take().filter(|_| part.expected.is_some())) {
             (Ok(grant), None) => part.answer = Answer::Granted(grant),
@@ -200,14 +200,14 @@ impl Grants {
     fn revise(
         &mut self,
         checker: NodeId,
-        expected: Option<Footprint>,
-        footprint: Footprint,
+        expected: Option<ReadWriteSet>,
+        read_write_set: ReadWriteSet,
         deadline: Epoch,
     ) -> Check {
         self.last_revision += 1;
         let (revision, is_early) = (self.last_revision, expected.is_some());
         self.parts.retain(|part| part.checker != checker);
-        let needed = (!is_early && footprint.size() <= MOST_KEYS_KEPT).then(|| footprint.clone());
+        let needed = (!is_early && read_write_set.size() <= MOST_KEYS_KEPT).then(|| read_write_set.clone());
         let answer = Answer::Awaited;
         self.parts.push(Part { checker, revision, expected, needed, answer, was_cut_off: false });
         Check {
@@ -215,7 +215,7 @@ impl Grants {
             revision,
             transaction: self.transaction,
             deadline,
-            footprint,
+            read_write_set,
             is_early,
         }
     }
@@ -226,7 +226,7 @@ impl Part {
         self.was_cut_off && self.answer == Answer::Awaited
     }
 
-    fn may_serve(&self, needed: &Footprint) -> bool {
+    fn may_serve(&self, needed: &ReadWriteSet) -> bool {
         self.answer != Answer::Refused
             && !self.may_be_lost()
             && self.expected.as_ref().is_some_and(|expected| expected.covers(needed))
@@ -241,7 +241,7 @@ impl Part {
 }
 
 /// Whether the grant spans all the epochs from the transaction's snapshot to its entry's deadline.
-fn serves(grant: Grant, needed: &Footprint, deadline: Epoch) -> bool {
+fn serves(grant: Grant, needed: &ReadWriteSet, deadline: Epoch) -> bool {
     grant.snapshot <= needed.snapshot && deadline <= grant.deadline
 }
 
@@ -252,15 +252,15 @@ mod tests {
 
     const CHECKER: NodeId = NodeId(1);
     const GENERATION: Generation = Generation(5);
-    const GRANT: Grant = Grant { snapshot: Epoch(10), deadline: Epoch(20), tenure: Tenure(1) };
+    const GRANT: Grant = Grant { snapshot: Epoch(10), deadline: Epoch(20), lease_id: LockLeaseId(1) };
 
     fn row() -> Key {
         Key::from(&b"row"[..])
     }
 
-    fn writing(snapshot: u64, generation: Generation) -> Footprint {
+    fn writing(snapshot: u64, generation: Generation) -> ReadWriteSet {
         let keys = vec![(row(), Access::EXCLUSIVE)];
-        Footprint { generation, snapshot: Epoch(snapshot), keys, ..Footprint::default() }
+        ReadWriteSet { generation, snapshot: Epoch(snapshot), keys, ..ReadWriteSet::default() }
     }
 
     fn granted_early() -> Grants {
@@ -280,12 +280,12 @@ mod tests {
     }
 
     #[test]
-    fn no_grant_serves_under_another_tenure_than_that_of_the_locks() {
+    fn no_grant_serves_under_another_lease_id_than_that_of_the_locks() {
         let mut grants = granted_early();
-        grants.require_tenures([(CHECKER, Tenure(0))].into_iter().collect());
+        grants.require_lease_ids([(CHECKER, LockLeaseId(0))].into_iter().collect());
         let check = grants.require(CHECKER, writing(10, GENERATION), Epoch(20)).expect("it is asked again");
         let progress = grants.hear(CHECKER, check.revision, Ok(GRANT), Epoch(20));
-        assert!(matches!(progress, Progress::Refused(Refusal::OtherTenure)));
+        assert!(matches!(progress, Progress::Refused(Refusal::OtherLeaseId)));
     }
 
     #[test]

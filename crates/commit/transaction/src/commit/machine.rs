@@ -114,7 +114,7 @@ impl Machine {
                 self.obstacle = Error::Conflict(key.clone());
                 Step::Queue(key)
             }
-            Fate::Refused(Refusal::OtherTenure) => {
+            Fate::Refused(Refusal::OtherLeaseId) => {
                 self.obstacle = Error::Unavailable("a checker");
                 Step::ConfirmLocks
             }

@@ -7,7 +7,7 @@ use crate::locks::hand_over::{self, Asked, Previews};
 use crate::oneshot::Sender;
 use crate::stopwatch::Stopwatch;
 use protocol::message::append::Appended;
-use protocol::message::check::{ClaimMode, Preview, Question, Reply, Tenure, ToChecker, Waiter};
+use protocol::message::check::{ClaimMode, LockLeaseId, Preview, Question, Reply, ToChecker, Waiter};
 use protocol::message::cut::Cut;
 use protocol::{Changes, Context, Epoch, Generation, HashMap, Key, NodeId, Time, Topology, TransactionId};
 use smallvec::SmallVec;
@@ -133,7 +133,7 @@ impl Checkers {
     }
 
     /// A checker passes on the preview from a transaction that one of ours waits for.
-    pub fn note_preview(&mut self, question: Asked, preview: Preview, turn: Option<Tenure>) {
+    pub fn note_preview(&mut self, question: Asked, preview: Preview, turn: Option<LockLeaseId>) {
         if self.asked.contains_key(&question) {
             self.previews.watch(question, preview, turn);
         }
@@ -268,7 +268,7 @@ impl Checkers {
         if std::mem::replace(&mut self.generation, topology.generation) != topology.generation {
             // Their keys may have another checker now.
             self.backlogs.values_mut().for_each(|backlog| _ = backlog.limiter.turn_away(|_| true, now));
-            self.answer_for_unseated(topology);
+            self.answer_for_unassigned(topology);
         }
         if now >= self.next_review {
             self.next_review = now + limiter::PERIOD;
@@ -277,15 +277,15 @@ impl Checkers {
         }
         let mut next = self.renew(config, context).min(next_lapse);
         for (&checker, backlog) in &mut self.backlogs {
-            next = next.min(backlog.tick(checker, config.read_patience, context));
+            next = next.min(backlog.tick(checker, config.read_timeout, context));
         }
         next
     }
 
-    /// A checker that has lost its seats may be dead, and then would never say that the keys have moved.
-    fn answer_for_unseated(&mut self, topology: &Topology) {
-        let is_seated = |checker| topology.checkers.values().flatten().any(|seat| seat.node == checker);
-        for (_, (_, sender)) in self.asked.extract_if(|(checker, _), _| !is_seated(*checker)) {
+    /// A checker that has lost its partitions may be dead, and then would never say that the keys have moved.
+    fn answer_for_unassigned(&mut self, topology: &Topology) {
+        let is_assigned = |checker| topology.checkers.values().flatten().any(|owner| owner.node == checker);
+        for (_, (_, sender)) in self.asked.extract_if(|(checker, _), _| !is_assigned(*checker)) {
             sender.send(Reply::Moved);
         }
     }
@@ -297,7 +297,7 @@ impl Checkers {
         if context.now >= self.next_renewal {
             self.next_renewal = context.now + config.renew_claims_every;
             // A gateway that can send but not hear will finish nothing, and would keep others waiting for ever.
-            if context.now - self.heard_cluster_at > config.commit_patience {
+            if context.now - self.heard_cluster_at > config.commit_timeout {
                 return self.next_renewal;
             }
             let mut renewals = BTreeMap::<NodeId, Vec<_>>::new();

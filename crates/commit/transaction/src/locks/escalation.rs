@@ -20,7 +20,7 @@ impl Transaction {
         for row in rows.iter().filter(|row| self.state().places.table_over(row).is_none()) {
             tables.insert(Key::from(&row[..Key::PREFIX_LENGTH]));
         }
-        let topology = self.database.seated_topology().await?;
+        let topology = self.database.assigned_topology().await?;
         let has_one_checker = |table: &&Key| topology.checkers.get(table).0.end >= table.prefix_end();
         let is_shared = |table: &&Key| !self.state().staged.contains(table);
         let tables = Vec::from_iter(tables.iter().filter(has_one_checker).filter(is_shared).map(Some));

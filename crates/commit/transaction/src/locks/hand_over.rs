@@ -12,7 +12,7 @@
 //! or late, the waiter hears from the checker as it otherwise would.
 
 use protocol::message::append::{Appended, Verdict};
-use protocol::message::check::{LONGEST_IMAGE, News, Preview, Tenure, Waiter};
+use protocol::message::check::{LONGEST_IMAGE, LockLeaseId, News, Preview, Waiter};
 use protocol::message::cut::Cut;
 use protocol::{Changes, NodeId, Operation};
 
@@ -37,10 +37,10 @@ pub fn preview(waiter: &Waiter, entry: Appended, changes: &Changes) -> Option<Pr
 
 /// The previews whose entries no cut has covered yet. There is one at most for each open question.
 #[derive(Default)]
-pub struct Previews(Vec<(Asked, Preview, Option<Tenure>)>);
+pub struct Previews(Vec<(Asked, Preview, Option<LockLeaseId>)>);
 
 impl Previews {
-    pub fn watch(&mut self, question: Asked, preview: Preview, turn: Option<Tenure>) {
+    pub fn watch(&mut self, question: Asked, preview: Preview, turn: Option<LockLeaseId>) {
         self.keep_only(|other| *other != question);
         self.0.push((question, preview, turn));
     }

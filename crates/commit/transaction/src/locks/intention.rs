@@ -162,7 +162,7 @@ impl Transaction {
             state.intentions.queries.push(Query { shape, reads: state.reads.mark()..usize::MAX });
         }
         state.intentions.wish = self.database.contested(|it| it.table(shape, now)).map(|table| {
-            let time_left = self.database.config().read_patience.saturating_sub(state.waited);
+            let time_left = self.database.config().read_timeout.saturating_sub(state.waited);
             let longest = (time_left / 2).min(if state.places.held() == 0 { LONGEST_WAIT } else { LIFETIME });
             Wish { shape, table, give_up: now + spread(longest, state.id), was_spared: false }
         });

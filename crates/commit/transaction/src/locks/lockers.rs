@@ -1,6 +1,6 @@
 //! What one thread remembers of who has locked rows of which table, since a checker that dies forgets it.
 //!
-//! Invariant: if a transaction of this thread, or of an earlier life of it, was told of a lock in a table and ended
+//! Invariant: if a transaction of this thread, or of an earlier process of it, was told of a lock in a table and ended
 //! after some snapshot had been given out, the table is not called [free](Lockers::are_free_from) from that snapshot.
 //! An asker who need not know of all is told only of those that the thread remembers.
 //!
@@ -46,14 +46,14 @@ pub struct Lockers {
 enum Ending {
     Transaction(TableId),
     /// Of the thread that this one may have taken the place of.
-    EarlierLife,
+    EarlierProcess,
     /// Of another gateway, with all that it knew.
     Gateway,
 }
 
 impl Lockers {
     pub fn new() -> Lockers {
-        Lockers { undated: [Ending::EarlierLife].into(), ..Lockers::default() }
+        Lockers { undated: [Ending::EarlierProcess].into(), ..Lockers::default() }
     }
 
     /// A transaction is told of its first lock in `table`.
@@ -93,7 +93,7 @@ impl Lockers {
     pub fn are_free_from(&self, tables: &[TableId], snapshot: Epoch, must_know_all: bool) -> bool {
         let matters = |ending: &Ending| match ending {
             Ending::Transaction(table) => tables.contains(table),
-            Ending::EarlierLife | Ending::Gateway => must_know_all,
+            Ending::EarlierProcess | Ending::Gateway => must_know_all,
         };
         let mut undated = self.being_dated.iter().flat_map(|(_, endings)| endings).chain(&self.undated);
         let mut epochs = tables.iter().filter_map(|table| self.free_from.get(table));
@@ -146,7 +146,7 @@ impl Lockers {
                     self.note_free(table, snapshot.next());
                     continue;
                 }
-                Ending::EarlierLife => snapshot.next(),
+                Ending::EarlierProcess => snapshot.next(),
                 Ending::Gateway => snapshot.after(2 * LAST_COMMITS),
             };
             self.unknown_before = self.unknown_before.max(known_from);

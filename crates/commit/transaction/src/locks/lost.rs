@@ -4,23 +4,23 @@
 //! have acted, inside the database or outside, in the belief that it was alone. The one exception is a loss during
 //! which it is [proved](super::regaining) to have been alone all the same.
 //!
-//! Each turn names a [`Tenure`]. An attempt needs a grant from the checker of each lock, and the grant names one too. As
-//! a rule they are the same, and that is proof enough. Otherwise keys have moved or a lock is lost, and the checkers
-//! are asked which. They are always asked if there is nothing to write.
+//! Each turn names a [`LockLeaseId`]. An attempt needs a grant from the checker of each lock, and the grant names
+//! one too. As a rule they are the same, and that is proof enough. Otherwise keys have moved or a lock is lost, and
+//! the checkers are asked which. They are always asked if there is nothing to write.
 
 use crate::locks::positions::MOST_KEYS_AT_ONCE;
 use crate::state::State;
 use crate::{Error, Result, Transaction};
 use futures_util::future::{try_join, try_join_all};
-use protocol::message::check::{Question, Reply, Tenure};
+use protocol::message::check::{LockLeaseId, Question, Reply};
 use protocol::{Key, Node, NodeId, Topology};
 use smallvec::SmallVec;
 use std::time::Duration;
 
-/// A transaction's locks at one checker, under one tenure.
+/// A transaction's locks at one checker, under one lease id.
 pub(crate) struct Holding<Keys = Key> {
     pub checker: NodeId,
-    pub tenure: Tenure,
+    pub lease_id: LockLeaseId,
     /// One of them, unless all are needed.
     pub keys: Keys,
 }
@@ -32,25 +32,25 @@ impl State {
 }
 
 pub(super) fn gather<'a>(
-    locks: impl IntoIterator<Item = (&'a Key, Tenure)>,
+    locks: impl IntoIterator<Item = (&'a Key, LockLeaseId)>,
     topology: &Topology,
 ) -> SmallVec<[Holding<Vec<Key>>; 2]> {
     gather_with(locks, topology, |key| vec![key.clone()], |keys, key| keys.push(key.clone()))
 }
 
 fn gather_with<'a, Keys>(
-    locks: impl IntoIterator<Item = (&'a Key, Tenure)>,
+    locks: impl IntoIterator<Item = (&'a Key, LockLeaseId)>,
     topology: &Topology,
     first: impl Fn(&Key) -> Keys,
     add: impl Fn(&mut Keys, &Key),
 ) -> SmallVec<[Holding<Keys>; 2]> {
     let mut holdings = SmallVec::<[Holding<Keys>; 2]>::new();
-    for (key, tenure) in locks {
+    for (key, lease_id) in locks {
         // Whoever has the key now counts, since a checker that has been replaced may not know it yet.
         let checker = topology.checkers.get(key).1.expect("every partition has a checker").node;
-        match holdings.iter_mut().rfind(|it| it.checker == checker && it.tenure == tenure) {
+        match holdings.iter_mut().rfind(|it| it.checker == checker && it.lease_id == lease_id) {
             Some(holding) => add(&mut holding.keys, key),
-            None => holdings.push(Holding { checker, tenure, keys: first(key) }),
+            None => holdings.push(Holding { checker, lease_id, keys: first(key) }),
         }
     }
     holdings
@@ -91,21 +91,21 @@ impl Transaction {
         &self,
         holdings: impl Fn(&Topology) -> SmallVec<[Holding<Vec<Key>>; 2]>,
     ) -> Result<()> {
-        let confirm = async |Holding { checker, tenure, keys }: Holding<Vec<Key>>| {
+        let confirm = async |Holding { checker, lease_id, keys }: Holding<Vec<Key>>| {
             for keys in keys.chunks(MOST_KEYS_AT_ONCE) {
-                let question = Question::Holds { transaction: self.id(), tenure, keys: keys.to_vec() };
+                let question = Question::Holds { transaction: self.id(), lease_id, keys: keys.to_vec() };
                 let present = match self.database.inquire(checker, question).await {
                     Some(Reply::Held(held)) => held.map_err(Error::LockLost)?,
                     Some(Reply::Moved) => return Ok(false),
                     _ => return Err(Error::Unavailable("a checker")),
                 };
-                keys.iter().for_each(|key| self.state().places.note_tenure(key, present));
+                keys.iter().for_each(|key| self.state().places.note_lease_id(key, present));
             }
             Ok(true)
         };
         let mut paused = Duration::ZERO;
         loop {
-            let topology = self.database.seated_topology().await?;
+            let topology = self.database.assigned_topology().await?;
             match try_join_all(holdings(&topology).into_iter().map(confirm)).await {
                 Ok(answered) if !answered.contains(&false) => return Ok(()),
                 Err(error) if self.database.topology().generation == topology.generation => {

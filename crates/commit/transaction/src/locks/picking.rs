@@ -205,16 +205,16 @@ impl Transaction {
             // Asked twice, it could take twice as many.
             let mut inquiry = Inquiry::default();
             inquiry.ask(&self.database, checker, question);
-            let (picks, tenure) =
-                match inquiry.reply_within(&self.database, self.database.config().read_patience).await {
-                    Some(Reply::Picked(picks, tenure)) if picks.len() == indexes.len() => (picks, tenure),
+            let (picks, lease_id) =
+                match inquiry.reply_within(&self.database, self.database.config().read_timeout).await {
+                    Some(Reply::Picked(picks, lease_id)) if picks.len() == indexes.len() => (picks, lease_id),
                     Some(Reply::Moved) => return Ok(indexes.iter().copied().zip(vec![None; indexes.len()])),
                     _ => return Err(Error::Unavailable("a checker")),
                 };
             let state = &mut *self.state();
             for (&index, _) in indexes.iter().zip(&picks).filter(|(_, pick)| **pick == Pick::Taken) {
                 state.places.queue(candidates[index], checker, mode);
-                state.hold(candidates[index], mode, tenure);
+                state.hold(candidates[index], mode, lease_id);
             }
             Ok(indexes.iter().copied().zip(picks.into_iter().map(Some).collect::<Vec<_>>()))
         });

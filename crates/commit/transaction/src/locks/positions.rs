@@ -7,7 +7,7 @@ use crate::Transaction;
 use crate::locks::request::Inquiry;
 use crate::state::State;
 use crate::state::buffer::Write;
-use protocol::message::check::{Claim, ClaimMode, Precedence, Tenure};
+use protocol::message::check::{Claim, ClaimMode, LockLeaseId, Precedence};
 use protocol::{Epoch, Key, NodeId, TableId};
 use smallvec::SmallVec;
 use std::collections::{BTreeMap, BTreeSet};
@@ -149,7 +149,7 @@ struct Hold {
     /// It may have been granted more than it has come to rely on.
     needed_mode: ClaimMode,
     /// The last under which it is known to have been held ever since it was granted.
-    tenure: Tenure,
+    lease_id: LockLeaseId,
     /// That from which the key was unchanged when it was first granted.
     snapshot: Epoch,
     /// The numbers of the grants by which it was first held, and by which it got its present mode.
@@ -254,8 +254,8 @@ impl Places {
         self.hold_of(key).is_some_and(|hold| hold.snapshot > snapshot)
     }
 
-    pub fn tenure_of(&self, key: &Key) -> Option<Tenure> {
-        self.hold_of(key).map(|hold| hold.tenure)
+    pub fn lease_id_of(&self, key: &Key) -> Option<LockLeaseId> {
+        self.hold_of(key).map(|hold| hold.lease_id)
     }
 
     /// Has the key count as `standing` at least, if it is held in `mode`.
@@ -281,9 +281,9 @@ impl Places {
         self.locks > 0
     }
 
-    pub fn locks(&self) -> impl Iterator<Item = (&Key, Tenure)> {
+    pub fn locks(&self) -> impl Iterator<Item = (&Key, LockLeaseId)> {
         let holds = self.places.iter().filter_map(|(key, place)| Some((key, place.hold?)));
-        holds.filter(|(_, hold)| hold.standing == Standing::Lock).map(|(key, hold)| (key, hold.tenure))
+        holds.filter(|(_, hold)| hold.standing == Standing::Lock).map(|(key, hold)| (key, hold.lease_id))
     }
 
     pub fn lock_modes(&self) -> impl Iterator<Item = (&Key, ClaimMode)> {
@@ -291,10 +291,10 @@ impl Places {
         locks.filter_map(|(key, place)| Some((key, place.hold?.mode)))
     }
 
-    /// The key's checker has said that it has been held from its grant into `tenure`.
-    pub fn note_tenure(&mut self, key: &Key, tenure: Tenure) {
+    /// The key's checker has said that it has been held from its grant into `lease_id`.
+    pub fn note_lease_id(&mut self, key: &Key, lease_id: LockLeaseId) {
         if let Some(hold) = self.places.get_mut(key).and_then(|place| place.hold.as_mut()) {
-            hold.tenure = tenure;
+            hold.lease_id = lease_id;
         }
     }
 
@@ -363,7 +363,7 @@ impl Places {
         }
     }
 
-    fn hold(&mut self, key: &Key, mode: ClaimMode, tenure: Tenure, snapshot: Epoch) {
+    fn hold(&mut self, key: &Key, mode: ClaimMode, lease_id: LockLeaseId, snapshot: Epoch) {
         if self.holds(key, mode) {
             return;
         }
@@ -374,7 +374,8 @@ impl Places {
         self.has_upgraded |= place.hold.is_some();
         self.holds_contested_row |= place.changes_seen > 0;
         place.hold = Some(match place.hold {
-            // The checker makes an exclusive lock of two modes together. The first tenure stays, or a loss would be hidden.
+            // The checker makes an exclusive lock of two modes together. The first lease id stays, or a loss would
+            // be hidden.
             Some(hold) => Hold { mode: ClaimMode::Exclusive, last_grant: self.grants, ..hold },
             None => {
                 self.queued -= 1;
@@ -384,7 +385,7 @@ impl Places {
                     standing,
                     mode,
                     needed_mode: mode,
-                    tenure,
+                    lease_id,
                     snapshot,
                     first_grant,
                     last_grant: first_grant,
@@ -413,8 +414,8 @@ impl Places {
 
 impl State {
     /// The key's turn has come. It is held [provisionally](Standing::Provisional), unless it was held before.
-    pub(crate) fn hold(&mut self, key: &Key, mode: ClaimMode, tenure: Tenure) {
-        self.places.hold(key, mode, tenure, self.snapshot.expect("a claim names a snapshot"));
+    pub(crate) fn hold(&mut self, key: &Key, mode: ClaimMode, lease_id: LockLeaseId) {
+        self.places.hold(key, mode, lease_id, self.snapshot.expect("a claim names a snapshot"));
     }
 
     /// In order, so that two statements cannot deadlock by claiming the same rows. A row that the transaction has

@@ -14,7 +14,7 @@ use crate::locks::lockers::{Lockers, keeping_out, table_kept};
 use crate::locks::positions::MOST_KEYS_AT_ONCE;
 use crate::stream::Stream;
 use crate::{Database, Error, Result, Transaction};
-use protocol::message::check::{Claim, ClaimMode, Pick, Question, Reply, Tenure};
+use protocol::message::check::{Claim, ClaimMode, LockLeaseId, Pick, Question, Reply};
 use protocol::{Epoch, Key, Node, NodeId, TableId, Topology};
 use std::time::Duration;
 
@@ -34,7 +34,7 @@ pub struct Regained {
     pub topology_version: u64,
     /// The transaction's tables, if it has no lock on a row that others can see, and keeps no writer out.
     pub tables_only_shared: Option<Vec<TableId>>,
-    batches: Vec<(Batch, Tenure)>,
+    batches: Vec<(Batch, LockLeaseId)>,
 }
 
 impl Database {
@@ -115,10 +115,10 @@ impl Transaction {
         if self.has_asked_for_locks() || table_of_user(lost).is_none() {
             return Err(Error::LockLost(lost.clone()));
         }
-        let (mut batches, topology) = (Vec::new(), self.database.seated_topology().await?);
+        let (mut batches, topology) = (Vec::new(), self.database.assigned_topology().await?);
         for batch in self.batches_of_locks(&topology)? {
-            let tenure = self.pick_again(&batch).await?;
-            batches.push((batch, tenure));
+            let lease_id = self.pick_again(&batch).await?;
+            batches.push((batch, lease_id));
         }
         let (since, mut tables) = (self.id().began, self.state().places.tables_of_rivals.to_vec());
         let tables_only_shared = tables.iter().copied().map(table_kept).collect();
@@ -145,8 +145,8 @@ impl Transaction {
         let is_alone = [open, here] == [Some(own); 2];
         if is_alone {
             let places = &mut self.state().places;
-            for (Batch { keys, .. }, tenure) in batches {
-                keys.iter().for_each(|key| places.note_tenure(key, tenure));
+            for (Batch { keys, .. }, lease_id) in batches {
+                keys.iter().for_each(|key| places.note_lease_id(key, lease_id));
             }
         }
         Ok(is_alone)
@@ -155,12 +155,12 @@ impl Transaction {
     fn batches_of_locks(&self, topology: &Topology) -> Result<Vec<Batch>> {
         let mut batches = Vec::<Batch>::new();
         for (key, mode) in self.state().places.lock_modes().filter(|(key, _)| table_of_user(key).is_some()) {
-            let (range, seat) = topology.checkers.get(key);
+            let (range, owner) = topology.checkers.get(key);
             // Only one of its two checkers would grant it.
             if mode == ClaimMode::Table && range.end < key.prefix_end() {
                 return Err(Error::LockLost(key.clone()));
             }
-            let checker = seat.expect("every partition has a checker").node;
+            let checker = owner.expect("every partition has a checker").node;
             let most =
                 if mode == ClaimMode::Table { super::escalation::TABLES_AT_ONCE } else { MOST_KEYS_AT_ONCE };
             let has_room = |it: &&mut Batch| (it.checker, it.mode) == (checker, mode) && it.keys.len() < most;
@@ -172,13 +172,13 @@ impl Transaction {
         Ok(batches)
     }
 
-    async fn pick_again(&self, &Batch { checker, mode, ref keys }: &Batch) -> Result<Tenure> {
+    async fn pick_again(&self, &Batch { checker, mode, ref keys }: &Batch) -> Result<LockLeaseId> {
         let claim = self.enter_queues(checker, &Vec::from_iter(keys), mode);
         let (claim, all) = (Claim { passes_hints: true, ..claim }, keys.len() as u32);
         match self.database.inquire(checker, Question::Pick { claim, eligible: all, want: all }).await {
-            Some(Reply::Picked(picks, tenure)) if picks.len() == keys.len() => {
+            Some(Reply::Picked(picks, lease_id)) if picks.len() == keys.len() => {
                 let missed = picks.iter().position(|pick| *pick != Pick::Taken);
-                missed.map_or(Ok(tenure), |place| Err(Error::LockLost(keys[place].clone())))
+                missed.map_or(Ok(lease_id), |place| Err(Error::LockLost(keys[place].clone())))
             }
             _ => Err(Error::Unavailable("a checker")),
         }

@@ -9,7 +9,7 @@ use crate::{Config, Database, Error, Result};
 use flow::Backoff;
 use futures_util::FutureExt;
 use futures_util::future::{Either, join_all, select};
-use protocol::message::check::{ClaimMode, Footprint, Question, Reply};
+use protocol::message::check::{ClaimMode, Question, ReadWriteSet, Reply};
 use protocol::{Generation, Key, Node, NodeId, TransactionId, limits, timing};
 use smallvec::{SmallVec, smallvec};
 use std::collections::BTreeMap;
@@ -85,24 +85,24 @@ impl Database {
     pub(crate) async fn await_stream_of_checker(&self, key: &Key) -> Result<()> {
         let (to, _) = self.fresh_epoch(Duration::ZERO).await?;
         let checker = self.checker_of(key).await?;
-        let footprint =
-            Footprint { generation: self.topology().generation, snapshot: to, ..Footprint::default() };
-        self.inquire(checker, Question::Refresh { footprint, to }).await;
+        let read_write_set =
+            ReadWriteSet { generation: self.topology().generation, snapshot: to, ..ReadWriteSet::default() };
+        self.inquire(checker, Question::Refresh { read_write_set, to }).await;
         Ok(())
     }
 
     /// Returns once the locks that this thread has given back are free for everybody, or their checker seems to have failed.
     pub async fn await_releases(&self) {
         let topology = self.topology();
-        let is_seated =
-            |checker: &NodeId| topology.checkers.values().flatten().any(|seat| seat.node == *checker);
+        let is_assigned =
+            |checker: &NodeId| topology.checkers.values().flatten().any(|owner| owner.node == *checker);
         let ping = async |checker| {
             let mut inquiry = Inquiry::default();
             inquiry.ask(self, checker, Question::Ping);
             inquiry.reply_within(self, timing::FAILURE_TIMEOUT).await
         };
         let checkers = self.checkers(|checkers| checkers.with_unread_releases());
-        join_all(checkers.into_iter().filter(is_seated).map(ping)).await;
+        join_all(checkers.into_iter().filter(is_assigned).map(ping)).await;
     }
 
     /// For operators: who holds or waits for each of `keys`, in order. A checker that does not answer is left out.
@@ -115,15 +115,16 @@ impl Database {
                 _ => None,
             }
         };
-        let by_seat = keys.chunk_by(|first, next| topology.checkers.get(first).0.contains(next));
-        let answers = join_all(by_seat.flat_map(|keys| keys.chunks(limits::KEYS_PER_TURN)).map(ask)).await;
+        let by_partition = keys.chunk_by(|first, next| topology.checkers.get(first).0.contains(next));
+        let answers =
+            join_all(by_partition.flat_map(|keys| keys.chunks(limits::KEYS_PER_TURN)).map(ask)).await;
         answers.into_iter().flatten().flatten().collect()
     }
 
     /// Waits before a question that met [`Reply::Moved`] is asked again, and adds that to the time `paused` so far.
     pub(crate) async fn pause_for_move(&self, paused: &mut Duration) -> Result<()> {
         let config = self.config();
-        if *paused >= config.read_patience {
+        if *paused >= config.read_timeout {
             return Err(Error::Unavailable("a checker"));
         }
         // A transfer takes as long as its sender is late. Doubling the pause would add as much again.
@@ -134,11 +135,11 @@ impl Database {
     }
 
     /// For a question that does no harm if it is heard twice. `None` if the checker stays silent, or
-    /// may have lost its seat.
+    /// may have lost its partition.
     pub(crate) async fn inquire(&self, checker: NodeId, question: Question) -> Option<Reply> {
         let (config, mut inquiry) = (self.config(), Inquiry::default());
         let (mut waited, mut due) = (Duration::ZERO, Duration::ZERO);
-        while waited < config.read_patience && !inquiry.has_moved(self) {
+        while waited < config.read_timeout && !inquiry.has_moved(self) {
             if waited >= due {
                 inquiry.ask(self, checker, question.clone());
                 due = waited + gap(waited, config);

@@ -11,7 +11,7 @@ use crate::locks::positions::Standing;
 use crate::locks::request::Inquiry;
 use crate::{Error, LockMode, Result, Transaction, Wait};
 use protocol::message::check::{
-    Access, Claim, ClaimMode, Patience, Precedence, Question, Refusal, Reply, Tenure,
+    Access, Claim, ClaimMode, LockLeaseId, Precedence, Question, Refusal, Reply, WaitLimit,
 };
 use protocol::{Epoch, Key, Node};
 
@@ -37,7 +37,7 @@ impl Transaction {
         for precedence in [Precedence::None, Precedence::OverAll] {
             let checker = self.database.checker_of(key).await?;
             let claim = Claim { precedence, ..self.enter_queues(checker, &[key], mode.claim_mode()) };
-            let question = Question::Claim { claim, wait: Patience::None, check: None };
+            let question = Question::Claim { claim, wait: WaitLimit::None, check: None };
             let reply = self.database.inquire(checker, question).await;
             if !matches!(reply, Some(Reply::Blocked { .. } | Reply::Changed(_))) {
                 break;
@@ -48,8 +48,8 @@ impl Transaction {
 
     /// Fails unless the turn at `key` has been the transaction's ever since it was taken.
     pub async fn confirm_turn(&self, key: &Key) -> Result<()> {
-        let tenure = self.state().places.tenure_of(key).ok_or_else(|| Error::LockLost(key.clone()))?;
-        self.confirm_holdings(|topology| super::lost::gather([(key, tenure)], topology)).await
+        let lease_id = self.state().places.lease_id_of(key).ok_or_else(|| Error::LockLost(key.clone()))?;
+        self.confirm_holdings(|topology| super::lost::gather([(key, lease_id)], topology)).await
     }
 
     /// Unless the key is locked.
@@ -60,8 +60,9 @@ impl Transaction {
     /// Keeps `key` from changing until the transaction ends, whatever became of it between the snapshot and now.
     pub async fn freeze(&self, key: &Key, wait: Wait) -> Result<()> {
         while !self.state().places.holds(key, ClaimMode::Share) {
-            if let Some(tenure) = self.claim(key, ClaimMode::Share, wait).await?.and_then(|news| news.turn) {
-                self.state().hold(key, ClaimMode::Share, tenure);
+            if let Some(lease_id) = self.claim(key, ClaimMode::Share, wait).await?.and_then(|news| news.turn)
+            {
+                self.state().hold(key, ClaimMode::Share, lease_id);
             }
         }
         self.count_as_locker(key, ClaimMode::Share);
@@ -96,15 +97,15 @@ impl Transaction {
         from: Epoch,
         to: Epoch,
     ) -> Result<bool> {
-        let give_up = self.database.now() + self.database.config().read_patience;
+        let give_up = self.database.now() + self.database.config().read_timeout;
         if from >= to || keys.is_empty() {
             return Ok(false);
         }
         loop {
-            let topology = self.database.seated_topology().await?;
+            let topology = self.database.assigned_topology().await?;
             let reads = keys.iter().map(|key| (key.clone(), access)).collect();
-            let footprints = self.state().footprints_since(from, reads, &[], &topology);
-            match self.database.confirm_footprints(footprints, to).await {
+            let read_write_sets = self.state().read_write_sets_since(from, reads, &[], &topology);
+            match self.database.confirm_read_write_sets(read_write_sets, to).await {
                 Ok(()) => return Ok(false),
                 Err(Refusal::Changed(_) | Refusal::TooOld) => return Ok(true),
                 Err(refusal) => self.pause_after(refusal, give_up).await?,
@@ -128,10 +129,10 @@ impl Transaction {
     /// The claim needs no reply, since others queue behind it whether or not it has its turn. It goes with the statement.
     pub(super) fn show_presence(&self) {
         let Some(key) = self.state().places.presence.clone() else { return };
-        let Some(seat) = self.database.topology().checkers.get(&key).1 else { return };
-        let claim = self.enter_queues(seat.node, &[&key], ClaimMode::Exclusive);
-        self.state().hold(&key, ClaimMode::Exclusive, Tenure::default());
-        let question = Question::Claim { claim, wait: Patience::None, check: None };
-        Inquiry::default().ask(&self.database, seat.node, question);
+        let Some(owner) = self.database.topology().checkers.get(&key).1 else { return };
+        let claim = self.enter_queues(owner.node, &[&key], ClaimMode::Exclusive);
+        self.state().hold(&key, ClaimMode::Exclusive, LockLeaseId::default());
+        let question = Question::Claim { claim, wait: WaitLimit::None, check: None };
+        Inquiry::default().ask(&self.database, owner.node, question);
     }
 }

@@ -14,7 +14,7 @@ use crate::locks::request::{self, Inquiry};
 use crate::state::buffer::Write;
 use crate::{Config, Database, Error, Result, Transaction, Wait};
 use futures_util::future::select;
-use protocol::message::check::{Claim, ClaimMode, News, Patience, Precedence, Question, Reply, Tenure};
+use protocol::message::check::{Claim, ClaimMode, LockLeaseId, News, Precedence, Question, Reply, WaitLimit};
 use protocol::{Key, Node, TableId, TransactionId, limits};
 use std::future::pending;
 use std::pin::pin;
@@ -35,7 +35,7 @@ enum Disorder {
 /// How a wait ended.
 pub(super) enum Waited {
     /// The keys are held, and unchanged since the snapshot.
-    Granted(Tenure),
+    Granted(LockLeaseId),
     Changed(News),
     /// The statement has left all of its rows, since it may have been in a cycle while it waited for this one.
     GaveWay(Key),
@@ -93,7 +93,7 @@ impl Vigil<'_> {
     }
 
     fn note_silence(&mut self) -> Result<()> {
-        if self.unanswered >= self.config.read_patience {
+        if self.unanswered >= self.config.read_timeout {
             return Err(Error::Unavailable("a checker"));
         }
         let timeout = self.timeout();
@@ -135,9 +135,9 @@ impl Transaction {
         state.places.has_news = true;
         state.places.is_only_trying = false;
         match &result {
-            Ok(Waited::Granted(tenure)) => {
+            Ok(Waited::Granted(lease_id)) => {
                 state.trace.note(format_args!("{} row locks are granted", keys.len()));
-                keys.iter().for_each(|key| state.hold(key, mode, *tenure));
+                keys.iter().for_each(|key| state.hold(key, mode, *lease_id));
             }
             Ok(Waited::GaveWay(_) | Waited::Divided) => {}
             Ok(Waited::Changed(_)) => {
@@ -176,8 +176,8 @@ impl Transaction {
         let times_given_way = self.state().places.times_given_way;
         let turn = async {
             match ahead.reply().await {
-                Reply::Turn(tenure) if self.state().places.times_given_way == times_given_way => {
-                    Ok(Waited::Granted(tenure))
+                Reply::Turn(lease_id) if self.state().places.times_given_way == times_given_way => {
+                    Ok(Waited::Granted(lease_id))
                 }
                 _ => pending().await,
             }
@@ -200,10 +200,10 @@ impl Transaction {
         // One that saw a change and came back wants the row whatever it holds.
         let changes_seen = self.state().places.changes_seen(keys[0]);
         let patient = match changes_seen {
-            0 if mode != ClaimMode::Add => Patience::UntilChanged,
+            0 if mode != ClaimMode::Add => WaitLimit::UntilChanged,
             // Only a statement can use the news, and running it again would start its time limit afresh.
-            1 if !statement.is_empty() && wait == Wait::Forever => Patience::UntilNear,
-            _ => Patience::UntilTurn,
+            1 if !statement.is_empty() && wait == Wait::Forever => WaitLimit::UntilNear,
+            _ => WaitLimit::UntilTurn,
         };
         let has_presence = self.state().places.presence.is_some();
         let mut vigil = Vigil {
@@ -219,22 +219,22 @@ impl Transaction {
             inquiry,
         };
         let is_shy = self.is_shy(statement);
-        let mut patience = if wait == Wait::No || is_shy { Patience::None } else { patient };
+        let mut wait_limit = if wait == Wait::No || is_shy { WaitLimit::None } else { patient };
         // A commit is acknowledged before its checkers see it and free its locks. A refusal that is final must not
         // rest on such a lock.
         let mut may_be_stale = wait == Wait::No || is_shy;
         if !vigil.inquiry.is_open() {
-            self.ask_for_turn(keys, mode, patience, &mut vigil).await?;
+            self.ask_for_turn(keys, mode, wait_limit, &mut vigil).await?;
         }
         loop {
-            patience = match self.listen(patience, &mut vigil).await? {
-                Some(Reply::Turn(tenure)) => return Ok(Waited::Granted(tenure)),
+            wait_limit = match self.listen(wait_limit, &mut vigil).await? {
+                Some(Reply::Turn(lease_id)) => return Ok(Waited::Granted(lease_id)),
                 // The claim was sent from a tentative snapshot, which has since moved past this change.
-                Some(Reply::Changed(news)) if Some(news.epoch) <= self.state().snapshot => Patience::None,
+                Some(Reply::Changed(news)) if Some(news.epoch) <= self.state().snapshot => WaitLimit::None,
                 Some(Reply::Changed(news)) => return Ok(Waited::Changed(news)),
                 Some(Reply::Blocked { key, .. }) if std::mem::take(&mut may_be_stale) => {
                     Box::pin(self.database.await_stream_of_checker(&key)).await?;
-                    Patience::None
+                    WaitLimit::None
                 }
                 Some(Reply::Blocked { key, .. }) if vigil.is_over() => {
                     return Err(Error::LockNotAvailable(key));
@@ -275,11 +275,11 @@ impl Transaction {
                     if !topology.checkers.get(keys[0]).0.contains(keys[keys.len() - 1]) {
                         return Ok(Waited::Divided);
                     }
-                    patience
+                    wait_limit
                 }
-                _ => Patience::None,
+                _ => WaitLimit::None,
             };
-            self.ask_for_turn(keys, mode, patience, &mut vigil).await?;
+            self.ask_for_turn(keys, mode, wait_limit, &mut vigil).await?;
         }
     }
 
@@ -309,7 +309,7 @@ impl Transaction {
         &self,
         keys: &[&Key],
         mode: ClaimMode,
-        wait: Patience,
+        wait: WaitLimit,
         vigil: &mut Vigil<'_>,
     ) -> Result<()> {
         let checker = self.database.checker_of(keys[0]).await?;
@@ -323,9 +323,9 @@ impl Transaction {
     }
 
     /// `None` when it is time to ask again.
-    async fn listen(&self, asked_with: Patience, vigil: &mut Vigil<'_>) -> Result<Option<Reply>> {
+    async fn listen(&self, asked_with: WaitLimit, vigil: &mut Vigil<'_>) -> Result<Option<Reply>> {
         let (database, asked_after, is_patient) =
-            (&self.database, vigil.waited, asked_with != Patience::None);
+            (&self.database, vigil.waited, asked_with != WaitLimit::None);
         loop {
             let timeout = vigil.timeout();
             if let Some(reply) = vigil.inquiry.reply_within(database, timeout).await {

@@ -1,7 +1,7 @@
 //! What tends to follow one moment of a transaction, and how far that can be trusted.
 
 use super::recipe::{Recipe, Values};
-use crate::commit::footprint::{Expected, merged};
+use crate::commit::read_write_set::{Expected, merged};
 use protocol::message::check::{Access, Allowance};
 use protocol::{Key, TableId};
 

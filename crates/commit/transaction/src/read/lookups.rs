@@ -32,7 +32,7 @@ const NO_REPLICA_REMEMBERS: Error = Error::Unavailable("a replica that still has
 /// How many lookups may be under way that were first sent to one replica.
 const WINDOW: usize = limits::KEYS_PER_TURN;
 /// While lookups are held, all replicas have queues. One that is answering then has this many times as long.
-const CROWDED_PATIENCE: u32 = 5;
+const CROWDED_TIMEOUT: u32 = 5;
 
 /// Many answers of this size fill a link too, so each counts as a piece. The driver tells of the pieces of long ones.
 const SMALLEST_PIECE_BYTES: usize = 4 << 10;
@@ -47,7 +47,7 @@ pub struct Reads {
     to_send: Vec<u64>,
     /// When to look at each pending read again, soonest first.
     reviews: VecDeque<(Time, u64)>,
-    /// By range, oldest first, each with the end of its patience. They have no reviews.
+    /// By range, oldest first, each with the end of its timeout. They have no reviews.
     held: BTreeMap<RangeId, VecDeque<(Time, u64)>>,
     next_sweep: Time,
     /// How much of each replica's window is in use.
@@ -73,7 +73,7 @@ struct Pending {
     snapshot: Epoch,
     lookup: Lookup,
     hash: u64,
-    patience: Duration,
+    timeout: Duration,
     /// Whether all its waiters may be holding up other transactions.
     blocks_others: bool,
     began: Option<Time>,
@@ -108,7 +108,7 @@ impl Pending {
     fn is_late(&self, now: Time) -> bool {
         let arriving = self.inflow.borrow().time - self.inflow_time_before;
         let excused = if self.is_set_back_again { Duration::ZERO } else { arriving };
-        self.began.is_some_and(|began| now - began >= self.patience + excused)
+        self.began.is_some_and(|began| now - began >= self.timeout + excused)
     }
 
     fn lose_bytes_of(&mut self, peer: NodeId, now: Time) {
@@ -159,18 +159,20 @@ impl Reads {
         &mut self,
         snapshot: Epoch,
         lookup: Lookup,
-        patience: Duration,
+        timeout: Duration,
         blocks_others: bool,
         inflow: &SharedInflow,
         sender: Sender<Result<Answer>>,
     ) {
         let hash = self.by_hash.hasher().hash_one((snapshot, &lookup));
-        let twin = self.by_hash.get(&hash).and_then(|id| self.pending.get_mut(id));
-        let twin = twin.filter(|twin| !twin.is_held() || twin.patience <= patience);
-        if let Some(twin) = twin.filter(|twin| twin.snapshot == snapshot && twin.lookup == lookup) {
-            twin.waiters.push(sender);
-            twin.patience = twin.patience.min(patience);
-            twin.blocks_others &= blocks_others;
+        let duplicate = self.by_hash.get(&hash).and_then(|id| self.pending.get_mut(id));
+        let duplicate = duplicate.filter(|duplicate| !duplicate.is_held() || duplicate.timeout <= timeout);
+        if let Some(duplicate) =
+            duplicate.filter(|duplicate| duplicate.snapshot == snapshot && duplicate.lookup == lookup)
+        {
+            duplicate.waiters.push(sender);
+            duplicate.timeout = duplicate.timeout.min(timeout);
+            duplicate.blocks_others &= blocks_others;
             self.merged += 1;
             return;
         }
@@ -180,7 +182,7 @@ impl Reads {
             snapshot,
             lookup,
             hash,
-            patience,
+            timeout,
             blocks_others,
             began: None,
             inflow: inflow.clone(),
@@ -274,7 +276,7 @@ impl Reads {
             return self.send(id, topology, config, context);
         }
         read.begin(context.now);
-        let (give_up, range) = (context.now + read.patience, range_for(&read.lookup, topology).id);
+        let (give_up, range) = (context.now + read.timeout, range_for(&read.lookup, topology).id);
         if self.held.contains_key(&range) || !self.send_first(id, topology, config, context) {
             self.held.entry(range).or_default().push_back((give_up, id));
         }
@@ -296,7 +298,7 @@ impl Reads {
         }
     }
 
-    /// Fails the held lookups whose patience has ended. Returns when to do that again.
+    /// Fails the held lookups whose timeout has passed. Returns when to do that again.
     fn sweep_held(&mut self, now: Time) -> Time {
         if now >= self.next_sweep {
             self.next_sweep = now + timing::JITTER;
@@ -327,7 +329,7 @@ impl Reads {
     }
 
     /// On a crowded machine everyone is slow, and a fixed limit would send every read twice.
-    fn patience(&self, config: &Config) -> Duration {
+    fn timeout(&self, config: &Config) -> Duration {
         self.selector.usual().timeout().min(config.ask_again_after).max(config.hedge_after)
     }
 
@@ -342,8 +344,8 @@ impl Reads {
         }
         if let Some(ask) = read.asks.last().filter(|ask| ask.state == AskState::Waiting) {
             let heard = self.selector.answered_at(ask.node).unwrap_or_default().max(ask.sent);
-            let is_busy = is_bulk(&read.lookup) || now - heard < self.patience(config);
-            let times = if self.held.is_empty() { 1 } else { CROWDED_PATIENCE };
+            let is_busy = is_bulk(&read.lookup) || now - heard < self.timeout(config);
+            let times = if self.held.is_empty() { 1 } else { CROWDED_TIMEOUT };
             if is_busy && now - ask.sent < times * config.ask_again_after {
                 return;
             }
@@ -358,7 +360,7 @@ impl Reads {
     /// It is only a guess, since a silent replica may have just come back, so a mere query does not go by it.
     fn is_hopeless(&self, read: &Pending, topology: &Topology, config: &Config, now: Time) -> bool {
         let is_too_old = |ask: &Ask| ask.state == AskState::TooOld;
-        let is_gone = |node: &NodeId| self.selector.silence(*node, now) >= config.read_patience;
+        let is_gone = |node: &NodeId| self.selector.silence(*node, now) >= config.read_timeout;
         let has_failed = |node: &NodeId| {
             read.asks.iter().any(|ask| ask.node == *node && (is_too_old(ask) || is_gone(node)))
         };

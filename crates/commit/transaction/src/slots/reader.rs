@@ -159,7 +159,7 @@ impl<G: Gather> LogReader<G> {
                 continue;
             }
             let config = self.database.config();
-            if self.database.now() >= *give_up_at.get_or_insert(self.database.now() + config.read_patience) {
+            if self.database.now() >= *give_up_at.get_or_insert(self.database.now() + config.read_timeout) {
                 return Err(Error::Unavailable("the row log"));
             }
             self.database.sleep(config.hedge_after).await;

@@ -228,11 +228,11 @@ impl Transaction {
         let asked = Vec::from_iter(rows.iter().flat_map(|key| [key.clone(), existence_key(key)]));
         let mut rest = &asked[..];
         while let Some(first) = rest.first() {
-            let topology = self.database.seated_topology().await?;
-            let (range, seat) = topology.checkers.get(first);
+            let topology = self.database.assigned_topology().await?;
+            let (range, owner) = topology.checkers.get(first);
             let count = rest.partition_point(|key| range.contains(key)).min(MOST_KEYS_AT_ONCE);
             let question = Question::Deleted { keys: rest[..count].to_vec(), from, to };
-            match self.database.inquire(seat.expect("every partition has a checker").node, question).await {
+            match self.database.inquire(owner.expect("every partition has a checker").node, question).await {
                 Some(Reply::Deleted(keys)) => {
                     for key in keys {
                         _ = rows.remove(&key) || rows.remove(&row_beside(&key));

@@ -33,7 +33,7 @@ impl Database {
     /// nothing changes, and the commit will meet that objection.
     pub async fn confirm_long_holder(&self, transaction: Weak<Transaction>) -> Option<()> {
         let (present, topology) = (self.stream(Stream::newest_epoch)?, self.topology());
-        let (confirmation, to, mut footprints) = {
+        let (confirmation, to, mut read_write_sets) = {
             let transaction = transaction.upgrade()?;
             // Its statement may have been preempted in the middle of anything.
             let mut state = transaction.state.try_borrow_mut().ok()?;
@@ -49,11 +49,11 @@ impl Database {
                 return None;
             }
             let (confirmation, to) = state.begin_confirmation(present);
-            (confirmation, to, state.earlier_footprints(&topology))
+            (confirmation, to, state.earlier_read_write_sets(&topology))
         };
-        while !footprints.is_empty() {
-            let some = footprints.split_off(footprints.len().saturating_sub(ASKED_AT_ONCE));
-            self.confirm_footprints(some, to).await.ok()?;
+        while !read_write_sets.is_empty() {
+            let some = read_write_sets.split_off(read_write_sets.len().saturating_sub(ASKED_AT_ONCE));
+            self.confirm_read_write_sets(some, to).await.ok()?;
         }
         transaction.upgrade()?.state.try_borrow_mut().ok()?.end_confirmation(confirmation);
         Some(())

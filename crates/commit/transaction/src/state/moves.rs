@@ -181,11 +181,11 @@ impl Transaction {
             let asked = std::mem::take(&mut open);
             let mut rest = &asked[..];
             while let Some((first, ..)) = rest.first() {
-                let topology = self.database.seated_topology().await?;
-                let (range, seat) = topology.checkers.get(first);
+                let topology = self.database.assigned_topology().await?;
+                let (range, owner) = topology.checkers.get(first);
                 let count = rest.partition_point(|it| range.contains(&it.0)).min(MOST_KEYS_AT_ONCE);
                 let (keys, from) = rest[..count].iter().map(|it| (it.0.clone(), it.1)).unzip();
-                let checker = seat.expect("every partition has a checker").node;
+                let checker = owner.expect("every partition has a checker").node;
                 match self.database.inquire(checker, Question::Fates { keys, from, to }).await {
                     Some(Reply::Fates(fates)) if fates.len() == count => {
                         for (fate, &(.., place)) in fates.into_iter().zip(rest) {

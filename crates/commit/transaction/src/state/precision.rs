@@ -12,7 +12,7 @@ use super::State;
 use super::buffer::{Read, Target, Write};
 use crate::{Expected, Reading};
 use bytes::Bytes;
-use protocol::message::check::{Footprint, LONGEST_IMAGE};
+use protocol::message::check::{LONGEST_IMAGE, ReadWriteSet};
 use protocol::message::read::{Page, Scan};
 use protocol::row::Filter;
 use protocol::{HashSet, Key, NodeId, TableId, limits};
@@ -86,17 +86,17 @@ impl State {
 }
 
 impl FilteredTables {
-    /// Adds images to the footprints of an attempt, but not for keys that are `expected` to be written again.
+    /// Adds images to the read and write sets of an attempt, but not for keys that are `expected` to be written again.
     pub fn show_images(
         &mut self,
         state: &State,
         expected: &Expected,
-        footprints: &mut BTreeMap<NodeId, Footprint>,
+        read_write_sets: &mut BTreeMap<NodeId, ReadWriteSet>,
     ) {
         if self.0.len() >= MOST_TABLES {
             self.0.clear();
         }
-        let reads = footprints.values().flat_map(|footprint| &footprint.ranges);
+        let reads = read_write_sets.values().flat_map(|read_write_set| &read_write_set.ranges);
         self.0.extend(
             reads.filter(|read| !read.filters.is_empty()).filter_map(|read| read.range.start.table()),
         );
@@ -112,7 +112,7 @@ impl FilteredTables {
             Write::Delete => Some((key.clone(), None)),
             _ => None,
         };
-        for Footprint { keys, images, .. } in footprints.values_mut() {
+        for ReadWriteSet { keys, images, .. } in read_write_sets.values_mut() {
             *images = keys.iter().map(|(key, _)| key).filter(is_worth_showing).filter_map(image).collect();
         }
     }

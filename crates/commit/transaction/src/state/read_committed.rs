@@ -13,7 +13,7 @@ use crate::locks::Skipping;
 use crate::state::found_rows::{FirstRun, FoundRows};
 use crate::state::{Savepoint, State};
 use crate::{Error, Isolation, Result, Transaction};
-use protocol::message::check::{Access, ClaimMode, Footprint};
+use protocol::message::check::{Access, ClaimMode, ReadWriteSet};
 use protocol::row::Columns;
 use protocol::{Epoch, Key, NodeId, Topology, limits};
 use std::collections::BTreeSet;
@@ -152,7 +152,7 @@ impl State {
         from
     }
 
-    /// Returns what [`Self::earlier_footprints`] will now cover, which is to be confirmed to `to` or later.
+    /// Returns what [`Self::earlier_read_write_sets`] will now cover, which is to be confirmed to `to` or later.
     pub(super) fn begin_confirmation(&mut self, to: Epoch) -> (Confirmation, Epoch) {
         let snapshot = self.base_on_snapshot();
         let to = self.statements.bases.iter().fold(to.max(snapshot), |to, base| to.max(base.snapshot));
@@ -176,19 +176,19 @@ impl State {
     }
 
     /// One for each base and checker.
-    pub(super) fn earlier_footprints(&self, topology: &Topology) -> Vec<(NodeId, Footprint)> {
-        let (mut footprints, mut previous) = (Vec::new(), Base::default());
+    pub(super) fn earlier_read_write_sets(&self, topology: &Topology) -> Vec<(NodeId, ReadWriteSet)> {
+        let (mut read_write_sets, mut previous) = (Vec::new(), Base::default());
         for &base in &self.statements.bases {
             let keys = self.writes.accesses_between(previous.writes..base.writes).collect();
             let reads = &self.reads.as_slice()[previous.reads..base.reads];
-            footprints.extend(self.footprints_since(base.snapshot, keys, reads, topology));
+            read_write_sets.extend(self.read_write_sets_since(base.snapshot, keys, reads, topology));
             previous = base;
         }
         if let (Some(id), Some(base)) = (self.public_id, self.statements.outcome_base) {
             let keys = vec![(outcome::key_of(id), Access::reading(Columns::ALL))];
-            footprints.extend(self.footprints_since(base, keys, &[], topology));
+            read_write_sets.extend(self.read_write_sets_since(base, keys, &[], topology));
         }
-        footprints
+        read_write_sets
     }
 
     /// For `SKIP LOCKED` in a statement that has been started again to [catch up](Transaction::catch_up_with_sharers_of_rows):
@@ -359,17 +359,20 @@ impl Transaction {
         self.confirm_part_of_earlier_statements(|_| {}).await
     }
 
-    /// The same, for a caller that has other proof of what `narrow` takes out of each footprint.
-    pub(super) async fn confirm_part_of_earlier_statements(&self, narrow: fn(&mut Footprint)) -> Result<()> {
-        let give_up = self.database.now() + self.database.config().read_patience;
+    /// The same, for a caller that has other proof of what `narrow` takes out of each read and write set.
+    pub(super) async fn confirm_part_of_earlier_statements(
+        &self,
+        narrow: fn(&mut ReadWriteSet),
+    ) -> Result<()> {
+        let give_up = self.database.now() + self.database.config().read_timeout;
         'asking: loop {
-            let topology = self.database.seated_topology().await?;
+            let topology = self.database.assigned_topology().await?;
             let to = self.working_snapshot().await?;
-            let mut footprints = self.state().earlier_footprints(&topology);
-            footprints.iter_mut().for_each(|(_, footprint)| narrow(footprint));
-            while !footprints.is_empty() {
-                let some = footprints.split_off(footprints.len().saturating_sub(ASKED_AT_ONCE));
-                if let Err(refusal) = self.database.confirm_footprints(some, to).await {
+            let mut read_write_sets = self.state().earlier_read_write_sets(&topology);
+            read_write_sets.iter_mut().for_each(|(_, read_write_set)| narrow(read_write_set));
+            while !read_write_sets.is_empty() {
+                let some = read_write_sets.split_off(read_write_sets.len().saturating_sub(ASKED_AT_ONCE));
+                if let Err(refusal) = self.database.confirm_read_write_sets(some, to).await {
                     self.pause_after(refusal, give_up).await?;
                     continue 'asking;
                 }

@@ -10,7 +10,7 @@ use crate::state::buffer::{Read, Target, Write};
 use crate::{Database, Error, Result, Transaction};
 use cache::Budget;
 use futures_util::future::try_join_all;
-use protocol::message::check::{Counter, Footprint, Question, RangeRead, Refusal, Reply};
+use protocol::message::check::{Counter, Question, RangeRead, ReadWriteSet, Refusal, Reply};
 use protocol::message::read::{Answer, Lookup};
 use protocol::row::{self, Cell, Columns};
 use protocol::{Epoch, Key, KeyRange, NodeId, Time, limits};
@@ -35,7 +35,7 @@ impl Transaction {
         self.database.know_schema_through(to).await?;
         self.check_guards(from, to)?;
         let mut compared = Compared::new();
-        let give_up = self.database.now() + self.database.config().read_patience;
+        let give_up = self.database.now() + self.database.config().read_timeout;
         let is_confirmed = self.is_unchanged_in_cache(&key, from, to).await?;
         while !is_confirmed && let Err(refusal) = self.confirm_unchanged(to, &compared).await? {
             match refusal {
@@ -102,14 +102,14 @@ impl Transaction {
         to: Epoch,
         except: &Compared,
     ) -> Result<std::result::Result<(), Refusal>> {
-        let topology = self.database.seated_topology().await?;
-        let mut footprints = self.state().footprints(&topology, true, self.database.config());
-        for footprint in footprints.values_mut() {
-            footprint.keys.retain(|(key, _)| !except.contains_key(key));
-            footprint.counters.retain(|(key, _)| !except.contains_key(key));
-            except.keys().for_each(|key| leave_out(key, &mut footprint.ranges));
+        let topology = self.database.assigned_topology().await?;
+        let mut read_write_sets = self.state().read_write_sets(&topology, true, self.database.config());
+        for read_write_set in read_write_sets.values_mut() {
+            read_write_set.keys.retain(|(key, _)| !except.contains_key(key));
+            read_write_set.counters.retain(|(key, _)| !except.contains_key(key));
+            except.keys().for_each(|key| leave_out(key, &mut read_write_set.ranges));
         }
-        Ok(self.database.confirm_footprints(footprints, to).await)
+        Ok(self.database.confirm_read_write_sets(read_write_sets, to).await)
     }
 
     /// Waits before checkers are asked again, or fails if that is of no use.
@@ -147,15 +147,15 @@ impl Transaction {
 }
 
 impl Database {
-    /// Has each checker confirm that nothing in its footprint changed between that footprint's snapshot and `to`.
-    pub(crate) async fn confirm_footprints(
+    /// Has each checker confirm that nothing in its read and write set changed between that set's snapshot and `to`.
+    pub(crate) async fn confirm_read_write_sets(
         &self,
-        footprints: impl IntoIterator<Item = (NodeId, Footprint)>,
+        read_write_sets: impl IntoIterator<Item = (NodeId, ReadWriteSet)>,
         to: Epoch,
     ) -> std::result::Result<(), Refusal> {
-        let confirm = async |(checker, footprint)| {
-            for footprint in in_parts(footprint, self.config().most_exact_reads) {
-                match self.inquire(checker, Question::Refresh { footprint, to }).await {
+        let confirm = async |(checker, read_write_set)| {
+            for read_write_set in in_parts(read_write_set, self.config().most_exact_reads) {
+                match self.inquire(checker, Question::Refresh { read_write_set, to }).await {
                     Some(Reply::Refreshed(Ok(()))) => {}
                     Some(Reply::Refreshed(Err(last @ (Refusal::Changed(_) | Refusal::TooOld)))) => {
                         return Err(last);
@@ -165,7 +165,7 @@ impl Database {
             }
             Ok(true)
         };
-        let confirmed = try_join_all(footprints.into_iter().map(confirm)).await;
+        let confirmed = try_join_all(read_write_sets.into_iter().map(confirm)).await;
         confirmed.and_then(|each| if each.contains(&false) { Err(Refusal::NotNow) } else { Ok(()) })
     }
 }
@@ -212,12 +212,12 @@ fn leave_out(key: &Key, reads: &mut Vec<RangeRead>) {
 }
 
 /// A refresh leaves nothing behind at a checker, so it can be asked in parts, between which others are served.
-fn in_parts(mut rest: Footprint, most: usize) -> impl Iterator<Item = Footprint> {
+fn in_parts(mut rest: ReadWriteSet, most: usize) -> impl Iterator<Item = ReadWriteSet> {
     fn take_last<T>(items: &mut Vec<T>, most: usize) -> Vec<T> {
         if items.len() <= most { std::mem::take(items) } else { items.split_off(items.len() - most) }
     }
     std::iter::from_fn(move || {
-        (rest.size() > 0).then(|| Footprint {
+        (rest.size() > 0).then(|| ReadWriteSet {
             keys: take_last(&mut rest.keys, most),
             ranges: take_last(&mut rest.ranges, most),
             counters: take_last(&mut rest.counters, most),

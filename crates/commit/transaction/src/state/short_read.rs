@@ -42,7 +42,7 @@ impl ShortRead {
 }
 
 impl State {
-    /// Counts the `wait` for some `answers` against the patience of a short read, but for the time in which they were `arriving`.
+    /// Counts the `wait` for some `answers` against the timeout of a short read, but for the time in which they were `arriving`.
     pub(super) fn count_exchange(
         &mut self,
         wait: Range<Time>,

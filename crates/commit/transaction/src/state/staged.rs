@@ -11,7 +11,7 @@ use super::buffer::{Read, Write};
 use super::{Savepoint, Target};
 use crate::commit::machine::Validation;
 use crate::{Error, Result, Transaction};
-use protocol::message::check::{Counter, Footprint, RangeRead, Refusal};
+use protocol::message::check::{Counter, RangeRead, ReadWriteSet, Refusal};
 use protocol::message::read::Lookup;
 use protocol::row::Columns;
 use protocol::{Change, Changes, Epoch, Key, KeyRange, Operation, TableId};
@@ -85,19 +85,19 @@ impl KnownChanges {
         key.table().is_some_and(|table| self.tables.contains(&table))
     }
 
-    /// Takes out of `footprint` all that is known to be unchanged. Fails with a key that has changed.
-    fn settle(&self, footprint: &mut Footprint) -> std::result::Result<(), Key> {
-        let keys = footprint.keys.iter().filter_map(|(key, _)| self.keys.get(key));
-        let ranges = footprint.ranges.iter().filter_map(|RangeRead { range, .. }| {
+    /// Takes out of `read_write_set` all that is known to be unchanged. Fails with a key that has changed.
+    fn settle(&self, read_write_set: &mut ReadWriteSet) -> std::result::Result<(), Key> {
+        let keys = read_write_set.keys.iter().filter_map(|(key, _)| self.keys.get(key));
+        let ranges = read_write_set.ranges.iter().filter_map(|RangeRead { range, .. }| {
             self.keys.range::<Key, _>(&range.start..).next().filter(|key| range.contains(key))
         });
         if let Some(changed) = keys.chain(ranges).next() {
             return Err(changed.clone());
         }
-        footprint.keys.retain(|(key, _)| !self.speaks_for(key));
-        footprint.images.retain(|(key, _)| !self.speaks_for(key));
-        footprint.counters.retain(|(key, _)| !self.speaks_for(key));
-        footprint.ranges.retain(|read| !self.speaks_for(&read.range.start));
+        read_write_set.keys.retain(|(key, _)| !self.speaks_for(key));
+        read_write_set.images.retain(|(key, _)| !self.speaks_for(key));
+        read_write_set.counters.retain(|(key, _)| !self.speaks_for(key));
+        read_write_set.ranges.retain(|read| !self.speaks_for(&read.range.start));
         Ok(())
     }
 }
@@ -159,13 +159,13 @@ impl Transaction {
     /// Fails if `table` has been written since the last call, which spares the rest of a long copy. A commit that
     /// [requires](Self::require_table) it would fail too. What the checkers do not know of is left for that to find.
     pub async fn check_table(&self, table: TableId) -> Result<()> {
-        let (snapshot, topology) = (self.snapshot().await?, self.database.seated_topology().await?);
+        let (snapshot, topology) = (self.snapshot().await?, self.database.assigned_topology().await?);
         let (to, _) = self.database.fresh_epoch(Duration::ZERO).await?;
         let from = self.state().staged.watched.insert(table, to).map_or(snapshot, |last| last.max(snapshot));
         let reads: Vec<_> =
             buckets_of(table).map(|it| Read::new(Target::Range(it), Columns::ALL, true)).collect();
-        let footprints = self.state().footprints_since(from, Vec::new(), &reads, &topology);
-        match self.database.confirm_footprints(footprints, to).await {
+        let read_write_sets = self.state().read_write_sets_since(from, Vec::new(), &reads, &topology);
+        match self.database.confirm_read_write_sets(read_write_sets, to).await {
             Err(Refusal::Changed(key)) => Err(Error::Conflict(key)),
             _ => Ok(()),
         }
@@ -211,10 +211,10 @@ impl Transaction {
         if !self.state().statements.has_passed_unjudged_schema {
             return Ok(());
         }
-        let topology = self.database.seated_topology().await?;
+        let topology = self.database.assigned_topology().await?;
         let known = KnownChanges { keys: changed(), ..KnownChanges::default() };
-        let mut footprints = self.state().earlier_footprints(&topology);
-        footprints.iter_mut().try_for_each(|(_, it)| known.settle(it)).map_err(|_| Error::SchemaChanged)
+        let mut read_write_sets = self.state().earlier_read_write_sets(&topology);
+        read_write_sets.iter_mut().try_for_each(|(_, it)| known.settle(it)).map_err(|_| Error::SchemaChanged)
     }
 
     /// Moves the snapshot to `to`, past the commits of the staged tables. It must come before the commit of a
@@ -231,23 +231,29 @@ impl Transaction {
             .tables
             .extend(self.state().staged.adopted.keys().chain([&TableId::SCHEMA, &TableId::NOTIFICATIONS]));
         let (mut validation, give_up) =
-            (self.state().validation(), self.database.now() + config.commit_patience);
+            (self.state().validation(), self.database.now() + config.commit_timeout);
         loop {
-            let topology = self.database.seated_topology().await?;
+            let topology = self.database.assigned_topology().await?;
             let unsettled = || {
-                let mut footprints = self.state().earlier_footprints(&topology);
-                footprints.extend(self.state().footprints(&topology, validation.covers_reads(), config));
-                let settled = footprints.iter_mut().try_for_each(|(_, it)| known.settle(it));
-                settled.map(|()| footprints).map_err(|_| Error::SchemaChanged)
+                let mut read_write_sets = self.state().earlier_read_write_sets(&topology);
+                read_write_sets.extend(self.state().read_write_sets(
+                    &topology,
+                    validation.covers_reads(),
+                    config,
+                ));
+                let settled = read_write_sets.iter_mut().try_for_each(|(_, it)| known.settle(it));
+                settled.map(|()| read_write_sets).map_err(|_| Error::SchemaChanged)
             };
-            match self.database.confirm_footprints(unsettled()?, to).await {
+            match self.database.confirm_read_write_sets(unsettled()?, to).await {
                 Ok(()) => break,
                 // As in the commit: snapshot isolation allows a stale read, at the price of exclusive deltas.
                 Err(Refusal::Changed(_) | Refusal::TooOld) if validation == Validation::ReadsIfUnchanged => {
                     validation = Validation::Writes
                 }
                 Err(Refusal::Changed(key)) => return Err(Error::changed(key)),
-                Err(Refusal::TooOld) => break Box::pin(self.compare_footprints(&unsettled()?, to)).await?,
+                Err(Refusal::TooOld) => {
+                    break Box::pin(self.compare_read_write_sets(&unsettled()?, to)).await?;
+                }
                 Err(_) if self.database.now() >= give_up => return Err(Error::Unavailable("a checker")),
                 Err(_) => self.database.sleep(config.ask_again_after).await,
             }

@@ -13,16 +13,16 @@ use super::reread::{COMPARED_AT_ONCE, compare_range};
 use super::row_beside;
 use crate::{Error, Isolation, Result, Transaction};
 use futures_util::future::{try_join, try_join_all};
-use protocol::message::check::{Counter, Footprint, RangeRead};
+use protocol::message::check::{Counter, RangeRead, ReadWriteSet};
 use protocol::row::{self, Cell, Columns};
 use protocol::{Epoch, HashSet, Key, NodeId, TableId};
 
 impl Transaction {
     /// As [`Self::confirm_earlier_statements`], where the checkers have forgotten.
     pub async fn vouch_for_earlier_statements(&self) -> Result<()> {
-        let (topology, to) = (self.database.seated_topology().await?, self.working_snapshot().await?);
-        let footprints = self.state().earlier_footprints(&topology);
-        self.compare_footprints(&footprints, to).await?;
+        let (topology, to) = (self.database.assigned_topology().await?, self.working_snapshot().await?);
+        let read_write_sets = self.state().earlier_read_write_sets(&topology);
+        self.compare_read_write_sets(&read_write_sets, to).await?;
         self.state().statements.forget_bases();
         Ok(())
     }
@@ -31,15 +31,18 @@ impl Transaction {
     /// another question.
     pub(crate) async fn vouch_for_locked_rows(&self, snapshot: Epoch) -> Result<()> {
         assert!(!self.changes_anything(), "values alone cannot vouch for a write under a lock");
-        let (topology, to) = (self.database.seated_topology().await?, self.working_snapshot().await?);
+        let (topology, to) = (self.database.assigned_topology().await?, self.working_snapshot().await?);
         // There, each statement has seen all that came before its own snapshot, and is promised no more.
         if self.isolation() != Isolation::ReadCommitted {
             self.compare_reads(snapshot, to).await?;
         }
-        let mut footprints = self.state().earlier_footprints(&topology);
-        footprints.iter_mut().for_each(|(_, footprint)| keep_only(footprint, is_users));
-        self.compare_rows(&footprints, to).await?;
-        self.confirm_part_of_earlier_statements(|footprint| keep_only(footprint, |key| !is_users(key))).await
+        let mut read_write_sets = self.state().earlier_read_write_sets(&topology);
+        read_write_sets.iter_mut().for_each(|(_, read_write_set)| keep_only(read_write_set, is_users));
+        self.compare_rows(&read_write_sets, to).await?;
+        self.confirm_part_of_earlier_statements(|read_write_set| {
+            keep_only(read_write_set, |key| !is_users(key))
+        })
+        .await
     }
 
     /// Fails unless all that the transaction has read at `from` would be read the same at `to`.
@@ -72,19 +75,19 @@ impl Transaction {
         Ok(())
     }
 
-    /// Fails unless each footprint covers the same rows at `to` as at its own snapshot.
-    pub(super) async fn compare_footprints(
+    /// Fails unless each read and write set covers the same rows at `to` as at its own snapshot.
+    pub(super) async fn compare_read_write_sets(
         &self,
-        footprints: &[(NodeId, Footprint)],
+        read_write_sets: &[(NodeId, ReadWriteSet)],
         to: Epoch,
     ) -> Result<()> {
-        if !footprints.iter().all(|(_, footprint)| self.is_only_about_rows(footprint)) {
+        if !read_write_sets.iter().all(|(_, read_write_set)| self.is_only_about_rows(read_write_set)) {
             return Err(Error::SnapshotTooOld);
         }
-        self.compare_rows(footprints, to).await
+        self.compare_rows(read_write_sets, to).await
     }
 
-    async fn compare_rows(&self, footprints: &[(NodeId, Footprint)], to: Epoch) -> Result<()> {
+    async fn compare_rows(&self, read_write_sets: &[(NodeId, ReadWriteSet)], to: Epoch) -> Result<()> {
         let parents: HashSet<Key> = {
             let state = self.state();
             state
@@ -94,7 +97,7 @@ impl Transaction {
                 .map(|read| read.target.start().clone())
                 .collect()
         };
-        for (_, Footprint { snapshot, keys, ranges, .. }) in footprints {
+        for (_, ReadWriteSet { snapshot, keys, ranges, .. }) in read_write_sets {
             let [before, after] = [*snapshot, to].map(|epoch| self.database.begin_reading_at(epoch));
             before.expect_writes();
             after.expect_writes();
@@ -118,20 +121,22 @@ impl Transaction {
                     .await?;
             }
         }
-        let counted =
-            footprints.iter().flat_map(|(_, footprint)| &footprint.counters).map(|(key, _)| key.clone());
+        let counted = read_write_sets
+            .iter()
+            .flat_map(|(_, read_write_set)| &read_write_set.counters)
+            .map(|(key, _)| key.clone());
         self.rebase_counters(&Vec::from_iter(counted), to).await?;
         self.database.count(|counters| counters.rereads += 1);
         Ok(())
     }
 
     /// The keys of the system's own tables may conflict without holding anything, but for outcomes, which are written once.
-    fn is_only_about_rows(&self, footprint: &Footprint) -> bool {
+    fn is_only_about_rows(&self, read_write_set: &ReadWriteSet) -> bool {
         let state = self.state();
         let is_outcome = |key: &Key| key.table() == Some(TableId::OUTCOMES);
         let is_lock = |key: &Key| matches!(state.writes.get(key), Some(Write::Touch | Write::SharedTouch));
-        footprint.keys.iter().all(|(key, _)| (is_users(key) || is_outcome(key)) && !is_lock(key))
-            && footprint.ranges.iter().all(|read| is_users(&read.range.start))
+        read_write_set.keys.iter().all(|(key, _)| (is_users(key) || is_outcome(key)) && !is_lock(key))
+            && read_write_set.ranges.iter().all(|read| is_users(&read.range.start))
     }
 
     /// Has the deltas to these rows count from their values at `to`, which the checkers will remember.
@@ -162,7 +167,7 @@ fn is_users(key: &Key) -> bool {
     key.table().is_some_and(|table| table >= TableId::FIRST_FOR_USERS)
 }
 
-fn keep_only(footprint: &mut Footprint, is_kept: fn(&Key) -> bool) {
-    footprint.keys.retain(|(key, _)| is_kept(key));
-    footprint.ranges.retain(|read| is_kept(&read.range.start));
+fn keep_only(read_write_set: &mut ReadWriteSet, is_kept: fn(&Key) -> bool) {
+    read_write_set.keys.retain(|(key, _)| is_kept(key));
+    read_write_set.ranges.retain(|read| is_kept(&read.range.start));
 }

@@ -12,7 +12,7 @@ use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
 const LABEL: &str = "of-cluster-";
-const SEAT_FILE: &str = "machine.json";
+const ADDRESS_FILE: &str = "machine.json";
 
 /// A file that says something by being there.
 #[derive(Clone, Copy)]
@@ -23,7 +23,7 @@ pub enum Mark {
 
 /// Where the topology has a machine's nodes.
 #[derive(PartialEq, Serialize, Deserialize)]
-pub struct Seat {
+pub struct MachineAddress {
     pub host: String,
     pub first_port: u16,
 }
@@ -103,27 +103,27 @@ impl Directory {
         Ok(())
     }
 
-    fn seat(&self) -> Option<Seat> {
-        serde_json::from_slice(&fs::read(self.root.join(SEAT_FILE)).ok()?).ok()
+    fn address(&self) -> Option<MachineAddress> {
+        serde_json::from_slice(&fs::read(self.root.join(ADDRESS_FILE)).ok()?).ok()
     }
 
     /// When this became a machine's directory, in milliseconds by that machine's clock.
-    pub fn seated_at(&self) -> Option<u64> {
-        let written = fs::metadata(self.root.join(SEAT_FILE)).ok()?.modified().ok()?;
+    pub fn address_saved_at(&self) -> Option<u64> {
+        let written = fs::metadata(self.root.join(ADDRESS_FILE)).ok()?.modified().ok()?;
         written.duration_since(std::time::UNIX_EPOCH).ok()?.as_millis().try_into().ok()
     }
 
-    pub fn ensure_seat(&self, seat: &Seat) -> Result<()> {
-        let (Some(Seat { host, first_port }), path) = (self.seat(), self.root.display()) else {
+    pub fn ensure_address(&self, address: &MachineAddress) -> Result<()> {
+        let (Some(MachineAddress { host, first_port }), path) = (self.address(), self.root.display()) else {
             return Ok(());
         };
         ensure!(
-            host == seat.host,
+            host == address.host,
             "{path} is the directory of {host}, not of {}; a machine under a new name starts with an empty one",
-            seat.host
+            address.host
         );
         ensure!(
-            first_port == seat.first_port,
+            first_port == address.first_port,
             "{path} is of a cluster with first_node = {first_port}, which cannot be changed"
         );
         Ok(())
@@ -132,18 +132,18 @@ impl Directory {
     /// For `up`, which would start every machine's nodes here.
     pub fn ensure_no_machines(&self) -> Result<()> {
         ensure!(
-            self.seat().is_none(),
+            self.address().is_none(),
             "{} is the directory of one machine of many; use `ledgerline run`",
             self.root.display()
         );
         Ok(())
     }
 
-    pub fn save_seat(&self, seat: &Seat) -> Result<()> {
-        if self.seat().as_ref() == Some(seat) {
+    pub fn save_address(&self, address: &MachineAddress) -> Result<()> {
+        if self.address().as_ref() == Some(address) {
             return Ok(());
         }
-        self.replace(SEAT_FILE, &serde_json::to_vec_pretty(seat)?, File::sync_all)
+        self.replace(ADDRESS_FILE, &serde_json::to_vec_pretty(address)?, File::sync_all)
     }
 
     pub fn has_mark(&self, mark: Mark) -> bool {

@@ -62,8 +62,12 @@ impl Cluster {
     fn answer(&mut self, node: NodeId, message: Message) -> Option<Message> {
         match message {
             Message::GetLoad(_) => {
-                let kept =
-                    self.topology.ranges.pieces().iter().filter(|it| it.1.keepers().any(|it| it == node));
+                let kept = self
+                    .topology
+                    .ranges
+                    .pieces()
+                    .iter()
+                    .filter(|it| it.1.all_replicas().any(|it| it == node));
                 let kept =
                     kept.map(|(keys, _)| KeptRange { keys: keys.clone(), size_bytes: 0, middle: None });
                 Some(Message::Load(Load { ranges: kept.collect(), ..Load::default() }))

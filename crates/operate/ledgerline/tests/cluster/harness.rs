@@ -12,8 +12,8 @@ use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 /// Only a hang takes this long.
-pub const PATIENCE: Duration = Duration::from_secs(180);
-const COMMAND_PATIENCE: Duration = Duration::from_secs(600);
+pub const TIMEOUT: Duration = Duration::from_secs(180);
+const COMMAND_TIMEOUT: Duration = Duration::from_secs(600);
 pub const SMALL: &str = "--gateways 2 --journals 2 --subscribers 6";
 
 pub fn ledgerline(line: &str) -> Command {
@@ -53,7 +53,7 @@ impl Outcome for Command {
         let child = self.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
         let (pid, (sender, receiver)) = (Pid::from_child(&child), std::sync::mpsc::channel());
         std::thread::spawn(move || sender.send(child.wait_with_output().unwrap()));
-        let output = receiver.recv_timeout(COMMAND_PATIENCE).unwrap_or_else(|_| {
+        let output = receiver.recv_timeout(COMMAND_TIMEOUT).unwrap_or_else(|_| {
             let _ = rustix::process::kill_process(pid, Signal::KILL);
             panic!("{self:?} hangs")
         });
@@ -81,7 +81,7 @@ pub fn eventually<T>(what: &str, mut attempt: impl FnMut() -> Option<T>) -> T {
         if let Some(found) = attempt() {
             return found;
         }
-        assert!(started.elapsed() < PATIENCE, "waited in vain for {what}");
+        assert!(started.elapsed() < TIMEOUT, "waited in vain for {what}");
         std::thread::sleep(Duration::from_millis(50));
     }
 }

@@ -97,7 +97,7 @@ fn a_gateway_that_is_short_of_memory_refuses_those_who_hold_it() {
         hoarder.run("CLOSE ALL").await.unwrap();
         assert_eq!(failure(&mut hoarder, "SELECT length(repeat('x', 3000000))").await, "none");
         // A large statement must also wait until the allocator has given the memory back.
-        let give_up_at = Instant::now() + PATIENCE;
+        let give_up_at = Instant::now() + TIMEOUT;
         while failure(&mut hoarder, "SELECT length(repeat('x', 20000000))").await != "none" {
             assert!(Instant::now() < give_up_at, "a large statement is still refused");
             tokio::time::sleep(Duration::from_millis(50)).await;

@@ -28,7 +28,8 @@ pub fn crumble(draft: &mut Draft, leaver: NodeId) {
             && buckets(&piece.keys).len() > 1
             && !piece.safe.is_empty()
     };
-    while let Some(index) = draft.keepers[&leaver].pieces.iter().copied().find(|index| is_lump(draft, *index))
+    while let Some(index) =
+        draft.replicas[&leaver].pieces.iter().copied().find(|index| is_lump(draft, *index))
     {
         let buckets = buckets(&draft.pieces[index].keys);
         draft.split(index, bucket_start(buckets.start.midpoint(buckets.end)), "splits_for_size");
@@ -46,8 +47,8 @@ pub fn even_out(draft: &mut Draft, history: &mut History) {
         return;
     }
     let (mean, margin) = (draft.mean_bulk, draft.mean_bulk * TOLERANCE);
-    let deviation = |node: &NodeId| (draft.keepers[node].bulk - mean).abs();
-    let mut uneven = draft.fit_by(|keeper| keeper.bulk);
+    let deviation = |node: &NodeId| (draft.replicas[node].bulk - mean).abs();
+    let mut uneven = draft.fit_by(|replica| replica.bulk);
     uneven.retain(|node| deviation(node) > margin);
     let streak =
         |node: &NodeId| (*node, history.uneven_rounds.get(node).map_or(1, |rounds| rounds.saturating_add(1)));
@@ -65,14 +66,14 @@ pub fn even_out(draft: &mut Draft, history: &mut History) {
 
 /// Makes one move that brings `node` nearer to the mean. Returns false if there is none.
 fn trade(draft: &mut Draft, node: NodeId, history: &History) -> bool {
-    let surplus = draft.keepers[&node].bulk - draft.mean_bulk;
+    let surplus = draft.replicas[&node].bulk - draft.mean_bulk;
     if surplus.abs() < draft.mean_bulk * TOLERANCE / 2.0 || (surplus < 0.0 && !draft.has_room(node, 0.0)) {
         return false;
     }
     // The most opposite partner comes first.
-    for partner in draft.fit_by(|keeper| keeper.bulk * surplus.signum()) {
+    for partner in draft.fit_by(|replica| replica.bulk * surplus.signum()) {
         let (from, to) = if surplus > 0.0 { (node, partner) } else { (partner, node) };
-        if draft.keepers[&from].bulk - draft.keepers[&to].bulk < draft.mean_bulk * TOLERANCE {
+        if draft.replicas[&from].bulk - draft.replicas[&to].bulk < draft.mean_bulk * TOLERANCE {
             return false;
         } else if !history.spares(to) && give(draft, from, to) {
             return true;
@@ -89,7 +90,7 @@ struct Portion {
 }
 
 fn give(draft: &mut Draft, from: NodeId, to: NodeId) -> bool {
-    let (giver, taker) = (&draft.keepers[&from], &draft.keepers[&to]);
+    let (giver, taker) = (&draft.replicas[&from], &draft.replicas[&to]);
     let gap = giver.bulk - taker.bulk;
     let ideal = (giver.bulk - draft.mean_bulk).min(draft.mean_bulk - taker.bulk).clamp(gap / 4.0, gap / 2.0);
     let is_allowed = |portion: &Portion| {

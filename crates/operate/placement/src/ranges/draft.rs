@@ -19,7 +19,7 @@ const MOST_LARGE_COPIES: f64 = 4.0;
 pub struct Piece {
     pub keys: KeyRange,
     pub spec: RangeSpec,
-    /// The keepers that keep up and would have all of it after a crash, with what the slots need of its row log.
+    /// The replicas that keep up and would have all of it after a crash, with what the slots need of its row log.
     pub safe: Vec<NodeId>,
     pub size_bytes: f64,
     pub middle: Option<Key>,
@@ -35,7 +35,7 @@ impl Piece {
     /// Its replicas once every copy is done.
     pub fn future(&self) -> impl Iterator<Item = NodeId> {
         let is_replaced = |node: &NodeId| self.spec.joining.iter().any(|join| join.replaces == Some(*node));
-        self.spec.keepers().filter(move |node| !is_replaced(node))
+        self.spec.all_replicas().filter(move |node| !is_replaced(node))
     }
 
     pub fn reads_each(&self) -> f64 {
@@ -54,7 +54,7 @@ pub fn buckets(keys: &KeyRange) -> std::ops::Range<usize> {
     begun_before(&keys.start)..begun_before(&keys.end)
 }
 
-pub struct Keeper {
+pub struct Replica {
     pub machine: usize,
     zone: Option<usize>,
     /// It is dead or draining.
@@ -77,7 +77,7 @@ pub struct Draft<'a> {
     pub steps: &'a mut Steps,
     /// In no order, so that a place in it stays good.
     pub pieces: Vec<Piece>,
-    pub keepers: HashMap<NodeId, Keeper>,
+    pub replicas: HashMap<NodeId, Replica>,
     /// The nodes that can be given work, by id.
     pub fit: Vec<NodeId>,
     /// Over the nodes that are staying.
@@ -94,12 +94,12 @@ impl<'a> Draft<'a> {
         config: &'a Config,
         steps: &'a mut Steps,
     ) -> Draft<'a> {
-        let (pieces, keepers) = (measure(topology, survey), keepers(topology, survey));
-        let staying = keepers.values().filter(|keeper| !keeper.is_leaving).count().max(1) as f64;
+        let (pieces, replicas) = (measure(topology, survey), all_replicas(topology, survey));
+        let staying = replicas.values().filter(|replica| !replica.is_leaving).count().max(1) as f64;
         let least_bytes = config.least_node_bytes as f64 * staying / REPLICAS as f64;
         let size_bytes: f64 = pieces.iter().map(|piece| piece.size_bytes).sum();
         let mut draft = Draft {
-            fit: topology.nodes_in(Role::Storage).filter(|node| keepers[node].is_fit).collect(),
+            fit: topology.nodes_in(Role::Storage).filter(|node| replicas[node].is_fit).collect(),
             bucket_bytes: (least_bytes - size_bytes).max(0.0) / BUCKETS as f64,
             last_id: pieces.iter().map(|piece| piece.spec.id).max().unwrap_or_default(),
             mean_reads: pieces.iter().map(|piece| piece.reads).sum::<f64>() / staying,
@@ -108,7 +108,7 @@ impl<'a> Draft<'a> {
             survey,
             steps,
             pieces,
-            keepers,
+            replicas,
         };
         for index in 0..draft.pieces.len() {
             draft.account(index, true);
@@ -125,17 +125,17 @@ impl<'a> Draft<'a> {
     fn account(&mut self, index: usize, add: bool) {
         let (piece, bulk, sign) = (&self.pieces[index], self.bulk(index), if add { 1.0 } else { -1.0 });
         for node in piece.future() {
-            let keeper = self.keepers.get_mut(&node).expect("a replica is a storage node");
-            keeper.bulk += sign * bulk;
-            keeper.reads += sign * piece.reads_each();
+            let replica = self.replicas.get_mut(&node).expect("a replica is a storage node");
+            replica.bulk += sign * bulk;
+            replica.reads += sign * piece.reads_each();
             if add {
-                keeper.pieces.push(index)
+                replica.pieces.push(index)
             } else {
-                keeper.pieces.retain(|other| *other != index)
+                replica.pieces.retain(|other| *other != index)
             }
             if !piece.spec.replicas.contains(&node) {
-                keeper.copies = if add { keeper.copies + 1 } else { keeper.copies - 1 };
-                keeper.copying_bytes += sign * piece.size_bytes;
+                replica.copies = if add { replica.copies + 1 } else { replica.copies - 1 };
+                replica.copying_bytes += sign * piece.size_bytes;
             }
         }
     }
@@ -150,14 +150,16 @@ impl<'a> Draft<'a> {
     /// How many of the piece's other replicas would be in the zone of `join.node`. `None` if one
     /// would be on its machine.
     pub fn crowding(&self, index: usize, join: Join) -> Option<usize> {
-        let (piece, newcomer) = (&self.pieces[index], &self.keepers[&join.node]);
-        let mut others = piece.spec.keepers().filter(|node| Some(*node) != join.replaces);
-        if others.any(|node| self.keepers[&node].machine == newcomer.machine) {
+        let (piece, newcomer) = (&self.pieces[index], &self.replicas[&join.node]);
+        let mut others = piece.spec.all_replicas().filter(|node| Some(*node) != join.replaces);
+        if others.any(|node| self.replicas[&node].machine == newcomer.machine) {
             return None;
         }
         let others = piece.future().filter(|node| Some(*node) != join.replaces);
         Some(
-            others.filter(|node| newcomer.zone.is_some() && self.keepers[node].zone == newcomer.zone).count(),
+            others
+                .filter(|node| newcomer.zone.is_some() && self.replicas[node].zone == newcomer.zone)
+                .count(),
         )
     }
 
@@ -168,23 +170,23 @@ impl<'a> Draft<'a> {
 
     /// The nodes with which `node` shares its largest piece.
     pub fn mirrors(&self, node: NodeId) -> Vec<NodeId> {
-        let largest = self.keepers[&node].pieces.iter().max_by_key(|index| self.bulk(**index) as u64);
+        let largest = self.replicas[&node].pieces.iter().max_by_key(|index| self.bulk(**index) as u64);
         largest.into_iter().flat_map(|index| self.pieces[*index].future()).filter(|it| *it != node).collect()
     }
 
     /// What a node has yet to copy, in halves of the largest range.
     pub fn backlog(&self, node: NodeId) -> u64 {
-        2 * self.keepers[&node].copying_bytes as u64 / self.config.most_range_bytes
+        2 * self.replicas[&node].copying_bytes as u64 / self.config.most_range_bytes
     }
 
     /// Whether its disk is down to its reserve, so that it is no use to wait for it.
     pub fn is_full(&self, node: NodeId) -> bool {
-        self.keepers[&node].room_bytes == 0.0
+        self.replicas[&node].room_bytes == 0.0
     }
 
     /// Whether `node` may take on one more copy now.
     pub fn has_room(&self, node: NodeId, size_bytes: f64) -> bool {
-        let Keeper { copies, copying_bytes, room_bytes, .. } = self.keepers[&node];
+        let Replica { copies, copying_bytes, room_bytes, .. } = self.replicas[&node];
         let bytes = copying_bytes.max(0.0) + size_bytes;
         let has_time =
             copies < MOST_COPIES && bytes <= MOST_LARGE_COPIES * self.config.most_range_bytes as f64;
@@ -245,8 +247,8 @@ impl<'a> Draft<'a> {
     }
 
     /// The fit nodes, from the least to the most by some measure.
-    pub fn fit_by(&self, measure: impl Fn(&Keeper) -> f64) -> Vec<NodeId> {
-        let mut nodes: Vec<_> = self.fit.iter().map(|node| (measure(&self.keepers[node]), *node)).collect();
+    pub fn fit_by(&self, measure: impl Fn(&Replica) -> f64) -> Vec<NodeId> {
+        let mut nodes: Vec<_> = self.fit.iter().map(|node| (measure(&self.replicas[node]), *node)).collect();
         nodes.sort_by(|left, right| left.0.total_cmp(&right.0));
         nodes.into_iter().map(|(_, node)| node).collect()
     }
@@ -258,15 +260,15 @@ impl<'a> Draft<'a> {
     }
 }
 
-fn keepers(topology: &Topology, survey: &Survey) -> HashMap<NodeId, Keeper> {
+fn all_replicas(topology: &Topology, survey: &Survey) -> HashMap<NodeId, Replica> {
     let mut numbers = BTreeMap::new();
     let mut number = |name| {
         let next = numbers.len();
         *numbers.entry(name).or_insert(next)
     };
-    let keeper = |node: NodeId| {
+    let replica = |node: NodeId| {
         let spec = &topology.nodes[&node];
-        let keeper = Keeper {
+        let replica = Replica {
             machine: number(&spec.machine),
             zone: spec.zone.as_ref().map(&mut number),
             is_leaving: spec.draining || survey.is_dead(node),
@@ -278,9 +280,9 @@ fn keepers(topology: &Topology, survey: &Survey) -> HashMap<NodeId, Keeper> {
             copying_bytes: 0.0,
             room_bytes: survey.load(node).and_then(|it| it.room_bytes).map_or(f64::INFINITY, |it| it as f64),
         };
-        (node, keeper)
+        (node, replica)
     };
-    topology.nodes_in(Role::Storage).map(keeper).collect()
+    topology.nodes_in(Role::Storage).map(replica).collect()
 }
 
 /// The topology's ranges, with what the nodes have said about them.
@@ -295,7 +297,7 @@ fn measure(topology: &Topology, survey: &Survey) -> Vec<Piece> {
             let piece = &mut pieces[topology.ranges.index_of(&kept.keys.start)];
             // An older word from a joiner could be about an earlier stay, whose rows it has since dropped.
             let has_joined =
-                load.applied >= topology.ranges_since && piece.spec.keepers().any(|it| it == node);
+                load.applied >= topology.ranges_since && piece.spec.all_replicas().any(|it| it == node);
             if piece.keys == kept.keys && (piece.spec.replicas.contains(&node) || has_joined) {
                 // The replica that has compacted best tells the truest size.
                 if piece.safe.is_empty() || (kept.size_bytes as f64) < piece.size_bytes {

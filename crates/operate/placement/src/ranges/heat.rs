@@ -34,7 +34,7 @@ pub fn sliver_reads(draft: &Draft) -> f64 {
 pub fn spread(draft: &mut Draft, history: &mut History) {
     let threshold = hot_reads(draft);
     let hot: Vec<_> =
-        draft.fit_by(|it| -it.reads).into_iter().filter(|it| draft.keepers[it].reads > threshold).collect();
+        draft.fit_by(|it| -it.reads).into_iter().filter(|it| draft.replicas[it].reads > threshold).collect();
     let spell = |node: &NodeId| {
         let before = history.hot_spells.get(node).copied().unwrap_or_default();
         (*node, HotSpell { rounds: before.rounds.saturating_add(1), ..before })
@@ -71,7 +71,7 @@ fn relieve(draft: &mut Draft, node: NodeId, spell: &mut HotSpell, history: &Hist
     let cooling_times = f64::from(spell.rounds) / f64::from(draft.config.rounds_until_cool);
     let earned_bytes = draft.config.most_range_bytes as f64 * cooling_times;
     // The most reads for the fewest bytes come first.
-    let mut pieces = draft.keepers[&node].pieces.clone();
+    let mut pieces = draft.replicas[&node].pieces.clone();
     let density = |index: usize| draft.pieces[index].reads_each() / (1e6 + draft.bulk(index));
     pieces.sort_by(|left, right| density(*right).total_cmp(&density(*left)));
     // What has been cut is moved in the next round, when its size is known.
@@ -83,7 +83,7 @@ fn relieve(draft: &mut Draft, node: NodeId, spell: &mut HotSpell, history: &Hist
     for index in pieces {
         let (piece, sliver) = (&draft.pieces[index], sliver_reads(draft));
         let reads = piece.reads_each();
-        if draft.keepers[&node].reads - deferred <= draft.mean_reads * RELIEVED {
+        if draft.replicas[&node].reads - deferred <= draft.mean_reads * RELIEVED {
             return;
         } else if piece.is_new {
             deferred += reads;
@@ -105,11 +105,11 @@ fn relieve(draft: &mut Draft, node: NodeId, spell: &mut HotSpell, history: &Hist
 
 /// The coolest node that could take this many reads of a piece from `from`, and stay cooler.
 fn coolest_for(draft: &Draft, index: usize, from: NodeId, reads: f64) -> Option<NodeId> {
-    let limit = draft.keepers[&from].reads - 1.5 * reads;
-    let cooler = draft.fit.iter().filter(|node| draft.keepers[node].reads < limit);
+    let limit = draft.replicas[&from].reads - 1.5 * reads;
+    let cooler = draft.fit.iter().filter(|node| draft.replicas[node].reads < limit);
     let has_room = |node: NodeId| draft.has_room(node, draft.pieces[index].size_bytes);
     let able = cooler.filter(|node| has_room(**node) && draft.may_move(index, from, **node));
-    able.min_by_key(|node| draft.keepers[node].reads as u64).copied()
+    able.min_by_key(|node| draft.replicas[node].reads as u64).copied()
 }
 
 /// Returns false if no node could take it.
@@ -120,11 +120,11 @@ fn move_to_coolest(draft: &mut Draft, index: usize, from: NodeId) -> bool {
     draft.start_copy(index, Join { node: coolest, replaces: Some(from) }, "moves_for_load");
     // The other replicas are about as hot. If they go along, the machines still mirror each other.
     for node in mirrors {
-        let (piece, keeper) = (&draft.pieces[index], &draft.keepers[&node]);
-        let gains = |from: &NodeId| keeper.reads < draft.keepers[from].reads - 1.5 * reads;
+        let (piece, replica) = (&draft.pieces[index], &draft.replicas[&node]);
+        let gains = |from: &NodeId| replica.reads < draft.replicas[from].reads - 1.5 * reads;
         let leaver = piece.future().filter(gains).find(|from| draft.may_move(index, *from, node));
-        let is_able = keeper.is_fit && draft.has_room(node, piece.size_bytes);
-        if leaver.is_some() && is_able && keeper.reads + reads <= warm_reads(draft) {
+        let is_able = replica.is_fit && draft.has_room(node, piece.size_bytes);
+        if leaver.is_some() && is_able && replica.reads + reads <= warm_reads(draft) {
             draft.start_copy(index, Join { node, replaces: leaver }, "moves_for_load");
         }
     }
@@ -161,9 +161,9 @@ fn cuts(piece: &Piece, reads: f64) -> Vec<Key> {
 
 fn widen(draft: &mut Draft, index: usize) {
     let wanted = (draft.pieces[index].reads / sliver_reads(draft)).ceil() as usize;
-    for node in draft.fit_by(|keeper| keeper.reads) {
+    for node in draft.fit_by(|replica| replica.reads) {
         let (piece, join) = (&draft.pieces[index], Join { node, replaces: None });
-        if piece.future().count() >= wanted || draft.keepers[&node].reads > warm_reads(draft) {
+        if piece.future().count() >= wanted || draft.replicas[&node].reads > warm_reads(draft) {
             return;
         }
         if draft.has_room(node, piece.size_bytes) && draft.crowding(index, join).is_some() {

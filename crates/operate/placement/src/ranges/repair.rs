@@ -15,7 +15,7 @@ pub fn finish_copies(draft: &mut Draft) {
             let is_safe = |node: &NodeId| piece.safe.contains(node);
             // While one replica is in trouble, a healthy one is not let go.
             let may_replace = |leaver| !is_safe(&leaver) || piece.spec.replicas.iter().all(is_safe);
-            if draft.keepers[&join.node].is_leaving {
+            if draft.replicas[&join.node].is_leaving {
                 draft.edit(index, "copies_abandoned", |piece| {
                     piece.spec.joining.retain(|other| *other != join)
                 });
@@ -39,12 +39,12 @@ pub struct Stranded {
 /// Replaces the replicas on dead and draining nodes, starting with the ranges that are worst off.
 /// Returns one for which no storage node anywhere is suitable.
 pub fn relieve(draft: &mut Draft) -> Option<Stranded> {
-    let leavers = draft.keepers.iter().filter(|(_, keeper)| keeper.is_leaving);
+    let leavers = draft.replicas.iter().filter(|(_, replica)| replica.is_leaving);
     let mut leavers: Vec<_> = leavers.map(|(node, _)| *node).collect();
     leavers.sort();
     leavers.iter().for_each(|leaver| bulk::crumble(draft, *leaver));
     let pieces = |leaver: &NodeId| {
-        draft.keepers[leaver].pieces.iter().map(|index| (*index, *leaver)).collect::<Vec<_>>()
+        draft.replicas[leaver].pieces.iter().map(|index| (*index, *leaver)).collect::<Vec<_>>()
     };
     let mut work: Vec<_> = leavers.iter().flat_map(pieces).collect();
     // With nothing to copy from, any of the silent replicas may be the last.
@@ -55,13 +55,13 @@ pub fn relieve(draft: &mut Draft) -> Option<Stranded> {
 
 fn replace(draft: &mut Draft, index: usize, leaver: NodeId) -> Result<(), Stranded> {
     let (piece, heir) = (&draft.pieces[index], |node| Join { node, replaces: Some(leaver) });
-    let stays = |node: &NodeId| !draft.keepers[node].is_leaving;
+    let stays = |node: &NodeId| !draft.replicas[node].is_leaving;
     let sound = piece.spec.replicas.iter().filter(|node| piece.safe.contains(node) && stays(node));
     // A copy that was only for balance is the quickest repair, and may be in the way of any other.
     // So is one for a drain, which cannot end while another replica is dead.
     let can_wait = |join: &Join, drained: NodeId| {
         (draft.survey.is_dead(leaver) && !draft.survey.is_dead(drained))
-            && draft.keepers[&join.node].machine != draft.keepers[&drained].machine
+            && draft.replicas[&join.node].machine != draft.replicas[&drained].machine
     };
     let is_optional = |join: &Join| join.replaces.is_none_or(|node| stays(&node) || can_wait(join, node));
     if piece.spec.joining.is_empty() && sound.count() >= REPLICAS {
@@ -74,10 +74,10 @@ fn replace(draft: &mut Draft, index: usize, leaver: NodeId) -> Result<(), Strand
         draft.start_copy(index, heir(optional.node), "repairs");
     } else if let Some(node) = best_join(draft, index, leaver) {
         draft.start_copy(index, heir(node), "repairs");
-    } else if !draft.keepers.keys().any(|node| stays(node) && draft.crowding(index, heir(*node)).is_some()) {
+    } else if !draft.replicas.keys().any(|node| stays(node) && draft.crowding(index, heir(*node)).is_some()) {
         return Err(Stranded {
             leaver,
-            others: piece.spec.keepers().filter(|node| *node != leaver).collect(),
+            others: piece.spec.all_replicas().filter(|node| *node != leaver).collect(),
         });
     }
     Ok(())
@@ -87,7 +87,7 @@ fn replace(draft: &mut Draft, index: usize, leaver: NodeId) -> Result<(), Strand
 pub fn is_under_way(draft: &Draft) -> bool {
     let mut replaced =
         draft.pieces.iter().flat_map(|piece| &piece.spec.joining).filter_map(|join| join.replaces);
-    replaced.any(|node| draft.keepers[&node].is_leaving)
+    replaced.any(|node| draft.replicas[&node].is_leaving)
 }
 
 /// The emptiest of the nodes that could start soonest, in the best zone that there is.
@@ -98,7 +98,7 @@ fn best_join(draft: &Draft, index: usize, leaver: NodeId) -> Option<NodeId> {
     let least = candidates.iter().min()?.0;
     let has_room = |node: NodeId| draft.has_room(node, draft.pieces[index].size_bytes);
     let best = candidates.into_iter().filter(|(crowding, node)| *crowding == least && has_room(*node));
-    best.map(|(_, node)| node).min_by_key(|node| (draft.backlog(*node), draft.keepers[node].bulk as u64))
+    best.map(|(_, node)| node).min_by_key(|node| (draft.backlog(*node), draft.replicas[node].bulk as u64))
 }
 
 /// Starts a storage node on another machine, to take the place of one that is leaving.

@@ -53,7 +53,7 @@ fn narrow(draft: &mut Draft, index: usize) {
     while draft.pieces[index].is_steady()
         && draft.pieces[index].spec.replicas.len() > ample_replicas(draft, index)
     {
-        let burden = |node: &NodeId| (draft.crowding_at(index, *node), draft.keepers[node].reads as u64);
+        let burden = |node: &NodeId| (draft.crowding_at(index, *node), draft.replicas[node].reads as u64);
         let leaver = draft.pieces[index].spec.replicas.iter().copied().max_by_key(burden);
         draft.edit(index, "replicas_dropped", |piece| {
             piece.spec.replicas.retain(|node| Some(*node) != leaver)
@@ -94,13 +94,13 @@ fn move_in_with(draft: &mut Draft, index: usize, neighbour: usize, history: &His
     }
     let margin = draft.mean_bulk * bulk::TOLERANCE / 2.0;
     let can_host = |node: &&NodeId| {
-        let keeper = &draft.keepers[node];
-        (keeper.is_fit && !history.spares(**node) && draft.has_room(**node, piece.size_bytes))
-            && (keeper.bulk + bulk <= draft.mean_bulk + margin || bulk < margin / 64.0)
-            && keeper.reads + piece.reads_each() <= heat::warm_reads(draft)
+        let replica = &draft.replicas[node];
+        (replica.is_fit && !history.spares(**node) && draft.has_room(**node, piece.size_bytes))
+            && (replica.bulk + bulk <= draft.mean_bulk + margin || bulk < margin / 64.0)
+            && replica.reads + piece.reads_each() <= heat::warm_reads(draft)
     };
     let can_spare =
-        |node: &&NodeId| draft.keepers[node].bulk - bulk >= draft.mean_bulk - margin || bulk < margin / 64.0;
+        |node: &&NodeId| draft.replicas[node].bulk - bulk >= draft.mean_bulk - margin || bulk < margin / 64.0;
     let leavers = piece.spec.replicas.iter().filter(|node| !hosts.contains(node)).filter(can_spare);
     let mut moves = leavers.flat_map(|from| hosts.iter().filter(can_host).map(move |to| (*from, *to)));
     if let Some((from, node)) = moves.find(|(from, to)| draft.may_move(index, *from, *to)) {

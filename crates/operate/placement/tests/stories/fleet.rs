@@ -5,7 +5,7 @@
 use placement::{Config, Placement};
 use protocol::message::admin::Admin;
 use protocol::message::cut::ToSequencer;
-use protocol::message::load::{KeptRange, Load, Seating};
+use protocol::message::load::{KeptRange, Load, Partitioning};
 use protocol::*;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
@@ -241,17 +241,17 @@ impl Fleet {
                 };
                 Some(Admin::Report { report, pid: 0, topology_version: self.topology().version }.into())
             }
-            Message::Seating(Seating::GetLoad) => {
+            Message::Partitioning(Partitioning::GetLoad) => {
                 let is_own =
                     |key: &&Key| self.topology().checkers.get(key).1.is_some_and(|it| it.node == node);
                 let keys: Vec<Key> = self.checked_keys.iter().filter(is_own).cloned().collect();
                 Some(
-                    Seating::Load { requests_per_second: self.checks_per_key * keys.len() as u64, keys }
+                    Partitioning::Load { requests_per_second: self.checks_per_key * keys.len() as u64, keys }
                         .into(),
                 )
             }
-            Message::Seating(Seating::Prepare { ranges, .. }) if !self.unready.contains(&node) => {
-                Some(Seating::Prepared { ranges }.into())
+            Message::Partitioning(Partitioning::Prepare { ranges, .. }) if !self.unready.contains(&node) => {
+                Some(Partitioning::Prepared { ranges }.into())
             }
             Message::Admin(Admin::HandOver(heir)) => {
                 self.heirs.push(heir);
@@ -282,8 +282,9 @@ impl Fleet {
         }
         for (keys, range) in next.ranges.pieces() {
             for (old_keys, old) in self.topology().ranges.divide(keys) {
-                let has_it =
-                    |node: &NodeId| old.keepers().any(|it| it == *node) && !self.is_copying(*node, &old_keys);
+                let has_it = |node: &NodeId| {
+                    old.all_replicas().any(|it| it == *node) && !self.is_copying(*node, &old_keys)
+                };
                 assert!(range.replicas.iter().all(has_it), "a replica of {keys:?} does not have it");
             }
         }
@@ -300,7 +301,7 @@ impl Fleet {
             let (old_keys, old_range) = old.ranges.get(&keys.start);
             range.since = if old_keys == keys { old_range.since } else { self.epoch() };
             for join in &range.joining {
-                let left = match old_range.keepers().any(|node| node == join.node) {
+                let left = match old_range.all_replicas().any(|node| node == join.node) {
                     true => self.copying.get(&(join.node, old_keys.start.clone())).copied(),
                     false => Some(f64::MAX),
                 };
@@ -358,7 +359,7 @@ impl Fleet {
             let kept = KeptRange { keys: keys.clone(), size_bytes, middle };
             let is_new = epoch.since(range.since) <= Duration::from_secs(2);
             let knows = |node: &NodeId| !(is_new && self.lagging.contains(&topology.nodes[node].machine));
-            for node in range.keepers().filter(knows).filter(|node| !self.is_copying(*node, keys)) {
+            for node in range.all_replicas().filter(knows).filter(|node| !self.is_copying(*node, keys)) {
                 let bloat = self.bloat.get(&topology.nodes[&node].machine).unwrap_or(&1.0);
                 let kept = KeptRange { size_bytes: (size_bytes as f64 * bloat) as u64, ..kept.clone() };
                 loads.entry(node).and_modify(|load| load.ranges.push(kept));
@@ -384,7 +385,7 @@ impl Fleet {
                 .map(|node| loads.entry(**node).and_modify(|load| load.reads.push(KeyRange::only(key))));
         }
         for (node, load) in &mut loads {
-            load.life = if self.ailing.contains(node) { self.seconds / 3 } else { 0 };
+            load.process_nonce = if self.ailing.contains(node) { self.seconds / 3 } else { 0 };
             load.reads_per_second =
                 (load.reads.len() as f64 * self.reads_per_second / samples.max(1) as f64) as u64;
             load.reads.truncate(128);

@@ -1,7 +1,7 @@
 //! What placement promises, on a model of a fleet. Run with `--nocapture` for the figures.
 
 mod fleet;
-mod seats;
+mod partitions;
 
 use fleet::{Fleet, spec};
 use protocol::{Epoch, Join, JournalId, NodeId, NodeSpec, Role, Topology};
@@ -165,8 +165,8 @@ fn a_full_disk_is_given_no_ranges() {
     fleet.silent.insert("m4".into());
     fleet.run(120);
     let topology = fleet.topology();
-    let keepers = topology.ranges.values().flat_map(|range| range.keepers());
-    let machines: BTreeSet<_> = keepers.map(|node| &topology.nodes[&node].machine[..]).collect();
+    let replicas = topology.ranges.values().flat_map(|range| range.all_replicas());
+    let machines: BTreeSet<_> = replicas.map(|node| &topology.nodes[&node].machine[..]).collect();
     assert_eq!(Vec::from_iter(machines), ["m0", "m1", "m2", "m3", "m5", "m7"]);
 }
 

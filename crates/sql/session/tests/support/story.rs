@@ -41,13 +41,13 @@ pub fn tell_at(level: &str, setup: &str, story: &str) {
             };
             sessions.insert(name, maybe_done(Box::pin(running)));
         }
-        let patience = Duration::from_millis(if expected.trim() == "…" { 100 } else { 1500 });
-        let mut patience = pin!(world.cluster.clock().sleep(patience));
+        let timeout = Duration::from_millis(if expected.trim() == "…" { 100 } else { 1500 });
+        let mut timeout = pin!(world.cluster.clock().sleep(timeout));
         let answer = world.cluster.block_on(poll_fn(|task| {
             sessions.values_mut().for_each(|session| _ = session.poll_unpin(task));
             match &sessions[name] {
                 MaybeDone::Done((_, answer)) => Poll::Ready(answer.clone()),
-                _ => patience.as_mut().poll(task).map(|()| "…".to_owned()),
+                _ => timeout.as_mut().poll(task).map(|()| "…".to_owned()),
             }
         }));
         let forms: Vec<_> = expected.split('/').map(str::trim).collect();

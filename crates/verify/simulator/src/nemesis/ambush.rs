@@ -69,48 +69,48 @@ impl Run {
     /// Replaces a machine that hangs, lets its successor help to commit, and wakes it beside the replica that lacks that.
     fn ambush_a_replacement(&mut self) {
         let (leader, followers) = self.any_group();
-        let (laggard, twin) = (followers[0], followers[1]);
+        let (laggard, replaced) = (followers[0], followers[1]);
         self.review_damage();
         if !self.damage.wounds.is_empty() {
             return;
         }
-        let Some(sleeper) = self.cluster.world.set_aside(twin) else { return };
-        self.note(format_args!("FAULT {twin} hangs, and is replaced"));
-        self.damage.machine = self.machine_of(twin);
-        self.damage.wounds.insert(twin, Wound::Hidden);
-        self.excused.insert(twin);
-        let old = self.cluster.disks[&twin].clone();
-        self.cluster.disks.insert(twin, if self.dice.percent(50) { old.emptied() } else { old.copy() });
-        self.cluster.crash(twin, false);
-        self.cluster.start_node(twin);
+        let Some(sleeper) = self.cluster.world.set_aside(replaced) else { return };
+        self.note(format_args!("FAULT {replaced} hangs, and is replaced"));
+        self.damage.machine = self.machine_of(replaced);
+        self.damage.wounds.insert(replaced, Wound::Hidden);
+        self.excused.insert(replaced);
+        let old = self.cluster.disks[&replaced].clone();
+        self.cluster.disks.insert(replaced, if self.dice.percent(50) { old.emptied() } else { old.copy() });
+        self.cluster.crash(replaced, false);
+        self.cluster.start_node(replaced);
         let (joining, selling, waking) =
             (self.dice.millis(20..=600), self.dice.millis(30..=200), self.dice.millis(100..=1_000));
         self.pass(joining);
 
         let until = self.now() + selling + waking;
         self.disturb(vec![leader], vec![laggard], Effect::Cut, until);
-        self.disturb(vec![laggard, twin], vec![twin, laggard], Effect::Cut, self.now() + selling);
+        self.disturb(vec![laggard, replaced], vec![replaced, laggard], Effect::Cut, self.now() + selling);
         self.rush();
         self.pass(selling);
-        if !self.supervised.nodes.contains_key(&twin) {
+        if !self.supervised.nodes.contains_key(&replaced) {
             return;
         }
-        self.note(format_args!("FAULT the machine that was {twin} wakes"));
+        self.note(format_args!("FAULT the machine that was {replaced} wakes"));
         self.stage.count("replaced_machines_woken_total");
-        self.cluster.crash(twin, false);
+        self.cluster.crash(replaced, false);
         // A repair that was meant for this disk may have gone to the other.
         old.mend();
-        self.cluster.disks.insert(twin, old);
+        self.cluster.disks.insert(replaced, old);
         self.cluster.world.bring_back(sleeper);
-        self.damage.wounds.insert(twin, Wound::Hidden);
+        self.damage.wounds.insert(replaced, Wound::Hidden);
         self.strike(Fault::Pause, vec![leader], waking);
         if self.dice.percent(40) {
             // Nobody tells it, so it goes on answering readers.
-            self.disturb(vec![laggard, leader], vec![twin], Effect::Cut, until);
+            self.disturb(vec![laggard, leader], vec![replaced], Effect::Cut, until);
         }
         self.rush();
         self.pass(waking);
-        self.strike(Fault::PowerLoss, vec![twin], Duration::from_millis(5));
+        self.strike(Fault::PowerLoss, vec![replaced], Duration::from_millis(5));
     }
 
     /// Puts a follower back with its memory, to before it helped to commit, and leaves it with the replica that lacks that.
@@ -121,12 +121,18 @@ impl Run {
         let Some(disk) = self.cluster.disks.get(&victim).filter(|_| self.damage.wounds.is_empty()) else {
             return;
         };
-        let (image, witness, pulse) = (disk.copy(), disk.witness(), disk.pulse_of(victim));
+        let (image, witness, rollback_counter) =
+            (disk.copy(), disk.witness(), disk.rollback_counter_of(victim));
         let (aging, selling, waking) =
             (self.dice.millis(100..=400), self.dice.millis(30..=200), self.dice.millis(300..=1_000));
         self.pass(aging);
         // Nothing can help unless they have heard from it since.
-        let has_heard = |id| self.cluster.disks.get(id).is_some_and(|disk| disk.pulse_of(victim) > pulse + 1);
+        let has_heard = |id| {
+            self.cluster
+                .disks
+                .get(id)
+                .is_some_and(|disk| disk.rollback_counter_of(victim) > rollback_counter + 1)
+        };
         if ![leader, laggard].iter().all(has_heard) {
             return;
         }

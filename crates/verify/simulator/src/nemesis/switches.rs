@@ -5,7 +5,7 @@ use crate::switches::Trouble;
 use protocol::Time;
 
 impl Run {
-    /// Kills, pauses or cuts one switch, for a time that is often about as long as its peers' patience.
+    /// Kills, pauses or cuts one switch, for a time that is often about as long as its peers' timeout.
     pub(super) fn perhaps_strike_a_switch(&mut self, percent: u32) {
         let (now, dice) = (self.now(), &mut self.cluster.world.switches.dice);
         if dice.percent(percent) {

@@ -3,7 +3,7 @@
 //! A write without a grant does harm only if a rival comes at the same moment. Requiring the grant itself finds
 //! such a bug in every run that takes its path.
 
-use protocol::message::check::{Access, Check, Footprint, Grant};
+use protocol::message::check::{Access, Check, Grant, ReadWriteSet};
 use protocol::{Changes, Epoch, Generation, Key, NodeId, Operation, TableId, TransactionId};
 use std::collections::BTreeMap;
 
@@ -17,7 +17,7 @@ pub struct Checks {
 
 struct Part {
     revision: u32,
-    footprint: Footprint,
+    read_write_set: ReadWriteSet,
     /// A check that is heard twice may be granted twice.
     grants: Vec<Grant>,
 }
@@ -28,10 +28,13 @@ impl Checks {
     }
 
     pub fn hear_check(&mut self, checker: NodeId, check: &Check) {
-        self.named_snapshot = self.named_snapshot.max(check.footprint.snapshot);
+        self.named_snapshot = self.named_snapshot.max(check.read_write_set.snapshot);
         if self.parts.get(&checker).is_none_or(|part| part.revision < check.revision) {
-            let part =
-                Part { revision: check.revision, footprint: check.footprint.clone(), grants: Vec::new() };
+            let part = Part {
+                revision: check.revision,
+                read_write_set: check.read_write_set.clone(),
+                grants: Vec::new(),
+            };
             self.parts.insert(checker, part);
         }
     }
@@ -63,7 +66,7 @@ impl Checks {
         generation: Generation,
     ) -> Result<(), String> {
         let is_in_force = |part: &&Part| {
-            part.footprint.generation == generation
+            part.read_write_set.generation == generation
                 && part.grants.iter().any(|grant| grant.snapshot <= snapshot && epoch <= grant.deadline)
         };
         if !self.parts.values().any(|part| is_in_force(&part)) {
@@ -76,7 +79,7 @@ impl Checks {
             );
             let permits = |access: Access| access.exclusive || is_delta && access.changes();
             let mut accesses =
-                self.parts.values().filter(is_in_force).filter_map(|it| it.footprint.access(&key));
+                self.parts.values().filter(is_in_force).filter_map(|it| it.read_write_set.access(&key));
             if key.table() != Some(TableId::RECEIPTS) && !accesses.any(permits) {
                 return Err(format!("unchecked commit: no grant in force for {key:?}"));
             }

@@ -184,11 +184,11 @@ fn describe(topology: &Topology) -> String {
     let Topology { version, generation, sequencer, .. } = topology;
     let journals: Vec<_> = topology.journals.iter().map(|(id, it)| (id, &it.replicas, it.open)).collect();
     let shards: Vec<_> = topology.shards.values().collect();
-    let seats: Vec<_> = topology.checkers.values().flatten().map(|seat| seat.node).collect();
+    let partitions: Vec<_> = topology.checkers.values().flatten().map(|owner| owner.node).collect();
     let ranges = topology.ranges.pieces().iter().map(|(keys, it)| (&keys.start, &it.replicas, &it.joining));
     format!(
         "topology {version}, {generation}: sequencer {sequencer:?}, journals {journals:?}, shards {shards:?}, \
-         checkers {seats:?}, ranges {:?}",
+         checkers {partitions:?}, ranges {:?}",
         ranges.collect::<Vec<_>>()
     )
 }

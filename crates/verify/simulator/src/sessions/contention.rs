@@ -154,7 +154,7 @@ impl Contention {
         let gateways = rate.div_ceil(RATE_PER_GATEWAY) as usize;
         let fleet = Fleet {
             gateways,
-            seats: gateways.div_ceil(3),
+            partitions: gateways.div_ceil(3),
             shards: 8,
             journals: 48,
             storage: 300,
@@ -451,7 +451,7 @@ impl Tally {
                     ToChecker::Ask { question: Question::Claim { .. }, .. } => "claims",
                     ToChecker::Ask { .. } => "other questions",
                     ToChecker::Release { .. } | ToChecker::Downgrade { .. } => "releases",
-                    ToChecker::Transfer(_) | ToChecker::Legacy(_) => "transfers of locks",
+                    ToChecker::Transfer(_) | ToChecker::InheritedHistory(_) => "transfers of locks",
                     ToChecker::Renew(_) => "renewals",
                     ToChecker::Preview { .. } => "previews",
                 };

@@ -45,7 +45,7 @@ impl<'a> Audited<'a> {
         let (floor, began) = (client.oracle().seen_by_clients, client.now());
         let inner = client.database.begin(isolation);
         let snapshot = inner.snapshot().await;
-        client.check_patience(began);
+        client.check_timeout(began);
         let snapshot = snapshot?;
         assert!(snapshot >= floor, "stale snapshot: {snapshot} was given after a client had seen {floor}");
         client.oracle().show(snapshot);
@@ -187,7 +187,7 @@ impl<'a> Audited<'a> {
     ) -> Result<Option<Bytes>> {
         let began = self.client.now();
         let row = self.inner.get_matching(std::slice::from_ref(key), filters, reading).await;
-        self.client.check_patience(began);
+        self.client.check_timeout(began);
         let (row, range) = (row?.remove(0), KeyRange::only(key.clone()));
         self.follow_tentative_snapshot().await?;
         self.client.note(format_args!("reads {key:?} = {row:?}"));
@@ -213,7 +213,7 @@ impl<'a> Audited<'a> {
     async fn page(&self, scan: &Scan, reading: Reading) -> Result<Page> {
         let began = self.client.now();
         let page = self.inner.scan(std::slice::from_ref(scan), reading).await;
-        self.client.check_patience(began);
+        self.client.check_timeout(began);
         let page = page?.remove(0);
         let covered = covered(scan, &page);
         self.client.note(format_args!("scans {covered:?}: {} rows", page.rows.len()));
@@ -453,7 +453,7 @@ impl<'a> Audited<'a> {
 
 impl Client {
     /// The third promise: an answer or an error within two seconds, unless the gateway itself stood still.
-    fn check_patience(&self, began: Time) {
+    fn check_timeout(&self, began: Time) {
         const LIMIT: std::time::Duration = std::time::Duration::from_millis(2_005);
         let waited = self.now() - began;
         assert!(

@@ -26,8 +26,8 @@ use crate::survey::Question;
 
 /// A block that was lent this long ago has lapsed, even if the clocks of gateways are far apart.
 const SURELY_LAPSED_MICROS: i64 = 6 * LIFE_MICROS;
-const PATIENCE_FOR_ANSWERS: Duration = Duration::from_millis(200);
-const PATIENCE_FOR_A_LOOK: Duration = Duration::from_secs(10);
+const TIMEOUT_FOR_ANSWERS: Duration = Duration::from_millis(200);
+const TIMEOUT_FOR_A_LOOK: Duration = Duration::from_secs(10);
 const PAUSE_BETWEEN_LOOKS: Duration = Duration::from_millis(100);
 /// With a margin for clocks that run at different rates.
 const END_OF_TRUST: Duration = Duration::from_micros(TRUST_MICROS as u64 * 9 / 8);
@@ -38,8 +38,8 @@ pub async fn ask_everyone(services: &Services, sequence: &Sequence, position: Po
         return true;
     }
     let question = Question::RecallBlocks { incarnation: sequence.incarnation, turn: position.turn };
-    let (survey, patience) = (services.host.survey(&question), services.database.sleep(PATIENCE_FOR_ANSWERS));
-    matches!(select(pin!(survey), pin!(patience)).await, Either::Left((survey, _)) if survey.silent.is_empty())
+    let (survey, timeout) = (services.host.survey(&question), services.database.sleep(TIMEOUT_FOR_ANSWERS));
+    matches!(select(pin!(survey), pin!(timeout)).await, Either::Left((survey, _)) if survey.silent.is_empty())
         || services.host.now_micros() - position.lent_at >= SURELY_LAPSED_MICROS
 }
 
@@ -81,7 +81,7 @@ pub async fn look(services: &Services) -> Outcome<()> {
 pub async fn look_patiently(context: &Context, block: Block) -> Outcome<()> {
     let services = &context.services;
     let give_up =
-        block.is_alive(services.host.now_micros()).then(|| services.database.now() + PATIENCE_FOR_A_LOOK);
+        block.is_alive(services.host.now_micros()).then(|| services.database.now() + TIMEOUT_FOR_A_LOOK);
     loop {
         match look(services).await {
             Err(failure)

@@ -1,4 +1,4 @@
-//! Draws the seats' bounds by load, so that a hot event gets checkers of its own and the rest share alike.
+//! Draws the partitions' bounds by load, so that a hot event gets checkers of its own and the rest share alike.
 //!
 //! A bucket holds all the rows of one event or one account, and the guards of their tables. It is divided only if
 //! it would come near to filling a checker by itself, because a transaction may then have to ask one checker more.
@@ -6,9 +6,9 @@
 //! Invariant: bounds move only for a plan that would have relieved the busiest checker by a fifth at every
 //! glance for a few rounds, or at a few glances if it is nearly full. So a load that wanders is not chased.
 
-use super::{SeatMap, owners};
+use super::{PartitionMap, owners};
 use crate::Config;
-use protocol::{BUCKETS, CheckerSeat, Generation, Key, NodeId, RangeMap, Topology};
+use protocol::{BUCKETS, Generation, Key, NodeId, PartitionOwner, RangeMap, Topology};
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
@@ -19,8 +19,8 @@ const WORTHWHILE: f64 = 0.8;
 const NEARLY_FULL: f64 = 2.0;
 /// This part of the load is imagined on top, spread evenly, so that idle buckets are shared out too.
 const PADDING: f64 = 0.05;
-/// Within a bucket, bounds are considered at about this many places for each seat's worth of load.
-const PLACES_PER_SEAT: usize = 16;
+/// Within a bucket, bounds are considered at about this many places for each partition's worth of load.
+const BOUNDS_PER_PARTITION: usize = 16;
 
 /// Keys in order, each with the requests a second that it stands for.
 type Samples = Vec<(Key, f64)>;
@@ -29,8 +29,8 @@ type Samples = Vec<(Key, f64)>;
 pub struct Heat {
     /// Each checker's latest answer. A busy one misses a glance now and then.
     heard: BTreeMap<NodeId, Samples>,
-    /// Better seats than that generation's, and for how many glances they have been.
-    candidate: Option<(Generation, SeatMap, u32)>,
+    /// Better partitions than that generation's, and for how many glances they have been.
+    candidate: Option<(Generation, PartitionMap, u32)>,
     /// The glances for which no checker has been busy.
     cool_glances: u32,
 }
@@ -41,22 +41,22 @@ impl Heat {
         self.heard.insert(checker, keys.into_iter().map(|key| (key, share)).collect());
     }
 
-    /// To be called at each glance. Returns new seats, if it is time for them.
-    pub fn plan(&mut self, topology: &Topology, config: &Config) -> Option<SeatMap> {
+    /// To be called at each glance. Returns new partitions, if it is time for them.
+    pub fn plan(&mut self, topology: &Topology, config: &Config) -> Option<PartitionMap> {
         let candidate = self.candidate.take().filter(|(generation, ..)| *generation == topology.generation);
-        let (seats, least) = (&topology.checkers, config.least_checker_requests as f64);
-        let samples = self.samples(seats)?;
-        let present = busiest(seats, &samples);
+        let (partitions, least) = (&topology.checkers, config.least_checker_requests as f64);
+        let samples = self.samples(partitions)?;
+        let present = busiest(partitions, &samples);
         self.cool_glances = if present < least { self.cool_glances.saturating_add(1) } else { 0 };
         if present < least {
-            let divides_a_bucket = seats.pieces().iter().any(|(range, _)| range.start.len() > 1);
+            let divides_a_bucket = partitions.pieces().iter().any(|(range, _)| range.start.len() > 1);
             let may_join = divides_a_bucket && config.glance * self.cool_glances >= config.cooling_time();
-            return may_join.then(|| redraw(seats, &samples, f64::INFINITY));
+            return may_join.then(|| redraw(partitions, &samples, f64::INFINITY));
         }
-        let is_better = |other: &SeatMap| busiest(other, &samples) <= present * WORTHWHILE;
+        let is_better = |other: &PartitionMap| busiest(other, &samples) <= present * WORTHWHILE;
         let (better, glances) = match candidate {
             Some((_, better, glances)) if is_better(&better) => (better, glances + 1),
-            _ => (Some(redraw(seats, &samples, least * NEARLY_FULL)).filter(is_better)?, 0),
+            _ => (Some(redraw(partitions, &samples, least * NEARLY_FULL)).filter(is_better)?, 0),
         };
         let is_urgent = present >= least * NEARLY_FULL && glances >= config.glances_until_move;
         if is_urgent || config.glance * glances > config.round * config.rounds_until_hot {
@@ -66,15 +66,15 @@ impl Heat {
         None
     }
 
-    /// `None` unless every seat has a checker of its own, and each has answered.
-    fn samples(&mut self, seats: &SeatMap) -> Option<Samples> {
-        let (owners, mut samples) = (owners(seats), Vec::new());
+    /// `None` unless every partition has a checker of its own, and each has answered.
+    fn samples(&mut self, partitions: &PartitionMap) -> Option<Samples> {
+        let (owners, mut samples) = (owners(partitions), Vec::new());
         self.heard.retain(|checker, _| owners.contains(checker));
         for owner in &owners {
             samples.extend(self.heard.get(owner)?.iter().filter(|(key, _)| *key < Key::end()).cloned());
         }
         samples.sort_by(|one, other| one.0.cmp(&other.0));
-        (owners.len() == seats.pieces().len() && owners.len() <= BUCKETS).then_some(samples)
+        (owners.len() == partitions.pieces().len() && owners.len() <= BUCKETS).then_some(samples)
     }
 }
 
@@ -82,36 +82,37 @@ fn total(samples: &[(Key, f64)]) -> f64 {
     samples.iter().map(|(_, load)| load).sum()
 }
 
-fn busiest(seats: &SeatMap, samples: &Samples) -> f64 {
-    let of_seats = samples.chunk_by(|one, next| seats.index_of(&one.0) == seats.index_of(&next.0));
-    of_seats.map(total).fold(0.0, f64::max)
+fn busiest(partitions: &PartitionMap, samples: &Samples) -> f64 {
+    let of_partitions =
+        samples.chunk_by(|one, next| partitions.index_of(&one.0) == partitions.index_of(&next.0));
+    of_partitions.map(total).fold(0.0, f64::max)
 }
 
-/// As many seats as there are, with the most even loads. Each checker keeps as much of its own load as it can.
-fn redraw(seats: &SeatMap, samples: &Samples, least_divisible: f64) -> SeatMap {
-    let count = seats.pieces().len();
-    let slices = slices(samples, least_divisible, total(samples) / (count * PLACES_PER_SEAT) as f64);
+/// As many partitions as there are, with the most even loads. Each checker keeps as much of its own load as it can.
+fn redraw(partitions: &PartitionMap, samples: &Samples, least_divisible: f64) -> PartitionMap {
+    let count = partitions.pieces().len();
+    let slices = slices(samples, least_divisible, total(samples) / (count * BOUNDS_PER_PARTITION) as f64);
     let loads: Vec<f64> = slices.iter().map(|(_, load)| *load).collect();
     let starts = most_even_starts(&loads, count).into_iter().map(|slice| (slices[slice].0.clone(), None));
     let mut redrawn = RangeMap::from_starts(starts.collect());
 
     let mut shared = BTreeMap::<(usize, usize), u64>::new();
     for (key, load) in samples.iter().chain(&slices) {
-        *shared.entry((seats.index_of(key), redrawn.index_of(key))).or_default() += *load as u64;
+        *shared.entry((partitions.index_of(key), redrawn.index_of(key))).or_default() += *load as u64;
     }
     let mut pairs: Vec<_> = shared.into_iter().collect();
     pairs.sort_by_key(|(_, load)| Reverse(*load));
-    let mut free: Vec<Option<CheckerSeat>> = seats.values().copied().collect();
+    let mut free: Vec<Option<PartitionOwner>> = partitions.values().copied().collect();
     let mut places: Vec<_> = redrawn.values_mut().collect();
     for ((old, new), _) in pairs {
         *places[new] = places[new].or_else(|| free[old].take());
     }
     let empty = places.into_iter().filter(|place| place.is_none());
-    empty.zip(free.into_iter().flatten()).for_each(|(place, seat)| *place = Some(seat));
+    empty.zip(free.into_iter().flatten()).for_each(|(place, owner)| *place = Some(owner));
     redrawn
 }
 
-/// The keys at which a seat may start, each with the load from there to the next. They are the starts of all
+/// The keys at which a partition may start, each with the load from there to the next. They are the starts of all
 /// buckets, and in a bucket that is divisible, a key after every `step` of load.
 fn slices(samples: &Samples, least_divisible: f64, step: f64) -> Samples {
     let padding = (total(samples) * PADDING / BUCKETS as f64).max(f64::EPSILON);

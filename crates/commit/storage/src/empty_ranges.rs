@@ -75,7 +75,7 @@ impl Stretches {
 }
 
 #[derive(Default)]
-pub struct Barren {
+pub struct EmptyRangeCache {
     least_rows: usize,
     sets: Vec<Stretches>,
     /// Where scans have lately begun with many rows that fail. The oldest make way.
@@ -85,9 +85,9 @@ pub struct Barren {
     pub jumps: Cell<u64>,
 }
 
-impl Barren {
-    pub fn new(least_rows: usize) -> Barren {
-        Barren { least_rows, ..Barren::default() }
+impl EmptyRangeCache {
+    pub fn new(least_rows: usize) -> EmptyRangeCache {
+        EmptyRangeCache { least_rows, ..EmptyRangeCache::default() }
     }
 
     /// The key at which a scan from `start` can go on without missing a row, if that is further.
@@ -120,7 +120,7 @@ impl Barren {
         self.wish.get_mut().take()
     }
 
-    /// Learns how far from their start `keys` are barren. The `rows` hold from `now` on.
+    /// Learns how far from their start `keys` have no row that passes the filters. The `rows` hold from `now` on.
     pub fn learn(
         &mut self,
         mut keys: KeyRange,

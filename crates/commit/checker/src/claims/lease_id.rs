@@ -1,6 +1,6 @@
 //! Taking places away, in such a way that their transactions are sure to find out.
 //!
-//! Invariant: a claimant's [`Tenure`] ends whenever it loses a place that it has not given back, and is never used
+//! Invariant: a claimant's [`LockLeaseId`] ends whenever it loses a place that it has not given back, and is never used
 //! again. Within a generation it does not end while the claimant has an intent.
 //!
 //! A gateway that has stopped renewing may only be busy. So its places go only once somebody else wants them.
@@ -9,7 +9,7 @@ use super::{Claim, Claimant, Claims, tables};
 use crate::history::History;
 use crate::intents::Intents;
 use crate::keys::{Keys, Slot};
-use protocol::message::check::{FromChecker, LockQueue, Reply, Tenure};
+use protocol::message::check::{FromChecker, LockLeaseId, LockQueue, Reply};
 use protocol::{Context, HashSet, Key, KeyRange, Time, TransactionId, limits, timing};
 use std::collections::BTreeMap;
 use std::rc::Rc;
@@ -23,44 +23,44 @@ const MOST_SWEPT: usize = limits::KEYS_PER_TURN;
 
 impl Claimant {
     /// Those through which its place at `key` has lasted.
-    fn tenures_at(&self, key: &Key) -> impl Iterator<Item = Tenure> {
-        self.earlier_tenures.get(key).into_iter().flatten().copied().chain([self.tenure])
+    fn lease_ids_at(&self, key: &Key) -> impl Iterator<Item = LockLeaseId> {
+        self.earlier_lease_ids.get(key).into_iter().flatten().copied().chain([self.lease_id])
     }
 }
 
 impl Claims {
-    /// The tenure of the places that the transaction has here, or is about to take. It counts as a renewal.
-    pub fn vouch_for(&mut self, transaction: TransactionId, now: Time) -> Tenure {
-        let Some(claimant) = self.claimants.get_mut(&transaction) else { return self.tenure };
+    /// The lease id of the places that the transaction has here, or is about to take. It counts as a renewal.
+    pub fn vouch_for(&mut self, transaction: TransactionId, now: Time) -> LockLeaseId {
+        let Some(claimant) = self.claimants.get_mut(&transaction) else { return self.lease_id };
         self.silent.remove(&transaction);
         claimant.renewed = now;
-        claimant.tenure
+        claimant.lease_id
     }
 
-    /// Returns the present tenure, or one of `keys` whose lock has not been the transaction's ever since `tenure`.
+    /// Returns the present lease id, or one of `keys` whose lock has not been the transaction's ever since `lease_id`.
     pub fn confirm(
         &self,
         transaction: TransactionId,
-        tenure: Tenure,
+        lease_id: LockLeaseId,
         slots: impl IntoIterator<Item = Rc<Slot>>,
-    ) -> Result<Tenure, Key> {
+    ) -> Result<LockLeaseId, Key> {
         let claimant = self.claimants.get(&transaction);
         let is_held = |slot: &Rc<Slot>| {
             slot.queue.borrow().has(transaction)
-                && claimant.is_some_and(|claimant| claimant.tenures_at(&slot.key).any(|it| it == tenure))
+                && claimant.is_some_and(|claimant| claimant.lease_ids_at(&slot.key).any(|it| it == lease_id))
         };
         match slots.into_iter().find(|slot| !is_held(slot)) {
             Some(lost) => Err(lost.key.clone()),
-            None => Ok(claimant.map_or(self.tenure, |claimant| claimant.tenure)),
+            None => Ok(claimant.map_or(self.lease_id, |claimant| claimant.lease_id)),
         }
     }
 
-    fn begin_tenure(&mut self) {
-        self.tenure = Tenure(self.tenure.0.wrapping_add(1));
+    fn advance_lease_id(&mut self) {
+        self.lease_id = LockLeaseId(self.lease_id.0.wrapping_add(1));
     }
 
     fn evict(&mut self, transaction: TransactionId) {
-        self.begin_tenure();
+        self.advance_lease_id();
         self.release(transaction, None);
     }
 
@@ -116,12 +116,12 @@ impl Claims {
         self.finish_leaving();
         let mut queues = BTreeMap::new();
         for slot in self.claimants.values().flat_map(|claimant| &claimant.slots) {
-            let with_tenures = |&(transaction, mode): &(TransactionId, _)| {
-                (transaction, mode, self.claimants[&transaction].tenures_at(&slot.key).collect())
+            let with_lease_ids = |&(transaction, mode): &(TransactionId, _)| {
+                (transaction, mode, self.claimants[&transaction].lease_ids_at(&slot.key).collect())
             };
             let queue = slot.queue.borrow();
             queues.entry(slot.key.clone()).or_insert_with(|| LockQueue {
-                places: queue.places.iter().map(with_tenures).collect(),
+                places: queue.places.iter().map(with_lease_ids).collect(),
                 unchanged: queue.unchanged.as_deref().copied(),
             });
         }
@@ -136,9 +136,9 @@ impl Claims {
                 continue;
             }
             slot.queue.borrow_mut().unchanged = queue.unchanged.map(Box::new);
-            for (transaction, mode, tenures) in queue.places {
+            for (transaction, mode, lease_ids) in queue.places {
                 let claimant = self.admit(0, transaction, now);
-                if claimant.earlier_tenures.insert(key.clone(), tenures).is_none() {
+                if claimant.earlier_lease_ids.insert(key.clone(), lease_ids).is_none() {
                     claimant.slots.push(slot.clone());
                 }
                 slot.queue.borrow_mut().places.push_back((transaction, mode));
@@ -148,7 +148,7 @@ impl Claims {
 
     /// Drops the claims on all other keys. Should those come back, another checker has had them meanwhile.
     pub fn keep_only(&mut self, ranges: &[KeyRange], context: &mut Context) {
-        self.begin_tenure();
+        self.advance_lease_id();
         let is_gone = |key: &Key| !ranges.iter().any(|range| tables::concerns(key, range));
         let mut losses = Vec::new();
         for (transaction, claimant) in &mut self.claimants {
@@ -158,8 +158,9 @@ impl Claims {
             let (gone, kept): (Vec<Key>, _) =
                 claimant.slots.iter().map(|it| it.key.clone()).partition(is_gone);
             if !gone.is_empty() {
-                let ended = std::mem::replace(&mut claimant.tenure, self.tenure);
-                kept.into_iter().for_each(|key| claimant.earlier_tenures.entry(key).or_default().push(ended));
+                let ended = std::mem::replace(&mut claimant.lease_id, self.lease_id);
+                kept.into_iter()
+                    .for_each(|key| claimant.earlier_lease_ids.entry(key).or_default().push(ended));
                 losses.push((*transaction, gone));
             }
         }

@@ -4,7 +4,7 @@
 //! a bucket that is [hot](heat). Either way the checkers that gain keys first *prepare*: they follow those keys in
 //! the stream until they have their recent history. Only then is the new generation proposed.
 //!
-//! None of this bears on safety. A checker that is seated unprepared reads the history then, and commits wait.
+//! None of this bears on safety. A checker that is given a partition unprepared reads the history then, and commits wait.
 
 mod heat;
 mod starvation;
@@ -14,9 +14,10 @@ use crate::node::Steps;
 use heat::Heat;
 use protocol::message::admin::Admin;
 use protocol::message::cut::ToSequencer;
-use protocol::message::load::Seating;
+use protocol::message::load::Partitioning;
 use protocol::{
-    CheckerSeat, Context, Epoch, Generation, KeyRange, NodeId, RangeMap, Report, Role, Time, Topology, timing,
+    Context, Epoch, Generation, KeyRange, NodeId, PartitionOwner, RangeMap, Report, Role, Time, Topology,
+    timing,
 };
 use starvation::{Move, Starvation};
 use std::collections::BTreeSet;
@@ -26,11 +27,11 @@ use std::time::Duration;
 /// A hand-over for which the checkers are not prepared by then is given up.
 const HANDOVER_TIMEOUT: Duration = timing::LEASE;
 
-type SeatMap = RangeMap<Option<CheckerSeat>>;
+type PartitionMap = RangeMap<Option<PartitionOwner>>;
 
 /// The part of placement that acts between its rounds, at each *glance* at the checkers and the sequencer.
 #[derive(Default)]
-pub struct Seats {
+pub struct Partitions {
     starvation: Starvation,
     heat: Heat,
     handover: Option<Handover>,
@@ -43,18 +44,18 @@ pub struct Seats {
 struct Handover {
     /// What it counts as, among placement's steps.
     step: &'static str,
-    /// The generation whose seats it was worked out from.
+    /// The generation whose partitions it was worked out from.
     generation: Generation,
-    seats: SeatMap,
+    partitions: PartitionMap,
     unprepared: BTreeSet<NodeId>,
     deadline: Time,
     is_proposed: bool,
 }
 
-impl Seats {
+impl Partitions {
     /// `leader` has just come to lead the sequencer, so whatever we knew is stale.
     pub fn take_over(&mut self, leader: NodeId, topology: &Topology, now: Time) {
-        *self = Seats { starvation: std::mem::take(&mut self.starvation), ..Seats::default() };
+        *self = Partitions { starvation: std::mem::take(&mut self.starvation), ..Partitions::default() };
         self.starvation.take_over(topology.nodes.get(&leader).map(|spec| &spec.machine[..]), now);
     }
 
@@ -70,19 +71,19 @@ impl Seats {
     pub fn hear_checker(
         &mut self,
         checker: NodeId,
-        message: Seating,
+        message: Partitioning,
         leader: NodeId,
         topology: &Topology,
         steps: &mut Steps,
         context: &mut Context,
     ) {
         match (message, &mut self.handover) {
-            (Seating::Load { requests_per_second, keys }, _) => {
+            (Partitioning::Load { requests_per_second, keys }, _) => {
                 self.heat.hear(checker, requests_per_second, keys)
             }
-            (Seating::Prepared { ranges }, Some(handover)) => {
-                let is_news =
-                    ranges == ranges_of(checker, &handover.seats) && handover.unprepared.remove(&checker);
+            (Partitioning::Prepared { ranges }, Some(handover)) => {
+                let is_news = ranges == ranges_of(checker, &handover.partitions)
+                    && handover.unprepared.remove(&checker);
                 if is_news {
                     handover.propose_if_prepared(leader, topology, steps, context);
                 }
@@ -93,10 +94,12 @@ impl Seats {
 
     /// Weighs what the checkers have said of their load, and asks again.
     fn review_load(&mut self, topology: &Topology, config: &Config, context: &mut Context) {
-        if let Some(seats) = self.heat.plan(topology, config).filter(|_| self.handover.is_none()) {
-            self.handover = Some(Handover::new("seat_reshapes", seats, topology, context.now));
+        if let Some(partitions) = self.heat.plan(topology, config).filter(|_| self.handover.is_none()) {
+            self.handover = Some(Handover::new("seat_reshapes", partitions, topology, context.now));
         }
-        owners(&topology.checkers).into_iter().for_each(|checker| context.send(checker, Seating::GetLoad));
+        owners(&topology.checkers)
+            .into_iter()
+            .for_each(|checker| context.send(checker, Partitioning::GetLoad));
     }
 
     /// Acts on the answers to the last glance, and asks again. `leader` is the sequencer's, and is asked anyway.
@@ -121,8 +124,8 @@ impl Seats {
                     context.send(leader, Admin::HandOver(heir));
                     steps.count("leader_moves");
                 }
-                Some(Move::Seats(seats)) => {
-                    self.handover = Some(Handover::new("seat_moves", seats, topology, context.now));
+                Some(Move::Partitions(partitions)) => {
+                    self.handover = Some(Handover::new("seat_moves", partitions, topology, context.now));
                 }
                 None => {}
             }
@@ -130,9 +133,9 @@ impl Seats {
         self.review_load(topology, config, context);
         if let Some(handover) = &mut self.handover {
             // Those that are prepared are asked again too, or they would soon stop following.
-            for checker in gainers(&handover.seats, topology) {
-                let ranges = ranges_of(checker, &handover.seats);
-                context.send(checker, Seating::Prepare { ranges, through: self.epoch });
+            for checker in gainers(&handover.partitions, topology) {
+                let ranges = ranges_of(checker, &handover.partitions);
+                context.send(checker, Partitioning::Prepare { ranges, through: self.epoch });
             }
             handover.propose_if_prepared(leader, topology, steps, context);
         }
@@ -142,9 +145,16 @@ impl Seats {
 }
 
 impl Handover {
-    fn new(step: &'static str, seats: SeatMap, topology: &Topology, now: Time) -> Handover {
-        let (generation, unprepared) = (topology.generation, gainers(&seats, topology));
-        Handover { step, generation, seats, unprepared, deadline: now + HANDOVER_TIMEOUT, is_proposed: false }
+    fn new(step: &'static str, partitions: PartitionMap, topology: &Topology, now: Time) -> Handover {
+        let (generation, unprepared) = (topology.generation, gainers(&partitions, topology));
+        Handover {
+            step,
+            generation,
+            partitions,
+            unprepared,
+            deadline: now + HANDOVER_TIMEOUT,
+            is_proposed: false,
+        }
     }
 
     /// It may lose to another proposal, so it is repeated until the generation changes.
@@ -159,29 +169,30 @@ impl Handover {
             return;
         }
         if !std::mem::replace(&mut self.is_proposed, true) {
-            tracing::info!(self.step, gainers = ?gainers(&self.seats, topology), "handing over checkers' keys");
+            tracing::info!(self.step, gainers = ?gainers(&self.partitions, topology), "handing over checkers' keys");
             steps.count(self.step);
         }
         let next =
-            Topology { version: topology.version + 1, checkers: self.seats.clone(), ..topology.clone() };
+            Topology { version: topology.version + 1, checkers: self.partitions.clone(), ..topology.clone() };
         context.send(leader, ToSequencer::Propose(Arc::new(next)));
     }
 }
 
-fn owners(seats: &SeatMap) -> BTreeSet<NodeId> {
-    seats.values().flatten().map(|seat| seat.node).collect()
+fn owners(partitions: &PartitionMap) -> BTreeSet<NodeId> {
+    partitions.values().flatten().map(|owner| owner.node).collect()
 }
 
-fn ranges_of(checker: NodeId, seats: &SeatMap) -> Vec<KeyRange> {
-    let own = seats.pieces().iter().filter(|(_, seat)| seat.is_some_and(|seat| seat.node == checker));
+fn ranges_of(checker: NodeId, partitions: &PartitionMap) -> Vec<KeyRange> {
+    let own =
+        partitions.pieces().iter().filter(|(_, owner)| owner.is_some_and(|owner| owner.node == checker));
     own.map(|(range, _)| range.clone()).collect()
 }
 
-/// The checkers to which `seats` gives some key that they do not have in `topology`.
-fn gainers(seats: &SeatMap, topology: &Topology) -> BTreeSet<NodeId> {
-    let gainer = |(range, seat): &(KeyRange, Option<CheckerSeat>)| {
-        let node = (*seat)?.node;
+/// The checkers to which `partitions` gives some key that they do not have in `topology`.
+fn gainers(partitions: &PartitionMap, topology: &Topology) -> BTreeSet<NodeId> {
+    let gainer = |(range, owner): &(KeyRange, Option<PartitionOwner>)| {
+        let node = (*owner)?.node;
         topology.checkers.divide(range).any(|(_, old)| old.is_none_or(|old| old.node != node)).then_some(node)
     };
-    seats.pieces().iter().filter_map(gainer).collect()
+    partitions.pieces().iter().filter_map(gainer).collect()
 }

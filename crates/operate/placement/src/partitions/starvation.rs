@@ -1,4 +1,4 @@
-//! Moves checkers' seats, and the sequencer's leadership, off machines that their hosts starve.
+//! Moves checkers' partitions, and the sequencer's leadership, off machines that their hosts starve.
 //! Everything else has replicas, and those who use it go around a slow one.
 //!
 //! Invariant: a role flees only to a machine whose worst recent reading was far better than its own machine's
@@ -7,10 +7,10 @@
 //! It may be the work itself that starves a machine, and then the work would go to and fro. So a machine that is
 //! starved soon after it was given work has to keep that for a while, twice as long each time that this happens.
 
-use super::SeatMap;
+use super::PartitionMap;
 use crate::Config;
 use crate::groups::spares;
-use protocol::{CheckerSeat, NodeId, Report, Role, Time, Topology};
+use protocol::{NodeId, PartitionOwner, Report, Role, Time, Topology};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -21,7 +21,7 @@ const CONTRAST: u32 = 2;
 pub enum Move {
     /// The sequencer's leader is to hand over to this replica.
     Leader(NodeId),
-    Seats(SeatMap),
+    Partitions(PartitionMap),
 }
 
 #[derive(Default)]
@@ -41,7 +41,7 @@ struct Machine {
     recent: VecDeque<Duration>,
     /// The glances since the newest of them.
     silence: u32,
-    /// Until then it is not given seats just to even them out.
+    /// Until then it is not given partitions just to even them out.
     distrusted_until: Time,
     /// When it was last given work.
     chosen_at: Option<Time>,
@@ -109,15 +109,15 @@ impl Starvation {
         if successors.is_empty() {
             return None;
         }
-        let (mut seats, mut left) = (topology.checkers.clone(), Vec::new());
-        for (place, seat) in seats.values_mut().enumerate() {
-            // The sequencer knows which life of the successor is running, and fills that in.
-            let successor = successors.get(&place).map(|&node| CheckerSeat { node, incarnation: 0 });
-            left.extend(successor.and_then(|it| seat.replace(it)).map(|old| machine(old.node)));
+        let (mut partitions, mut left) = (topology.checkers.clone(), Vec::new());
+        for (place, owner) in partitions.values_mut().enumerate() {
+            // The sequencer knows which process of the successor is running, and fills that in.
+            let successor = successors.get(&place).map(|&node| PartitionOwner { node, incarnation: 0 });
+            left.extend(successor.and_then(|it| owner.replace(it)).map(|old| machine(old.node)));
         }
         self.note_move(&left, now);
         successors.into_values().for_each(|node| self.choose(machine(node), now));
-        Some(Move::Seats(seats))
+        Some(Move::Partitions(partitions))
     }
 
     fn note_move(&mut self, left: &[&str], now: Time) {
@@ -174,8 +174,9 @@ fn heir(topology: &Topology, leader: NodeId, ready: &BTreeSet<NodeId>, records: 
     own.should_flee_to(calmest).then_some(heir)
 }
 
-/// Gives standbys the seats of starved machines, the worst first, and perhaps evens out the seats of trusted ones.
-/// A standby takes one seat, so no machine gets more than it has checkers. Returns each by the number of its seat.
+/// Gives standbys the partitions of starved machines, the worst first, and perhaps evens out the partitions of
+/// trusted ones. A standby takes one partition, so no machine gets more than it has checkers. Returns each by the
+/// number of its partition.
 fn successors(
     topology: &Topology,
     ready: &BTreeSet<NodeId>,
@@ -187,23 +188,24 @@ fn successors(
     let mut standbys: Vec<_> = standbys.filter_map(|node| Some((node, machine(node)?))).collect();
     let owners = topology.checkers.values().enumerate();
     let mut owners: Vec<_> =
-        owners.filter_map(|(place, seat)| Some((place, machine((*seat)?.node)?))).collect();
+        owners.filter_map(|(place, owner)| Some((place, machine((*owner)?.node)?))).collect();
     owners.sort_by_key(|(_, (_, record))| Reverse(record.best));
-    let mut seats: BTreeMap<_, usize> = records.keys().map(|name| (name, 0)).collect();
-    owners.iter().for_each(|(_, (name, _))| *seats.entry(name).or_default() += 1);
+    let mut partitions: BTreeMap<_, usize> = records.keys().map(|name| (name, 0)).collect();
+    owners.iter().for_each(|(_, (name, _))| *partitions.entry(name).or_default() += 1);
 
     let mut successors = BTreeMap::new();
     for (place, (from, own)) in owners {
         let is_better = |(to, other): (&&str, &Record)| {
-            own.should_flee_to(*other) || may_even_out && other.is_trusted && seats[from] > seats[to] + 1
+            own.should_flee_to(*other)
+                || may_even_out && other.is_trusted && partitions[from] > partitions[to] + 1
         };
         let candidates = standbys.iter().enumerate().filter(|(_, (_, machine))| is_better(*machine));
-        let best =
-            candidates.min_by_key(|(_, (_, (to, it)))| (it.worst >= Report::STARVED, seats[to], it.worst));
+        let best = candidates
+            .min_by_key(|(_, (_, (to, it)))| (it.worst >= Report::STARVED, partitions[to], it.worst));
         let Some((index, _)) = best else { continue };
         let (node, (to, _)) = standbys.remove(index);
-        seats.entry(from).and_modify(|seats| *seats -= 1);
-        seats.entry(to).and_modify(|seats| *seats += 1);
+        partitions.entry(from).and_modify(|partitions| *partitions -= 1);
+        partitions.entry(to).and_modify(|partitions| *partitions += 1);
         successors.insert(place, node);
     }
     successors

@@ -18,11 +18,11 @@ fn replaced(disk: impl FnOnce(&World) -> MemoryDisk) -> World {
 fn split(world: &mut World, peer: usize) {
     let others = (0..world.disks.len()).filter(|other| ![peer, 2].contains(other));
     world.cut.extend(others.flat_map(|other| [(peer, other), (other, peer)]));
-    world.twin.as_mut().unwrap().side = [peer].into();
+    world.duplicate.as_mut().unwrap().side = [peer].into();
     world.commit("with the new machine");
     world.run(3000);
     assert_eq!(world.group(peer).leader(), None);
-    assert!(world.twin.as_ref().unwrap().process.is_none(), "the old machine has stopped");
+    assert!(world.duplicate.as_ref().unwrap().process.is_none(), "the old machine has stopped");
 }
 
 #[test]
@@ -77,38 +77,38 @@ fn nor_for_a_reader_with_a_voter_that_does_not_know_of_its_removal() {
 #[test]
 fn an_earlier_disk_does_not_take_the_place_of_a_successor_that_runs() {
     let mut world = replaced(|_| MemoryDisk::default());
-    let tenure = world.group(2).tenure_of(ids(&[2])[0]);
-    world.as_twin(|world, node| world.restart_on(node, world.disks[node].clone()));
+    let incarnation = world.group(2).incarnation_of(ids(&[2])[0]);
+    world.as_duplicate(|world, node| world.restart_on(node, world.disks[node].clone()));
     // They take the connections from each other.
     for round in 0..60 {
-        world.twin.as_mut().unwrap().side = if round % 2 == 0 { [0, 1].into() } else { [].into() };
+        world.duplicate.as_mut().unwrap().side = if round % 2 == 0 { [0, 1].into() } else { [].into() };
         world.run(110);
     }
     assert_eq!(world.complaints, [REPLACED]);
-    assert_eq!(world.group(0).tenure_of(ids(&[2])[0]), tenure);
+    assert_eq!(world.group(0).incarnation_of(ids(&[2])[0]), incarnation);
 }
 
 #[test]
 fn nor_after_it_has_long_been_alone_with_a_peer_that_cannot_hear_the_successor() {
     let mut world = replaced(|_| MemoryDisk::default());
-    let tenure = world.group(2).tenure_of(ids(&[2])[0]);
+    let incarnation = world.group(2).incarnation_of(ids(&[2])[0]);
     split(&mut world, 1);
-    world.as_twin(|world, node| world.start(node));
+    world.as_duplicate(|world, node| world.start(node));
     world.run(5000);
     world.cut.clear();
     for round in 0..20 {
-        world.twin.as_mut().unwrap().side = if round % 2 == 0 { [0, 1].into() } else { [].into() };
+        world.duplicate.as_mut().unwrap().side = if round % 2 == 0 { [0, 1].into() } else { [].into() };
         world.run(330);
     }
     assert_eq!(world.complaints, [SUPERSEDED, REPLACED]);
-    assert_eq!(world.group(0).tenure_of(ids(&[2])[0]), tenure);
+    assert_eq!(world.group(0).incarnation_of(ids(&[2])[0]), incarnation);
 }
 
 #[test]
 fn an_earlier_disk_catches_up_if_its_successor_is_gone() {
     let mut world = replaced(|_| MemoryDisk::default());
     let paid = world.commit("paid");
-    let earlier = world.twin.take().unwrap().disk.copy();
+    let earlier = world.duplicate.take().unwrap().disk.copy();
     world.restart_on(2, earlier);
     world.run_until(|world| world.is_ready(2) && world.group(2).applied() >= paid);
 }
@@ -296,7 +296,7 @@ fn it_is_noticed_by_peers_that_have_lost_their_power() {
 }
 
 #[test]
-fn its_pulse_does_not_catch_up_on_the_word_of_a_peer_that_has_lost_its_power() {
+fn its_rollback_counter_does_not_catch_up_on_the_word_of_a_peer_that_has_lost_its_power() {
     let mut world = running();
     world.hung_disk = Some(2);
     let image = world.image_of(1);

@@ -1,9 +1,9 @@
 //! Which checker guards which keys.
 //!
 //! Any change here starts a generation, which voids every attempt in flight. That is always safe,
-//! so a wrong suspicion costs only time. Still, a seat is left alone unless there is a reason.
+//! so a wrong suspicion costs only time. Still, a partition is left alone unless there is a reason.
 //!
-//! Placement may name a seat's next checker. It gets the seat if it is fit, like any that has one.
+//! Placement may name a partition's next checker. It gets the partition if it is fit, like any that has one.
 //!
 //! A checker drops its locks if it misses a generation, and cannot pass on those that have yet to reach it. So only
 //! a fault begins a generation right after the last.
@@ -11,7 +11,7 @@
 use crate::Config;
 use crate::paths::{Paths, blame_time};
 use protocol::message::cut::Cut;
-use protocol::{CheckerSeat, Context, Epoch, NodeId, RangeMap, Role, Succession, Time, Topology, timing};
+use protocol::{Context, Epoch, NodeId, PartitionOwner, RangeMap, Role, Succession, Time, Topology, timing};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -26,9 +26,9 @@ struct Checker {
     arriving_bytes: u64,
     /// It counts as stalled after this, unless it is seen to keep up first.
     healthy_until: Time,
-    /// How much later than that it is unseated, at its own request.
+    /// How much later than that it loses its partitions, at its own request.
     grace: Duration,
-    /// From when it may take seats off others who are doing well.
+    /// From when it may take partitions off others who are doing well.
     trusted_at: Time,
 }
 
@@ -40,17 +40,17 @@ pub struct LastLeader {
     pub silence: Duration,
 }
 
-pub struct Seating {
+pub struct PartitionAssignment {
     checkers: BTreeMap<NodeId, Checker>,
     /// That of the newest cut when this leader took office.
     first_epoch: Epoch,
-    /// No seat has moved since.
+    /// No partition has moved since.
     pub moved_at: Epoch,
     pub paths: Paths,
 }
 
-impl Seating {
-    /// Whoever is seated starts with the benefit of the doubt. But only half of it, since it may
+impl PartitionAssignment {
+    /// Whoever has a partition starts with the benefit of the doubt. But only half of it, since it may
     /// have failed together with the last leader, an election ago.
     ///
     /// A checker on that leader's machine most likely has. Its time has run for as long as the leader has been
@@ -60,28 +60,33 @@ impl Seating {
         first_epoch: Epoch,
         last_leader: Option<LastLeader>,
         config: &Config,
-    ) -> Seating {
+    ) -> PartitionAssignment {
         let machine = |node| topology.nodes.get(&node).map(|spec| &spec.machine);
         let benefit = |checker| {
             let beside = last_leader.filter(|leader| machine(leader.node) == machine(checker));
-            let left = config.checker_patience.saturating_sub(beside.map_or(Duration::ZERO, |it| it.silence));
-            left.max(timing::HEARTBEAT + timing::JITTER).min(config.checker_patience / 2)
+            let left = config.checker_timeout.saturating_sub(beside.map_or(Duration::ZERO, |it| it.silence));
+            left.max(timing::HEARTBEAT + timing::JITTER).min(config.checker_timeout / 2)
         };
         let is_beside =
             |checker: &NodeId| last_leader.is_some_and(|it| machine(it.node) == machine(*checker));
-        let checker = |seat: &CheckerSeat| Checker {
-            incarnation: seat.incarnation,
+        let checker = |owner: &PartitionOwner| Checker {
+            incarnation: owner.incarnation,
             epoch: None,
             arriving_bytes: 0,
-            healthy_until: Time::ZERO + benefit(seat.node),
+            healthy_until: Time::ZERO + benefit(owner.node),
             grace: Duration::ZERO,
             trusted_at: Time::ZERO,
         };
         let mut paths = Paths::new(topology.nodes_in(Role::Checker).filter(is_beside));
         let left = blame_time(config).saturating_sub(first_epoch.since(topology.generation.first_epoch()));
-        topology.succession.hard_to_reach.iter().for_each(|seat| paths.go_on_blaming(seat.node, left));
-        Seating {
-            checkers: topology.checkers.values().flatten().map(|seat| (seat.node, checker(seat))).collect(),
+        topology.succession.hard_to_reach.iter().for_each(|owner| paths.go_on_blaming(owner.node, left));
+        PartitionAssignment {
+            checkers: topology
+                .checkers
+                .values()
+                .flatten()
+                .map(|owner| (owner.node, checker(owner)))
+                .collect(),
             first_epoch,
             moved_at: topology.generation.first_epoch(),
             paths,
@@ -91,30 +96,31 @@ impl Seating {
     /// `streamed` is as far as the routers could have taken it.
     pub fn hear(
         &mut self,
-        seat: CheckerSeat,
+        owner: PartitionOwner,
         epoch: Option<Epoch>,
         arriving_bytes: u64,
         streamed: Epoch,
         config: &Config,
         now: Time,
     ) {
-        // Newcomers tend to arrive together, and one generation can seat them all.
+        // Newcomers tend to arrive together, and one generation can give partitions to them all.
         let trusted_at = now + Cut::IDLE_INTERVAL;
-        let healthy_until = now + config.checker_patience;
+        let healthy_until = now + config.checker_timeout;
         let newcomer = || Checker {
-            incarnation: seat.incarnation,
+            incarnation: owner.incarnation,
             epoch: None,
             arriving_bytes: 0,
             healthy_until,
             grace: Duration::ZERO,
             trusted_at,
         };
-        let checker = self.checkers.entry(seat.node).or_insert_with(newcomer);
-        if checker.incarnation != seat.incarnation {
+        let checker = self.checkers.entry(owner.node).or_insert_with(newcomer);
+        if checker.incarnation != owner.incarnation {
             *checker = newcomer();
         }
-        // It also moves back, when it is given a seat and replays that seat's recent history. A first report shows
-        // no movement, and may come from a machine that can still send but has heard nothing since before the election.
+        // It also moves back, when it is given a partition and replays that partition's recent history. A first
+        // report shows no movement, and may come from a machine that can still send but has heard nothing since
+        // before the election.
         let has_moved = match checker.epoch {
             Some(_) => epoch != checker.epoch,
             None => epoch >= Some(self.first_epoch),
@@ -137,7 +143,7 @@ impl Seating {
     /// Nobody is to blame for a stream that the routers cannot carry.
     pub fn excuse_the_healthy(&mut self, config: &Config, now: Time) {
         for checker in self.checkers.values_mut().filter(|checker| now <= checker.healthy_until) {
-            checker.healthy_until = now + config.checker_patience;
+            checker.healthy_until = now + config.checker_timeout;
         }
     }
 
@@ -147,8 +153,8 @@ impl Seating {
         self.paths.review(well.map(|(node, _)| *node).collect(), topology, config, now, context);
     }
 
-    /// The seats as they should be, if that is not as they are.
-    pub fn review(&self, topology: &Topology, now: Time) -> Option<RangeMap<Option<CheckerSeat>>> {
+    /// The partitions as they should be, if that is not as they are.
+    pub fn review(&self, topology: &Topology, now: Time) -> Option<RangeMap<Option<PartitionOwner>>> {
         let is_fit = |node: &NodeId| {
             let is_wanted =
                 topology.nodes.get(node).is_some_and(|spec| spec.role == Role::Checker && !spec.draining);
@@ -160,7 +166,8 @@ impl Seating {
         if !loads.keys().all(|node| self.paths.is_blamed(*node, now)) {
             loads.retain(|node, _| !self.paths.is_blamed(*node, now));
         }
-        let mut owners: Vec<_> = topology.checkers.values().map(|seat| seat.map(|seat| seat.node)).collect();
+        let mut owners: Vec<_> =
+            topology.checkers.values().map(|owner| owner.map(|owner| owner.node)).collect();
         owners.iter().flatten().for_each(|owner| _ = loads.entry(*owner).and_modify(|load| *load += 1));
 
         for owner in &mut owners {
@@ -177,44 +184,45 @@ impl Seating {
             loads.entry(idlest).and_modify(|load| *load += 1);
         }
 
-        let mut seats = topology.checkers.clone();
-        for (seat, owner) in seats.values_mut().zip(owners) {
+        let mut partitions = topology.checkers.clone();
+        for (partition, owner) in partitions.values_mut().zip(owners) {
             if let Some((&node, checker)) = owner.and_then(|owner| self.checkers.get_key_value(&owner)) {
-                *seat = Some(CheckerSeat { node, incarnation: checker.incarnation });
+                *partition = Some(PartitionOwner { node, incarnation: checker.incarnation });
             }
         }
-        (seats != topology.checkers).then_some(seats)
+        (partitions != topology.checkers).then_some(partitions)
     }
 
-    /// What `next` is to say of how its seats came about.
+    /// What `next` is to say of how its partitions came about.
     pub fn succession(&self, current: &Topology, next: &Topology, now: Time) -> Succession {
         if next.generation == current.generation {
             return current.succession.clone();
         }
         // One that answers nothing, and is about to count as dead, cannot hear. Its locks would be awaited in vain.
-        let is_alive = |seat: &CheckerSeat| match self.paths.is_mute(seat.node, now) {
-            true => self.is_alive(*seat, now + timing::STALL),
-            false => self.is_alive(*seat, now),
+        let is_alive = |owner: &PartitionOwner| match self.paths.is_mute(owner.node, now) {
+            true => self.is_alive(*owner, now + timing::STALL),
+            false => self.is_alive(*owner, now),
         };
         let mut well: Vec<_> = current.checkers.values().flatten().copied().filter(is_alive).collect();
-        well.sort_by_key(|seat| seat.node);
+        well.sort_by_key(|owner| owner.node);
         well.dedup();
-        let hard_to_reach = well.extract_if(.., |seat| self.paths.is_blamed(seat.node, now)).collect();
-        let grace = well.iter().map(|seat| self.checkers[&seat.node].grace).max().unwrap_or_default();
+        let hard_to_reach = well.extract_if(.., |owner| self.paths.is_blamed(owner.node, now)).collect();
+        let grace = well.iter().map(|owner| self.checkers[&owner.node].grace).max().unwrap_or_default();
         Succession { from: current.generation, well, hard_to_reach, grace }
     }
 
     /// Whether no fault calls for a new generation at `epoch`, and one could still cost locks.
-    pub fn is_too_soon(&self, current: &Topology, moves_seats: bool, epoch: Epoch, now: Time) -> bool {
+    pub fn is_too_soon(&self, current: &Topology, moves_partitions: bool, epoch: Epoch, now: Time) -> bool {
         let is_handing_over = epoch.since(self.moved_at) < HAND_OVER_TIME + current.succession.grace;
-        let is_well = |seat: CheckerSeat| self.is_alive(seat, now) && !self.paths.is_blamed(seat.node, now);
-        (epoch.since(current.generation.first_epoch()) < timing::STALL || moves_seats && is_handing_over)
+        let is_well =
+            |owner: PartitionOwner| self.is_alive(owner, now) && !self.paths.is_blamed(owner.node, now);
+        (epoch.since(current.generation.first_epoch()) < timing::STALL || moves_partitions && is_handing_over)
             && !current.succession.well.is_empty()
-            && current.checkers.values().all(|seat| seat.is_some_and(is_well))
+            && current.checkers.values().all(|owner| owner.is_some_and(is_well))
     }
 
-    fn is_alive(&self, seat: CheckerSeat, now: Time) -> bool {
-        let checker = self.checkers.get(&seat.node).filter(|it| it.incarnation == seat.incarnation);
+    fn is_alive(&self, owner: PartitionOwner, now: Time) -> bool {
+        let checker = self.checkers.get(&owner.node).filter(|it| it.incarnation == owner.incarnation);
         checker.is_some_and(|checker| now <= checker.healthy_until + checker.grace)
     }
 
@@ -231,7 +239,7 @@ impl Seating {
     }
 }
 
-/// The candidate with the fewest seats, and of those, the one whose machine has the fewest.
+/// The candidate with the fewest partitions, and of those, the one whose machine has the fewest.
 fn idlest(
     candidates: impl Iterator<Item = NodeId>,
     loads: &BTreeMap<NodeId, usize>,
@@ -250,56 +258,58 @@ mod tests {
 
     const FIRST_EPOCH: Epoch = Epoch(1_000);
 
-    /// For how many milliseconds after an election a seated checker on machine "a" keeps its seat, if the last
+    /// For how many milliseconds after an election a checker on machine "a" keeps its partition, if the last
     /// leader was on `machine` and had been `silent` for so many, and the checker goes on reporting `stuck_at`.
-    fn millis_seated(machine: &str, silent: u64, stuck_at: Option<Epoch>) -> u64 {
+    fn millis_assigned(machine: &str, silent: u64, stuck_at: Option<Epoch>) -> u64 {
         let (mut topology, config) = (Topology::empty(1), Config::default());
         let mut add = |role, machine| topology.add_node(NodeSpec::new(role, "", machine));
-        let [seat, standby] =
-            ["a", "c"].map(|it| CheckerSeat { node: add(Role::Checker, it), incarnation: 1 });
+        let [owner, standby] =
+            ["a", "c"].map(|it| PartitionOwner { node: add(Role::Checker, it), incarnation: 1 });
         let leader =
             LastLeader { node: add(Role::Sequencer, machine), silence: Duration::from_millis(silent) };
-        topology.checkers = RangeMap::even(vec![Some(seat)]);
-        let mut seating = Seating::new(&topology, FIRST_EPOCH, Some(leader), &config);
-        let is_seated = |millis: &u64| {
+        topology.checkers = RangeMap::even(vec![Some(owner)]);
+        let mut assignment = PartitionAssignment::new(&topology, FIRST_EPOCH, Some(leader), &config);
+        let is_assigned = |millis: &u64| {
             let now = Time::ZERO + Duration::from_millis(*millis);
-            seating.hear(standby, Some(FIRST_EPOCH), 0, Epoch(0), &config, now);
-            stuck_at.into_iter().for_each(|epoch| seating.hear(seat, Some(epoch), 0, Epoch(0), &config, now));
-            seating.review(&topology, now).is_none()
+            assignment.hear(standby, Some(FIRST_EPOCH), 0, Epoch(0), &config, now);
+            stuck_at
+                .into_iter()
+                .for_each(|epoch| assignment.hear(owner, Some(epoch), 0, Epoch(0), &config, now));
+            assignment.review(&topology, now).is_none()
         };
-        (1..=1_000).take_while(is_seated).count() as u64
+        (1..=1_000).take_while(is_assigned).count() as u64
     }
 
     #[test]
     fn a_checker_is_given_less_time_only_if_its_machine_has_already_been_silent() {
-        assert_eq!(millis_seated("a", 200, None), 60);
-        assert_eq!(millis_seated("a", 5, None), 125, "the leader has handed over");
-        assert_eq!(millis_seated("b", 200, None), 125);
+        assert_eq!(millis_assigned("a", 200, None), 60);
+        assert_eq!(millis_assigned("a", 5, None), 125, "the leader has handed over");
+        assert_eq!(millis_assigned("b", 200, None), 125);
     }
 
     #[test]
-    fn a_new_leader_gives_no_seat_to_a_checker_that_the_last_has_just_found_hard_to_reach() {
+    fn a_new_leader_gives_no_partition_to_a_checker_that_the_last_has_just_found_hard_to_reach() {
         let (mut topology, config) = (Topology::empty(1), Config::default());
-        let [seat, lossy] = ["a", "b"].map(|it| CheckerSeat {
+        let [owner, lossy] = ["a", "b"].map(|it| PartitionOwner {
             node: topology.add_node(NodeSpec::new(Role::Checker, "", it)),
             incarnation: 1,
         });
-        topology.checkers = RangeMap::even(vec![Some(seat); 2]);
+        topology.checkers = RangeMap::even(vec![Some(owner); 2]);
         topology.succession.hard_to_reach = vec![lossy];
-        let mut seating = Seating::new(&topology, FIRST_EPOCH, None, &config);
-        let moves_a_seat = |millis: &u64| {
+        let mut assignment = PartitionAssignment::new(&topology, FIRST_EPOCH, None, &config);
+        let moves_a_partition = |millis: &u64| {
             let now = Time::ZERO + Duration::from_millis(*millis);
-            [seat, lossy]
+            [owner, lossy]
                 .into_iter()
-                .for_each(|it| seating.hear(it, Some(FIRST_EPOCH), 0, Epoch(0), &config, now));
-            seating.review(&topology, now).is_some()
+                .for_each(|it| assignment.hear(it, Some(FIRST_EPOCH), 0, Epoch(0), &config, now));
+            assignment.review(&topology, now).is_some()
         };
-        assert_eq!((0..5_000).find(moves_a_seat), Some(1_000));
+        assert_eq!((0..5_000).find(moves_a_partition), Some(1_000));
     }
 
     #[test]
     fn a_checker_that_can_send_but_not_hear_gains_no_time_by_an_election() {
-        assert_eq!(millis_seated("b", 200, Some(Epoch(800))), 125);
-        assert_eq!(millis_seated("b", 200, Some(FIRST_EPOCH)), 1_000);
+        assert_eq!(millis_assigned("b", 200, Some(Epoch(800))), 125);
+        assert_eq!(millis_assigned("b", 200, Some(FIRST_EPOCH)), 1_000);
     }
 }

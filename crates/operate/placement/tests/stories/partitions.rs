@@ -1,20 +1,22 @@
 //! What leaves a starved machine and when, and how the checkers share a hot event.
 
 use crate::fleet::{Fleet, spec};
-use protocol::{CheckerSeat, Generation, Key, KeyRange, RangeMap, Role, TableId};
+use protocol::{Generation, Key, KeyRange, PartitionOwner, RangeMap, Role, TableId};
 
 const CALM: u64 = 150;
 const STARVED: u64 = 1200;
 
 /// The sequencer is on machines 0 to 2, and leads on 0. Machines 3 to 8 have four checkers each.
-fn seated(seats: [usize; 6]) -> Fleet {
+fn assigned(partitions: [usize; 6]) -> Fleet {
     let mut fleet = Fleet::new(9, 1, 0);
     fleet.edit(|topology| {
         topology.nodes.retain(|_, node| node.role != Role::Checker);
         let mut owners = Vec::new();
-        for (machine, seats) in (3..).zip(seats) {
+        for (machine, partitions) in (3..).zip(partitions) {
             let checkers = [(); 4].map(|()| topology.add_node(spec(Role::Checker, machine, 0)));
-            owners.extend(checkers[..seats].iter().map(|&node| Some(CheckerSeat { node, incarnation: 1 })));
+            owners.extend(
+                checkers[..partitions].iter().map(|&node| Some(PartitionOwner { node, incarnation: 1 })),
+            );
         }
         topology.checkers = RangeMap::even(owners);
     });
@@ -23,7 +25,7 @@ fn seated(seats: [usize; 6]) -> Fleet {
 }
 
 fn calm() -> Fleet {
-    let mut fleet = seated([3, 3, 3, 3, 2, 2]);
+    let mut fleet = assigned([3, 3, 3, 3, 2, 2]);
     fleet.run(20);
     fleet
 }
@@ -32,9 +34,9 @@ fn set(fleet: &mut Fleet, machines: impl IntoIterator<Item = usize>, micros: u64
     fleet.lateness.extend(machines.into_iter().map(|machine| (format!("m{machine}"), micros)));
 }
 
-fn seats(fleet: &Fleet) -> [usize; 6] {
+fn partitions(fleet: &Fleet) -> [usize; 6] {
     let topology = fleet.topology();
-    let machines = || topology.checkers.values().flatten().map(|seat| &topology.nodes[&seat.node].machine);
+    let machines = || topology.checkers.values().flatten().map(|owner| &topology.nodes[&owner.node].machine);
     std::array::from_fn(|index| machines().filter(|it| **it == format!("m{}", index + 3)).count())
 }
 
@@ -43,16 +45,16 @@ fn moves(fleet: &Fleet) -> u64 {
 }
 
 #[test]
-fn all_seats_leave_in_one_move_and_some_return_after_a_calm_minute() {
+fn all_partitions_leave_in_one_move_and_some_return_after_a_calm_minute() {
     let mut fleet = calm();
     set(&mut fleet, [3], STARVED);
     fleet.run(1);
-    assert_eq!((seats(&fleet), moves(&fleet)), ([0, 4, 3, 3, 3, 3], 1));
+    assert_eq!((partitions(&fleet), moves(&fleet)), ([0, 4, 3, 3, 3, 3], 1));
     set(&mut fleet, [3], CALM);
     fleet.run(55);
     assert_eq!(moves(&fleet), 1);
     fleet.run(200);
-    assert_eq!((seats(&fleet), moves(&fleet)), ([3, 3, 3, 3, 2, 2], 2));
+    assert_eq!((partitions(&fleet), moves(&fleet)), ([3, 3, 3, 3, 2, 2], 2));
 }
 
 #[test]
@@ -61,7 +63,7 @@ fn when_standbys_run_short_the_worst_machine_is_relieved_first() {
     set(&mut fleet, [3, 4], STARVED);
     set(&mut fleet, [5], STARVED * 3 / 2);
     fleet.run(100);
-    assert_eq!((seats(&fleet), moves(&fleet)), ([1, 3, 0, 4, 4, 4], 1));
+    assert_eq!((partitions(&fleet), moves(&fleet)), ([1, 3, 0, 4, 4, 4], 1));
 }
 
 #[test]
@@ -81,7 +83,7 @@ fn machines_that_are_starved_in_turns_are_each_relieved_at_once_and_only_once() 
             set(&mut fleet, 3..9, CALM);
             set(&mut fleet, [machine], STARVED);
             fleet.run(1);
-            assert_eq!(seats(&fleet)[machine - 3], 0, "in turn {turn} of {seconds} s");
+            assert_eq!(partitions(&fleet)[machine - 3], 0, "in turn {turn} of {seconds} s");
             fleet.run(seconds - 1);
             // In a long turn, the machine of the last one also gets its share back.
             assert!(
@@ -104,7 +106,7 @@ fn nothing_moves_among_machines_that_are_about_as_bad() {
 }
 
 #[test]
-fn a_standby_that_is_not_ready_or_says_nothing_of_its_machine_gets_no_seat() {
+fn a_standby_that_is_not_ready_or_says_nothing_of_its_machine_gets_no_partition() {
     let mut fleet = calm();
     let topology = fleet.topology().clone();
     fleet.unready =
@@ -112,15 +114,15 @@ fn a_standby_that_is_not_ready_or_says_nothing_of_its_machine_gets_no_seat() {
     fleet.lateness.remove("m8");
     set(&mut fleet, [3], STARVED);
     fleet.run(20);
-    assert_eq!(seats(&fleet), [0, 4, 4, 4, 2, 2]);
+    assert_eq!(partitions(&fleet), [0, 4, 4, 4, 2, 2]);
 }
 
 #[test]
-fn seats_that_starve_whatever_machine_has_them_do_not_go_to_and_fro() {
+fn partitions_that_starve_whatever_machine_has_them_do_not_go_to_and_fro() {
     let mut fleet = calm();
     for _ in 0..600 {
-        for (machine, seats) in (3..).zip(seats(&fleet)) {
-            set(&mut fleet, [machine], if seats > 2 { STARVED } else { CALM });
+        for (machine, partitions) in (3..).zip(partitions(&fleet)) {
+            set(&mut fleet, [machine], if partitions > 2 { STARVED } else { CALM });
         }
         fleet.run(1);
     }
@@ -129,9 +131,9 @@ fn seats_that_starve_whatever_machine_has_them_do_not_go_to_and_fro() {
 
 #[test]
 fn machines_that_started_late_get_their_share() {
-    let mut fleet = seated([4, 4, 4, 4, 0, 0]);
+    let mut fleet = assigned([4, 4, 4, 4, 0, 0]);
     fleet.run(100);
-    assert_eq!((seats(&fleet), moves(&fleet)), ([2, 2, 3, 3, 3, 3], 1));
+    assert_eq!((partitions(&fleet), moves(&fleet)), ([2, 2, 3, 3, 3, 3], 1));
 }
 
 #[test]
@@ -161,7 +163,7 @@ fn sell(fleet: &mut Fleet, hot: u8, each: u64) {
     fleet.checks_per_key = each;
 }
 
-/// How many buckets each seat has.
+/// How many buckets each partition has.
 fn widths(fleet: &Fleet) -> Vec<usize> {
     let places: Vec<_> = (0..=u8::MAX).map(|bucket| fleet.topology().checkers.index_of(&[bucket])).collect();
     places.chunk_by(|one, next| one == next).map(<[_]>::len).collect()
@@ -171,13 +173,13 @@ fn widths(fleet: &Fleet) -> Vec<usize> {
 fn a_hot_bucket_keeps_its_checker_and_gets_it_to_itself_in_one_move() {
     let mut fleet = calm();
     let owner = |fleet: &Fleet| fleet.topology().checkers.get(&[77]).1;
-    let before = (owner(&fleet), seats(&fleet));
+    let before = (owner(&fleet), partitions(&fleet));
     sell(&mut fleet, 77, 800);
     fleet.run(5);
     let widths = widths(&fleet);
     assert_eq!(widths[fleet.topology().checkers.index_of(&[77])], 1, "{widths:?}");
     assert!(widths.iter().all(|width| *width <= 20), "{widths:?}");
-    assert_eq!((owner(&fleet), seats(&fleet)), before);
+    assert_eq!((owner(&fleet), partitions(&fleet)), before);
     fleet.run(100);
     assert_eq!(fleet.topology().generation, Generation(2));
 }

@@ -16,13 +16,13 @@ pub const ENTRY_BYTES: usize = 28;
 
 /// Its parts, oldest first.
 #[derive(Default)]
-pub struct Legacy(Vec<LastChanges>);
+pub struct InheritedHistory(Vec<LastChanges>);
 
 fn size(part: &LastChanges) -> usize {
     ENTRY_BYTES * (part.keys.len() + part.tables.len()) + part.keys.keys().map(|key| key.len()).sum::<usize>()
 }
 
-impl Legacy {
+impl InheritedHistory {
     pub fn add(&mut self, parts: Vec<LastChanges>) {
         self.0.extend(parts);
         self.0.sort_by_key(|part| part.through);

@@ -1,25 +1,25 @@
-//! Checkers' seats and generations.
+//! Checkers' partitions and generations.
 
 use crate::cluster::*;
 
-/// How many seats each checker has.
-fn seats(cluster: &Cluster) -> [usize; 2] {
+/// How many partitions each checker has.
+fn partitions(cluster: &Cluster) -> [usize; 2] {
     let topology = cluster.topology();
-    CHECKERS.map(|checker| topology.checkers.values().flatten().filter(|seat| seat.node == checker).count())
+    CHECKERS.map(|checker| topology.checkers.values().flatten().filter(|owner| owner.node == checker).count())
 }
 
 #[test]
-fn a_checker_that_restarts_keeps_its_seats_in_a_new_generation() {
+fn a_checker_that_restarts_keeps_its_partitions_in_a_new_generation() {
     let mut cluster = Cluster::start();
     let before = cluster.topology().generation;
     cluster.boot(CHECKERS[0]);
     assert!(cluster.run_until(|cluster| cluster.topology().generation != before) < 50);
-    assert_eq!(seats(&cluster), [2, 2]);
+    assert_eq!(partitions(&cluster), [2, 2]);
     assert_eq!(cluster.topology().generation.first_epoch(), cluster.topology().since);
 }
 
 #[test]
-fn a_planned_change_of_seats_waits_for_the_last_hand_over_and_a_fault_does_not() {
+fn a_planned_change_of_partitions_waits_for_the_last_hand_over_and_a_fault_does_not() {
     let mut cluster = Cluster::start();
     let mut time_until_next_generation = |cause: &dyn Fn(&mut Cluster)| {
         let before = cluster.topology().generation;
@@ -35,11 +35,11 @@ fn a_planned_change_of_seats_waits_for_the_last_hand_over_and_a_fault_does_not()
         cluster.propose(next);
     };
     assert!((390..450).contains(&time_until_next_generation(&drain)));
-    assert_eq!(seats(&cluster), [0, 4]);
+    assert_eq!(partitions(&cluster), [0, 4]);
 }
 
 #[test]
-fn first_slots_that_keep_coming_do_not_put_off_a_change_of_seats() {
+fn first_slots_that_keep_coming_do_not_put_off_a_change_of_partitions() {
     let mut cluster = Cluster::start();
     cluster.run_for(500);
     for database in 0..10 {
@@ -52,7 +52,7 @@ fn first_slots_that_keep_coming_do_not_put_off_a_change_of_seats() {
         cluster.propose(next);
         cluster.run_for(250);
     }
-    assert_eq!(seats(&cluster), [0, 4]);
+    assert_eq!(partitions(&cluster), [0, 4]);
 }
 
 #[test]
@@ -70,17 +70,17 @@ fn short_pauses_start_no_generation() {
 }
 
 #[test]
-fn a_stalled_checker_loses_its_seats_and_earns_them_back() {
+fn a_stalled_checker_loses_its_partitions_and_earns_them_back() {
     let mut cluster = Cluster::start();
     cluster.listener(CHECKERS[0]).polls = false;
-    assert!((200..450).contains(&cluster.run_until(|cluster| seats(cluster) == [0, 4])));
+    assert!((200..450).contains(&cluster.run_until(|cluster| partitions(cluster) == [0, 4])));
     cluster.listener(CHECKERS[0]).polls = true;
-    assert!((2000..2500).contains(&cluster.run_until(|cluster| seats(cluster) == [2, 2])));
+    assert!((2000..2500).contains(&cluster.run_until(|cluster| partitions(cluster) == [2, 2])));
 }
 
 /// Its machine can send and not receive, say.
 #[test]
-fn a_checker_whose_stream_never_starts_loses_its_seats() {
+fn a_checker_whose_stream_never_starts_loses_its_partitions() {
     let mut cluster = Cluster::start();
     let mut streamless = subscriber::Subscriber::new(cluster.topology(), Default::default());
     streamless.offer_checker(7);
@@ -88,7 +88,7 @@ fn a_checker_whose_stream_never_starts_loses_its_seats() {
     cluster.run_for(500);
     let generation = cluster.topology().generation;
     cluster.run_for(5000);
-    assert_eq!((seats(&cluster), cluster.topology().generation), ([0, 4], generation));
+    assert_eq!((partitions(&cluster), cluster.topology().generation), ([0, 4], generation));
 }
 
 #[test]

@@ -6,9 +6,9 @@ use crate::locks::lost::Holding;
 use crate::state::State;
 use crate::state::buffer::{Read, Target, Write};
 use crate::state::schema::guard_key;
-use protocol::message::check::{Access, Allowance, Footprint, RangeRead};
+use protocol::message::check::{Access, Allowance, RangeRead, ReadWriteSet};
 use protocol::row::{Columns, Filter};
-use protocol::{CheckerSeat, Epoch, Key, KeyRange, NodeId, TableId, Topology};
+use protocol::{Epoch, Key, KeyRange, NodeId, PartitionOwner, TableId, Topology};
 use std::collections::BTreeMap;
 
 /// What a transaction has not done yet, and is expected to do before it commits.
@@ -27,22 +27,22 @@ struct Divider<'a> {
     topology: &'a Topology,
     snapshot: Epoch,
     keys: Vec<(Key, Access)>,
-    footprints: BTreeMap<NodeId, Footprint>,
+    read_write_sets: BTreeMap<NodeId, ReadWriteSet>,
 }
 
 impl<'a> Divider<'a> {
     fn new(state: &State, topology: &'a Topology, keys: Vec<(Key, Access)>) -> Divider<'a> {
         let snapshot = state.snapshot.expect("a snapshot is taken before any check");
-        Divider { topology, snapshot, keys, footprints: BTreeMap::new() }
+        Divider { topology, snapshot, keys, read_write_sets: BTreeMap::new() }
     }
 
-    fn of_checker(&mut self, checker: &Option<CheckerSeat>) -> &mut Footprint {
+    fn of_checker(&mut self, checker: &Option<PartitionOwner>) -> &mut ReadWriteSet {
         let (generation, snapshot) = (self.topology.generation, self.snapshot);
-        let blank = || Footprint { generation, snapshot, ..Footprint::default() };
-        self.footprints.entry(checker.expect("every partition has a checker").node).or_insert_with(blank)
+        let blank = || ReadWriteSet { generation, snapshot, ..ReadWriteSet::default() };
+        self.read_write_sets.entry(checker.expect("every partition has a checker").node).or_insert_with(blank)
     }
 
-    fn of_key(&mut self, key: &Key) -> &mut Footprint {
+    fn of_key(&mut self, key: &Key) -> &mut ReadWriteSet {
         self.of_checker(&self.topology.checkers.get(key).1)
     }
 
@@ -74,12 +74,12 @@ impl<'a> Divider<'a> {
         }
     }
 
-    /// Each footprint has its keys in order, and each once.
-    fn finish(mut self) -> BTreeMap<NodeId, Footprint> {
+    /// Each read and write set has its keys in order, and each once.
+    fn finish(mut self) -> BTreeMap<NodeId, ReadWriteSet> {
         for (key, access) in merged(std::mem::take(&mut self.keys)) {
             self.of_key(&key).keys.push((key, access));
         }
-        self.footprints
+        self.read_write_sets
     }
 }
 
@@ -98,23 +98,23 @@ pub fn merged(mut keys: Vec<(Key, Access)>) -> Vec<(Key, Access)> {
 
 impl State {
     /// What each checker must confirm: writes and required reads, and if `validated` every read.
-    pub(crate) fn footprints(
+    pub(crate) fn read_write_sets(
         &self,
         topology: &Topology,
         validated: bool,
         config: &Config,
-    ) -> BTreeMap<NodeId, Footprint> {
-        self.footprints_with(&Expected::default(), topology, validated, config)
+    ) -> BTreeMap<NodeId, ReadWriteSet> {
+        self.read_write_sets_with(&Expected::default(), topology, validated, config)
     }
 
     /// The same, once the transaction has also done what is `expected`.
-    pub(super) fn footprints_with(
+    pub(super) fn read_write_sets_with(
         &self,
         expected: &Expected,
         topology: &Topology,
         validated: bool,
         config: &Config,
-    ) -> BTreeMap<NodeId, Footprint> {
+    ) -> BTreeMap<NodeId, ReadWriteSet> {
         let mut divider = Divider::new(self, topology, Vec::with_capacity(16));
         for (key, write) in self.writes.iter() {
             divider.keys.push((key.clone(), write.access(validated)));
@@ -141,38 +141,40 @@ impl State {
         divider.finish()
     }
 
-    /// Adds an empty footprint for each checker that has only locks to answer for.
-    pub(super) fn ask_lock_keepers(
+    /// Adds an empty read and write set for each checker that has only locks to answer for.
+    pub(super) fn ask_lock_checkers(
         &self,
         holdings: &[Holding],
         topology: &Topology,
-        footprints: &mut BTreeMap<NodeId, Footprint>,
+        read_write_sets: &mut BTreeMap<NodeId, ReadWriteSet>,
     ) {
-        let mut divider =
-            Divider { footprints: std::mem::take(footprints), ..Divider::new(self, topology, Vec::new()) };
+        let mut divider = Divider {
+            read_write_sets: std::mem::take(read_write_sets),
+            ..Divider::new(self, topology, Vec::new())
+        };
         holdings.iter().for_each(|holding| _ = divider.of_key(&holding.keys));
-        *footprints = divider.footprints;
+        *read_write_sets = divider.read_write_sets;
     }
 
     /// That of a transaction which uses these keys and the tables that this one has, and nothing else.
-    pub(super) fn footprint_of_only(
+    pub(super) fn read_write_set_of_only(
         &self,
         keys: Vec<(Key, Access)>,
         topology: &Topology,
-    ) -> BTreeMap<NodeId, Footprint> {
+    ) -> BTreeMap<NodeId, ReadWriteSet> {
         let mut divider = Divider::new(self, topology, keys);
         self.guarded_tables(true).for_each(|table| divider.guard(table));
         divider.finish()
     }
 
     /// That of a transaction which, from `snapshot` on, has used only these keys and made the required ones of these reads.
-    pub(crate) fn footprints_since(
+    pub(crate) fn read_write_sets_since(
         &self,
         snapshot: Epoch,
         keys: Vec<(Key, Access)>,
         reads: &[Read],
         topology: &Topology,
-    ) -> BTreeMap<NodeId, Footprint> {
+    ) -> BTreeMap<NodeId, ReadWriteSet> {
         let mut divider = Divider { snapshot, ..Divider::new(self, topology, keys) };
         reads.iter().filter(|read| read.required).for_each(|read| divider.read(read));
         divider.finish()
