@@ -196,7 +196,8 @@ fn the_backup_of_every_release_is_restored() {
     let names = fs::read_dir(&recorded).unwrap().map(|file| file.unwrap().file_name().into_string().unwrap());
     let mut releases: Vec<_> =
         names.filter_map(|name| Some(name.strip_suffix(".tar.gz")?.to_owned())).collect();
-    // A commit's name follows that of the release before it.
+    // A commit's name follows that of the release before it, and commits are in the order of their names.
+    releases.sort();
     releases
         .sort_by_key(|release| Vec::from_iter(release.split(['.', '-']).map(|it| it.parse::<u32>().ok())));
     assert!(releases.len() >= 2, "{releases:?}");

@@ -16,4 +16,5 @@ mod replication;
 mod sale;
 mod security;
 mod sessions;
+mod upgrades;
 mod wire;

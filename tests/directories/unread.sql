@@ -1,0 +1,23 @@
+-- What is committed after the slots are made, and so waits in the row log: each kind of change and of table event.
+SET client_min_messages = warning;
+CREATE TABLE stock (id int PRIMARY KEY, name text UNIQUE, remaining int CHECK (remaining >= 0), mood shop.mood DEFAULT 'glad');
+ALTER PUBLICATION unread ADD TABLE stock;
+INSERT INTO stock VALUES (1, 'item-gone', 1);
+TRUNCATE stock;
+TRUNCATE stock RESTART IDENTITY CASCADE;
+BEGIN;
+INSERT INTO stock VALUES (3, 'item-cap', 30), (1, 'item-scarf', 10), (2, 'item-mug', 20);
+UPDATE stock SET name = 'item-cup' WHERE id = 2;
+COMMIT;
+UPDATE stock SET remaining = remaining - 3 WHERE id = 1;
+BEGIN;
+UPDATE stock SET id = 4 WHERE id = 3;
+ALTER TABLE stock ADD shelf place DEFAULT ROW('east', 2, 'calm');
+INSERT INTO stock VALUES (5, 'item-flag', 50);
+COMMIT;
+ALTER TABLE stock RENAME remaining TO unsold;
+ALTER TABLE stock ALTER unsold TYPE bigint;
+DELETE FROM stock WHERE id = 2;
+CREATE TABLE deliveries AS SELECT n, repeat('y', 900) AS padding FROM generate_series(1, 2500) n;
+CREATE TABLE receipts (id serial PRIMARY KEY, note text);
+INSERT INTO receipts (note) VALUES (repeat('long ', 60000));
