@@ -1,4 +1,11 @@
 //! How values become bytes, on the wire and on disk.
+//!
+//! The functions here encode by position, with no names or tags, which suits rows, logs and frequent messages. Such a type
+//! grows only by a new variant at the end of an enum. Types that gain fields use [`named`].
+
+pub mod named;
+
+pub use named::is_default;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
