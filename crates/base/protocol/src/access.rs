@@ -1,6 +1,6 @@
 //! How a statement reads and locks rows. The planner chooses, and a transaction carries it out.
 
-use crate::message::check::ClaimMode;
+use crate::message::check::QueueMode;
 use crate::row::Columns;
 
 /// Why a row is locked.
@@ -21,11 +21,11 @@ pub enum LockMode {
 
 impl LockMode {
     /// What to ask the row's checker for.
-    pub fn claim_mode(self) -> ClaimMode {
+    pub fn queue_mode(self) -> QueueMode {
         match self {
-            LockMode::Write | LockMode::Update => ClaimMode::Exclusive,
-            LockMode::Share | LockMode::SharedWrite => ClaimMode::Share,
-            LockMode::SharedUpdate => ClaimMode::Add,
+            LockMode::Write | LockMode::Update => QueueMode::Exclusive,
+            LockMode::Share | LockMode::SharedWrite => QueueMode::Share,
+            LockMode::SharedUpdate => QueueMode::Add,
         }
     }
 }

@@ -28,7 +28,7 @@ impl TableId {
     pub const SCHEMA: TableId = TableId(2);
     /// Whether a transaction committed, for those whose id a client asked for.
     pub const OUTCOMES: TableId = TableId(3);
-    /// Large commits claim these to take turns. Nothing is ever written.
+    /// Large commits lock these to take turns. Nothing is ever written.
     pub const LANES: TableId = TableId(4);
     /// Deleting a key of this table empties another table at once. See [`Key::to_empty`]. Nothing is stored.
     pub const EMPTIED: TableId = TableId(9);

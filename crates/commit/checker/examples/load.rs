@@ -33,7 +33,7 @@ const TABLES: [TableId; 5] = [TableId(20), TableId(21), TableId(22), TableId(23)
 struct Script {
     id: TransactionId,
     snapshot: Epoch,
-    claims: Vec<Key>,
+    lock_requests: Vec<Key>,
     writes: Vec<Key>,
     counters: Vec<Key>,
     /// A contested pair, and whether the transaction wants to find it sold.
@@ -42,7 +42,7 @@ struct Script {
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Step {
-    Claim,
+    LockRequest,
     Check,
     Commit,
     Release,
@@ -149,13 +149,13 @@ impl World {
                     4 => (Vec::new(), vec![key(bucket, wallets, &[id])]),
                     _ => (vec![key(bucket, orders, &[id])], Vec::new()),
                 };
-                let claims = if matches!(kind, 0..=2 | 6) { writes.clone() } else { Vec::new() };
+                let lock_requests = if matches!(kind, 0..=2 | 6) { writes.clone() } else { Vec::new() };
                 self.last_number += 1;
                 let (number, snapshot) = (self.last_number, self.position);
                 let id = TransactionId { began: snapshot, number, gateway: NodeId::visitor(id % 200) };
                 let needs = (kind < 2).then_some((pair as usize, kind == 1));
-                self.plan(number, 3, if claims.is_empty() { Step::Check } else { Step::Claim });
-                self.scripts.insert(number, Script { id, snapshot, claims, writes, counters, needs });
+                self.plan(number, 3, if lock_requests.is_empty() { Step::Check } else { Step::LockRequest });
+                self.scripts.insert(number, Script { id, snapshot, lock_requests, writes, counters, needs });
             }
         }
     }
@@ -170,10 +170,10 @@ impl World {
             let script = &self.scripts[&number];
             let (transaction, snapshot) = (script.id, script.snapshot);
             let message = match step {
-                Step::Claim => {
-                    let (mode, keys) = (ClaimMode::Exclusive, script.claims.clone());
-                    let (claim, wait) = (
-                        Claim {
+                Step::LockRequest => {
+                    let (mode, keys) = (QueueMode::Exclusive, script.lock_requests.clone());
+                    let (request, wait) = (
+                        LockRequest {
                             transaction,
                             snapshot,
                             mode,
@@ -185,7 +185,7 @@ impl World {
                         },
                         WaitLimit::UntilChanged,
                     );
-                    ToChecker::Ask { id: number, question: Question::Claim { claim, wait, check: None } }
+                    ToChecker::Ask { id: number, question: Question::Lock { request, wait, check: None } }
                 }
                 Step::Check => ToChecker::Check(script.check(self.position.after(Duration::from_millis(80)))),
                 Step::Release => {
@@ -262,16 +262,16 @@ impl World {
         };
         let script = self.scripts.get_mut(&number).expect("it has asked");
         let wanted = script.needs.is_none_or(|(pair, sold)| self.sold[pair] == sold);
-        let has_turn = match reply {
+        let is_granted = match reply {
             Reply::Changed(news) => {
                 script.snapshot = news.epoch;
-                news.turn.is_some()
+                news.lock_grant.is_some()
             }
             _ => true,
         };
-        match (wanted, has_turn) {
+        match (wanted, is_granted) {
             (true, true) => self.plan(number, 8, Step::Check),
-            (true, false) => self.plan(number, 3, Step::Claim),
+            (true, false) => self.plan(number, 3, Step::LockRequest),
             (false, _) => self.plan(number, 3, Step::Release),
         }
     }

@@ -35,16 +35,16 @@ impl Checker {
         let old = std::mem::replace(&mut self.assigned_by, topology.clone());
         if topology.generation != old.generation && topology.succession.from != old.generation {
             // In a generation that we have missed, another checker may have granted our locks to others.
-            self.claims.keep_only(&[], context);
+            self.lock_table.keep_only(&[], context);
             self.incoming.give_up();
         }
         if ranges == self.ranges {
             return;
         }
-        self.claims.note_unchanged(&self.history);
+        self.lock_table.note_unchanged(&self.history);
         self.send_locks(&topology, context);
         self.ranges = ranges;
-        self.claims.keep_only(&self.ranges, context);
+        self.lock_table.keep_only(&self.ranges, context);
         self.expect_locks(&old, &topology, context);
         if self.ranges.iter().all(|range| self.followed.iter().any(|followed| followed.covers(range))) {
             // Narrowing the subscription takes a round trip, and just now commits are waiting for the stream.

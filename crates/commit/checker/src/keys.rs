@@ -1,12 +1,12 @@
 //! One slot for each key of which anything is known, found by hashing.
 //!
-//! A message's keys are looked up once, as it arrives. From then on history, intents and claims hold
+//! A message's keys are looked up once, as it arrives. From then on history, intents and locks hold
 //! the slots themselves, and a slot lasts for as long as one of them does. Only a range that was read
 //! needs keys in order, so a table is sorted when a range first asks, and stays so while ranges do.
 
-use crate::claims::Queue;
 use crate::history::Record;
 use crate::intents::Pending;
+use crate::lock_table::Queue;
 use foldhash::fast::FixedState;
 use hashbrown::HashTable;
 use protocol::message::check::{self, Access, Counter, Image, RangeRead, Refusal};

@@ -5,25 +5,25 @@
 //! when the verdict rule has made it void, or when its gateway gives it back or revises it.
 
 mod backlog;
-mod claims;
 mod following;
 mod history;
 mod huge;
 mod inherited;
 mod intents;
 mod keys;
+mod lock_table;
 mod lock_transfer;
 mod moves;
 mod recent;
 mod traces;
 
 use backlog::Backlog;
-use claims::{Claim, Claims};
 use following::Prospect;
 use history::{History, Values};
 use huge::{CommittedSlots, Huge, Slots};
 use intents::{Intent, Intents};
 use keys::{Keys, ReadWriteSet};
+use lock_table::{LockRequest, LockTable};
 use lock_transfer::Incoming;
 use protocol::message::check::{Check, FromChecker, Grant, LockLeaseId, Question, Refusal, Reply, ToChecker};
 use protocol::message::detour::Detour;
@@ -47,11 +47,11 @@ pub struct Config {
     pub traces: usize,
     /// How much history a checker reads on taking a partition, so that running transactions survive.
     pub takeover_history: Duration,
-    /// Past this many attempts, or transactions with claims, new ones are told to come back later.
+    /// Past this many attempts, or transactions with locks, new ones are told to come back later.
     pub max_pending: usize,
     /// The sequencer is warned before an attempt that costs more than this many keys is judged.
     pub huge_keys: usize,
-    /// A claim that has not been renewed for this long lapses as soon as somebody wants its key.
+    /// A lock that has not been renewed for this long lapses as soon as somebody wants its key.
     pub lease: Duration,
 }
 
@@ -91,7 +91,7 @@ pub struct Checker {
     next_tidying: Time,
     history: History,
     intents: Intents,
-    claims: Claims,
+    lock_table: LockTable,
     /// Attempts that hold intents but are not yet granted, in order of arrival.
     undecided: Vec<AttemptId>,
     huge: Huge,
@@ -130,7 +130,7 @@ impl Checker {
             next_tidying: Time::ZERO,
             history: History::starting_after(Epoch(0)),
             intents: Intents::default(),
-            claims: Claims::new(config.lease, config.max_pending, LockLeaseId(incarnation)),
+            lock_table: LockTable::new(config.lease, config.max_pending, LockLeaseId(incarnation)),
             undecided: Vec::new(),
             huge: Huge::default(),
             backlog: Backlog::default(),
@@ -182,12 +182,12 @@ impl Checker {
                 let slot =
                     known.take(change.attempt, change.key).unwrap_or_else(|| self.keys.slot(change.key));
                 self.history.record(epoch, &slot, change.operation, start + offset as u64);
-                self.claims.stir(&slot);
+                self.lock_table.stir(&slot);
             } else if let Some(to) = change.moves_row_to() {
                 self.history.record_move(epoch, change.key.into(), to.into(), &mut self.keys);
             }
             if let Some(intent) = self.drop_intent(change.attempt) {
-                self.claims.release(intent.transaction, None);
+                self.lock_table.release(intent.transaction, None);
                 if intent.read_write_set.keys.len() > self.config.huge_keys {
                     known.add(*intent);
                 }
@@ -197,7 +197,7 @@ impl Checker {
 
     fn drop_intent(&mut self, attempt: AttemptId) -> Option<Box<Intent>> {
         let intent = self.intents.remove(attempt)?;
-        intent.read_write_set.keys.iter().for_each(|(slot, _)| self.claims.stir(slot));
+        intent.read_write_set.keys.iter().for_each(|(slot, _)| self.lock_table.stir(slot));
         self.progressed = true;
         Some(intent)
     }
@@ -235,7 +235,7 @@ impl Checker {
             // Somebody may have locked the key, which we cannot know yet.
             return Ok(false);
         }
-        if !caught_up && self.claims.is_heir(intent.transaction) {
+        if !caught_up && self.lock_table.is_heir(intent.transaction) {
             // Its rival has committed, and would be gone a moment after we had refused.
             return Ok(false);
         }
@@ -245,8 +245,8 @@ impl Checker {
             Values::new()
         };
         self.history.learn_values(read_write_set, &values);
-        if let Some(key) = self.claims.obstacle(intent) {
-            return Err(Refusal::Claimed(key.clone()));
+        if let Some(key) = self.lock_table.obstacle(intent) {
+            return Err(Refusal::Locked(key.clone()));
         }
         match self.intents.oldest_rival(read_write_set, &values, &self.keys) {
             None => Ok(caught_up),
@@ -298,7 +298,7 @@ impl Checker {
     }
 
     fn take_due_checks(&mut self, context: &mut Context) {
-        while let Some(check) = self.claims.due_checks.pop() {
+        while let Some(check) = self.lock_table.due_checks.pop() {
             self.receive_check(check, context);
         }
     }
@@ -306,7 +306,7 @@ impl Checker {
     /// An attempt that waits holds its intents meanwhile, or a stream of newcomers could starve it.
     fn decide(&mut self, mut intent: Box<Intent>, context: &mut Context) {
         let Intent { attempt, revision, deadline, .. } = *intent;
-        let lease_id = self.claims.vouch_for(intent.transaction, context.now);
+        let lease_id = self.lock_table.vouch_for(intent.transaction, context.now);
         let grant = Grant { snapshot: intent.read_write_set.snapshot, deadline, lease_id };
         let result = match self.judge(&mut intent) {
             Ok(granted) => {
@@ -365,7 +365,7 @@ impl Checker {
             self.consider(check, Some(slots), context);
         }
         let for_locks =
-            self.incoming.grace(context.now).max(huge::GRACE_PER_KEY * self.claims.places_in_bulk);
+            self.incoming.grace(context.now).max(huge::GRACE_PER_KEY * self.lock_table.entries_in_bulk);
         self.subscriber.ask_for_grace(self.huge.grace(&self.intents) + for_locks);
         if self.huge.waiting() > 0 { context.now } else { Time::NEVER }
     }
@@ -423,30 +423,30 @@ impl Checker {
                 return self.refresh(from, id, read_write_set, to, context);
             }
             question if !question.locked_keys().iter().all(|key| self.serves(key)) => {
-                if let Question::Claim { check, .. } = question {
+                if let Question::Lock { check, .. } = question {
                     turn_away(check, context);
                 }
                 Reply::Moved
             }
-            Question::Claim { claim, wait, check } => {
-                self.meter(claim.keys.iter(), context);
-                let mut claim = Claim::look_up(&claim, &mut self.keys);
-                if self.claims.make_way_for(&claim) {
-                    claim.check = check;
-                    self.claims.claim(id, claim, wait, &self.history, &self.intents, context);
+            Question::Lock { request, wait, check } => {
+                self.meter(request.keys.iter(), context);
+                let mut request = LockRequest::look_up(&request, &mut self.keys);
+                if self.lock_table.make_way_for(&request) {
+                    request.check = check;
+                    self.lock_table.request_lock(id, request, wait, &self.history, &self.intents, context);
                     return self.take_due_checks(context);
                 }
                 turn_away(check, context);
                 Reply::Moved
             }
-            Question::Pick { ref claim, eligible, want } => {
-                let claim = Claim::look_up(claim, &mut self.keys);
-                let has_room = self.claims.make_way_for(&claim);
-                let is_too_soon = claim.may_meet_stale_locks(&self.history)
-                    || claim.awaits_forecasts(eligible, want, &self.intents, context);
+            Question::Pick { ref request, eligible, want } => {
+                let request = LockRequest::look_up(request, &mut self.keys);
+                let has_room = self.lock_table.make_way_for(&request);
+                let is_too_soon = request.may_meet_stale_locks(&self.history)
+                    || request.awaits_forecasts(eligible, want, &self.intents, context);
                 match (has_room, is_too_soon) {
                     (true, false) => {
-                        self.claims.pick(id, claim, (eligible, want), &self.intents, context.now)
+                        self.lock_table.pick(id, request, (eligible, want), &self.intents, context.now)
                     }
                     (true, true) if self.put_off.len() < self.config.max_pending => {
                         return self.put_off.push((from, id, question));
@@ -454,7 +454,7 @@ impl Checker {
                     _ => Reply::Moved,
                 }
             }
-            Question::Holds { transaction, lease_id, keys } => Reply::Held(self.claims.confirm(
+            Question::Holds { transaction, lease_id, keys } => Reply::Held(self.lock_table.confirm(
                 transaction,
                 lease_id,
                 keys.iter().map(|key| self.keys.slot(key)),
@@ -474,7 +474,7 @@ impl Checker {
             }
             Question::Deleted { .. } | Question::Fates { .. } => Reply::Moved,
             Question::Queues { keys } => {
-                Reply::Queues(keys.iter().map(|key| self.keys.slot(key).queue.borrow().places()).collect())
+                Reply::Queues(keys.iter().map(|key| self.keys.slot(key).queue.borrow().entries()).collect())
             }
             Question::Ping => Reply::Pong { is_behind: self.backlog.is_standing(context) },
         };
@@ -482,13 +482,13 @@ impl Checker {
     }
 
     fn release(&mut self, transaction: TransactionId, keys: Option<Vec<Key>>) {
-        let is_own = |question: &Question| matches!(question, Question::Pick { claim, .. } if claim.transaction == transaction);
+        let is_own = |question: &Question| matches!(question, Question::Pick { request, .. } if request.transaction == transaction);
         self.put_off.retain(|(.., question)| keys.is_some() || !is_own(question));
-        self.claims.release(transaction, keys);
+        self.lock_table.release(transaction, keys);
     }
 }
 
-/// Refuses the check that came with a claim which has to be made again.
+/// Refuses the check that came with a lock request which has to be made again.
 fn turn_away(check: Option<Box<Check>>, context: &mut Context) {
     if let Some(Check { attempt, revision, .. }) = check.as_deref() {
         let (attempt, revision) = (*attempt, *revision);
@@ -521,18 +521,18 @@ impl Node for Checker {
                 self.drop_intent(attempt);
             }
             ToChecker::Ask { id, question } => self.answer(from, id, question, context),
-            // It may be about a place that the transaction has since taken anew.
+            // It may be about a queue entry that the transaction has since taken anew.
             ToChecker::Release { transaction, after, .. }
             | ToChecker::Downgrade { transaction, after, .. }
-                if self.claims.has_claimed_after(transaction, after) => {}
+                if self.lock_table.has_requested_after(transaction, after) => {}
             ToChecker::Release { transaction, keys, .. } => self.release(transaction, keys),
             ToChecker::Preview { holder, waiter, id, preview } => {
-                self.claims.pass_on(holder, waiter, id, preview, context)
+                self.lock_table.pass_on(holder, waiter, id, preview, context)
             }
-            ToChecker::Downgrade { transaction, keys, .. } => self.claims.downgrade(transaction, keys),
+            ToChecker::Downgrade { transaction, keys, .. } => self.lock_table.downgrade(transaction, keys),
             ToChecker::Transfer(transfer) => self.receive_locks(from, transfer, context),
             ToChecker::InheritedHistory(parts) => self.history.inherited.add(parts),
-            ToChecker::Renew(leases) => self.claims.renew(leases, context.now),
+            ToChecker::Renew(leases) => self.lock_table.renew(leases, context.now),
         }
     }
 
@@ -555,7 +555,7 @@ impl Node for Checker {
             self.progressed = false;
         }
         let next_huge = self.attend_to_huge(context);
-        let next_lapse = self.claims.tick(&self.history, &self.intents, context);
+        let next_lapse = self.lock_table.tick(&self.history, &self.intents, context);
         self.take_due_checks(context);
         self.detours.reroute(context);
         // A revision has dropped an intent, for which others may be waiting.
@@ -576,10 +576,10 @@ impl Node for Checker {
         let metrics = [
             ("checker_grants_total", self.grants),
             ("checker_refusals_total", self.refusals),
-            ("checker_claims_waited_total", self.claims.waits),
+            ("checker_claims_waited_total", self.lock_table.waits),
             ("checker_seats", self.ranges.len() as u64),
             ("checker_intents", self.intents.len() as u64),
-            ("checker_claimants", self.claims.len() as u64),
+            ("checker_claimants", self.lock_table.len() as u64),
             ("checker_history_changes", self.history.len() as u64),
         ];
         let metrics = metrics.into_iter().map(|(name, value)| (name.into(), value));

@@ -10,7 +10,7 @@
 //! generation just before, and nothing has been granted on the key since.
 
 use crate::Checker;
-use crate::claims::tables;
+use crate::lock_table::tables;
 use protocol::message::check::{FromChecker, LastChanges, LockQueue, LockTransfer, ToChecker};
 use protocol::{
     Context, Generation, Key, KeyRange, NodeId, PartitionOwner, Succession, Time, Topology, TransactionId,
@@ -66,7 +66,7 @@ impl Checker {
             pieces.filter_map(|(_, owner)| owner.map(|owner| owner.node)).filter(|it| *it != context.me);
         let mut transfers: BTreeMap<NodeId, Vec<_>> = heirs.map(|heir| (heir, Vec::new())).collect();
         if !transfers.is_empty() {
-            for (key, queue) in self.claims.queues() {
+            for (key, queue) in self.lock_table.queues() {
                 let keys = tables::rows_under(&key).unwrap_or_else(|| KeyRange::only(key.clone()));
                 for owner in new.checkers.divide(&keys).filter_map(|(_, owner)| *owner) {
                     transfers.entry(owner.node).and_modify(|it| it.push((key.clone(), queue.clone())));
@@ -136,7 +136,7 @@ impl Checker {
         let answered: Vec<Awaited> = self.incoming.awaited.extract_if(.., is_answered).collect();
         transfer.queues.retain(|(key, _)| answered.iter().any(|it| tables::concerns(key, &it.range)));
         tell_gateways(&transfer.queues, context.me, context);
-        self.claims.adopt(transfer.queues, &mut self.keys, context.now);
+        self.lock_table.adopt(transfer.queues, &mut self.keys, context.now);
         self.progressed = true;
     }
 
@@ -153,7 +153,7 @@ impl Checker {
 /// Tells the gateway of each transaction in `queues` that its locks are now at `to`.
 fn tell_gateways(queues: &[(Key, LockQueue)], to: NodeId, context: &mut Context) {
     let mut by_gateway = BTreeMap::<NodeId, BTreeSet<TransactionId>>::new();
-    for (transaction, ..) in queues.iter().flat_map(|(_, queue)| &queue.places) {
+    for (transaction, ..) in queues.iter().flat_map(|(_, queue)| &queue.entries) {
         by_gateway.entry(transaction.gateway).or_default().insert(*transaction);
     }
     for (gateway, transactions) in by_gateway {

@@ -7,14 +7,14 @@
 //! | `check a@10 scan:p-t:7 put:q:8` | reads the rows that hold 7, and shows that it leaves 8 in `q` |
 //! | `refresh a@10 11 scan:p-t` | asks whether it may move to epoch 11 |
 //! | `claim a@10 x` | `share` and `poll` are the shared and the impatient kinds |
-//! | `return a@10 x` | the claim of one that has seen a change already; with `hurry`, it holds a contested row |
-//! | `pass a@10 x` | a shared claim that may pass waiters; `barge` may pass the holder too |
-//! | `lock a@10 x` | a claim that carries a check of its row |
-//! | `hint a@10 x` | a claim that no client has asked for; `try` is one that will not wait, and `pick` is `SKIP LOCKED` |
+//! | `return a@10 x` | the lock request of one that has seen a change already; with `hurry`, it holds a contested row |
+//! | `pass a@10 x` | a shared lock request that may pass waiters; `barge` may pass the holder too |
+//! | `lock a@10 x` | a lock request that carries a check of its row |
+//! | `hint a@10 x` | a lock request that no client has asked for; `try` is one that will not wait, and `pick` is `SKIP LOCKED` |
 //! | `holds a@8 x` | asks whether it has held `x` since lease id 8, which is the first |
 //! | `escalate a@10` | asks for the whole table, and `relent a` gives just that back |
 //! | `foresee a@10 write:x` | a check that is sent before COMMIT |
-//! | `overtaken a` | a release that was sent before the transaction's last claim |
+//! | `overtaken a` | a release that was sent before the transaction's last lock request |
 //! | `revise a@10 write:x` | a check of a higher revision than `check` has |
 //! | `check a@10 allow:c:-2:2` | room to take up to 2 from `c`, which must be at least 2 |
 //! | `preview b a x y` | `a` answers that its entry, which `b` waits for, replaces `x` and `y` |
@@ -162,7 +162,7 @@ fn an_intent_lasts_until_its_deadline() {
 }
 
 #[test]
-fn a_check_that_comes_with_a_claim_is_given_more_time_only_for_its_wait() {
+fn a_check_that_comes_with_a_lock_request_is_given_more_time_only_for_its_wait() {
     check(
         "
         cut 90                  =>
@@ -284,7 +284,7 @@ fn those_who_will_find_the_seat_sold_hear_together() {
 }
 
 #[test]
-fn a_claim_of_two_rows_does_not_shut_the_holder_of_the_first_out_of_the_second() {
+fn a_lock_request_of_two_rows_does_not_shut_the_holder_of_the_first_out_of_the_second() {
     check(
         "
         claim a@10 x            => a turn
@@ -296,7 +296,7 @@ fn a_claim_of_two_rows_does_not_shut_the_holder_of_the_first_out_of_the_second()
 }
 
 #[test]
-fn a_claim_holds_back_new_deltas() {
+fn a_lock_request_holds_back_new_deltas() {
     check(
         "
         check a@10 add:c:-1:9:1 => a granted
@@ -340,7 +340,7 @@ fn a_sharer_in_a_cycle_passes_those_who_wait_and_no_holder() {
 }
 
 #[test]
-fn nobody_is_promised_the_turn_after_a_sharer() {
+fn nobody_is_promised_the_lock_after_a_sharer() {
     check(
         "
         share a@10 x            => a turn
@@ -351,7 +351,7 @@ fn nobody_is_promised_the_turn_after_a_sharer() {
 }
 
 #[test]
-fn only_a_sharer_that_has_queued_goes_ahead_of_a_turn() {
+fn only_a_sharer_that_has_queued_goes_ahead_of_a_lock_grant() {
     check(
         "
         claim a@10 x            => a turn
@@ -363,7 +363,7 @@ fn only_a_sharer_that_has_queued_goes_ahead_of_a_turn() {
 }
 
 #[test]
-fn a_silent_gateway_loses_its_claims() {
+fn a_silent_gateway_loses_its_locks() {
     check(
         "
         claim a@10 x            => a turn
@@ -754,7 +754,7 @@ fn a_holder_is_asked_for_previews_only_on_behalf_of_the_first_in_a_long_queue() 
 }
 
 #[test]
-fn a_preview_gives_no_turn_for_a_row_that_it_lacks_or_that_another_waits_for() {
+fn a_preview_gives_no_lock_grant_for_a_row_that_it_lacks_or_that_another_waits_for() {
     check(
         "
         claim a@10 x y z    => a turn
@@ -880,8 +880,8 @@ impl World {
             read_write_set,
             is_early,
         };
-        let claim = |mode, wait, check| {
-            let claim = Claim {
+        let request_lock = |mode, wait, check| {
+            let request = LockRequest {
                 transaction,
                 snapshot,
                 mode,
@@ -895,34 +895,34 @@ impl World {
                     _ => Precedence::None,
                 },
             };
-            ToChecker::Ask { id: attempt.number, question: Question::Claim { claim, wait, check } }
+            ToChecker::Ask { id: attempt.number, question: Question::Lock { request, wait, check } }
         };
         let message = match words[0] {
-            "return" => claim(ClaimMode::Exclusive, WaitLimit::UntilNear, None),
-            "claim" | "hurry" => claim(ClaimMode::Exclusive, WaitLimit::UntilChanged, None),
+            "return" => request_lock(QueueMode::Exclusive, WaitLimit::UntilNear, None),
+            "claim" | "hurry" => request_lock(QueueMode::Exclusive, WaitLimit::UntilChanged, None),
             "lock" => {
                 let check = check(0, read_write_set(snapshot, &[&format!("write:{}", words[2])]));
-                claim(ClaimMode::Exclusive, WaitLimit::UntilChanged, Some(Box::new(check)))
+                request_lock(QueueMode::Exclusive, WaitLimit::UntilChanged, Some(Box::new(check)))
             }
-            "share" | "pass" | "barge" => claim(ClaimMode::Share, WaitLimit::UntilChanged, None),
-            "poll" | "try" => claim(ClaimMode::Exclusive, WaitLimit::None, None),
-            "hint" => claim(ClaimMode::Hint, WaitLimit::UntilChanged, None),
+            "share" | "pass" | "barge" => request_lock(QueueMode::Share, WaitLimit::UntilChanged, None),
+            "poll" | "try" => request_lock(QueueMode::Exclusive, WaitLimit::None, None),
+            "hint" => request_lock(QueueMode::Hint, WaitLimit::UntilChanged, None),
             "pick" => {
-                let ToChecker::Ask { id, question: Question::Claim { claim, .. } } =
-                    claim(ClaimMode::Exclusive, WaitLimit::None, None)
+                let ToChecker::Ask { id, question: Question::Lock { request, .. } } =
+                    request_lock(QueueMode::Exclusive, WaitLimit::None, None)
                 else {
                     unreachable!()
                 };
-                ToChecker::Ask { id, question: Question::Pick { claim, eligible: 9, want: 9 } }
+                ToChecker::Ask { id, question: Question::Pick { request, eligible: 9, want: 9 } }
             }
             "escalate" => {
-                let ToChecker::Ask { id, question: Question::Claim { claim, .. } } =
-                    claim(ClaimMode::Table, WaitLimit::None, None)
+                let ToChecker::Ask { id, question: Question::Lock { request, .. } } =
+                    request_lock(QueueMode::Table, WaitLimit::None, None)
                 else {
                     unreachable!()
                 };
-                let claim = Claim { keys: vec![key("")], ..claim };
-                ToChecker::Ask { id, question: Question::Pick { claim, eligible: 1, want: 1 } }
+                let request = LockRequest { keys: vec![key("")], ..request };
+                ToChecker::Ask { id, question: Question::Pick { request, eligible: 1, want: 1 } }
             }
             "relent" => ToChecker::Release { transaction, keys: Some(vec![key("")]), after: attempt.number },
             "holds" => {
@@ -940,8 +940,8 @@ impl World {
                 ToChecker::Ask { id: attempt.number, question: Question::Refresh { read_write_set, to } }
             }
             "transfer" => {
-                let places = vec![(transaction, ClaimMode::Exclusive, vec![LockLeaseId(1)])];
-                let queues = vec![(key(words[2]), LockQueue { places, unchanged: None })];
+                let entries = vec![(transaction, QueueMode::Exclusive, vec![LockLeaseId(1)])];
+                let queues = vec![(key(words[2]), LockQueue { entries, unchanged: None })];
                 let transfer = ToChecker::Transfer(LockTransfer { generation: GENERATION, queues });
                 return Some((OTHER_OWNER.node, transfer.into()));
             }
@@ -1017,7 +1017,7 @@ fn key(name: &str) -> Key {
 fn read_write_set(snapshot: Epoch, uses: &[&str]) -> ReadWriteSet {
     let mut read_write_set = ReadWriteSet { generation: GENERATION, snapshot, ..ReadWriteSet::default() };
     for parts in uses.iter().map(|word| word.split(':').collect::<Vec<_>>()) {
-        let number = |place: usize| parts[place].parse().unwrap();
+        let number = |index: usize| parts[index].parse().unwrap();
         match parts[0] {
             "write" => read_write_set.keys.push((key(parts[1]), Access::EXCLUSIVE)),
             "read" => read_write_set.keys.push((key(parts[1]), Access::reading(Columns::ALL))),
@@ -1071,7 +1071,7 @@ fn describe(message: FromChecker) -> String {
                 Ok(_) => "granted".into(),
                 Err(Refusal::Changed(key)) => format!("changed {}", key.columns().escape_ascii()),
                 Err(Refusal::Pending(key)) => format!("pending {}", key.columns().escape_ascii()),
-                Err(Refusal::Claimed(key)) => format!("claimed {}", key.columns().escape_ascii()),
+                Err(Refusal::Locked(key)) => format!("claimed {}", key.columns().escape_ascii()),
                 Err(Refusal::TooOld) => "too old".into(),
                 Err(Refusal::Late) => "late".into(),
                 Err(Refusal::NotNow) => "not now".into(),
@@ -1081,21 +1081,21 @@ fn describe(message: FromChecker) -> String {
         FromChecker::Wanted { holder, waiter } => (holder.number, format!("wanted by {}", letter(waiter.id))),
         FromChecker::Recall(attempt) => (attempt.number, "is recalled".into()),
         FromChecker::Transferred { transactions, .. } => (transactions[0].number, "is transferred".into()),
-        FromChecker::Preview { id, turn, .. } => {
-            (id, if turn.is_some() { "is heir" } else { "previews" }.into())
+        FromChecker::Preview { id, lock_grant, .. } => {
+            (id, if lock_grant.is_some() { "is heir" } else { "previews" }.into())
         }
         FromChecker::Reply { id, reply } => (
             id,
             match reply {
-                Reply::Turn(_) => "turn".into(),
+                Reply::Granted(_) => "turn".into(),
                 Reply::Picked(picks, _) => format!("{picks:?}"),
                 Reply::Held(held) => {
                     held.map_or("has lost".into(), |lease_id| format!("holds under {}", lease_id.0))
                 }
                 Reply::Refreshed(result) => if result.is_ok() { "may move" } else { "may not move" }.into(),
-                Reply::Changed(News { epoch, turn, rows }) => {
+                Reply::Changed(News { epoch, lock_grant, rows }) => {
                     let rows = rows.iter().map(|(key, _)| format!(" +{}", key.columns().escape_ascii()));
-                    let news = if turn.is_some() { "turn" } else { "changed" };
+                    let news = if lock_grant.is_some() { "turn" } else { "changed" };
                     format!("{news} at {}{}", epoch.0, String::from_iter(rows))
                 }
                 Reply::Blocked { chain, .. } => {

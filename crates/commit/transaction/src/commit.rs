@@ -19,7 +19,7 @@ use crate::state::State;
 use crate::{Error, Expected, Isolation, Result, Transaction, Wait};
 use futures_util::FutureExt;
 use futures_util::future::{Either, select};
-use protocol::message::check::{ClaimMode, Refusal};
+use protocol::message::check::{QueueMode, Refusal};
 use protocol::{Epoch, Key, Node, NodeId, TableId};
 use std::future::poll_fn;
 use std::hash::BuildHasher;
@@ -56,17 +56,18 @@ impl Transaction {
 
     /// As [`Self::commit`]. Between attempts nothing is in doubt, so there it heeds `stop`, and `wait` for each lock.
     ///
-    /// `turn` is an errand whose claims are to outlast the attempts. A row's holder may be waiting for those, so it is dropped
-    /// before any wait for a row. The commit is then [`Error::Interrupted`] once it has the row, and may be made again.
+    /// `lock_holder` is an errand whose locks are to outlast the attempts. A row's holder may be waiting for those,
+    /// so it is dropped before any wait for a row. The commit is then [`Error::Interrupted`] once it has the row,
+    /// and may be made again.
     pub async fn commit_unless(
         &self,
-        turn: &mut Option<Transaction>,
+        lock_holder: &mut Option<Transaction>,
         stop: Stop<'_>,
         wait: Wait,
     ) -> Result<Option<Epoch>> {
-        self.make_attempts(turn, stop, wait).await.inspect_err(|error| {
+        self.make_attempts(lock_holder, stop, wait).await.inspect_err(|error| {
             // Its caller may go on to stage the rows, in commits that need lanes of their own.
-            self.lane().inspect(|lane| self.leave_place(lane));
+            self.lane().inspect(|lane| self.leave_queue(lane));
             match error {
                 Error::Conflict(key) if self.state().writes.get(key).is_some() => self.learn_from_loss(key),
                 _ => {}
@@ -76,7 +77,7 @@ impl Transaction {
 
     async fn make_attempts(
         &self,
-        turn: &mut Option<Transaction>,
+        lock_holder: &mut Option<Transaction>,
         stop: Stop<'_>,
         wait: Wait,
     ) -> Result<Option<Epoch>> {
@@ -88,7 +89,7 @@ impl Transaction {
         self.record_outcome();
         self.account_for_intention_locks();
         if !self.state().changes_anything() {
-            if self.state().places.has_locks() {
+            if self.state().queue_entries.has_locks() {
                 Box::pin(self.confirm_locks_without_writes()).await?;
             }
             return Ok(None);
@@ -114,7 +115,8 @@ impl Transaction {
             let fate = self.attempt_in_lane(lane.as_ref(), &machine, may_hurry).await?;
             let was_cut_short = matches!(fate, Fate::CutShort);
             let step = machine.step(fate, &self.state().writes);
-            let has_left_turn = turn.take_if(|_| matches!(step, Step::Rebase(_) | Step::Queue(_))).is_some();
+            let has_dropped_holder =
+                lock_holder.take_if(|_| matches!(step, Step::Rebase(_) | Step::Queue(_))).is_some();
             match step {
                 Step::Finish(result) => return result.map(Some),
                 Step::Attempt => unless_stopped(stop, async { Ok(()) }).await?,
@@ -137,7 +139,7 @@ impl Transaction {
                     (give_up, hurry_until) = (None, None);
                 }
             }
-            if has_left_turn {
+            if has_dropped_holder {
                 return Err(Error::Interrupted);
             }
             let now = self.database.now();
@@ -154,21 +156,21 @@ impl Transaction {
     async fn attempt_in_lane(&self, lane: Option<&Key>, machine: &Machine, may_hurry: bool) -> Result<Fate> {
         if let Some(lane) = lane {
             // The commit is right without it, and will find out for itself if a checker is gone.
-            _ = self.queue_for_key(lane, ClaimMode::Exclusive, Wait::Forever).await;
+            _ = self.queue_for_key(lane, QueueMode::Exclusive, Wait::Forever).await;
         }
         let fate = self.attempt(machine.validation.covers_reads(), machine.voids, may_hurry).await?;
-        if let Fate::Refused(Refusal::Changed(key) | Refusal::Claimed(key) | Refusal::Pending(key)) = &fate {
+        if let Fate::Refused(Refusal::Changed(key) | Refusal::Locked(key) | Refusal::Pending(key)) = &fate {
             self.database.note_contention(key);
         }
-        if let (Some(lane), Fate::Refused(Refusal::Changed(_) | Refusal::Claimed(_))) = (lane, &fate) {
+        if let (Some(lane), Fate::Refused(Refusal::Changed(_) | Refusal::Locked(_))) = (lane, &fate) {
             // We may have to wait for the row, and whoever has it may be waiting for this lane.
-            self.leave_place(lane);
+            self.leave_queue(lane);
         }
         Ok(fate)
     }
 
-    /// The key that a large commit claims before it makes an attempt. Too many at once would all
-    /// miss their deadlines and be made again, whereas a claim can wait for any time at no cost.
+    /// The key that a large commit locks before it makes an attempt. Too many at once would all
+    /// miss their deadlines and be made again, whereas a lock request can wait for any time at no cost.
     fn lane(&self) -> Option<Key> {
         let state = self.state();
         let large_bytes = self.database.config().large_commit_bytes;
@@ -209,7 +211,7 @@ impl Transaction {
                 &state.trail(id, &topology, self.database.now(), self.database.config().row_piece_bytes),
             );
             state.ask_lock_checkers(&holdings, &topology, &mut read_write_sets);
-            state.places.set_committing(true);
+            state.queue_entries.set_committing(true);
             let asked: Vec<NodeId> = read_write_sets.keys().copied().collect();
             let (transaction, generation) = (state.id, topology.generation);
             (
@@ -229,10 +231,10 @@ impl Transaction {
             )
         };
         let fate = fate.await;
-        self.state().places.set_committing(matches!(fate, Fate::Committed(_) | Fate::Unknown));
+        self.state().queue_entries.set_committing(matches!(fate, Fate::Committed(_) | Fate::Unknown));
         if let Fate::Committed(epoch) = fate {
-            self.state().places.committed = Some(epoch);
-            // These see the commit in their streams, and free its claims unasked.
+            self.state().queue_entries.committed = Some(epoch);
+            // These see the commit in their streams, and free its locks unasked.
             self.database
                 .checkers(|checkers| checkers.end_lease(transaction, |checker| asked.contains(&checker)));
         }
@@ -241,22 +243,22 @@ impl Transaction {
 
     /// Moves the snapshot past the replacement of a row. A position in its queue keeps it from being replaced again.
     async fn rebase_on(&self, key: Key, wait: Wait) -> Result<()> {
-        let changed = self.queue_for_key(&key, ClaimMode::Add, wait).await?;
+        let changed = self.queue_for_key(&key, QueueMode::Add, wait).await?;
         let epoch = changed.ok_or(Error::Conflict(key.clone()))?.epoch;
         self.refresh(key, epoch).await
     }
 
-    /// Waits behind those who claimed a key that this transaction writes without a claim.
+    /// Waits behind those who have queued for a key that this transaction writes without a lock.
     async fn queue_for(&self, key: Key, validated: bool, wait: Wait) -> Result<()> {
         let adds = self.state().writes.get(&key).is_some_and(|write| !write.access(validated).exclusive);
-        let mode = if adds { ClaimMode::Add } else { ClaimMode::Exclusive };
-        // It has had its turn and lost it, and the rival may be waiting for its other rows. To queue again
+        let mode = if adds { QueueMode::Add } else { QueueMode::Exclusive };
+        // It was granted the lock and has lost it, and the rival may be waiting for its other rows. To queue again
         // would make a deadlock that is no fault of either.
-        if self.state().places.holds(&key, mode) {
+        if self.state().queue_entries.holds(&key, mode) {
             return Err(Error::Conflict(key));
         }
         // If the row changed, the next attempt finds out whether that matters.
-        if let Some(lease_id) = self.queue_for_key(&key, mode, wait).await?.and_then(|news| news.turn) {
+        if let Some(lease_id) = self.queue_for_key(&key, mode, wait).await?.and_then(|news| news.lock_grant) {
             self.state().hold(&key, mode, lease_id);
         }
         Ok(())

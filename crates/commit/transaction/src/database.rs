@@ -8,10 +8,10 @@ use crate::admission::limiter::Permit;
 use crate::admission::{self, Admission, Class};
 use crate::commit::attempts::{Attempt, Attempts, Fate};
 use crate::commit::journals::Journals;
+use crate::locks::backoff::Cycles;
 use crate::locks::checkers::Checkers;
 use crate::locks::intention::Contested;
 use crate::locks::lockers::Lockers;
-use crate::locks::shyness::Cycles;
 use crate::oneshot::{self, Receiver, Sender};
 use crate::poison::{Guard, PoisonCell};
 use crate::read::cached::Cached;
@@ -79,7 +79,7 @@ pub struct Config {
     /// A longer row is sent to its journal in pieces of this size.
     pub row_piece_bytes: usize,
     /// Must be well under the checkers' lease.
-    pub renew_claims_every: Duration,
+    pub renew_locks_every: Duration,
     /// Storage is asked to hold a snapshot that is still in use at this age. Must be well under storage's retention.
     pub hold_after: Duration,
     /// Must be well under storage's lease.
@@ -108,7 +108,7 @@ impl Default for Config {
             large_commit_bytes: 256 << 10,
             most_exact_reads: 16_384,
             row_piece_bytes: 128 << 10,
-            renew_claims_every: timing::STALL,
+            renew_locks_every: timing::STALL,
             hold_after: timing::IDLE_TIMEOUT,
             renew_holds_every: timing::IDLE_TIMEOUT,
             confirm_statements_after: Duration::from_millis(500),
@@ -394,7 +394,7 @@ impl Database {
         with(self.parts().checkers.backlog(checker))
     }
 
-    /// Waits until `checker` may be sent a transaction's first claim. False if the checker has been silent for too
+    /// Waits until `checker` may be sent a transaction's first lock request. False if the checker has been silent for too
     /// long, or may have been replaced.
     pub(crate) async fn admit_to(&self, checker: NodeId) -> bool {
         let admitted =
@@ -524,8 +524,8 @@ impl Node for Database {
             Message::FromChecker(FromChecker::Wanted { holder, waiter }) => {
                 parts.checkers.note_waiter(from, holder, waiter)
             }
-            Message::FromChecker(FromChecker::Preview { id, turn, preview }) => {
-                parts.checkers.note_preview((from, id), *preview, turn)
+            Message::FromChecker(FromChecker::Preview { id, lock_grant, preview }) => {
+                parts.checkers.note_preview((from, id), *preview, lock_grant)
             }
             Message::FromChecker(FromChecker::Checked { attempt, revision, result }) => {
                 parts.attempts.checked(from, attempt, revision, result, context);

@@ -1,4 +1,4 @@
-//! A gateway's side of the protocol: snapshots, reads, claims and attempts.
+//! A gateway's side of the protocol: snapshots, reads, locks and attempts.
 //!
 //! A [`Database`] is a [`protocol::Node`] like any other. A [`Transaction`] is straight-line async
 //! code that leaves requests with it and sleeps until a turn of the node has the answer. Both live
@@ -25,7 +25,7 @@ pub use commit::read_write_set::Expected;
 pub use database::{Config, Database};
 pub use locks::MOST_LOCKS_OF_BULK_WORK;
 pub use locks::Wait;
-pub use locks::positions::RowLock;
+pub use locks::queue_entries::RowLock;
 pub use locks::regaining::Regained;
 pub use predict::{Shapes, Values};
 pub use protocol::message::row_log::Tables;

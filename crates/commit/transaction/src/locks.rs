@@ -3,6 +3,8 @@
 //! A *lock* lasts until its transaction ends. If a fault takes it away, [`lost`] sees to it that the commit fails.
 //! A *hint* stands in the same queues, and promises nothing. The rules are in `docs/isolation.md`.
 
+mod advisory;
+pub(crate) mod backoff;
 pub(crate) mod checkers;
 mod escalation;
 pub(crate) mod hand_over;
@@ -10,19 +12,17 @@ pub(crate) mod intention;
 pub(crate) mod lockers;
 pub(crate) mod lost;
 mod picking;
-pub(crate) mod positions;
+pub(crate) mod queue_entries;
 pub(crate) mod regaining;
 pub(crate) mod request;
-pub(crate) mod shyness;
-mod turns;
 mod waiting;
 
 use crate::admission::backlog::Backlog;
-use crate::locks::positions::{Ahead, MOST_KEYS_AT_ONCE, Standing};
-use crate::locks::request::Inquiry;
+use crate::locks::queue_entries::{Ahead, MOST_KEYS_AT_ONCE, Standing};
+use crate::locks::request::PendingRequest;
 use crate::locks::waiting::Waited;
 use crate::{Error, Isolation, LockMode, Result, Transaction};
-use protocol::message::check::{ClaimMode, News, Question, Reply, WaitLimit};
+use protocol::message::check::{News, Question, QueueMode, Reply, WaitLimit};
 use protocol::{Epoch, Key, Node, Topology};
 use std::time::Duration;
 
@@ -40,14 +40,14 @@ pub enum Wait {
 
 impl Transaction {
     /// Says that the statement is about to read these rows, and to lock those that it wants. The
-    /// claim then travels beside the read, which saves a round trip.
-    pub fn claim_ahead(&self, keys: &[Key], mode: LockMode) {
+    /// lock request then travels beside the read, which saves a round trip.
+    pub fn request_locks_ahead(&self, keys: &[Key], mode: LockMode) {
         self.settle_intention_locks(|key| keys.contains(key));
-        let wanted = self.state().still_to_claim(keys, mode.claim_mode(), mode == LockMode::Write);
-        let is_shy = self.is_shy(keys);
-        let (topology, mode) = (self.database.topology(), mode.claim_mode());
+        let wanted = self.state().still_to_request(keys, mode.queue_mode(), mode == LockMode::Write);
+        let backs_off = self.backs_off(keys);
+        let (topology, mode) = (self.database.topology(), mode.queue_mode());
         let Some(keys) = by_partition(&wanted, &topology).next() else { return };
-        let is_known = self.state().places.ahead.as_mut().is_some_and(|ahead| {
+        let is_known = self.state().queue_entries.ahead.as_mut().is_some_and(|ahead| {
             ahead.is_reached |= ahead.covers(keys, mode);
             ahead.covers(keys, mode)
         });
@@ -55,25 +55,25 @@ impl Transaction {
         else {
             return;
         };
-        let is_newcomer = self.state().places.is_empty();
+        let is_newcomer = self.state().queue_entries.is_empty();
         // A checker that is behind hears only of the rows that turn out to be wanted.
         if is_newcomer && !self.database.backlog(owner.node, Backlog::try_admit) {
             return;
         }
         // Any other could be in a deadlock, and must hear at once whom it waits for.
-        let wait = if is_newcomer && !is_shy { WaitLimit::UntilChanged } else { WaitLimit::None };
-        let (claim, mut inquiry) = (self.enter_queues(owner.node, keys, mode), Inquiry::default());
-        let check = self.check_with_claim(owner.node, keys, mode);
-        inquiry.ask(&self.database, owner.node, Question::Claim { claim, wait, check });
-        self.state().places.ahead = Some(Ahead::new(keys, mode, inquiry, true));
+        let wait = if is_newcomer && !backs_off { WaitLimit::UntilChanged } else { WaitLimit::None };
+        let (request, mut pending) = (self.enter_queues(owner.node, keys, mode), PendingRequest::default());
+        let check = self.check_with_lock_request(owner.node, keys, mode);
+        pending.ask(&self.database, owner.node, Question::Lock { request, wait, check });
+        self.state().queue_entries.ahead = Some(Ahead::new(keys, mode, pending, true));
     }
 
-    /// Takes back what was claimed ahead. Must come before a wait that no search for deadlocks can see.
-    pub fn withdraw_claims(&self) {
-        self.leave_unwanted_places(&mut self.state());
+    /// Takes back what was requested ahead. Must come before a wait that no search for deadlocks can see.
+    pub fn withdraw_lock_requests(&self) {
+        self.leave_unwanted_queues(&mut self.state());
     }
 
-    /// Waits its turn for rows that the statement has read. Fails with [`Error::Rerun`] if one has
+    /// Queues for rows that the statement has read. Fails with [`Error::Rerun`] if one has
     /// changed and the snapshot could follow, so call it before the client sees any result.
     pub async fn lock(&self, keys: &[Key], mode: LockMode, wait: Wait) -> Result<()> {
         let originals = self.state().staged.originals_of(keys);
@@ -81,23 +81,23 @@ impl Transaction {
         if originals.is_some() && self.locks_held() + keys.len() > MOST_LOCKS_OF_BULK_WORK {
             Box::pin(self.escalate(keys)).await?;
         }
-        self.await_keys(keys, mode.claim_mode(), mode == LockMode::Write, wait).await?;
+        self.await_keys(keys, mode.queue_mode(), mode == LockMode::Write, wait).await?;
         keys.iter().for_each(|key| self.note_locked(key, mode, Standing::Lock));
         Ok(())
     }
 
-    /// Has the turn at `keys` as [`Self::lock`] would. Until it locks them, which then costs nothing, it may give them back.
-    pub async fn take_turns(&self, keys: &[Key], mode: LockMode, wait: Wait) -> Result<()> {
+    /// Gets grants of `keys` as [`Self::lock`] would. Until it locks them, which then costs nothing, it may give them back.
+    pub async fn acquire_grants(&self, keys: &[Key], mode: LockMode, wait: Wait) -> Result<()> {
         let originals = self.state().staged.originals_of(keys);
         let keys = originals.as_deref().unwrap_or(keys);
         if originals.is_some() && self.locks_held() + keys.len() > MOST_LOCKS_OF_BULK_WORK {
             Box::pin(self.escalate(keys)).await?;
         }
-        self.await_keys(keys, mode.claim_mode(), mode == LockMode::Write, wait).await
+        self.await_keys(keys, mode.queue_mode(), mode == LockMode::Write, wait).await
     }
 
-    /// Gives back the turns at those of `keys` that it has not locked.
-    pub fn give_back_turns(&self, keys: &[Key]) {
+    /// Gives back the lock grants at those of `keys` that it has not locked.
+    pub fn give_back_grants(&self, keys: &[Key]) {
         let state = &mut *self.state();
         let originals = state.staged.originals_of(keys);
         self.leave_unwritten_among(state, originals.as_deref().unwrap_or(keys));
@@ -127,7 +127,7 @@ impl Transaction {
     ) -> Result<()> {
         while let Some(moved) = self.keys_after_moves(&keys, found_at).await? {
             (keys, found_at) = (moved, self.snapshot().await?);
-            match self.await_keys(&keys, mode.claim_mode(), mode == LockMode::Write, wait).await {
+            match self.await_keys(&keys, mode.queue_mode(), mode == LockMode::Write, wait).await {
                 Err(Error::Rerun) => {}
                 awaited => return awaited,
             }
@@ -135,10 +135,10 @@ impl Transaction {
         Ok(())
     }
 
-    /// As [`Self::lock`], where the turn only spares somebody a failure at commit. The commit does not ask whether it
+    /// As [`Self::lock`], where the lock grant only spares somebody a failure at commit. The commit does not ask whether it
     /// has lasted. To lock the same keys afterwards costs nothing.
     pub async fn hint(&self, keys: &[Key], mode: LockMode, wait: Wait) -> Result<()> {
-        match self.await_keys(keys, mode.claim_mode(), mode == LockMode::Write, wait).await {
+        match self.await_keys(keys, mode.queue_mode(), mode == LockMode::Write, wait).await {
             // The checker may be full of those who wait for the transaction whose errand this is.
             Err(Error::Unavailable("a checker")) if self.state().is_errand => return Ok(()),
             awaited => awaited?,
@@ -148,7 +148,7 @@ impl Transaction {
     }
 
     /// Returns once all the keys are held, at least provisionally.
-    async fn await_keys(&self, keys: &[Key], mode: ClaimMode, is_write: bool, wait: Wait) -> Result<()> {
+    async fn await_keys(&self, keys: &[Key], mode: QueueMode, is_write: bool, wait: Wait) -> Result<()> {
         // To give up on a row is an answer, which a tentative snapshot may not give.
         if wait == Wait::Forever {
             self.working_snapshot().await?
@@ -160,20 +160,20 @@ impl Transaction {
         if self.state().statements.has_gone_back() {
             Box::pin(self.catch_up_with_inner_locks(keys)).await?;
         }
-        if !self.state().places.tables.is_empty() {
+        if !self.state().queue_entries.tables.is_empty() {
             Box::pin(self.catch_up_with_tables(keys)).await?;
         }
         let mut last_awaited = None;
         while let Some(awaited) = self.lock_in_key_order(keys, mode, is_write, wait).await? {
             // It waits for that row alone, so a cycle that remains is the client's own.
-            if self.is_shy(keys) {
+            if self.backs_off(keys) {
                 Box::pin(self.await_head_of_queue(&awaited, mode, wait)).await?;
                 continue;
             }
-            self.claim(&awaited, mode, wait).await?;
+            self.request_lock(&awaited, mode, wait).await?;
             // To keep the row puts it out of order with others who lock these rows at once. But if it has lost the
             // same row before, a queue of rivals may be waiting to take it in turn, each to end in a deadlock.
-            let is_in_vain = self.state().places.has_met_deadlock;
+            let is_in_vain = self.state().queue_entries.has_met_deadlock;
             if last_awaited.replace(awaited.clone()) != Some(awaited) && !is_in_vain {
                 self.leave_unwritten_among(&mut self.state(), keys);
             }
@@ -189,18 +189,18 @@ impl Transaction {
     async fn lock_in_key_order(
         &self,
         statement: &[Key],
-        mode: ClaimMode,
+        mode: QueueMode,
         is_write: bool,
         wait: Wait,
     ) -> Result<Option<Key>> {
         loop {
-            let times_given_way = self.state().places.times_given_way;
-            let wanted = self.state().still_to_claim(statement, mode, is_write);
+            let times_given_way = self.state().queue_entries.times_given_way;
+            let wanted = self.state().still_to_request(statement, mode, is_write);
             let mut rest = &wanted[..];
             while !rest.is_empty() {
                 let topology = self.database.assigned_topology().await?;
                 let keys = by_partition(rest, &topology).next().expect("some keys are left");
-                match self.claim_among(keys, statement, mode, wait).await? {
+                match self.request_lock_among(keys, statement, mode, wait).await? {
                     Waited::Granted(_) => rest = &rest[keys.len()..],
                     Waited::Divided => {}
                     Waited::GaveWay(awaited) => return Ok(Some(awaited)),
@@ -211,7 +211,7 @@ impl Transaction {
                 }
             }
             // Otherwise it may have given back some of the first keys while it waited for a later one.
-            if self.state().places.times_given_way == times_given_way {
+            if self.state().queue_entries.times_given_way == times_given_way {
                 return Ok(None);
             }
         }
@@ -219,47 +219,47 @@ impl Transaction {
 
     /// Whether the transaction has locked `key` against all others.
     pub fn holds_exclusively(&self, key: &Key) -> bool {
-        let places = &self.state().places;
-        places.holds(key, ClaimMode::Exclusive) && places.is_lock(key)
+        let queue_entries = &self.state().queue_entries;
+        queue_entries.holds(key, QueueMode::Exclusive) && queue_entries.is_lock(key)
     }
 
     /// Says that the client has asked for a lock for its own sake, and so may act on it outside the database.
     pub fn note_lock_is_asked_for(&self) {
-        self.state().places.is_any_asked_for = true;
+        self.state().queue_entries.is_any_asked_for = true;
     }
 
     pub fn has_asked_for_locks(&self) -> bool {
-        self.state().places.is_any_asked_for
+        self.state().queue_entries.is_any_asked_for
     }
 
-    /// Whether a claim has been answered since the last call. That tells what others have done since the snapshot.
+    /// Whether a lock request has been answered since the last call. That tells what others have done since the snapshot.
     pub fn take_news_of_locks(&self) -> bool {
-        std::mem::take(&mut self.state().places.has_news)
+        std::mem::take(&mut self.state().queue_entries.has_news)
     }
 
     /// Whether it holds any lock, as opposed to hints.
     pub fn has_locks(&self) -> bool {
-        self.state().places.has_locks()
+        self.state().queue_entries.has_locks()
     }
 
     /// Whether it has locked `key` in any mode.
     pub fn has_locked(&self, key: &Key) -> bool {
-        self.state().places.is_lock(key)
+        self.state().queue_entries.is_lock(key)
     }
 
     /// How many keys the transaction has locked.
     pub fn locks_held(&self) -> usize {
-        self.state().places.held()
+        self.state().queue_entries.held()
     }
 
     /// How many of those are no user's rows: names, tables and advisory locks.
     pub fn system_locks_held(&self) -> usize {
-        self.state().places.held_of_system()
+        self.state().queue_entries.held_of_system()
     }
 
-    /// Leaves the rows and the turn where the statement will look for them, so that as a rule it
+    /// Leaves the rows and the lock grant where the statement will look for them, so that as a rule it
     /// runs again without a round trip. Everyone behind it in the queue is spared that wait too.
-    async fn prepare_rerun(&self, keys: &[&Key], mode: ClaimMode, news: News) -> Result<()> {
+    async fn prepare_rerun(&self, keys: &[&Key], mode: QueueMode, news: News) -> Result<()> {
         self.state().undo_statement();
         self.move_for_rerun(keys[0].clone(), news.epoch).await.inspect_err(|error| match error {
             Error::Conflict(key) if keys.contains(&key) => self.learn_from_loss(key),
@@ -267,16 +267,19 @@ impl Transaction {
         })?;
         let mut state = self.state();
         news.rows.into_iter().for_each(|(key, row)| state.nearby.keep(key, row));
-        let inquiry = news.turn.map(|lease_id| Inquiry::answered(Reply::Turn(lease_id))).unwrap_or_default();
-        state.places.ahead = Some(Ahead::new(keys, mode, inquiry, false));
+        let pending = news
+            .lock_grant
+            .map(|lease_id| PendingRequest::answered(Reply::Granted(lease_id)))
+            .unwrap_or_default();
+        state.queue_entries.ahead = Some(Ahead::new(keys, mode, pending, false));
         Ok(())
     }
 
     fn note_locked(&self, key: &Key, mode: LockMode, standing: Standing) {
         if standing == Standing::Lock {
-            self.count_as_locker(key, mode.claim_mode());
+            self.count_as_locker(key, mode.queue_mode());
         }
-        self.state().places.raise(key, standing, mode.claim_mode());
+        self.state().queue_entries.raise(key, standing, mode.queue_mode());
         self.rely_on_table_over(key, standing);
         match mode {
             LockMode::Write | LockMode::SharedWrite => {}

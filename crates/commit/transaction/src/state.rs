@@ -29,7 +29,7 @@ use crate::admission::Class;
 use crate::admission::limiter::Permit;
 use crate::locks::Skipping;
 use crate::locks::intention::Intentions;
-use crate::locks::positions::{Locked, Places};
+use crate::locks::queue_entries::{Locked, QueueEntries};
 use crate::predict::Predictor;
 use crate::read::holds::InUse;
 use crate::read::inflow::SharedInflow;
@@ -136,7 +136,7 @@ pub(crate) struct State {
     pub trace: Trace,
     pub schema: SchemaUse,
     redefined: Redefined,
-    pub places: Places,
+    pub queue_entries: QueueEntries,
     pub skipping: Skipping,
     pub staged: Staged,
     pub intentions: Intentions,
@@ -153,7 +153,7 @@ pub(crate) struct State {
 
 impl State {
     fn may_block_others(&self) -> bool {
-        self.statement_is_writing || !self.places.is_empty()
+        self.statement_is_writing || !self.queue_entries.is_empty()
     }
 
     pub fn note(&mut self, reading: Reading, target: impl FnOnce() -> Target) {
@@ -208,7 +208,7 @@ impl State {
     pub fn undo_statement(&mut self) {
         let (writes, reads) = (self.statement_writes, self.statement_reads);
         self.undo_unseen(Savepoint { writes, reads, ..Savepoint::default() });
-        self.places.undo_statement();
+        self.queue_entries.undo_statement();
         self.statements.reruns += 1;
     }
 
@@ -360,7 +360,7 @@ impl Transaction {
         state.short_read = Some(ShortRead::begin(self.database.now()));
         state.statements.begin();
         state.schema.idle_catch_ups = 0;
-        self.settle_places(&mut state);
+        self.settle_queue_entries(&mut state);
     }
 
     /// Says that the statement reads in order to write, as an insert does to see that its key is free. Only a
@@ -413,7 +413,7 @@ impl Transaction {
         state.end_query();
         state.go_on_to_newest_snapshot();
         state.skipping = Skipping::Stale;
-        self.settle_places(&mut state);
+        self.settle_queue_entries(&mut state);
     }
 
     /// The places in the read set of what the running statement has read so far.
@@ -446,8 +446,8 @@ impl Transaction {
     }
 
     /// Those reads no longer count. The caller must make them again, and see that all it has told its client still holds.
-    pub fn retract_reads(&self, places: std::ops::Range<usize>) {
-        self.state().reads.retract(places);
+    pub fn retract_reads(&self, positions: std::ops::Range<usize>) {
+        self.state().reads.retract(positions);
     }
 
     /// Whether the transaction might go on after one of its writes has failed or has been undone.
@@ -466,7 +466,7 @@ impl Transaction {
         Savepoint {
             writes: state.writes.mark(),
             reads: state.reads.mark(),
-            locks: state.places.savepoint(),
+            locks: state.queue_entries.savepoint(),
             catalog_epoch: state.schema.catalog_epoch.or(state.snapshot),
         }
     }
@@ -508,7 +508,7 @@ impl Transaction {
         // An imported snapshot is older than the one that the transaction began with.
         let first_snapshot = state.snapshot.map(|snapshot| snapshot.min(state.id.began));
         state.schema.catalog_epoch = savepoint.catalog_epoch.max(first_snapshot);
-        self.leave_places_since(&mut state, savepoint.locks);
+        self.leave_queues_since(&mut state, savepoint.locks);
         if state.isolation == Isolation::ReadCommitted {
             state.reads.forget_since(savepoint.reads);
             state.statements.undo_to(savepoint);
@@ -843,9 +843,9 @@ impl Drop for Transaction {
         let state = &mut *self.state();
         self.learn(state, false);
         self.abandon_early_checks(state);
-        self.leave_all_places(state);
-        for &table in &state.places.locked_tables {
-            self.database.lockers(|lockers| lockers.leave(table, state.places.committed));
+        self.leave_all_queues(state);
+        for &table in &state.queue_entries.locked_tables {
+            self.database.lockers(|lockers| lockers.leave(table, state.queue_entries.committed));
         }
     }
 }

@@ -16,7 +16,7 @@ fn key(name: u8) -> Key {
     Key::new(0, TableId::FIRST_FOR_SQL, &[name])
 }
 
-/// Commits two rows. The checker gives each claim its turn after `wait`, and refuses each attempt as
+/// Commits two rows. The checker grants each lock request after `wait`, and refuses each attempt as
 /// `refuse` says. Returns the error, and how many attempts were made.
 fn commit(wait: Duration, refuse: impl Fn(usize) -> Refusal) -> (Error, usize) {
     let mut topology = Topology::empty(1);
@@ -64,7 +64,7 @@ fn commit(wait: Duration, refuse: impl Fn(usize) -> Refusal) -> (Error, usize) {
                         reply: if context.now < turn_comes {
                             blocked
                         } else {
-                            Reply::Turn(Default::default())
+                            Reply::Granted(Default::default())
                         },
                     }
                     .into()
@@ -84,20 +84,15 @@ fn commit(wait: Duration, refuse: impl Fn(usize) -> Refusal) -> (Error, usize) {
 }
 
 #[test]
-fn a_commit_that_loses_a_turn_gives_up() {
-    let outcome = commit(Duration::from_millis(50), |attempt| Refusal::Claimed(key(attempt as u8 % 2)));
+fn a_commit_that_loses_a_lock_grant_gives_up() {
+    let outcome = commit(Duration::from_millis(50), |attempt| Refusal::Locked(key(attempt as u8 % 2)));
     assert_eq!(outcome, (Error::Conflict(key(1)), 3));
 }
 
 #[test]
-fn a_commit_waits_as_long_as_it_takes_for_its_first_turn_at_each_row() {
-    let refusals = [
-        Refusal::NotNow,
-        Refusal::Claimed(key(0)),
-        Refusal::Claimed(key(1)),
-        Refusal::NotNow,
-        Refusal::TooOld,
-    ];
+fn a_commit_waits_as_long_as_it_takes_for_its_first_lock_grant_at_each_row() {
+    let refusals =
+        [Refusal::NotNow, Refusal::Locked(key(0)), Refusal::Locked(key(1)), Refusal::NotNow, Refusal::TooOld];
     let outcome = commit(Duration::from_secs(60), |attempt| refusals[attempt - 1].clone());
     assert_eq!(outcome, (Error::SnapshotTooOld, refusals.len()));
 }

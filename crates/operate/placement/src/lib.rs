@@ -50,7 +50,7 @@ pub struct Config {
     pub least_node_bytes: u64,
     /// A node is hot only if it serves this many reads per second more than the mean.
     pub least_excess_reads: u64,
-    /// The partitions' bounds stay as they are until some checker gets this many checks and claims a second.
+    /// The partitions' bounds stay as they are until some checker gets this many checks and lock requests a second.
     pub least_checker_requests: u64,
 }
 

@@ -127,7 +127,7 @@ pub struct Execution<'a> {
     /// Keeps that snapshot readable until the statement ends.
     first_look: Cell<Option<transaction::FirstRun>>,
     runs: first_run::Runs,
-    /// The rows that it reads now may never be locked, so they are not to be claimed ahead.
+    /// The rows that it reads now may never be locked, so they are not to be requested ahead.
     makes_candidates: Cell<bool>,
     /// Is shown the first row that any scan finds.
     pub lookout: Option<Lookout<'a>>,

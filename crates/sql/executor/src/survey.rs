@@ -7,7 +7,7 @@
 use std::net::SocketAddr;
 
 use catalog::Oid;
-use protocol::message::check::ClaimMode;
+use protocol::message::check::QueueMode;
 use protocol::{Epoch, Key, TableId};
 use serde::{Deserialize, Serialize};
 
@@ -214,7 +214,7 @@ pub struct LockReport {
     pub transaction: Option<protocol::TransactionId>,
     pub key: Key,
     pub target: LockTarget,
-    pub mode: ClaimMode,
+    pub mode: QueueMode,
     /// False while the session waits for it.
     pub is_granted: bool,
 }

@@ -107,7 +107,7 @@ impl Oracle {
             }
             Message::ToChecker(ToChecker::Check(check)) => self.hear_check(to, check),
             Message::ToChecker(ToChecker::Ask {
-                question: Question::Claim { check: Some(check), .. },
+                question: Question::Lock { check: Some(check), .. },
                 ..
             }) => {
                 self.hear_check(to, check);

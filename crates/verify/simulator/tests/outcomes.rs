@@ -33,7 +33,7 @@ fn a_rerun_statement_does_not_make_a_transaction_forget_its_id() {
 
     let asker = cluster.add_gateway();
     cluster.block_on(clock.sleep(Duration::from_secs(6)));
-    // Its renewals are lost and its claims lapse, so whoever asks meanwhile may declare it aborted.
+    // Its renewals are lost and its locks lapse, so whoever asks meanwhile may declare it aborted.
     let (from, to) = (vec![transaction.id().gateway], database.topology().nodes_in(Role::Checker).collect());
     let (effect, until) = (Effect::Lose { percent: 100 }, clock.now() + Duration::from_secs(1));
     cluster.world.network.disturb(Disturbance { from, to, effect, until });

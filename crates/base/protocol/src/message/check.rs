@@ -16,14 +16,14 @@ pub enum ToChecker {
         id: u64,
         question: Question,
     },
-    /// Gives back some of a transaction's claims, or all of them.
+    /// Gives back some of a transaction's locks, or all of them.
     Release {
         transaction: TransactionId,
         keys: Option<Vec<Key>>,
-        /// The id of the gateway's last question. A release that a later claim has overtaken is ignored.
+        /// The id of the gateway's last question. A release that a later lock request has overtaken is ignored.
         after: u64,
     },
-    /// Renews claims. Each transaction comes with the chain of those that it waits for.
+    /// Renews locks. Each transaction comes with the chain of those that it waits for.
     Renew(Vec<(TransactionId, Vec<TransactionId>)>),
     /// Answers [`FromChecker::Wanted`], once the holder's entry is in a journal.
     Preview {
@@ -35,7 +35,7 @@ pub enum ToChecker {
     /// Takes back the upgrade of some locks, granted or not. The transaction keeps each in the mode given.
     Downgrade {
         transaction: TransactionId,
-        keys: Vec<(Key, ClaimMode)>,
+        keys: Vec<(Key, QueueMode)>,
         /// As for a release.
         after: u64,
     },
@@ -45,16 +45,17 @@ pub enum ToChecker {
     InheritedHistory(Vec<LastChanges>),
 }
 
-/// A stretch of time in which one checker takes none of a transaction's places away. Every turn and every grant names
-/// it, so a gateway that hears the same at both knows that the lock has been held throughout.
+/// A stretch of time in which one checker takes none of a transaction's queue entries away. Every lock grant and
+/// every grant of a check names it, so a gateway that hears the same at both knows that the lock has been held
+/// throughout.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LockLeaseId(pub u64);
 
 /// All that goes with one key's lock to another checker.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LockQueue {
-    /// Those who hold it or wait for it, in order. Each has had its place without a break under these lease ids.
-    pub places: Vec<(TransactionId, ClaimMode, Vec<LockLeaseId>)>,
+    /// Those who hold it or wait for it, in order. Each has had its queue entry without a break under these lease ids.
+    pub entries: Vec<(TransactionId, QueueMode, Vec<LockLeaseId>)>,
     pub unchanged: Option<Unchanged>,
 }
 
@@ -102,10 +103,10 @@ pub enum FromChecker {
         holder: TransactionId,
         waiter: Waiter,
     },
-    /// What the reply to a claim will be, if the previewed entry commits.
+    /// What the reply to a lock request will be, if the previewed entry commits.
     Preview {
         id: u64,
-        turn: Option<LockLeaseId>,
+        lock_grant: Option<LockLeaseId>,
         preview: Box<Preview>,
     },
     /// Locks of these transactions have been [transferred](LockTransfer), and are to be renewed or released at
@@ -120,7 +121,7 @@ pub enum FromChecker {
     Recall(AttemptId),
 }
 
-/// A claim whose reply a checker is holding back.
+/// A lock request whose reply a checker is holding back.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Waiter {
     pub transaction: TransactionId,
@@ -215,7 +216,7 @@ impl RangeRead {
 
 /// What the write of `key` leaves, if it is among `images`, which must be in order.
 pub fn image_of(images: &[(Key, Image)], key: &Key) -> Option<Image> {
-    images.binary_search_by(|(other, _)| other.cmp(key)).ok().map(|place| images[place].1.clone())
+    images.binary_search_by(|(other, _)| other.cmp(key)).ok().map(|entry| images[entry].1.clone())
 }
 
 impl ReadWriteSet {
@@ -226,7 +227,7 @@ impl ReadWriteSet {
 
     /// How it uses `key`. The keys must be in order.
     pub fn access(&self, key: &Key) -> Option<Access> {
-        self.keys.binary_search_by(|(other, _)| other.cmp(key)).ok().map(|place| self.keys[place].1)
+        self.keys.binary_search_by(|(other, _)| other.cmp(key)).ok().map(|entry| self.keys[entry].1)
     }
 
     /// Whether a grant of this would promise all that a grant of `needed` would, their snapshots aside.
@@ -342,8 +343,8 @@ pub enum Refusal {
     TooOld,
     /// An older attempt is pending on the key. Try again soon.
     Pending(Key),
-    /// Others queue for the key. Claim it, then try again.
-    Claimed(Key),
+    /// Others queue for the key. Lock it, then try again.
+    Locked(Key),
     /// The generation has passed, or the checker is full. Try again soon.
     NotNow,
     /// The deadline has passed. Try again with more time.
@@ -357,14 +358,14 @@ pub enum Refusal {
 pub enum Question {
     /// May the transaction move its snapshot up to `to`?
     Refresh { read_write_set: ReadWriteSet, to: Epoch },
-    /// Takes a place in each key's queue, or keeps the one that it has.
+    /// Takes an entry in each key's queue, or keeps the one that it has.
     ///
-    /// A `check` is judged as soon as the turn comes: from the epoch of the news if there is any, and with its
+    /// A `check` is judged as soon as the lock is granted: from the epoch of the news if there is any, and with its
     /// deadline put off for as long as it waited. It is refused for the time being if it has to wait.
-    Claim { claim: Claim, wait: WaitLimit, check: Option<Box<Check>> },
-    /// Claims up to `want` of the first `eligible` keys that are free and unchanged. No key is called busy until the
-    /// checker has seen every commit up to the claim's snapshot.
-    Pick { claim: Claim, eligible: u32, want: u32 },
+    Lock { request: LockRequest, wait: WaitLimit, check: Option<Box<Check>> },
+    /// Locks up to `want` of the first `eligible` keys that are free and unchanged. No key is called busy until the
+    /// checker has seen every commit up to the lock request's snapshot.
+    Pick { request: LockRequest, eligible: u32, want: u32 },
     /// Its reply shows that every earlier question has been read.
     Ping,
     /// Has the transaction held these locks without a break since it was granted them, under `lease_id`?
@@ -381,7 +382,7 @@ impl Question {
     /// The keys whose locks it is about, or that are about to be locked.
     pub fn locked_keys(&self) -> &[Key] {
         match self {
-            Question::Claim { claim, .. } | Question::Pick { claim, .. } => &claim.keys,
+            Question::Lock { request, .. } | Question::Pick { request, .. } => &request.keys,
             Question::Holds { keys, .. } | Question::Deleted { keys, .. } | Question::Fates { keys, .. } => {
                 keys
             }
@@ -391,32 +392,33 @@ impl Question {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Claim {
+pub struct LockRequest {
     pub transaction: TransactionId,
     pub snapshot: Epoch,
-    pub mode: ClaimMode,
+    pub mode: QueueMode,
     pub keys: Vec<Key>,
     /// The transaction holds a row that it had to queue for, so others are likely to be waiting for it.
     pub holds_contested_row: bool,
-    /// It will not wait, so it goes ahead of every [hint](ClaimMode::Hint).
+    /// It will not wait, so it goes ahead of every [hint](QueueMode::Hint).
     pub passes_hints: bool,
     /// It is a gateway's own work, for which a client's transaction may be waiting.
     pub is_errand: bool,
     pub precedence: Precedence,
 }
 
-/// Whom a shared claim may pass, once it has its place in a queue.
+/// Whom a shared lock request may pass, once it has its position in a queue.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Precedence {
     None,
     /// Those who wait for holders with which it could share the key. It seems to be in a cycle of waits.
     OverWaiters,
-    /// Everybody. Its session has the lock in a durable form, so whoever has the turn is waiting for that, and will ask again.
+    /// Everybody. Its session has the lock in a durable form, so whoever has the lock grant is waiting for that,
+    /// and will ask again.
     OverAll,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum ClaimMode {
+pub enum QueueMode {
     Share,
     Add,
     Exclusive,
@@ -427,9 +429,9 @@ pub enum ClaimMode {
     Table,
 }
 
-impl ClaimMode {
-    pub fn conflicts_with(self, other: ClaimMode) -> bool {
-        self != other || matches!(self, ClaimMode::Exclusive | ClaimMode::Hint | ClaimMode::Table)
+impl QueueMode {
+    pub fn conflicts_with(self, other: QueueMode) -> bool {
+        self != other || matches!(self, QueueMode::Exclusive | QueueMode::Hint | QueueMode::Table)
     }
 
     pub fn is_shared(self) -> bool {
@@ -437,29 +439,29 @@ impl ClaimMode {
     }
 
     /// Whether one who holds a key in this mode need not ask for it in the `other`.
-    pub fn includes(self, other: ClaimMode) -> bool {
-        self == other || matches!(self, ClaimMode::Exclusive | ClaimMode::Table)
+    pub fn includes(self, other: QueueMode) -> bool {
+        self == other || matches!(self, QueueMode::Exclusive | QueueMode::Table)
     }
 }
 
-/// How long a checker may hold back its reply to a claim.
+/// How long a checker may hold back its reply to a lock request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum WaitLimit {
     None,
-    /// Until its turn or until a key changes, since most who see the change will want it no more.
+    /// Until it is granted or until a key changes, since most who see the change will want it no more.
     UntilChanged,
-    /// Until its turn, or until it has waited long and comes near the head of the queue. It can then catch up with
+    /// Until it is granted, or until it has waited long and comes near the head of the queue. It can then catch up with
     /// what it has missed, or find that it is lost, before the row has to wait for that.
     UntilNear,
-    UntilTurn,
+    UntilGranted,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Reply {
     Refreshed(Result<(), Refusal>),
     /// The keys are the transaction's, and unchanged since its snapshot.
-    Turn(LockLeaseId),
-    /// A key has changed. The transaction keeps its places.
+    Granted(LockLeaseId),
+    /// A key has changed. The transaction keeps its queue entries.
     Changed(News),
     /// It is still waiting for `key`: for the first of `chain`, which waits for the second, and so on.
     Blocked {
@@ -477,7 +479,7 @@ pub enum Reply {
     Moved,
     Deleted(Vec<Key>),
     Fates(Vec<Fate>),
-    Queues(Vec<Vec<(TransactionId, ClaimMode)>>),
+    Queues(Vec<Vec<(TransactionId, QueueMode)>>),
 }
 
 /// What has become of a row.
@@ -499,7 +501,7 @@ pub struct News {
     /// The snapshot to move to. It is no earlier than the change.
     pub epoch: Epoch,
     /// Present if the keys are the transaction's once it has moved there.
-    pub turn: Option<LockLeaseId>,
+    pub lock_grant: Option<LockLeaseId>,
     /// Some of the rows, as they are at `epoch`.
     pub rows: Vec<(Key, Option<Bytes>)>,
 }

@@ -43,7 +43,7 @@ pub struct KeptRange {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Partitioning {
     GetLoad,
-    /// The checks and claims since it was last asked. Each of the keys stands for an equal share of them.
+    /// The checks and lock requests since it was last asked. Each of the keys stands for an equal share of them.
     Load {
         requests_per_second: u64,
         keys: Vec<Key>,

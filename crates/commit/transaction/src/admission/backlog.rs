@@ -1,6 +1,6 @@
 //! What one checker has been asked and has yet to read, which decides how much new work it is sent.
 //!
-//! A checker holds back its reply to a claim that must queue. But it reads in order, so any reply shows that it has
+//! A checker holds back its reply to a lock request that must queue. But it reads in order, so any reply shows that it has
 //! read every earlier question too. While anybody waits for a permit the checker is pinged, so that there is such
 //! a reply. The answer to a ping also says whether the checker is behind, or merely far away.
 
@@ -11,7 +11,7 @@ use protocol::{Context, NodeId, Time};
 use std::collections::VecDeque;
 use std::time::Duration;
 
-/// So many first claims may always be unread.
+/// So many first lock requests may always be unread.
 const LEAST_PERMITS: usize = 8;
 
 /// The questions to one checker, which are numbered from 1.
@@ -21,7 +21,7 @@ pub struct Backlog {
     read: u64,
     /// How many questions had been asked when locks were last given back.
     released_after: Option<u64>,
-    /// The permits of the unread first claims, by rising number.
+    /// The permits of the unread first lock requests, by rising number.
     permits: VecDeque<(u64, Permit)>,
     /// The number of the latest ping, and when it was sent.
     ping: (u64, Time),
@@ -43,7 +43,7 @@ impl Backlog {
         }
     }
 
-    /// Whether the next question may be a transaction's first claim.
+    /// Whether the next question may be a transaction's first lock request.
     pub fn try_admit(&mut self) -> bool {
         self.limiter.try_acquire().map(|permit| self.hold_for_next_question(permit)).is_some()
     }

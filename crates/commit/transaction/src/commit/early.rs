@@ -12,7 +12,7 @@ use crate::commit::grants::Grants;
 use crate::commit::machine::Validation;
 use crate::commit::read_write_set::Expected;
 use crate::state::State;
-use protocol::message::check::{Access, Check, ClaimMode, ToChecker};
+use protocol::message::check::{Access, Check, QueueMode, ToChecker};
 use protocol::{Key, Node, NodeId, Topology, limits};
 
 /// A transaction that uses more keys than this waits for its checks at COMMIT. A round trip is then a small
@@ -24,7 +24,7 @@ impl Transaction {
     pub fn check_ahead(&self, expected: &Expected) {
         let (topology, state) = (self.database.topology(), &mut *self.state());
         let size = state.writes.iter().len() + state.reads.mark() + expected.keys.len();
-        if size.max(state.places.held()) > MOST_KEYS
+        if size.max(state.queue_entries.held()) > MOST_KEYS
             || state.tentative.is_some()
             || !state.can_be_checked(&topology)
         {
@@ -51,15 +51,15 @@ impl Transaction {
         }
     }
 
-    /// The check to send with a claim on `keys`, if they are all that the transaction has used.
-    pub(crate) fn check_with_claim(
+    /// The check to send with a lock request for `keys`, if they are all that the transaction has used.
+    pub(crate) fn check_with_lock_request(
         &self,
         checker: NodeId,
         keys: &[&Key],
-        mode: ClaimMode,
+        mode: QueueMode,
     ) -> Option<Box<Check>> {
         let (topology, state) = (self.database.topology(), &mut *self.state());
-        let is_worthwhile = mode == ClaimMode::Exclusive
+        let is_worthwhile = mode == QueueMode::Exclusive
             && keys.len() <= MOST_KEYS
             && state.is_first_statement()
             && !state.intentions.is_queueing;

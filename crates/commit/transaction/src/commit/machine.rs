@@ -110,7 +110,7 @@ impl Machine {
                 self.obstacle = Error::SnapshotTooOld;
                 Step::Reread
             }
-            Fate::Refused(Refusal::Claimed(key)) => {
+            Fate::Refused(Refusal::Locked(key)) => {
                 self.obstacle = Error::Conflict(key.clone());
                 Step::Queue(key)
             }

@@ -95,8 +95,8 @@ impl Database {
             if let Some(found) = &transaction.get(&key, Columns::ALL).await?[0] {
                 return Ok(Some(if *found == record(true) { Outcome::Committed } else { Outcome::Aborted }));
             }
-            // Without the turn, the commit would queue behind the transaction, which may be the one that is asking.
-            match transaction.take_turn(&key, LockMode::Write, Wait::No).await {
+            // Without the lock grant, the commit would queue behind the transaction, which may be the one that is asking.
+            match transaction.acquire_grant(&key, LockMode::Write, Wait::No).await {
                 Err(Error::LockNotAvailable(_)) => return Ok(Some(Outcome::InProgress)),
                 locked => locked?,
             }

@@ -1,4 +1,4 @@
-//! Questions to checkers, and the leases that keep claims alive.
+//! Questions to checkers, and the leases that keep locks alive.
 
 use crate::Config;
 use crate::admission::backlog::Backlog;
@@ -7,7 +7,7 @@ use crate::locks::hand_over::{self, Asked, Previews};
 use crate::oneshot::Sender;
 use crate::stopwatch::Stopwatch;
 use protocol::message::append::Appended;
-use protocol::message::check::{ClaimMode, LockLeaseId, Preview, Question, Reply, ToChecker, Waiter};
+use protocol::message::check::{LockLeaseId, Preview, Question, QueueMode, Reply, ToChecker, Waiter};
 use protocol::message::cut::Cut;
 use protocol::{Changes, Context, Epoch, Generation, HashMap, Key, NodeId, Time, Topology, TransactionId};
 use smallvec::SmallVec;
@@ -28,7 +28,7 @@ pub struct Checkers {
     asked: HashMap<Asked, (Time, Sender<Reply>)>,
     unstamped: Vec<(Asked, Sender<Reply>)>,
     previews: Previews,
-    /// Claims that were answered from a preview.
+    /// Lock requests that were answered from a preview.
     pub hand_overs: u64,
     generation: Generation,
     next_review: Time,
@@ -74,7 +74,7 @@ impl Checkers {
         self.backlogs.entry(checker).or_insert_with(|| Backlog::new(&self.admission))
     }
 
-    /// How many first claims have had to wait for a permit.
+    /// How many first lock requests have had to wait for a permit.
     pub fn admission_waits(&self) -> u64 {
         self.backlogs.values().map(|backlog| backlog.limiter.waits).sum()
     }
@@ -133,13 +133,13 @@ impl Checkers {
     }
 
     /// A checker passes on the preview from a transaction that one of ours waits for.
-    pub fn note_preview(&mut self, question: Asked, preview: Preview, turn: Option<LockLeaseId>) {
+    pub fn note_preview(&mut self, question: Asked, preview: Preview, lock_grant: Option<LockLeaseId>) {
         if self.asked.contains_key(&question) {
-            self.previews.watch(question, preview, turn);
+            self.previews.watch(question, preview, lock_grant);
         }
     }
 
-    /// Answers the claims whose previews `cut` commits.
+    /// Answers the lock requests whose previews `cut` commits.
     pub fn judge_by_cut(&mut self, last: &Cut, cut: &Cut, now: Time) {
         for (question, news) in self.previews.judge_by_cut(last, cut) {
             self.hand_overs += u64::from(self.answer(question, Reply::Changed(news), now));
@@ -167,7 +167,7 @@ impl Checkers {
         });
     }
 
-    pub fn downgrade(&mut self, transaction: TransactionId, checker: NodeId, keys: Vec<(Key, ClaimMode)>) {
+    pub fn downgrade(&mut self, transaction: TransactionId, checker: NodeId, keys: Vec<(Key, QueueMode)>) {
         self.tell_of_locks(transaction, checker, |after| ToChecker::Downgrade {
             transaction,
             keys: keys.clone(),
@@ -236,7 +236,7 @@ impl Checkers {
         self.lapses.front().map_or(Time::NEVER, |lapse| lapse.time)
     }
 
-    /// Gives back all claims, but for those at checkers that already `know`.
+    /// Gives back all locks, but for those at checkers that already `know`.
     pub fn end_lease(&mut self, transaction: TransactionId, know: impl Fn(NodeId) -> bool) {
         let checkers = self.leases.remove(&transaction).into_iter().flat_map(|lease| lease.checkers);
         for checker in checkers.filter(|&checker| !know(checker)) {
@@ -257,7 +257,7 @@ impl Checkers {
         for (checker, mut message) in self.outbox.drain(..) {
             match &mut message {
                 ToChecker::Check(check) => check.deadline = deadline,
-                ToChecker::Ask { question: Question::Claim { check: Some(check), .. }, .. } => {
+                ToChecker::Ask { question: Question::Lock { check: Some(check), .. }, .. } => {
                     check.deadline = deadline
                 }
                 _ => {}
@@ -295,7 +295,7 @@ impl Checkers {
             return Time::NEVER;
         }
         if context.now >= self.next_renewal {
-            self.next_renewal = context.now + config.renew_claims_every;
+            self.next_renewal = context.now + config.renew_locks_every;
             // A gateway that can send but not hear will finish nothing, and would keep others waiting for ever.
             if context.now - self.heard_cluster_at > config.commit_timeout {
                 return self.next_renewal;

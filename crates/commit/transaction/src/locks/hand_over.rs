@@ -40,9 +40,9 @@ pub fn preview(waiter: &Waiter, entry: Appended, changes: &Changes) -> Option<Pr
 pub struct Previews(Vec<(Asked, Preview, Option<LockLeaseId>)>);
 
 impl Previews {
-    pub fn watch(&mut self, question: Asked, preview: Preview, turn: Option<LockLeaseId>) {
+    pub fn watch(&mut self, question: Asked, preview: Preview, lock_grant: Option<LockLeaseId>) {
         self.keep_only(|other| *other != question);
-        self.0.push((question, preview, turn));
+        self.0.push((question, preview, lock_grant));
     }
 
     pub fn keep_only(&mut self, is_open: impl Fn(&Asked) -> bool) {
@@ -55,7 +55,9 @@ impl Previews {
         self.0
             .extract_if(.., |(_, preview, _)| verdict(preview) != Verdict::NotYet)
             .filter(|(_, preview, _)| verdict(preview) == Verdict::Committed)
-            .map(|(question, Preview { rows, .. }, turn)| (question, News { epoch: cut.epoch, turn, rows }))
+            .map(|(question, Preview { rows, .. }, lock_grant)| {
+                (question, News { epoch: cut.epoch, lock_grant, rows })
+            })
             .collect()
     }
 }

@@ -9,12 +9,12 @@
 //! holds nobody up, and a cycle of waits that runs through one ends before it can be taken for a deadlock.
 
 use super::checkers::Lapse;
-use super::positions::Standing;
+use super::queue_entries::Standing;
 use crate::state::State;
 use crate::state::buffer::{Target, Write};
 use crate::{Error, Result, Transaction, Wait};
 use futures_util::future::{Either, select};
-use protocol::message::check::ClaimMode;
+use protocol::message::check::QueueMode;
 use protocol::row::Columns;
 use protocol::{HashMap, Key, TableId, Time, TransactionId, limits, timing};
 use smallvec::SmallVec;
@@ -89,8 +89,8 @@ pub(crate) struct Intentions {
     queries: SmallVec<[Query; 2]>,
     /// Present while the running query may still take one.
     wish: Option<Wish>,
-    /// It is queueing for one. No check may travel with that claim: its intent would keep others from the row after
-    /// the lock had lapsed, and cannot be given back for as long as the checker holds the claim back.
+    /// It is queueing for one. No check may travel with that lock request: its intent would keep others from the row after
+    /// the lock had lapsed, and cannot be given back for as long as the checker holds the lock back.
     pub is_queueing: bool,
     locks: Vec<IntentionLock>,
 }
@@ -118,7 +118,7 @@ struct IntentionLock {
 }
 
 /// Between half of `longest` and all of it. If all waited equally long, the head of a queue that is longer than that
-/// would always be just about to leave. Each turn would reach somebody who had gone, and nobody would commit.
+/// would always be just about to leave. Each lock grant would reach somebody who had gone, and nobody would commit.
 fn spread(longest: Duration, transaction: TransactionId) -> Duration {
     let chance = foldhash::quality::FixedState::default().hash_one(transaction) as f64 / u64::MAX as f64;
     longest.mul_f64((1.0 + chance) / 2.0)
@@ -163,7 +163,8 @@ impl Transaction {
         }
         state.intentions.wish = self.database.contested(|it| it.table(shape, now)).map(|table| {
             let time_left = self.database.config().read_timeout.saturating_sub(state.waited);
-            let longest = (time_left / 2).min(if state.places.held() == 0 { LONGEST_WAIT } else { LIFETIME });
+            let longest =
+                (time_left / 2).min(if state.queue_entries.held() == 0 { LONGEST_WAIT } else { LIFETIME });
             Wish { shape, table, give_up: now + spread(longest, state.id), was_spared: false }
         });
     }
@@ -181,8 +182,8 @@ impl Transaction {
             && !state.is_read_only()
             && state.writes.get(key).is_none()
             // A lock would lapse with the hint.
-            && !state.places.has_claimed(key)
-            && !state.places.holds(key, ClaimMode::Hint)
+            && !state.queue_entries.has_requested(key)
+            && !state.queue_entries.holds(key, QueueMode::Hint)
     }
 
     /// Fails only with [`Error::Rerun`].
@@ -193,7 +194,7 @@ impl Transaction {
         self.read_ahead(key.clone());
         self.state().intentions.is_queueing = true;
         let locking =
-            Box::pin(self.await_keys(std::slice::from_ref(key), ClaimMode::Hint, true, Wait::Forever));
+            Box::pin(self.await_keys(std::slice::from_ref(key), QueueMode::Hint, true, Wait::Forever));
         let locked = match select(locking, pin!(self.database.sleep(limit))).await {
             Either::Left((locked, _)) => locked,
             Either::Right(_) => Err(Error::LockNotAvailable(key.clone())),
@@ -213,7 +214,7 @@ impl Transaction {
             }
             Err(_) => {
                 self.database.set_chain(self.id(), Vec::new());
-                self.leave_unwanted_places(&mut self.state());
+                self.leave_unwanted_queues(&mut self.state());
                 // A refresh that failed has undone the statement already.
                 Err(self.restart_statement())
             }
@@ -222,8 +223,8 @@ impl Transaction {
 
     fn hold_for_a_while(&self, key: &Key, wish: Wish) {
         let (state, has_lapsed) = (&mut *self.state(), Rc::default());
-        let Some(checker) = state.places.checker_of(key) else { return };
-        state.places.raise(key, Standing::Hint, ClaimMode::Hint);
+        let Some(checker) = state.queue_entries.checker_of(key) else { return };
+        state.queue_entries.raise(key, Standing::Hint, QueueMode::Hint);
         let lapse = Lapse {
             time: self.database.now() + LIFETIME,
             transaction: state.id,
@@ -244,7 +245,7 @@ impl Transaction {
                 lapsed.push(key.clone());
             }
         }
-        lapsed.iter().for_each(|key| self.leave_place(key));
+        lapsed.iter().for_each(|key| self.leave_queue(key));
     }
 
     pub(super) fn give_up_intention_locks(&self, is_unwanted: impl Fn(&Key) -> bool) {
@@ -252,7 +253,7 @@ impl Transaction {
         for IntentionLock { key, has_lapsed, .. } in &mut self.state().intentions.locks {
             unwanted.extend(has_lapsed.take_if(|_| is_unwanted(key)).map(|_| key.clone()));
         }
-        unwanted.iter().for_each(|key| self.leave_place(key));
+        unwanted.iter().for_each(|key| self.leave_queue(key));
     }
 
     /// To be called at COMMIT, which shows whether each lock was of use.

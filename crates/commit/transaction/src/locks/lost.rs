@@ -4,11 +4,11 @@
 //! have acted, inside the database or outside, in the belief that it was alone. The one exception is a loss during
 //! which it is [proved](super::regaining) to have been alone all the same.
 //!
-//! Each turn names a [`LockLeaseId`]. An attempt needs a grant from the checker of each lock, and the grant names
+//! Each lock grant names a [`LockLeaseId`]. An attempt needs a grant from the checker of each lock, and the grant names
 //! one too. As a rule they are the same, and that is proof enough. Otherwise keys have moved or a lock is lost, and
 //! the checkers are asked which. They are always asked if there is nothing to write.
 
-use crate::locks::positions::MOST_KEYS_AT_ONCE;
+use crate::locks::queue_entries::MOST_KEYS_AT_ONCE;
 use crate::state::State;
 use crate::{Error, Result, Transaction};
 use futures_util::future::{try_join, try_join_all};
@@ -27,7 +27,7 @@ pub(crate) struct Holding<Keys = Key> {
 
 impl State {
     pub(crate) fn holdings(&self, topology: &Topology) -> SmallVec<[Holding; 2]> {
-        gather_with(self.places.locks(), topology, Key::clone, |_, _| {})
+        gather_with(self.queue_entries.locks(), topology, Key::clone, |_, _| {})
     }
 }
 
@@ -84,7 +84,7 @@ impl Transaction {
 
     /// Fails unless the checkers have had the transaction down for each of its locks all along.
     pub(crate) async fn confirm_locks(&self) -> Result<()> {
-        self.confirm_holdings(|topology| gather(self.state().places.locks(), topology)).await
+        self.confirm_holdings(|topology| gather(self.state().queue_entries.locks(), topology)).await
     }
 
     pub(super) async fn confirm_holdings(
@@ -94,12 +94,12 @@ impl Transaction {
         let confirm = async |Holding { checker, lease_id, keys }: Holding<Vec<Key>>| {
             for keys in keys.chunks(MOST_KEYS_AT_ONCE) {
                 let question = Question::Holds { transaction: self.id(), lease_id, keys: keys.to_vec() };
-                let present = match self.database.inquire(checker, question).await {
+                let present = match self.database.ask_checker(checker, question).await {
                     Some(Reply::Held(held)) => held.map_err(Error::LockLost)?,
                     Some(Reply::Moved) => return Ok(false),
                     _ => return Err(Error::Unavailable("a checker")),
                 };
-                keys.iter().for_each(|key| self.state().places.note_lease_id(key, present));
+                keys.iter().for_each(|key| self.state().queue_entries.note_lease_id(key, present));
             }
             Ok(true)
         };

@@ -3,12 +3,12 @@
 //! Invariant: a row is passed over only if somebody has held it at some time during the statement, or if enough other
 //! rows are found and the snapshot cannot move to where the row is as it now stands.
 
-use crate::locks::positions::{MOST_KEYS_AT_ONCE, Standing};
-use crate::locks::request::Inquiry;
+use crate::locks::queue_entries::{MOST_KEYS_AT_ONCE, Standing};
+use crate::locks::request::PendingRequest;
 use crate::state::buffer::Target;
 use crate::{Error, Isolation, LockMode, Reading, Result, Transaction};
 use futures_util::future::try_join_all;
-use protocol::message::check::{Claim, ClaimMode, Pick, Question, Reply};
+use protocol::message::check::{LockRequest, Pick, Question, QueueMode, Reply};
 use protocol::row::Columns;
 use protocol::{Key, NodeId};
 use std::borrow::Cow;
@@ -52,28 +52,28 @@ impl Transaction {
                 .map(AsRef::as_ref)
                 .map(|row| self.state().staged.originals_of(row).map_or(Cow::Borrowed(row), Cow::Owned)),
         );
-        let mut taken = self.state().taken_in_earlier_run(&rows, want, mode.claim_mode());
-        let (mark, mut changed) = (self.state().places.mark(), Vec::new());
+        let mut taken = self.state().taken_in_earlier_run(&rows, want, mode.queue_mode());
+        let (mark, mut changed) = (self.state().queue_entries.mark(), Vec::new());
         let mut open: Vec<usize> = (0..rows.len()).collect();
         while taken.len() < want && !open.is_empty() {
             // A row is chosen by its first key, and then must get its others too.
             let batch = &open[..open.len().min(MOST_KEYS_AT_ONCE)];
             let firsts: Vec<_> = batch.iter().map(|&row| rows[row].as_ref().first()).collect();
             let (wanted, firsts) =
-                (want - taken.len(), self.pick_some(&firsts, want - taken.len(), mode.claim_mode()).await?);
+                (want - taken.len(), self.pick_some(&firsts, want - taken.len(), mode.queue_mode()).await?);
             let others = |&place: &usize| {
                 rows[batch[place]].as_ref().iter().skip(1).map(move |key| (place, Some(key)))
             };
             let (owners, others): (Vec<_>, Vec<_>) = firsts.taken.iter().flat_map(others).unzip();
-            let others = self.pick_some(&others, others.len(), mode.claim_mode()).await?;
+            let others = self.pick_some(&others, others.len(), mode.queue_mode()).await?;
             let missed = (0..owners.len()).filter(|index| others.taken.binary_search(index).is_err());
             let failed: BTreeSet<usize> = missed.map(|index| owners[index]).collect();
             taken.extend(
                 firsts.taken.iter().filter(|place| !failed.contains(place)).map(|&place| batch[place]),
             );
-            let places =
+            let indexes =
                 firsts.changed.into_iter().chain(others.changed.into_iter().map(|index| owners[index]));
-            changed.extend(places.map(|place| batch[place]));
+            changed.extend(indexes.map(|place| batch[place]));
             let mut tried: BTreeSet<usize> = firsts.taken.iter().map(|&place| batch[place]).collect();
             tried.extend(batch.iter().filter(|_| firsts.taken.len() < wanted));
             open.retain(|row| !tried.contains(row));
@@ -89,7 +89,7 @@ impl Transaction {
                 self.note_locked(key, mode, Standing::Lock);
             }
         }
-        self.leave_provisional_places(&mut self.state(), mark);
+        self.leave_provisional_queues(&mut self.state(), mark);
         Ok(taken)
     }
 
@@ -103,7 +103,7 @@ impl Transaction {
 
     /// Takes `key` as a [hint](Self::hint) to write it, unless somebody has it or has changed it since the snapshot.
     pub async fn hint_if_free(&self, key: &Key) -> Result<bool> {
-        let is_taken = !self.pick_some(&[Some(key)], 1, ClaimMode::Exclusive).await?.taken.is_empty();
+        let is_taken = !self.pick_some(&[Some(key)], 1, QueueMode::Exclusive).await?.taken.is_empty();
         if is_taken {
             self.state().note(Reading::Columns(Columns::ALL), || Target::Key(key.clone()));
             self.note_locked(key, LockMode::Write, Standing::Hint);
@@ -122,7 +122,7 @@ impl Transaction {
             }
             _ => return Ok(()),
         }
-        self.leave_provisional_places(&mut self.state(), mark);
+        self.leave_provisional_queues(&mut self.state(), mark);
         let rerun = self.restart_statement();
         let skipping = match self.take_fresh_snapshot().await {
             Ok(()) => Skipping::Fresh,
@@ -140,7 +140,7 @@ impl Transaction {
         &self,
         candidates: &[Option<&Key>],
         want: usize,
-        mode: ClaimMode,
+        mode: QueueMode,
     ) -> Result<Picked> {
         let needs_lock = |key: &&Key| !self.state().staged.contains(key);
         let keyed =
@@ -155,7 +155,7 @@ impl Transaction {
         let (mut open, mut seem_free, mut paused) = (Vec::from_iter(0..keys.len()), false, Duration::ZERO);
         while picked.taken.len() < want && !open.is_empty() {
             let picks = self.pick(&keys, &open, want - picked.taken.len(), seem_free, mode).await?;
-            self.state().places.has_news = true;
+            self.state().queue_entries.has_news = true;
             if picks.values().any(Option::is_none) {
                 self.database.pause_for_move(&mut paused).await?;
             }
@@ -183,7 +183,7 @@ impl Transaction {
         open: &[usize],
         want: usize,
         seem_free: bool,
-        mode: ClaimMode,
+        mode: QueueMode,
     ) -> Result<BTreeMap<usize, Option<Pick>>> {
         let mut groups = BTreeMap::<NodeId, Vec<usize>>::new();
         for &index in open {
@@ -199,21 +199,21 @@ impl Transaction {
                 return Ok(indexes.iter().copied().zip(vec![Some(Pick::Free); indexes.len()]));
             }
             let keys = indexes.iter().map(|&index| candidates[index].clone()).collect();
-            let claim = Claim { keys, passes_hints: true, ..self.enter_queues(checker, &[], mode) };
+            let request = LockRequest { keys, passes_hints: true, ..self.enter_queues(checker, &[], mode) };
             let [eligible, want] = [eligible, want].map(|count| count.try_into().unwrap_or(u32::MAX));
-            let question = Question::Pick { claim, eligible, want };
+            let question = Question::Pick { request, eligible, want };
             // Asked twice, it could take twice as many.
-            let mut inquiry = Inquiry::default();
-            inquiry.ask(&self.database, checker, question);
+            let mut pending = PendingRequest::default();
+            pending.ask(&self.database, checker, question);
             let (picks, lease_id) =
-                match inquiry.reply_within(&self.database, self.database.config().read_timeout).await {
+                match pending.reply_within(&self.database, self.database.config().read_timeout).await {
                     Some(Reply::Picked(picks, lease_id)) if picks.len() == indexes.len() => (picks, lease_id),
                     Some(Reply::Moved) => return Ok(indexes.iter().copied().zip(vec![None; indexes.len()])),
                     _ => return Err(Error::Unavailable("a checker")),
                 };
             let state = &mut *self.state();
             for (&index, _) in indexes.iter().zip(&picks).filter(|(_, pick)| **pick == Pick::Taken) {
-                state.places.queue(candidates[index], checker, mode);
+                state.queue_entries.queue(candidates[index], checker, mode);
                 state.hold(candidates[index], mode, lease_id);
             }
             Ok(indexes.iter().copied().zip(picks.into_iter().map(Some).collect::<Vec<_>>()))

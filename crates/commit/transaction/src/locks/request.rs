@@ -9,7 +9,7 @@ use crate::{Config, Database, Error, Result};
 use flow::Backoff;
 use futures_util::FutureExt;
 use futures_util::future::{Either, join_all, select};
-use protocol::message::check::{ClaimMode, Question, ReadWriteSet, Reply};
+use protocol::message::check::{Question, QueueMode, ReadWriteSet, Reply};
 use protocol::{Generation, Key, Node, NodeId, TransactionId, limits, timing};
 use smallvec::{SmallVec, smallvec};
 use std::collections::BTreeMap;
@@ -19,16 +19,16 @@ use std::task::Poll;
 use std::time::Duration;
 
 #[derive(Default)]
-pub struct Inquiry {
+pub struct PendingRequest {
     /// One for each time that it has been asked since the last reply.
     replies: SmallVec<[Receiver<Reply>; 2]>,
     /// Who was asked last, in which generation, and the number of that question.
     latest: Option<(NodeId, Generation, u64)>,
 }
 
-impl Inquiry {
-    pub fn answered(reply: Reply) -> Inquiry {
-        Inquiry { replies: smallvec![oneshot::ready(reply)], latest: None }
+impl PendingRequest {
+    pub fn answered(reply: Reply) -> PendingRequest {
+        PendingRequest { replies: smallvec![oneshot::ready(reply)], latest: None }
     }
 
     pub fn is_open(&self) -> bool {
@@ -87,7 +87,7 @@ impl Database {
         let checker = self.checker_of(key).await?;
         let read_write_set =
             ReadWriteSet { generation: self.topology().generation, snapshot: to, ..ReadWriteSet::default() };
-        self.inquire(checker, Question::Refresh { read_write_set, to }).await;
+        self.ask_checker(checker, Question::Refresh { read_write_set, to }).await;
         Ok(())
     }
 
@@ -97,20 +97,20 @@ impl Database {
         let is_assigned =
             |checker: &NodeId| topology.checkers.values().flatten().any(|owner| owner.node == *checker);
         let ping = async |checker| {
-            let mut inquiry = Inquiry::default();
-            inquiry.ask(self, checker, Question::Ping);
-            inquiry.reply_within(self, timing::FAILURE_TIMEOUT).await
+            let mut pending = PendingRequest::default();
+            pending.ask(self, checker, Question::Ping);
+            pending.reply_within(self, timing::FAILURE_TIMEOUT).await
         };
         let checkers = self.checkers(|checkers| checkers.with_unread_releases());
         join_all(checkers.into_iter().filter(is_assigned).map(ping)).await;
     }
 
     /// For operators: who holds or waits for each of `keys`, in order. A checker that does not answer is left out.
-    pub async fn lock_queues(&self, keys: &[Key]) -> BTreeMap<Key, Vec<(TransactionId, ClaimMode)>> {
+    pub async fn lock_queues(&self, keys: &[Key]) -> BTreeMap<Key, Vec<(TransactionId, QueueMode)>> {
         let topology = self.topology();
         let ask = async |keys: &[Key]| {
             let checker = topology.checkers.get(&keys[0]).1.as_ref()?.node;
-            match self.inquire(checker, Question::Queues { keys: keys.to_vec() }).await? {
+            match self.ask_checker(checker, Question::Queues { keys: keys.to_vec() }).await? {
                 Reply::Queues(queues) => Some(Vec::from_iter(keys.iter().cloned().zip(queues))),
                 _ => None,
             }
@@ -136,15 +136,15 @@ impl Database {
 
     /// For a question that does no harm if it is heard twice. `None` if the checker stays silent, or
     /// may have lost its partition.
-    pub(crate) async fn inquire(&self, checker: NodeId, question: Question) -> Option<Reply> {
-        let (config, mut inquiry) = (self.config(), Inquiry::default());
+    pub(crate) async fn ask_checker(&self, checker: NodeId, question: Question) -> Option<Reply> {
+        let (config, mut pending) = (self.config(), PendingRequest::default());
         let (mut waited, mut due) = (Duration::ZERO, Duration::ZERO);
-        while waited < config.read_timeout && !inquiry.has_moved(self) {
+        while waited < config.read_timeout && !pending.has_moved(self) {
             if waited >= due {
-                inquiry.ask(self, checker, question.clone());
+                pending.ask(self, checker, question.clone());
                 due = waited + gap(waited, config);
             }
-            if let Some(reply) = inquiry.reply_within(self, config.ask_again_after).await {
+            if let Some(reply) = pending.reply_within(self, config.ask_again_after).await {
                 return Some(reply);
             }
             waited += config.ask_again_after;

@@ -1,7 +1,7 @@
 //! Waiting in one checker's queues, and noticing a deadlock or a silent checker meanwhile.
 //!
 //! A checker holds back its reply until there is something to tell. Silence is therefore a long queue
-//! or a lost message, and every so often an impatient claim asks which.
+//! or a lost message, and every so often an impatient lock request asks which.
 //!
 //! Invariant: transactions that take their rows in one order never get [`Error::Deadlock`]. We sometimes lock in
 //! another order than the client asked for: see [`Disorder`]. Such a waiter gives way when it finds itself in its
@@ -9,12 +9,14 @@
 
 use crate::admission::backlog::Backlog;
 use crate::admission::limiter::Permit;
-use crate::locks::positions::Standing;
-use crate::locks::request::{self, Inquiry};
+use crate::locks::queue_entries::Standing;
+use crate::locks::request::{self, PendingRequest};
 use crate::state::buffer::Write;
 use crate::{Config, Database, Error, Result, Transaction, Wait};
 use futures_util::future::select;
-use protocol::message::check::{Claim, ClaimMode, LockLeaseId, News, Precedence, Question, Reply, WaitLimit};
+use protocol::message::check::{
+    LockLeaseId, LockRequest, News, Precedence, Question, QueueMode, Reply, WaitLimit,
+};
 use protocol::{Key, Node, TableId, TransactionId, limits};
 use std::future::pending;
 use std::pin::pin;
@@ -43,8 +45,8 @@ pub(super) enum Waited {
     Divided,
 }
 
-/// How long a claim has waited, and how long it may.
-struct Vigil<'a> {
+/// How long a lock request has waited, and how long it may.
+struct LockWait<'a> {
     config: &'a Config,
     wait: Wait,
     waited: Duration,
@@ -60,10 +62,10 @@ struct Vigil<'a> {
     /// How long it had waited when it last gave way, or found that it had nothing to give. Unlike the suspicion, this
     /// outlives a chain without it: two who both hold back their chains see their cycle only now and then.
     gave_way_at: Option<Duration>,
-    inquiry: Inquiry,
+    pending: PendingRequest,
 }
 
-impl Vigil<'_> {
+impl LockWait<'_> {
     fn timeout(&self) -> Duration {
         match self.wait {
             Wait::For(limit) if self.waited < limit => self.config.ask_again_after.min(limit - self.waited),
@@ -76,7 +78,7 @@ impl Vigil<'_> {
     fn gap(&self, waited: Duration, is_at_ease: bool, database: &Database) -> Duration {
         match (self.suspicious_from.is_some(), is_at_ease) {
             (true, _) => self.config.ask_again_after,
-            (false, true) if self.inquiry.is_one_of_a_crowd(database) => 32 * self.config.ask_again_after,
+            (false, true) if self.pending.is_one_of_a_crowd(database) => 32 * self.config.ask_again_after,
             (false, true) => 8 * self.config.ask_again_after,
             (false, false) => request::gap(waited, self.config),
         }
@@ -85,7 +87,7 @@ impl Vigil<'_> {
     /// Whether a cycle of so many `steps`, which has been seen `since` then, must be real. The chain of one that has
     /// just ended lives on, for a question and a renewal at each step.
     fn has_outlasted_hearsay(&self, since: Duration, steps: usize) -> bool {
-        self.waited - since >= (self.config.ask_again_after + self.config.renew_claims_every) * steps as u32
+        self.waited - since >= (self.config.ask_again_after + self.config.renew_locks_every) * steps as u32
     }
 
     fn is_over(&self) -> bool {
@@ -104,14 +106,14 @@ impl Vigil<'_> {
 
 impl Transaction {
     /// Queues for one key, as a hint. Returns the news if the row changed meanwhile.
-    pub(crate) async fn queue_for_key(&self, key: &Key, mode: ClaimMode, wait: Wait) -> Result<Option<News>> {
-        let news = self.claim(key, mode, wait).await?;
-        self.state().places.raise(key, Standing::Hint, mode);
+    pub(crate) async fn queue_for_key(&self, key: &Key, mode: QueueMode, wait: Wait) -> Result<Option<News>> {
+        let news = self.request_lock(key, mode, wait).await?;
+        self.state().queue_entries.raise(key, Standing::Hint, mode);
         Ok(news)
     }
 
-    pub(super) async fn claim(&self, key: &Key, mode: ClaimMode, wait: Wait) -> Result<Option<News>> {
-        match self.claim_among(&[key], &[], mode, wait).await? {
+    pub(super) async fn request_lock(&self, key: &Key, mode: QueueMode, wait: Wait) -> Result<Option<News>> {
+        match self.request_lock_among(&[key], &[], mode, wait).await? {
             Waited::Granted(_) => Ok(None),
             Waited::Changed(news) => Ok(Some(news)),
             Waited::GaveWay(_) | Waited::Divided => {
@@ -121,19 +123,19 @@ impl Transaction {
     }
 
     /// Queues for `keys` of one checker, which are some of the rows that a `statement` locks at once.
-    pub(super) async fn claim_among(
+    pub(super) async fn request_lock_among(
         &self,
         keys: &[&Key],
         statement: &[Key],
-        mode: ClaimMode,
+        mode: QueueMode,
         wait: Wait,
     ) -> Result<Waited> {
-        self.state().places.is_only_trying = wait == Wait::No;
-        let result = self.await_turn(keys, statement, mode, wait).await;
+        self.state().queue_entries.is_only_trying = wait == Wait::No;
+        let result = self.await_grant(keys, statement, mode, wait).await;
         self.database.set_chain(self.id(), Vec::new());
         let state = &mut *self.state();
-        state.places.has_news = true;
-        state.places.is_only_trying = false;
+        state.queue_entries.has_news = true;
+        state.queue_entries.is_only_trying = false;
         match &result {
             Ok(Waited::Granted(lease_id)) => {
                 state.trace.note(format_args!("{} row locks are granted", keys.len()));
@@ -142,120 +144,120 @@ impl Transaction {
             Ok(Waited::GaveWay(_) | Waited::Divided) => {}
             Ok(Waited::Changed(_)) => {
                 state.trace.note(format_args!("a row that it wants to lock has changed"));
-                state.places.note_change(keys[0]);
+                state.queue_entries.note_change(keys[0]);
                 self.database.note_contention(keys[0]);
             }
             Err(error) => {
                 if let Error::LockNotAvailable(key) | Error::Deadlock(key) = error {
                     self.database.note_contention(key);
                 }
-                self.leave_unwanted_places(state);
+                self.leave_unwanted_queues(state);
             }
         }
         result
     }
 
-    /// Makes what use it can of a claim that was sent ahead.
-    async fn await_turn(
+    /// Makes what use it can of a lock request that was sent ahead.
+    async fn await_grant(
         &self,
         keys: &[&Key],
         statement: &[Key],
-        mode: ClaimMode,
+        mode: QueueMode,
         wait: Wait,
     ) -> Result<Waited> {
-        let ahead = self.state().places.ahead.take().filter(|ahead| ahead.covers(keys, mode));
+        let ahead = self.state().queue_entries.ahead.take().filter(|ahead| ahead.covers(keys, mode));
         let mut ahead = match ahead {
-            Some(ahead) if wait == Wait::No || !ahead.is_only_for(keys) => ahead.inquiry,
+            Some(ahead) if wait == Wait::No || !ahead.is_only_for(keys) => ahead.pending,
             _ => {
                 return self
-                    .keep_vigil(keys, statement, mode, wait, ahead.map(|it| it.inquiry).unwrap_or_default())
+                    .keep_waiting(keys, statement, mode, wait, ahead.map(|it| it.pending).unwrap_or_default())
                     .await;
             }
         };
         // Its reply may be held back, and trouble with a row that is not wanted is none of our business.
-        let times_given_way = self.state().places.times_given_way;
-        let turn = async {
+        let times_given_way = self.state().queue_entries.times_given_way;
+        let lock_grant = async {
             match ahead.reply().await {
-                Reply::Turn(lease_id) if self.state().places.times_given_way == times_given_way => {
+                Reply::Granted(lease_id) if self.state().queue_entries.times_given_way == times_given_way => {
                     Ok(Waited::Granted(lease_id))
                 }
                 _ => pending().await,
             }
         };
-        let afresh = Box::pin(self.keep_vigil(keys, statement, mode, wait, Inquiry::default()));
-        select(pin!(turn), afresh).await.factor_first().0
+        let afresh = Box::pin(self.keep_waiting(keys, statement, mode, wait, PendingRequest::default()));
+        select(pin!(lock_grant), afresh).await.factor_first().0
     }
 
-    async fn keep_vigil(
+    async fn keep_waiting(
         &self,
         keys: &[&Key],
         statement: &[Key],
-        mode: ClaimMode,
+        mode: QueueMode,
         wait: Wait,
-        inquiry: Inquiry,
+        pending: PendingRequest,
     ) -> Result<Waited> {
-        if wait == Wait::Forever && self.state().places.is_empty() {
+        if wait == Wait::Forever && self.state().queue_entries.is_empty() {
             self.await_admission_to_checker(keys[0]).await?;
         }
         // One that saw a change and came back wants the row whatever it holds.
-        let changes_seen = self.state().places.changes_seen(keys[0]);
+        let changes_seen = self.state().queue_entries.changes_seen(keys[0]);
         let patient = match changes_seen {
-            0 if mode != ClaimMode::Add => WaitLimit::UntilChanged,
+            0 if mode != QueueMode::Add => WaitLimit::UntilChanged,
             // Only a statement can use the news, and running it again would start its time limit afresh.
             1 if !statement.is_empty() && wait == Wait::Forever => WaitLimit::UntilNear,
-            _ => WaitLimit::UntilTurn,
+            _ => WaitLimit::UntilGranted,
         };
-        let has_presence = self.state().places.presence.is_some();
-        let mut vigil = Vigil {
+        let has_presence = self.state().queue_entries.presence.is_some();
+        let mut lock_wait = LockWait {
             config: self.database.config(),
             wait,
             waited: Duration::ZERO,
             unanswered: Duration::ZERO,
             paused: Duration::ZERO,
-            holds_nothing: self.state().places.held() == 0 && !has_presence,
+            holds_nothing: self.state().queue_entries.held() == 0 && !has_presence,
             is_known_to_queue: changes_seen > 0,
             suspicious_from: None,
             gave_way_at: None,
-            inquiry,
+            pending,
         };
-        let is_shy = self.is_shy(statement);
-        let mut wait_limit = if wait == Wait::No || is_shy { WaitLimit::None } else { patient };
+        let backs_off = self.backs_off(statement);
+        let mut wait_limit = if wait == Wait::No || backs_off { WaitLimit::None } else { patient };
         // A commit is acknowledged before its checkers see it and free its locks. A refusal that is final must not
         // rest on such a lock.
-        let mut may_be_stale = wait == Wait::No || is_shy;
-        if !vigil.inquiry.is_open() {
-            self.ask_for_turn(keys, mode, wait_limit, &mut vigil).await?;
+        let mut may_be_stale = wait == Wait::No || backs_off;
+        if !lock_wait.pending.is_open() {
+            self.ask_for_grant(keys, mode, wait_limit, &mut lock_wait).await?;
         }
         loop {
-            wait_limit = match self.listen(wait_limit, &mut vigil).await? {
-                Some(Reply::Turn(lease_id)) => return Ok(Waited::Granted(lease_id)),
-                // The claim was sent from a tentative snapshot, which has since moved past this change.
+            wait_limit = match self.listen(wait_limit, &mut lock_wait).await? {
+                Some(Reply::Granted(lease_id)) => return Ok(Waited::Granted(lease_id)),
+                // The lock request was sent from a tentative snapshot, which has since moved past this change.
                 Some(Reply::Changed(news)) if Some(news.epoch) <= self.state().snapshot => WaitLimit::None,
                 Some(Reply::Changed(news)) => return Ok(Waited::Changed(news)),
                 Some(Reply::Blocked { key, .. }) if std::mem::take(&mut may_be_stale) => {
                     Box::pin(self.database.await_stream_of_checker(&key)).await?;
                     WaitLimit::None
                 }
-                Some(Reply::Blocked { key, .. }) if vigil.is_over() => {
+                Some(Reply::Blocked { key, .. }) if lock_wait.is_over() => {
                     return Err(Error::LockNotAvailable(key));
                 }
                 Some(Reply::Blocked { key, .. })
-                    if is_shy && matches!(self.disorder(&key, statement), Some(Disorder::KeyOrder)) =>
+                    if backs_off && matches!(self.disorder(&key, statement), Some(Disorder::KeyOrder)) =>
                 {
                     self.leave_unwritten_among(&mut self.state(), statement);
-                    self.state().places.shy_tries += 1;
+                    self.state().queue_entries.backoffs += 1;
                     return Ok(Waited::GaveWay(key));
                 }
                 Some(Reply::Blocked { key, chain }) => {
-                    (vigil.unanswered, vigil.is_known_to_queue) = (Duration::ZERO, true);
-                    vigil.paused = Duration::ZERO;
+                    (lock_wait.unanswered, lock_wait.is_known_to_queue) = (Duration::ZERO, true);
+                    lock_wait.paused = Duration::ZERO;
                     // Whoever is ahead may be waiting for our intents, which no wait-for path would show.
                     self.abandon_early_checks(&mut self.state());
                     self.leave_other_queues(&mut self.state(), keys);
                     let is_in_cycle = chain.contains(&self.id());
                     match is_in_cycle.then(|| self.disorder(&key, statement)).flatten() {
-                        None => self.wait_behind(key, chain, &mut vigil)?,
-                        Some(Disorder::LateLock) => self.give_way_late(&key, &chain, &mut vigil)?,
+                        None => self.wait_behind(key, chain, &mut lock_wait)?,
+                        Some(Disorder::LateLock) => self.give_way_late(&key, &chain, &mut lock_wait)?,
                         Some(Disorder::KeyOrder) => {
                             self.note_cycle_at(&key);
                             self.database.set_chain(self.id(), Vec::new());
@@ -270,7 +272,7 @@ impl Transaction {
                     return Err(Error::Unavailable("a checker"));
                 }
                 Some(Reply::Moved) => {
-                    self.database.pause_for_move(&mut vigil.paused).await?;
+                    self.database.pause_for_move(&mut lock_wait.paused).await?;
                     let topology = self.database.topology();
                     if !topology.checkers.get(keys[0]).0.contains(keys[keys.len() - 1]) {
                         return Ok(Waited::Divided);
@@ -279,7 +281,7 @@ impl Transaction {
                 }
                 _ => WaitLimit::None,
             };
-            self.ask_for_turn(keys, mode, wait_limit, &mut vigil).await?;
+            self.ask_for_grant(keys, mode, wait_limit, &mut lock_wait).await?;
         }
     }
 
@@ -305,42 +307,43 @@ impl Transaction {
         self.state().permit = Some(Permit::default());
     }
 
-    async fn ask_for_turn(
+    async fn ask_for_grant(
         &self,
         keys: &[&Key],
-        mode: ClaimMode,
+        mode: QueueMode,
         wait: WaitLimit,
-        vigil: &mut Vigil<'_>,
+        lock_wait: &mut LockWait<'_>,
     ) -> Result<()> {
         let checker = self.database.checker_of(keys[0]).await?;
-        let (claim, check) =
-            (self.enter_queues(checker, keys, mode), self.check_with_claim(checker, keys, mode));
-        let precedence = vigil.suspicious_from.map_or(Precedence::None, |_| Precedence::OverWaiters);
-        let claim = Claim { passes_hints: vigil.wait == Wait::No, precedence, ..claim };
-        let question = Question::Claim { claim, wait, check };
-        vigil.inquiry.ask(&self.database, checker, question);
+        let (request, check) =
+            (self.enter_queues(checker, keys, mode), self.check_with_lock_request(checker, keys, mode));
+        let precedence = lock_wait.suspicious_from.map_or(Precedence::None, |_| Precedence::OverWaiters);
+        let request = LockRequest { passes_hints: lock_wait.wait == Wait::No, precedence, ..request };
+        let question = Question::Lock { request, wait, check };
+        lock_wait.pending.ask(&self.database, checker, question);
         Ok(())
     }
 
     /// `None` when it is time to ask again.
-    async fn listen(&self, asked_with: WaitLimit, vigil: &mut Vigil<'_>) -> Result<Option<Reply>> {
+    async fn listen(&self, asked_with: WaitLimit, lock_wait: &mut LockWait<'_>) -> Result<Option<Reply>> {
         let (database, asked_after, is_patient) =
-            (&self.database, vigil.waited, asked_with != WaitLimit::None);
+            (&self.database, lock_wait.waited, asked_with != WaitLimit::None);
         loop {
-            let timeout = vigil.timeout();
-            if let Some(reply) = vigil.inquiry.reply_within(database, timeout).await {
+            let timeout = lock_wait.timeout();
+            if let Some(reply) = lock_wait.pending.reply_within(database, timeout).await {
                 return Ok(Some(reply));
             }
-            vigil.note_silence()?;
-            let is_queued = is_patient && (vigil.is_known_to_queue || vigil.inquiry.was_heard(database));
-            let is_at_ease = is_queued && vigil.holds_nothing;
+            lock_wait.note_silence()?;
+            let is_queued =
+                is_patient && (lock_wait.is_known_to_queue || lock_wait.pending.was_heard(database));
+            let is_at_ease = is_queued && lock_wait.holds_nothing;
             if is_at_ease {
                 // Silence is what it expects.
-                vigil.unanswered = Duration::ZERO;
+                lock_wait.unanswered = Duration::ZERO;
                 self.stand_aside();
             }
-            let is_due = vigil.waited >= asked_after + vigil.gap(asked_after, is_at_ease, database);
-            if is_due || vigil.inquiry.has_moved(database) || vigil.is_over() && is_patient {
+            let is_due = lock_wait.waited >= asked_after + lock_wait.gap(asked_after, is_at_ease, database);
+            if is_due || lock_wait.pending.has_moved(database) || lock_wait.is_over() && is_patient {
                 return Ok(None);
             }
         }
@@ -350,7 +353,7 @@ impl Transaction {
     fn disorder(&self, key: &Key, statement: &[Key]) -> Option<Disorder> {
         let state = self.state();
         let is_taken_early = |other| other != key && Self::is_taken_early(&state, other);
-        if !state.places.has_met_deadlock && statement.iter().any(is_taken_early) {
+        if !state.queue_entries.has_met_deadlock && statement.iter().any(is_taken_early) {
             Some(Disorder::KeyOrder)
         } else {
             // To wait for a key that it shares is an upgrade, which the client has asked for.
@@ -364,42 +367,44 @@ impl Transaction {
     /// First go its hints. That is always safe, so hearsay is reason enough. If the cycle outlasts that, it runs through
     /// a lock, which is never taken from a living transaction. Or else it runs through our position in the queue,
     /// behind which waits somebody who could share the row with its holder.
-    fn give_way_late(&self, key: &Key, chain: &[TransactionId], vigil: &mut Vigil) -> Result<()> {
+    fn give_way_late(&self, key: &Key, chain: &[TransactionId], lock_wait: &mut LockWait) -> Result<()> {
         self.database.set_chain(self.id(), Vec::new());
-        vigil.suspicious_from = Some(vigil.waited);
-        let since = *vigil.gave_way_at.get_or_insert(vigil.waited);
+        lock_wait.suspicious_from = Some(lock_wait.waited);
+        let since = *lock_wait.gave_way_at.get_or_insert(lock_wait.waited);
         if !self.leave_all_but_locks_and_keep_waiting(&mut self.state(), key) {
             let steps = chain.iter().take_while(|&&other| other != self.id()).count() + 1;
-            if !vigil.has_outlasted_hearsay(since, steps) {
+            if !lock_wait.has_outlasted_hearsay(since, steps) {
                 return Ok(());
             }
-            if self.state().places.has_locks() {
+            if self.state().queue_entries.has_locks() {
                 return Err(Error::Conflict(key.clone()));
             }
-            self.leave_place(key);
+            self.leave_queue(key);
         }
-        vigil.gave_way_at = Some(vigil.waited);
+        lock_wait.gave_way_at = Some(lock_wait.waited);
         self.count_giving_way(key)
     }
 
     fn count_giving_way(&self, key: &Key) -> Result<()> {
-        let times = &mut self.state().places.times_given_way;
+        let times = &mut self.state().queue_entries.times_given_way;
         *times += 1;
         if *times > MOST_TIMES_TO_GIVE_WAY { Err(Error::Conflict(key.clone())) } else { Ok(()) }
     }
 
     /// Fails if it is no use. Otherwise those who wait for this transaction will hear of the chain.
-    fn wait_behind(&self, key: Key, chain: Vec<TransactionId>, vigil: &mut Vigil) -> Result<()> {
-        // The checker may be as cut off as we are, and our other claims hold up the rest.
+    fn wait_behind(&self, key: Key, chain: Vec<TransactionId>, lock_wait: &mut LockWait) -> Result<()> {
+        // The checker may be as cut off as we are, and our other locks hold up the rest.
         if !self.database.hears_the_cluster() {
             return Err(Error::Unavailable("the stream"));
         }
-        let since = vigil.suspicious_from.unwrap_or(vigil.waited);
-        vigil.suspicious_from = chain.contains(&self.id()).then_some(since);
+        let since = lock_wait.suspicious_from.unwrap_or(lock_wait.waited);
+        lock_wait.suspicious_from = chain.contains(&self.id()).then_some(since);
         // Only a real cycle comes round twice.
         let is_in_deadlock = chain.iter().filter(|&&other| other == self.id()).count() > 1;
-        self.state().places.has_met_deadlock |= is_in_deadlock;
-        if cycle_to_break(self.id(), &chain).is_some_and(|steps| vigil.has_outlasted_hearsay(since, steps)) {
+        self.state().queue_entries.has_met_deadlock |= is_in_deadlock;
+        if cycle_to_break(self.id(), &chain)
+            .is_some_and(|steps| lock_wait.has_outlasted_hearsay(since, steps))
+        {
             return Err(Error::Deadlock(key));
         }
         self.show_presence();
@@ -411,7 +416,7 @@ impl Transaction {
 /// Everyone in a cycle finds it. Only the youngest gives up, and gets its length here.
 ///
 /// Chains are hearsay, so to be in one's own proves nothing: those ahead may have waited for us before we
-/// lost our place. But only a real cycle can pass on that chain in turn, and bring it round again.
+/// lost our queue entry. But only a real cycle can pass on that chain in turn, and bring it round again.
 fn cycle_to_break(me: TransactionId, chain: &[TransactionId]) -> Option<usize> {
     let (cycle, beyond) = chain.split_at(chain.iter().position(|&other| other >= me)? + 1);
     (cycle.last() == Some(&me) && beyond.starts_with(cycle)).then_some(cycle.len())

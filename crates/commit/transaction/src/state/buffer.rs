@@ -419,8 +419,10 @@ impl ReadSet {
     }
 
     /// Marks keep their meaning, since each becomes a read of a key that is never written.
-    pub fn retract(&mut self, places: Range<usize>) {
-        for read in self.reads.iter_mut().take(places.end).skip(places.start).filter(|read| !read.required) {
+    pub fn retract(&mut self, positions: Range<usize>) {
+        for read in
+            self.reads.iter_mut().take(positions.end).skip(positions.start).filter(|read| !read.required)
+        {
             *read = Read::new(Target::Key(Key::new(0, TableId::LANES, &[])), Columns::NONE, false);
         }
     }

@@ -8,7 +8,7 @@
 
 use super::buffer::{SHARED, Write};
 use super::{existence_key, row_beside};
-use crate::locks::positions::MOST_KEYS_AT_ONCE;
+use crate::locks::queue_entries::MOST_KEYS_AT_ONCE;
 use crate::read::holds::InUse;
 use crate::{Error, Isolation, LockMode, Result, Transaction};
 use protocol::message::check::{Access, Question, Reply};
@@ -85,15 +85,19 @@ impl Transaction {
         assert_eq!(self.isolation(), Isolation::ReadCommitted, "only this level has several snapshots");
         let start = {
             let state = &mut *self.state();
-            let start =
-                (state.statement_reads, state.statement_writes, state.places.reliances_before_statement);
+            let start = (
+                state.statement_reads,
+                state.statement_writes,
+                state.queue_entries.reliances_before_statement,
+            );
             (state.statement_reads, state.statement_writes) = (state.reads.mark(), state.writes.mark());
-            state.places.keep_reliances();
+            state.queue_entries.keep_reliances();
             start
         };
         let locked = locking.await;
         let state = &mut *self.state();
-        (state.statement_reads, state.statement_writes, state.places.reliances_before_statement) = start;
+        (state.statement_reads, state.statement_writes, state.queue_entries.reliances_before_statement) =
+            start;
         locked
     }
 
@@ -232,7 +236,11 @@ impl Transaction {
             let (range, owner) = topology.checkers.get(first);
             let count = rest.partition_point(|key| range.contains(key)).min(MOST_KEYS_AT_ONCE);
             let question = Question::Deleted { keys: rest[..count].to_vec(), from, to };
-            match self.database.inquire(owner.expect("every partition has a checker").node, question).await {
+            match self
+                .database
+                .ask_checker(owner.expect("every partition has a checker").node, question)
+                .await
+            {
                 Some(Reply::Deleted(keys)) => {
                     for key in keys {
                         _ = rows.remove(&key) || rows.remove(&row_beside(&key));

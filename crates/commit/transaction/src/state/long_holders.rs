@@ -38,8 +38,8 @@ impl Database {
             // Its statement may have been preempted in the middle of anything.
             let mut state = transaction.state.try_borrow_mut().ok()?;
             let has_bases = match state.isolation {
-                Isolation::ReadCommitted => !state.places.is_empty(),
-                _ => !state.changes_anything() && state.places.has_locks(),
+                Isolation::ReadCommitted => !state.queue_entries.is_empty(),
+                _ => !state.changes_anything() && state.queue_entries.has_locks(),
             };
             // A larger one would keep the thread from all its sessions for too long.
             let is_small = state.writes.mark().max(state.reads.mark()) <= self.config().most_exact_reads;

@@ -8,7 +8,7 @@
 
 use super::buffer::Write;
 use super::{existence_key, row_beside};
-use crate::locks::positions::MOST_KEYS_AT_ONCE;
+use crate::locks::queue_entries::MOST_KEYS_AT_ONCE;
 use crate::{Error, Result, Transaction};
 use protocol::message::check::{Fate, Question, Reply};
 use protocol::{Epoch, Key, Node};
@@ -186,7 +186,7 @@ impl Transaction {
                 let count = rest.partition_point(|it| range.contains(&it.0)).min(MOST_KEYS_AT_ONCE);
                 let (keys, from) = rest[..count].iter().map(|it| (it.0.clone(), it.1)).unzip();
                 let checker = owner.expect("every partition has a checker").node;
-                match self.database.inquire(checker, Question::Fates { keys, from, to }).await {
+                match self.database.ask_checker(checker, Question::Fates { keys, from, to }).await {
                     Some(Reply::Fates(fates)) if fates.len() == count => {
                         for (fate, &(.., place)) in fates.into_iter().zip(rest) {
                             match fate {

@@ -46,8 +46,8 @@ impl Transaction {
         state.go_on_to_newest_snapshot();
         let newest = state.snapshot.expect("the inner statement had one");
         if newest > outer.snapshot {
-            // A turn that came at the newer snapshot would not tell that its row has changed since the older.
-            self.leave_unwanted_places(state);
+            // A lock grant that came at the newer snapshot would not tell that its row has changed since the older.
+            self.leave_unwanted_queues(state);
             state.leave_snapshot_for(newest);
             state.move_snapshot(outer.snapshot);
             state.statements.newest = Some(newest);
@@ -59,14 +59,14 @@ impl Transaction {
     pub fn undo_inner_statement(&self, start: Savepoint) {
         let state = &mut *self.state();
         state.undo_unseen(start);
-        state.places.undo_since(start.locks);
+        state.queue_entries.undo_since(start.locks);
     }
 
     /// A key that a routine has locked may have changed between its caller's snapshot and its own. To find it locked
     /// would not tell the caller of that.
     pub(crate) async fn catch_up_with_inner_locks(&self, keys: &[Key]) -> Result<()> {
         let (snapshot, newest) = (self.snapshot().await?, self.state().statements.newest);
-        let is_doubtful = |key: &&Key| self.state().places.is_held_from_after(key, snapshot);
+        let is_doubtful = |key: &&Key| self.state().queue_entries.is_held_from_after(key, snapshot);
         let doubtful: Vec<Key> = keys.iter().filter(is_doubtful).cloned().collect();
         self.catch_up_if_changed(&doubtful, newest.unwrap_or(snapshot)).await
     }

@@ -13,7 +13,7 @@ use crate::locks::Skipping;
 use crate::state::found_rows::{FirstRun, FoundRows};
 use crate::state::{Savepoint, State};
 use crate::{Error, Isolation, Result, Transaction};
-use protocol::message::check::{Access, ClaimMode, ReadWriteSet};
+use protocol::message::check::{Access, QueueMode, ReadWriteSet};
 use protocol::row::Columns;
 use protocol::{Epoch, Key, NodeId, Topology, limits};
 use std::collections::BTreeSet;
@@ -198,12 +198,12 @@ impl State {
         &self,
         rows: &[impl AsRef<[Key]>],
         want: usize,
-        mode: ClaimMode,
+        mode: QueueMode,
     ) -> Vec<usize> {
         if self.statements.catch_ups == 0 {
             return Vec::new();
         }
-        let is_held = |key| self.places.holds(key, mode) && self.places.is_of_statement(key);
+        let is_held = |key| self.queue_entries.holds(key, mode) && self.queue_entries.is_of_statement(key);
         let held: Vec<usize> =
             (0..rows.len()).filter(|&index| rows[index].as_ref().iter().all(is_held)).take(want).collect();
         if held.len() == want { held } else { Vec::new() }
@@ -234,7 +234,7 @@ impl Transaction {
         if self.state().pinned {
             return Ok(());
         }
-        let locks = self.state().places.mark();
+        let locks = self.state().queue_entries.mark();
         let (fresh, _) = self.database.fresh_epoch(Duration::ZERO).await?;
         self.check_guards(self.snapshot().await?, fresh)?;
         let state = &mut *self.state();
@@ -256,7 +256,7 @@ impl Transaction {
     /// Whether the statement has [waited](Self::note_awaited) for `key`, and has yet to lock it.
     pub fn is_awaited(&self, key: &Key) -> bool {
         let state = self.state();
-        state.statements.awaited.contains(key) && !state.places.is_lock(key)
+        state.statements.awaited.contains(key) && !state.queue_entries.is_lock(key)
     }
 
     /// A fresh one, under the same catalog.
@@ -283,7 +283,8 @@ impl Transaction {
     /// have committed meanwhile, and the lock does not tell of it, since they left the key alone.
     pub fn may_have_missed_sharers(&self, keys: &[Key]) -> bool {
         let state = self.state();
-        keys.iter().any(|key| state.places.is_granted_since(key, state.statements.locks_before_snapshot))
+        keys.iter()
+            .any(|key| state.queue_entries.is_granted_since(key, state.statements.locks_before_snapshot))
     }
 
     /// Under READ COMMITTED, for a statement that has found all of its rows: what it reads from here on shows the
@@ -343,7 +344,7 @@ impl Transaction {
     }
 
     pub(crate) async fn take_fresh_snapshot(&self) -> Result<()> {
-        let locks = self.state().places.mark();
+        let locks = self.state().queue_entries.mark();
         let (fresh, waited) = self.database.fresh_epoch(Duration::ZERO).await?;
         self.state().statements.locks_before_snapshot = locks;
         self.state().waited = waited;

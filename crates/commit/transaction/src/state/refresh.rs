@@ -155,7 +155,7 @@ impl Database {
     ) -> std::result::Result<(), Refusal> {
         let confirm = async |(checker, read_write_set)| {
             for read_write_set in in_parts(read_write_set, self.config().most_exact_reads) {
-                match self.inquire(checker, Question::Refresh { read_write_set, to }).await {
+                match self.ask_checker(checker, Question::Refresh { read_write_set, to }).await {
                     Some(Reply::Refreshed(Ok(()))) => {}
                     Some(Reply::Refreshed(Err(last @ (Refusal::Changed(_) | Refusal::TooOld)))) => {
                         return Err(last);

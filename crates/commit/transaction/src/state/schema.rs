@@ -125,7 +125,7 @@ impl Transaction {
     /// moved past the change, unless something that the transaction has seen keeps it where it is.
     ///
     /// A first statement that has waited long is moved on too. In a long queue for one name, each would
-    /// otherwise find its snapshot too old when its turn came, and none would ever commit.
+    /// otherwise find its snapshot too old when its lock was granted, and none would ever commit.
     pub async fn catch_up_with_schema(&self) -> Result<()> {
         let (latest, _) = self.database.fresh_epoch(Duration::ZERO).await?;
         let age = latest.since(self.snapshot().await?);

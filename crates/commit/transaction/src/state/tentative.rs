@@ -2,7 +2,7 @@
 //!
 //! A fresh snapshot takes a round trip. A statement that locks rows by their keys need not wait for it. It reads
 //! them at a *tentative* snapshot, the newest epoch that the gateway happens to know, and sends a check with its
-//! claim. The rows, the grant and the fresh snapshot then come back together.
+//! lock request. The rows, the grant and the fresh snapshot then come back together.
 //!
 //! A grant promises that its keys do not change from its snapshot to its deadline, within its generation. If
 //! the fresh snapshot lies in that span, the statement would have read just the same there. So the transaction

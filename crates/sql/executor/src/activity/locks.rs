@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use catalog::{Index, Oid};
-use protocol::message::check::ClaimMode;
+use protocol::message::check::QueueMode;
 use protocol::{Key, TableId, TransactionId};
 use transaction::RowLock;
 use types::code;
@@ -55,7 +55,7 @@ impl Listed {
         locks.retain(|lock| lock.key.table() != Some(TableId::OUTCOMES) && !advisory::is_presence(&lock.key));
         for (key, is_granted) in self.context.locks.report() {
             locks.retain(|known| known.key != key);
-            locks.push(RowLock { key, mode: ClaimMode::Exclusive, is_granted });
+            locks.push(RowLock { key, mode: QueueMode::Exclusive, is_granted });
         }
         let is_running = self.context.activity.idle.get().is_none();
         locks.retain(|lock| lock.is_granted || is_running);
@@ -121,7 +121,7 @@ impl Context {
 pub struct Waits {
     locks: Vec<LockReport>,
     /// For the keys that several wait for: the last place of each transaction in the queue, and its mode.
-    queues: BTreeMap<Key, BTreeMap<TransactionId, (usize, ClaimMode)>>,
+    queues: BTreeMap<Key, BTreeMap<TransactionId, (usize, QueueMode)>>,
 }
 
 impl Waits {
@@ -138,7 +138,7 @@ impl Waits {
         Waits { locks, queues: queues.into_iter().map(numbered).collect() }
     }
 
-    fn place_of(&self, lock: &LockReport) -> Option<(usize, ClaimMode)> {
+    fn place_of(&self, lock: &LockReport) -> Option<(usize, QueueMode)> {
         self.queues.get(&lock.key)?.get(&lock.transaction?).copied()
     }
 

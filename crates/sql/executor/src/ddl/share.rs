@@ -50,7 +50,7 @@ pub async fn commit_within_shares(
     wait: Wait,
 ) -> Outcome<transaction::Result<Option<Epoch>>> {
     loop {
-        let mut turn = match select(poll_fn(stop), pin!(claim_shares(context))).await {
+        let mut turn = match select(poll_fn(stop), pin!(lock_shares(context))).await {
             Either::Left(_) => return Ok(Err(transaction::Error::Interrupted)),
             Either::Right((turn, _)) => turn?,
         };
@@ -63,7 +63,7 @@ pub async fn commit_within_shares(
 }
 
 /// Judges the transaction by the newest catalog. What this returns keeps others waiting, and must outlast the attempt.
-async fn claim_shares(context: &Context) -> Outcome<Option<Transaction>> {
+async fn lock_shares(context: &Context) -> Outcome<Option<Transaction>> {
     let (services, mut growth) = (&context.services, context.state.borrow().staged.catalog_growth.clone());
     growth.retain(|_, bytes| *bytes > (services.catalog_share_bytes() / TRIFLE) as isize);
     if growth.is_empty() {

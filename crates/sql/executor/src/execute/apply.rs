@@ -285,7 +285,7 @@ pub async fn write(
         probes.iter().zip(&probed).filter(|(probe, _)| probe.index != 0 && probed.len() <= MOST_QUEUED_FOR);
     let chosen: Vec<Key> = chosen.map(|(_, key)| key.clone()).collect();
     let wait = wait.filter(|_| !chosen.is_empty() && !locks_keys);
-    wait.inspect(|_| transaction.claim_ahead(&chosen, LockMode::Write));
+    wait.inspect(|_| transaction.request_locks_ahead(&chosen, LockMode::Write));
     for (probe, key) in probes.iter().zip(&probed).filter(|it| layout.indexes[it.0.index].is_unsteady) {
         Box::pin(remove_if_left_over(context, transaction, layout, probe.index, key)).await?;
     }

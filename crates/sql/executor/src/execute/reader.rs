@@ -37,8 +37,8 @@ const LEAST_PAGE_BYTES: usize = 16 << 10;
 /// The same for a long scan beside traffic. Its answers come at once, and the thread's other sessions wait while they are decoded.
 const GENTLE_WAVE_ROWS: usize = 256;
 const PAGE_ROWS: usize = 4096;
-/// A statement that will lock no more rows than this claims them while it reads them.
-pub const MOST_CLAIMED_AHEAD: usize = 16;
+/// A statement that will lock no more rows than this locks them while it reads them.
+pub const MOST_REQUESTED_AHEAD: usize = 16;
 /// A scan of this many ranges is as a rule of every bucket.
 pub const WIDE_RANGES: usize = 64;
 /// A wave after the first that asks for this many rows yields to short reads at storage.
@@ -444,9 +444,9 @@ pub async fn fetch_put_off(transaction: &Transaction, readers: &mut [Reader]) ->
 }
 
 /// Asks for the locks on a few rows that are about to be read, which saves a round trip.
-pub fn claim_beside_read(transaction: &Transaction, keys: &[Key], locks: Option<LockMode>) {
-    if let Some(mode) = locks.filter(|_| keys.len() <= MOST_CLAIMED_AHEAD) {
-        transaction.claim_ahead(keys, mode);
+pub fn request_locks_beside_read(transaction: &Transaction, keys: &[Key], locks: Option<LockMode>) {
+    if let Some(mode) = locks.filter(|_| keys.len() <= MOST_REQUESTED_AHEAD) {
+        transaction.request_locks_ahead(keys, mode);
     }
 }
 
@@ -470,7 +470,7 @@ async fn follow(
     entries: Vec<&mut (Key, Bytes)>,
 ) -> Outcome<()> {
     let keys = entries.iter().map(|entry| Layout::decode_entry(&entry.1)).collect::<Result<Vec<_>, _>>()?;
-    claim_beside_read(transaction, &keys, locks);
+    request_locks_beside_read(transaction, &keys, locks);
     let rows = transaction.get_as_of(past, &keys, filters, reading).await?;
     for (entry, (key, row)) in entries.into_iter().zip(keys.into_iter().zip(rows)) {
         *entry = (key, row.ok_or_else(|| corrupt("an index entry leads to no row"))?);

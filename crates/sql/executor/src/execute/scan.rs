@@ -15,7 +15,7 @@ use types::Value;
 
 use super::Execution;
 use super::pace;
-use super::reader::{MOST_CLAIMED_AHEAD, Reader, WIDE_RANGES, claim_beside_read};
+use super::reader::{MOST_REQUESTED_AHEAD, Reader, WIDE_RANGES, request_locks_beside_read};
 use super::term::LONGEST_CONSTANT_BYTES;
 use crate::failure::Outcome;
 
@@ -145,14 +145,14 @@ impl Execution<'_> {
         reader.may_put_off = !self.program.writes
             && scan.locks.is_none()
             && matches!(reader.reading, transaction::Reading::Columns(_));
-        // A claim on a row that turns out not to be wanted is briefly in others' way.
+        // A lock request for a row that turns out not to be wanted is briefly in others' way.
         let is_one_row = reader.points.len() == 1 && reader.ranges.is_empty();
         let wants_most = scan.limit.is_none() && (!reader.indirect || scan.filter.is_empty());
         // Where keys are locked, FOR UPDATE and its kin may want other keys than the rows' own.
         let locks = scan.locks.filter(|&mode| mode == LockMode::Write || !self.context.locks_keys());
         reader.locks = locks.filter(|_| is_one_row || wants_most && !self.makes_candidates.get());
         if !reader.indirect {
-            claim_beside_read(self.transaction, &reader.points, reader.locks);
+            request_locks_beside_read(self.transaction, &reader.points, reader.locks);
         }
         if !reader.ranges.is_empty() {
             for (column, pushed) in &scan.pushed {
@@ -250,7 +250,7 @@ impl Execution<'_> {
         let locks_rows = scan.locks.is_some() && scan.access.index == 0 && scan.limit.is_none();
         let most = match prefixes.columns {
             0 => MOST_ENUMERATED,
-            known if locks_rows && known + 1 == index.keys.len() => MOST_CLAIMED_AHEAD as i64,
+            known if locks_rows && known + 1 == index.keys.len() => MOST_REQUESTED_AHEAD as i64,
             _ => 0,
         };
         if let Some(values) = few_integers(&lower, &upper, most) {

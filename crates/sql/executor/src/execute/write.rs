@@ -472,8 +472,11 @@ impl Execution<'_> {
             // A key is known to be taken only once whoever may be removing it has ended.
             let present: Vec<Key> = found.iter().flatten().map(|row| existence_key(&row.0)).collect();
             let wait = self.context.lock_wait();
-            uncharged_if_many(&present, pin!(self.transaction.take_turn(&present, LockMode::Share, wait)))
-                .await?;
+            uncharged_if_many(
+                &present,
+                pin!(self.transaction.acquire_grant(&present, LockMode::Share, wait)),
+            )
+            .await?;
         }
         if !to_lock.is_empty() {
             let wait = self.context.lock_wait();

@@ -1,8 +1,9 @@
 //! Advisory locks, which migration tools take so that only one of them runs.
 //!
-//! Everybody queues for the lock's key. A transaction's lock is a lock on that key and a write of it, and a shared one is
-//! a write that passes others of its kind. A session's lock is a row beside the key that names the session, with a pulse
-//! that its gateway renews. Whoever has the turn at the key waits there until that row is gone, or its pulse has stopped.
+//! Everybody queues for the lock's key. A transaction's lock is a lock on that key and a write of it, and a shared
+//! one is a write that passes others of its kind. A session's lock is a row beside the key that names the session,
+//! with a heartbeat that its gateway renews. Whoever has been granted the key waits there until that row is gone,
+//! or its heartbeat has stopped.
 //!
 //! Invariant: no write commits under a lock that has been lost, however long its gateway was paused,
 //! because each commit requires the row to name its session still. And whoever gets a lock sees all
@@ -26,7 +27,7 @@ use crate::failure::{Failure, Outcome};
 
 /// An epoch is about a millisecond.
 const LEASE_EPOCHS: i128 = 15_000;
-const PULSE_EVERY: Duration = Duration::from_secs(3);
+const HEARTBEAT_EVERY: Duration = Duration::from_secs(3);
 /// How often a waiter looks again, and a gateway looks for locks to give up.
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 /// To hold one more is an error.
@@ -128,7 +129,7 @@ fn row_key(lock: &Key) -> Key {
 }
 
 /// Apart from the lock's row, so that renewing it disturbs no commit.
-fn pulse_key(lock: &Key) -> Key {
+fn heartbeat_key(lock: &Key) -> Key {
     Key::from(&[&lock[..], &[0]].concat()[..])
 }
 
@@ -155,7 +156,7 @@ fn put_number(transaction: &Transaction, key: Key, number: u64) -> Outcome<()> {
 }
 
 fn remove(transaction: &Transaction, key: &Key) -> Outcome<()> {
-    transaction.delete(pulse_key(key))?;
+    transaction.delete(heartbeat_key(key))?;
     Ok(transaction.delete(row_key(key))?)
 }
 
@@ -243,37 +244,38 @@ async fn acquire(
     let mode = if kind == Kind::SharedTransaction { LockMode::SharedUpdate } else { LockMode::Update };
     let free_at = match await_freedom(caller, transaction, key, mode, deadline).await {
         Err(failure) if failure.is_lock_not_available() => {
-            transaction.give_turn_back(key);
+            transaction.give_back_grant(key);
             let timeout = Error::new(code::LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout");
             return if waits { Err(timeout.into()) } else { Ok(false) };
         }
         free_at => free_at?,
     };
-    // The snapshot must show what earlier holders did. A turn proves nothing of that, since a new checker gives turns
-    // before it has heard of any change. And a session that has had the row since the snapshot may have passed the turn.
+    // The snapshot must show what earlier holders did. A lock grant proves nothing of that, since a new checker
+    // gives turns before it has heard of any change. And a session that has had the row since the snapshot may have
+    // passed the lock grant.
     let keys = [row_key(key), key.clone()];
     // To run the statement again for what it has itself done to the row would never end.
     let freed_at = locks.freed.borrow().get(key).copied().unwrap_or_default();
     if let Some(earlier) = caller.reads_at {
         let kept = transaction.start_afresh_if_held(&keys, mode, earlier.max(freed_at), free_at).await;
         // The next run may wait for a new row, whose holder has still to take this lock.
-        kept.inspect_err(|_| transaction.give_turn_back(key))?;
+        kept.inspect_err(|_| transaction.give_back_grant(key))?;
     }
     if kind == Kind::Session {
         transaction.catch_up_if_changed_after(&keys, freed_at, free_at).await?;
         let taken = async {
             locks.take(services, key).await?;
             // Otherwise a transaction may have found the lock free before the row was there.
-            Ok(transaction.confirm_turn(key).await?)
+            Ok(transaction.confirm_grant(key).await?)
         };
         if let Err(failure) = taken.await {
-            // Whoever has the turn now would wait for the row, and our next try would queue behind that one.
+            // Whoever has the lock grant now would wait for the row, and our next try would queue behind that one.
             locks.change_ours(services, &keys[1..], async |transaction, key| remove(transaction, key)).await;
             locks.entries.borrow_mut().remove(key);
             return Err(failure);
         }
         locks.edit(key, |entry| entry.is_taken = true);
-        transaction.give_turn_back(key);
+        transaction.give_back_grant(key);
         transaction.set_presence(locks.presence());
     } else {
         transaction.catch_up_if_changed_after(&keys[..1], freed_at, free_at).await?;
@@ -290,19 +292,19 @@ async fn acquire(
 /// which it would otherwise borrow, that keeps out no other sharer once the session has unlocked.
 async fn share_at_once(transaction: &Transaction, key: &Key) -> Outcome<bool> {
     if !transaction.has_locked(key) {
-        transaction.share_ahead_of_turn(key, LockMode::SharedUpdate).await?;
+        transaction.share_ahead_of_holder(key, LockMode::SharedUpdate).await?;
     }
     let locked = transaction.lock(std::slice::from_ref(key), LockMode::SharedUpdate, Wait::No).await;
     match locked.map_err(Failure::from) {
         Err(failure) if failure.is_lock_not_available() => {
-            transaction.give_turn_back(key);
+            transaction.give_back_grant(key);
             Ok(false)
         }
         locked => locked.map(|()| true),
     }
 }
 
-/// Takes the turn at `key`, and waits until no other session has the lock. Returns an epoch at which that was so.
+/// Takes the lock grant at `key`, and waits until no other session has the lock. Returns an epoch at which that was so.
 async fn await_freedom(
     caller: &Caller<'_>,
     transaction: &Transaction,
@@ -318,7 +320,7 @@ async fn await_freedom(
     };
     locks.awaited.replace(Some(key.clone()));
     let _awaiting = Awaiting(locks);
-    transaction.take_fresh_turn(key, mode, wait()).await?;
+    transaction.acquire_fresh_grant(key, mode, wait()).await?;
     loop {
         let look = services.aside(async |look| {
             let holder = locks.holder(look, key).await?;
@@ -335,7 +337,7 @@ async fn await_freedom(
                 return Err(transaction::Error::LockNotAvailable(key.clone()).into());
             }
             (Holder::Another(token), _) => {
-                transaction.withdraw_claims();
+                transaction.withdraw_lock_requests();
                 transaction.wait_behind_presence(&presence_of(token), wait()).await?;
                 services.database.sleep(LOOK_EVERY).await;
             }
@@ -353,7 +355,7 @@ impl Locks {
         self.entries.borrow().is_empty()
     }
 
-    /// The key that the session's transactions claim while they wait.
+    /// The key that the session's transactions lock while they wait.
     pub fn presence(&self) -> Key {
         presence_of(self.token)
     }
@@ -438,9 +440,10 @@ impl Locks {
             Some(token) if token == self.token.into() => return Ok(Holder::Us),
             Some(token) => token as u64,
         };
-        let pulse = read(pulse_key(key)).await?.unwrap_or(0);
-        // A pulse from the future came with a backup.
-        let is_alive = (pulse..pulse + LEASE_EPOCHS).contains(&transaction.snapshot().await?.0.into());
+        let heartbeat = read(heartbeat_key(key)).await?.unwrap_or(0);
+        // A heartbeat from the future came with a backup.
+        let is_alive =
+            (heartbeat..heartbeat + LEASE_EPOCHS).contains(&transaction.snapshot().await?.0.into());
         Ok(if is_alive { Holder::Another(token) } else { Holder::Lapsed })
     }
 
@@ -483,7 +486,7 @@ impl Locks {
         Ok(())
     }
 
-    /// Makes the lock's row name this session. The caller has the turn at its key, and has found it free.
+    /// Makes the lock's row name this session. The caller has been granted its key, and has found it free.
     async fn take(self: &Rc<Locks>, services: &Services, key: &Key) -> Outcome<()> {
         // Noted first, since the row may be written even if we never hear that it was.
         self.entries.borrow_mut().entry(key.clone()).or_default();
@@ -493,7 +496,7 @@ impl Locks {
             let is_free = matches!(self.holder(transaction, key).await?, Holder::Nobody | Holder::Us);
             if is_free {
                 put_number(transaction, row_key(key), self.token)?;
-                put_number(transaction, pulse_key(key), transaction.snapshot().await?.0)?;
+                put_number(transaction, heartbeat_key(key), transaction.snapshot().await?.0)?;
             }
             Ok(is_free)
         });
@@ -577,12 +580,12 @@ impl Locks {
 impl Services {
     /// Renews the locks of living sessions, and gives up those of the others. Never returns.
     pub async fn tend_locks(&self) {
-        let mut last_pulse = self.database.now();
+        let mut last_heartbeat = self.database.now();
         loop {
             poll_fn(|task| self.has_lock_holders.poll(task)).await;
             self.database.sleep(LOOK_EVERY).await;
-            let is_due = self.database.now() >= last_pulse + PULSE_EVERY;
-            last_pulse = if is_due { self.database.now() } else { last_pulse };
+            let is_due = self.database.now() >= last_heartbeat + HEARTBEAT_EVERY;
+            last_heartbeat = if is_due { self.database.now() } else { last_heartbeat };
             let holders: Vec<_> = self.lock_holders.borrow().values().cloned().collect();
             futures_util::future::join_all(holders.iter().map(|locks| self.tend(locks, is_due))).await;
             self.lock_holders.borrow_mut().retain(|_, locks| !locks.are_none());
@@ -598,10 +601,10 @@ impl Services {
         }
         if renew {
             let keys: Vec<_> = locks.keys(|_| true);
-            let pulse = async |transaction: &Transaction, key: &Key| {
-                put_number(transaction, pulse_key(key), transaction.snapshot().await?.0)
+            let heartbeat = async |transaction: &Transaction, key: &Key| {
+                put_number(transaction, heartbeat_key(key), transaction.snapshot().await?.0)
             };
-            locks.change_ours(self, &keys, pulse).await;
+            locks.change_ours(self, &keys, heartbeat).await;
         }
     }
 }

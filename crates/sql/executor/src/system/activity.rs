@@ -1,7 +1,7 @@
 //! `pg_stat_activity`, `pg_stat_progress_*`, `pg_stat_statements` and `pg_locks`, which are about the sessions of all gateways.
 
 use catalog::{Catalog, READ_ALL_STATS};
-use protocol::message::check::ClaimMode;
+use protocol::message::check::QueueMode;
 use types::{Fixed, Result, Type, calendar};
 
 use super::{Rows, Sight, row};
@@ -98,11 +98,11 @@ impl Sight<'_> {
 /// Anyone may read it, so it does not say which row is locked.
 pub(super) fn pg_locks(lock: &LockReport, rows: &mut Rows) {
     let mode = match lock.mode {
-        ClaimMode::Add if matches!(lock.target, LockTarget::Advisory { .. }) => "ShareLock",
-        ClaimMode::Share => "ShareLock",
+        QueueMode::Add if matches!(lock.target, LockTarget::Advisory { .. }) => "ShareLock",
+        QueueMode::Share => "ShareLock",
         // Like that mode, it goes with itself and not with the other two.
-        ClaimMode::Add => "RowExclusiveLock",
-        ClaimMode::Exclusive | ClaimMode::Hint | ClaimMode::Table => "ExclusiveLock",
+        QueueMode::Add => "RowExclusiveLock",
+        QueueMode::Exclusive | QueueMode::Hint | QueueMode::Table => "ExclusiveLock",
     };
     row!(rows; locktype: lock_type(lock.target), database: lock.database, pid: lock.process_id, mode: mode,
         granted: lock.is_granted, fastpath: false);

@@ -238,7 +238,7 @@ impl Session {
         self.governor.end_transaction();
     }
 
-    /// To be called after any error. It frees the transaction's claims, if no savepoint can save it.
+    /// To be called after any error. It frees the transaction's locks, if no savepoint can save it.
     pub fn fail(&mut self) {
         let status = if self.status == Status::Idle { Status::Idle } else { Status::Failed };
         if let Some((.., saved)) = self.open.as_ref().and_then(|open| open.savepoints.last()) {

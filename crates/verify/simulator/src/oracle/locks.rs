@@ -3,7 +3,7 @@
 //! Of two transactions that held one key at the same time, in modes that conflict, at most one may commit. A lock is
 //! held from when its client is told until that client asks to commit, and also until the commit has its epoch.
 
-use protocol::message::check::ClaimMode;
+use protocol::message::check::QueueMode;
 use protocol::{Epoch, Key, Time, TransactionId};
 use std::collections::BTreeMap;
 
@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 #[derive(Clone, Debug)]
 pub struct Told {
     pub key: Key,
-    pub mode: ClaimMode,
+    pub mode: QueueMode,
     pub time: Time,
     /// The newest epoch that there was at that time.
     pub epoch: Epoch,

@@ -448,7 +448,7 @@ impl Tally {
                 let kind = match message {
                     ToChecker::Check(_) => "checks",
                     ToChecker::Abandon(_) => "abandons",
-                    ToChecker::Ask { question: Question::Claim { .. }, .. } => "claims",
+                    ToChecker::Ask { question: Question::Lock { .. }, .. } => "claims",
                     ToChecker::Ask { .. } => "other questions",
                     ToChecker::Release { .. } | ToChecker::Downgrade { .. } => "releases",
                     ToChecker::Transfer(_) | ToChecker::InheritedHistory(_) => "transfers of locks",
@@ -462,7 +462,7 @@ impl Tally {
                 let kind = match message {
                     FromChecker::Checked { result: Ok(_), .. } => "grants",
                     FromChecker::Checked { .. } => "refusals",
-                    FromChecker::Reply { reply: Reply::Turn(_), .. } => "turns",
+                    FromChecker::Reply { reply: Reply::Granted(_), .. } => "turns",
                     FromChecker::Reply { reply: Reply::Changed(_), .. } => "news",
                     FromChecker::Reply { .. } | FromChecker::Transferred { .. } | FromChecker::Recall(_) => {
                         "other replies"

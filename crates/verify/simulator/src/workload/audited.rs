@@ -224,8 +224,8 @@ impl<'a> Audited<'a> {
         Ok(page)
     }
 
-    pub fn claim_ahead(&self, keys: &[Key], mode: LockMode) {
-        self.inner.claim_ahead(keys, mode);
+    pub fn request_locks_ahead(&self, keys: &[Key], mode: LockMode) {
+        self.inner.request_locks_ahead(keys, mode);
     }
 
     pub async fn lock(&self, keys: &[Key], mode: LockMode, wait: Wait) -> Result<()> {
@@ -259,7 +259,7 @@ impl<'a> Audited<'a> {
             let is_own =
                 mode == LockMode::Write && conduct.writes.get(key).is_some_and(|it| it.replacement.is_some());
             if !is_own || self.inner.has_locked(key) {
-                conduct.locks.push(Told { key: key.clone(), mode: mode.claim_mode(), time, epoch });
+                conduct.locks.push(Told { key: key.clone(), mode: mode.queue_mode(), time, epoch });
             }
         }
     }

@@ -535,12 +535,12 @@ impl Client {
         if mode == LockMode::Update { transaction.set(&lock[0], None) } else { Ok(()) }
     }
 
-    /// A first statement, which claims a row, reads it and perhaps another, and as a rule writes it.
+    /// A first statement, which locks a row, reads it and perhaps another, and as a rule writes it.
     async fn open_with_lock(&self, transaction: &Audited<'_>) -> Result<()> {
         let (row, other) = ([self.any_row(SCRATCH)], self.percent(15).then(|| self.any_row(SCRATCH)));
         let (writes, wait) = (self.percent(70), self.any_wait());
         let statement = transaction.statement(async || {
-            transaction.claim_ahead(&row, LockMode::Write);
+            transaction.request_locks_ahead(&row, LockMode::Write);
             transaction.get(&row[0], Columns::ALL).await?;
             if let Some(other) = &other {
                 transaction.get(other, Columns::ALL).await?;
@@ -594,7 +594,7 @@ impl Client {
         let locks = self.percent(self.stage.mix.lock_percent);
         let statement = transaction.statement(async || {
             if locks && self.percent(50) {
-                transaction.claim_ahead(std::slice::from_ref(key), LockMode::Write);
+                transaction.request_locks_ahead(std::slice::from_ref(key), LockMode::Write);
             }
             let before = transaction.get(key, Columns::ALL).await?;
             if locks {

@@ -83,7 +83,7 @@ pub(super) async fn await_parents(
     let (mut done, mut has_changed) = (0, false);
     while let Some(free) = count_free(transaction, &locks[done..]).await? {
         let ((so_far, later), place) = (locks.split_at(done + free + 1), places[done + free]);
-        transaction.give_back_turns(later);
+        transaction.give_back_grants(later);
         transaction.note_awaited(&locks[done + free]);
         has_changed |=
             await_parent(context, transaction, &references[place], &parents[place], so_far, wait).await?;
@@ -132,7 +132,7 @@ async fn locks_for(
 }
 
 async fn take_turns(transaction: &Transaction, locks: &[Key], wait: Wait) -> Outcome<()> {
-    Ok(uncharged_if_many(locks, pin!(transaction.take_turns(locks, LockMode::Share, wait))).await?)
+    Ok(uncharged_if_many(locks, pin!(transaction.acquire_grants(locks, LockMode::Share, wait))).await?)
 }
 
 /// The place of the first of `locks` that is not to be had at once, if there is one.

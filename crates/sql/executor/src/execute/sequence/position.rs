@@ -65,7 +65,7 @@ impl Position {
     pub async fn read_for_update(transaction: &Transaction, sequence: &Sequence) -> Outcome<Position> {
         let key = [key(sequence)];
         transaction.begin_tentatively().await?;
-        transaction.claim_ahead(&key, LockMode::Write);
+        transaction.request_locks_ahead(&key, LockMode::Write);
         let position = Position::read(transaction, sequence).await?;
         transaction.hint(&key, LockMode::Write, Wait::Forever).await?;
         transaction.confirm_snapshot().await?;

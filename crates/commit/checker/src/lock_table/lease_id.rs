@@ -1,11 +1,11 @@
-//! Taking places away, in such a way that their transactions are sure to find out.
+//! Taking queue entries away, in such a way that their transactions are sure to find out.
 //!
-//! Invariant: a claimant's [`LockLeaseId`] ends whenever it loses a place that it has not given back, and is never used
-//! again. Within a generation it does not end while the claimant has an intent.
+//! Invariant: a requester's [`LockLeaseId`] ends whenever it loses a queue entry that it has not given back, and is
+//! never used again. Within a generation it does not end while the requester has an intent.
 //!
-//! A gateway that has stopped renewing may only be busy. So its places go only once somebody else wants them.
+//! A gateway that has stopped renewing may only be busy. So its queue entries go only once somebody else wants them.
 
-use super::{Claim, Claimant, Claims, tables};
+use super::{LockRequest, LockTable, Requester, tables};
 use crate::history::History;
 use crate::intents::Intents;
 use crate::keys::{Keys, Slot};
@@ -15,26 +15,26 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-/// After this long, a silent claimant's places go even though nobody wants them.
+/// After this long, a silent requester's queue entries go even though nobody wants them.
 const LONGEST_SILENCE: Duration = timing::IDLE_TIMEOUT;
 
-/// A sweep looks at no more of a claimant's places. Whoever waits at another evicts it on asking again.
+/// A sweep looks at no more of a requester's queue entries. Whoever waits at another evicts it on asking again.
 const MOST_SWEPT: usize = limits::KEYS_PER_TURN;
 
-impl Claimant {
-    /// Those through which its place at `key` has lasted.
+impl Requester {
+    /// Those through which its queue entry at `key` has lasted.
     fn lease_ids_at(&self, key: &Key) -> impl Iterator<Item = LockLeaseId> {
         self.earlier_lease_ids.get(key).into_iter().flatten().copied().chain([self.lease_id])
     }
 }
 
-impl Claims {
-    /// The lease id of the places that the transaction has here, or is about to take. It counts as a renewal.
+impl LockTable {
+    /// The lease id of the queue entries that the transaction has here, or is about to take. It counts as a renewal.
     pub fn vouch_for(&mut self, transaction: TransactionId, now: Time) -> LockLeaseId {
-        let Some(claimant) = self.claimants.get_mut(&transaction) else { return self.lease_id };
+        let Some(requester) = self.requesters.get_mut(&transaction) else { return self.lease_id };
         self.silent.remove(&transaction);
-        claimant.renewed = now;
-        claimant.lease_id
+        requester.renewed = now;
+        requester.lease_id
     }
 
     /// Returns the present lease id, or one of `keys` whose lock has not been the transaction's ever since `lease_id`.
@@ -44,14 +44,15 @@ impl Claims {
         lease_id: LockLeaseId,
         slots: impl IntoIterator<Item = Rc<Slot>>,
     ) -> Result<LockLeaseId, Key> {
-        let claimant = self.claimants.get(&transaction);
+        let requester = self.requesters.get(&transaction);
         let is_held = |slot: &Rc<Slot>| {
             slot.queue.borrow().has(transaction)
-                && claimant.is_some_and(|claimant| claimant.lease_ids_at(&slot.key).any(|it| it == lease_id))
+                && requester
+                    .is_some_and(|requester| requester.lease_ids_at(&slot.key).any(|it| it == lease_id))
         };
         match slots.into_iter().find(|slot| !is_held(slot)) {
             Some(lost) => Err(lost.key.clone()),
-            None => Ok(claimant.map_or(self.lease_id, |claimant| claimant.lease_id)),
+            None => Ok(requester.map_or(self.lease_id, |requester| requester.lease_id)),
         }
     }
 
@@ -66,9 +67,9 @@ impl Claims {
 
     /// Finds the leases that have run out.
     pub(super) fn sweep(&mut self, intents: &Intents, now: Time) {
-        let places = self.claimants.values().map(|claimant| claimant.slots.len());
-        self.places_in_bulk = places.filter(|&count| count > MOST_SWEPT).sum::<usize>() as u32;
-        let overdue = self.claimants.iter().filter(|(_, claimant)| now - claimant.renewed >= self.lease);
+        let entries = self.requesters.values().map(|requester| requester.slots.len());
+        self.entries_in_bulk = entries.filter(|&count| count > MOST_SWEPT).sum::<usize>() as u32;
+        let overdue = self.requesters.iter().filter(|(_, requester)| now - requester.renewed >= self.lease);
         self.silent = overdue.map(|(transaction, _)| *transaction).collect();
         if self.silent.is_empty() {
             return;
@@ -76,25 +77,25 @@ impl Claims {
         // Whoever got such a lock next would not see the commit that may yet be made under it.
         let committing: HashSet<TransactionId> = intents.iter().map(|intent| intent.transaction).collect();
         self.silent.retain(|transaction| !committing.contains(transaction));
-        let is_crowded = 2 * self.claimants.len() > self.capacity;
+        let is_crowded = 2 * self.requesters.len() > self.capacity;
         for transaction in self.silent.clone() {
-            let claimant = &self.claimants[&transaction];
+            let requester = &self.requesters[&transaction];
             let is_wanted = |slot: &Rc<Slot>| slot.queue.borrow().has_rival_of(transaction);
             if is_crowded
-                || now - claimant.renewed >= LONGEST_SILENCE
-                || claimant.slots.iter().take(MOST_SWEPT).any(is_wanted)
+                || now - requester.renewed >= LONGEST_SILENCE
+                || requester.slots.iter().take(MOST_SWEPT).any(is_wanted)
             {
                 self.evict(transaction);
             }
         }
     }
 
-    pub(super) fn evict_silent_rivals(&mut self, claim: &Claim) {
-        for slot in &claim.slots {
+    pub(super) fn evict_silent_rivals(&mut self, request: &LockRequest) {
+        for slot in &request.slots {
             if self.silent.is_empty() {
                 return;
             }
-            let rivals = Vec::from_iter(slot.queue.borrow().blockers(claim.transaction, claim.mode));
+            let rivals = Vec::from_iter(slot.queue.borrow().blockers(request.transaction, request.mode));
             for (rival, _) in rivals {
                 if self.silent.contains(&rival) {
                     self.evict(rival);
@@ -105,7 +106,7 @@ impl Claims {
 
     /// Has every queue keep what `history` knows of its key, since the next may reach back only a second.
     pub fn note_unchanged(&self, history: &History) {
-        for slot in self.claimants.values().flat_map(|claimant| &claimant.slots) {
+        for slot in self.requesters.values().flat_map(|requester| &requester.slots) {
             let unchanged = history.unchanged(slot).map(Box::new);
             slot.queue.borrow_mut().unchanged = unchanged;
         }
@@ -115,13 +116,13 @@ impl Claims {
     pub fn queues(&mut self) -> BTreeMap<Key, LockQueue> {
         self.finish_leaving();
         let mut queues = BTreeMap::new();
-        for slot in self.claimants.values().flat_map(|claimant| &claimant.slots) {
+        for slot in self.requesters.values().flat_map(|requester| &requester.slots) {
             let with_lease_ids = |&(transaction, mode): &(TransactionId, _)| {
-                (transaction, mode, self.claimants[&transaction].lease_ids_at(&slot.key).collect())
+                (transaction, mode, self.requesters[&transaction].lease_ids_at(&slot.key).collect())
             };
             let queue = slot.queue.borrow();
             queues.entry(slot.key.clone()).or_insert_with(|| LockQueue {
-                places: queue.places.iter().map(with_lease_ids).collect(),
+                entries: queue.entries.iter().map(with_lease_ids).collect(),
                 unchanged: queue.unchanged.as_deref().copied(),
             });
         }
@@ -132,35 +133,35 @@ impl Claims {
     pub fn adopt(&mut self, queues: Vec<(Key, LockQueue)>, keys: &mut Keys, now: Time) {
         for (key, queue) in queues {
             let slot = keys.slot(&key);
-            if !slot.queue.borrow().places.is_empty() {
+            if !slot.queue.borrow().entries.is_empty() {
                 continue;
             }
             slot.queue.borrow_mut().unchanged = queue.unchanged.map(Box::new);
-            for (transaction, mode, lease_ids) in queue.places {
-                let claimant = self.admit(0, transaction, now);
-                if claimant.earlier_lease_ids.insert(key.clone(), lease_ids).is_none() {
-                    claimant.slots.push(slot.clone());
+            for (transaction, mode, lease_ids) in queue.entries {
+                let requester = self.admit(0, transaction, now);
+                if requester.earlier_lease_ids.insert(key.clone(), lease_ids).is_none() {
+                    requester.slots.push(slot.clone());
                 }
-                slot.queue.borrow_mut().places.push_back((transaction, mode));
+                slot.queue.borrow_mut().entries.push_back((transaction, mode));
             }
         }
     }
 
-    /// Drops the claims on all other keys. Should those come back, another checker has had them meanwhile.
+    /// Drops the locks on all other keys. Should those come back, another checker has had them meanwhile.
     pub fn keep_only(&mut self, ranges: &[KeyRange], context: &mut Context) {
         self.advance_lease_id();
         let is_gone = |key: &Key| !ranges.iter().any(|range| tables::concerns(key, range));
         let mut losses = Vec::new();
-        for (transaction, claimant) in &mut self.claimants {
-            if let Some(waiting) = claimant.stop_waiting_for(is_gone) {
+        for (transaction, requester) in &mut self.requesters {
+            if let Some(waiting) = requester.stop_waiting_for(is_gone) {
                 context.send(transaction.gateway, FromChecker::Reply { id: waiting.0, reply: Reply::Moved });
             }
             let (gone, kept): (Vec<Key>, _) =
-                claimant.slots.iter().map(|it| it.key.clone()).partition(is_gone);
+                requester.slots.iter().map(|it| it.key.clone()).partition(is_gone);
             if !gone.is_empty() {
-                let ended = std::mem::replace(&mut claimant.lease_id, self.lease_id);
+                let ended = std::mem::replace(&mut requester.lease_id, self.lease_id);
                 kept.into_iter()
-                    .for_each(|key| claimant.earlier_lease_ids.entry(key).or_default().push(ended));
+                    .for_each(|key| requester.earlier_lease_ids.entry(key).or_default().push(ended));
                 losses.push((*transaction, gone));
             }
         }

@@ -1,4 +1,4 @@
-//! What claims save, which no promise depends on and so no oracle would miss.
+//! What locks save, which no promise depends on and so no oracle would miss.
 
 use bytes::Bytes;
 use futures_util::future::{join, join_all, select, try_join_all};
@@ -19,7 +19,7 @@ fn key(number: u8) -> Key {
 
 /// As a statement does.
 async fn write(transaction: &Transaction, number: u8) -> Result<(), Error> {
-    transaction.claim_ahead(&[key(number)], LockMode::Write);
+    transaction.request_locks_ahead(&[key(number)], LockMode::Write);
     transaction.lock(&[key(number)], LockMode::Write, Wait::Forever).await?;
     transaction.put(key(number), Bytes::new())
 }
@@ -38,7 +38,7 @@ fn a_waiter_runs_its_statement_again_without_asking_anyone() {
     });
     [Role::Storage, Role::Checker].into_iter().for_each(|role| cluster.pause(role));
     cluster.block_on(async {
-        waiter.claim_ahead(&keys, LockMode::Write);
+        waiter.request_locks_ahead(&keys, LockMode::Write);
         assert_eq!(waiter.get(&keys, Columns::ALL).await, Ok(vec![Some(row)]));
         assert_eq!(waiter.lock(&keys, LockMode::Write, Wait::Forever).await, Ok(()));
     });
@@ -104,7 +104,7 @@ fn a_crowd_waits_in_its_gateway_for_a_checker_that_is_behind() {
 }
 
 #[test]
-fn a_lost_claim_is_a_conflict_and_no_deadlock() {
+fn a_lost_lock_is_a_conflict_and_no_deadlock() {
     let mut cluster = Cluster::start();
     let (database, clock) = (cluster.add_gateway(), cluster.clock());
     let [sleeper, rival] = [&database, &cluster.add_gateway()].map(|it| it.begin(Isolation::Snapshot));

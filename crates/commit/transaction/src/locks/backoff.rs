@@ -1,14 +1,15 @@
 //! Locking several rows without waiting for one while holding another.
 //!
-//! A statement takes its rows in the order of their keys. Clients that take the same rows one by one have an order of
-//! their own, so the two keep meeting in cycles, and each takes some tenths of a second to find. Where that has happened
-//! of late, a statement is *shy*: if a row is busy, it gives back the others at once, waits for that one, and tries again.
+//! A statement takes its rows in the order of their keys. Clients that take the same rows one by one have an order
+//! of their own, so the two keep meeting in cycles, and each takes some tenths of a second to find. Where that has
+//! happened of late, a statement *backs off*: if a row is busy, it gives back the others at once, waits for that
+//! one, and tries again.
 //!
-//! Invariant: it is shy only so many times, so a stream of rivals cannot starve it.
+//! Invariant: it backs off only so many times, so a stream of rivals cannot starve it.
 
 use crate::state::existence_key;
 use crate::{Result, Transaction, Wait};
-use protocol::message::check::ClaimMode;
+use protocol::message::check::QueueMode;
 use protocol::{HashMap, Key, TableId, Time};
 use std::time::Duration;
 
@@ -30,9 +31,10 @@ impl Transaction {
         });
     }
 
-    pub(super) fn is_shy(&self, statement: &[Key]) -> bool {
+    pub(super) fn backs_off(&self, statement: &[Key]) -> bool {
         let [first, others @ ..] = statement else { return false };
-        if others.is_empty() || others.len() >= MOST_KEYS || self.state().places.shy_tries >= MOST_TRIES {
+        if others.is_empty() || others.len() >= MOST_KEYS || self.state().queue_entries.backoffs >= MOST_TRIES
+        {
             return false;
         }
         let now = self.database.now();
@@ -42,9 +44,9 @@ impl Transaction {
         }) && *others != [existence_key(first)]
     }
 
-    /// News of a change does not end this wait, since the next try would lose the place.
-    pub(super) async fn await_head_of_queue(&self, key: &Key, mode: ClaimMode, wait: Wait) -> Result<()> {
-        while self.claim(key, mode, wait).await?.is_some_and(|news| news.turn.is_none()) {}
+    /// News of a change does not end this wait, since the next try would lose the queue entry.
+    pub(super) async fn await_head_of_queue(&self, key: &Key, mode: QueueMode, wait: Wait) -> Result<()> {
+        while self.request_lock(key, mode, wait).await?.is_some_and(|news| news.lock_grant.is_none()) {}
         Ok(())
     }
 }

@@ -1,14 +1,14 @@
 //! One lock in place of those on all the rows that a table has in a bucket.
 //!
-//! It is a place in the queue of the key that has no columns, and is granted only while nobody else is at any of the
+//! It is an entry in the queue of the key that has no columns, and is granted only while nobody else is at any of the
 //! rows. When somebody does come to one, the holder is first put at the head of that row's queue. So waits, deadlocks
 //! and evictions need to know nothing of it.
 //!
-//! Invariant: while a transaction holds a table, no other has its turn at a row of it.
+//! Invariant: while a transaction holds a table, no other is granted a row of it.
 
-use super::{Claim, Claimant, Claims};
+use super::{LockRequest, LockTable, Requester};
 use crate::keys::Slot;
-use protocol::message::check::{Access, ClaimMode};
+use protocol::message::check::{Access, QueueMode};
 use protocol::row::Columns;
 use protocol::{Key, KeyRange, TransactionId};
 use std::rc::Rc;
@@ -31,29 +31,29 @@ fn is_delta(access: Access) -> bool {
 impl Slot {
     fn other_holder_of_table(&self, me: TransactionId) -> Option<TransactionId> {
         let whole = self.table.whole.borrow().upgrade()?;
-        let (holder, mode) = *whole.queue.borrow().places.front()?;
-        (mode == ClaimMode::Table && holder != me).then_some(holder)
+        let (holder, mode) = *whole.queue.borrow().entries.front()?;
+        (mode == QueueMode::Table && holder != me).then_some(holder)
     }
 
-    /// Whether this use of the key has to queue, although nobody has a place at the key itself.
+    /// Whether this use of the key has to queue, although nobody has a queue entry at the key itself.
     pub(super) fn is_locked_with_table(&self, me: TransactionId, access: Access) -> bool {
         is_delta(access) && self.other_holder_of_table(me).is_some()
     }
 
     pub(super) fn is_table_in_use_by_others(&self, me: TransactionId) -> bool {
-        let is_queued_for = |slot: &Slot| slot.queue.borrow().places.iter().any(|place| place.0 != me);
+        let is_queued_for = |slot: &Slot| slot.queue.borrow().entries.iter().any(|entry| entry.0 != me);
         self.table.has_any(|slot| is_queued_for(slot) || slot.is_held(me, is_delta))
     }
 }
 
-impl Claimant {
-    /// Leaves the places that it was given on account of the table at `whole`, and returns their slots.
+impl Requester {
+    /// Leaves the queue entries that it was given on account of the table at `whole`, and returns their slots.
     pub(super) fn leave_rows_under(&mut self, me: TransactionId, whole: &Slot) -> Vec<Rc<Slot>> {
         let mut left = Vec::new();
         self.slots.retain(|slot| {
             let mut queue = slot.queue.borrow_mut();
             if Rc::ptr_eq(&slot.table, &whole.table)
-                && queue.places.pop_front_if(|place| *place == (me, ClaimMode::Table)).is_some()
+                && queue.entries.pop_front_if(|entry| *entry == (me, QueueMode::Table)).is_some()
             {
                 left.push(slot.clone());
                 return queue.has(me);
@@ -64,17 +64,17 @@ impl Claimant {
     }
 }
 
-impl Claims {
-    /// Must come before `claim` joins any queue.
-    pub(super) fn enqueue_holders_of_tables(&mut self, claim: &Claim) {
-        for slot in &claim.slots {
-            let Some(holder) = slot.other_holder_of_table(claim.transaction) else { continue };
-            let (place, mut queue) = ((holder, ClaimMode::Table), slot.queue.borrow_mut());
-            if let Some(claimant) = self.claimants.get_mut(&holder)
-                && !queue.places.contains(&place)
+impl LockTable {
+    /// Must come before `request` joins any queue.
+    pub(super) fn enqueue_holders_of_tables(&mut self, request: &LockRequest) {
+        for slot in &request.slots {
+            let Some(holder) = slot.other_holder_of_table(request.transaction) else { continue };
+            let (entry, mut queue) = ((holder, QueueMode::Table), slot.queue.borrow_mut());
+            if let Some(requester) = self.requesters.get_mut(&holder)
+                && !queue.entries.contains(&entry)
             {
-                claimant.slots.extend((!queue.has(holder)).then(|| slot.clone()));
-                queue.places.push_front(place);
+                requester.slots.extend((!queue.has(holder)).then(|| slot.clone()));
+                queue.entries.push_front(entry);
             }
         }
     }

@@ -4,10 +4,10 @@
 //! from before it became a lock.
 
 use crate::Transaction;
-use crate::locks::request::Inquiry;
+use crate::locks::request::PendingRequest;
 use crate::state::State;
 use crate::state::buffer::Write;
-use protocol::message::check::{Claim, ClaimMode, LockLeaseId, Precedence};
+use protocol::message::check::{LockLeaseId, LockRequest, Precedence, QueueMode};
 use protocol::{Epoch, Key, NodeId, TableId};
 use smallvec::SmallVec;
 use std::collections::{BTreeMap, BTreeSet};
@@ -26,18 +26,18 @@ pub enum Standing {
     Lock,
 }
 
-/// Nothing that a statement does here takes longer for the places that earlier ones have taken.
+/// Nothing that a statement does here takes longer for the queue entries that earlier ones have taken.
 #[derive(Default)]
-pub struct Places {
-    places: BTreeMap<Key, Place>,
-    /// How many places are not held.
+pub struct QueueEntries {
+    by_key: BTreeMap<Key, QueueEntry>,
+    /// How many queue entries are not held.
     queued: usize,
     /// How many are locks, and how many are held on keys that are no user's rows.
     locks: usize,
     held_of_system: usize,
-    /// The keys that have been asked for since [`Transaction::leave_unwanted_places`] last looked.
+    /// The keys that have been asked for since [`Transaction::leave_unwanted_queues`] last looked.
     asked: SmallVec<[Key; 2]>,
-    /// The number and key of each grant to the running statement, oldest first. The place may have been left since.
+    /// The number and key of each grant to the running statement, oldest first. The queue entry may have been left since.
     granted: SmallVec<[(u64, Key); 2]>,
     /// What the transaction has come to rely on, oldest first. A second run may rely on what the first was granted.
     reliances: SmallVec<[Reliance; 2]>,
@@ -45,7 +45,7 @@ pub struct Places {
     pub reliances_before_statement: usize,
     /// See [`Transaction::borrow_lock`].
     borrowed: BTreeSet<Key>,
-    /// The keys that are held as [`ClaimMode::Table`], each with an epoch after which nobody else has had its rows.
+    /// The keys that are held as [`QueueMode::Table`], each with an epoch after which nobody else has had its rows.
     pub tables: BTreeMap<Key, Epoch>,
     /// The users' tables in which it has ever had a lock.
     pub locked_tables: SmallVec<[TableId; 4]>,
@@ -69,22 +69,22 @@ pub struct Places {
     pub is_any_asked_for: bool,
     /// See [`Transaction::take_news_of_locks`].
     pub has_news: bool,
-    /// How often places have been given back to break a cycle of our own making.
+    /// How often queue entries have been given back to break a cycle of our own making.
     pub times_given_way: u32,
-    /// Its present claim will not wait, and so is not shown as if it did.
+    /// Its present lock request will not wait, and so is not shown as if it did.
     pub is_only_trying: bool,
     /// The running statement has been in a cycle that was not of our making, so to give way is of no use.
     pub has_met_deadlock: bool,
-    /// How often the running statement has given way because it is [shy](super::shyness).
-    pub shy_tries: u32,
-    /// See [`super::turns`].
+    /// How often the running statement has [backed off](super::backoff).
+    pub backoffs: u32,
+    /// See [`super::advisory`].
     pub presence: Option<Key>,
 }
 
 /// A step that a rollback takes back.
 enum Reliance {
     /// With what the key was held as before.
-    Raised(Key, Standing, ClaimMode),
+    Raised(Key, Standing, QueueMode),
     Borrowed(Key),
 }
 
@@ -95,23 +95,23 @@ pub struct Locked {
     reliances: usize,
 }
 
-/// A claim that was made before the statement got to its lock: beside the read of its rows, or
+/// A lock request that was made before the statement got to its lock: beside the read of its rows, or
 /// before a rerun.
 pub struct Ahead {
     /// In order.
     keys: SmallVec<[Key; 2]>,
-    mode: ClaimMode,
-    pub inquiry: Inquiry,
+    mode: QueueMode,
+    pub pending: PendingRequest,
     /// The statement has got as far as reading these rows.
     pub is_reached: bool,
 }
 
 impl Ahead {
-    pub fn new(keys: &[&Key], mode: ClaimMode, inquiry: Inquiry, is_reached: bool) -> Ahead {
-        Ahead { keys: keys.iter().copied().cloned().collect(), mode, inquiry, is_reached }
+    pub fn new(keys: &[&Key], mode: QueueMode, pending: PendingRequest, is_reached: bool) -> Ahead {
+        Ahead { keys: keys.iter().copied().cloned().collect(), mode, pending, is_reached }
     }
 
-    pub fn covers(&self, keys: &[&Key], mode: ClaimMode) -> bool {
+    pub fn covers(&self, keys: &[&Key], mode: QueueMode) -> bool {
         self.mode == mode && keys.iter().all(|key| self.has(key))
     }
 
@@ -129,25 +129,25 @@ impl Ahead {
 #[derive(Clone, Debug)]
 pub struct RowLock {
     pub key: Key,
-    pub mode: ClaimMode,
+    pub mode: QueueMode,
     pub is_granted: bool,
 }
 
-struct Place {
+struct QueueEntry {
     checker: NodeId,
-    /// `None` until its turn has come with the row unchanged.
+    /// `None` until its lock has been granted with the row unchanged.
     hold: Option<Hold>,
     /// The mode that was last asked for.
-    wanted: ClaimMode,
+    wanted: QueueMode,
     changes_seen: u8,
 }
 
 #[derive(Clone, Copy)]
 struct Hold {
     standing: Standing,
-    mode: ClaimMode,
+    mode: QueueMode,
     /// It may have been granted more than it has come to rely on.
-    needed_mode: ClaimMode,
+    needed_mode: QueueMode,
     /// The last under which it is known to have been held ever since it was granted.
     lease_id: LockLeaseId,
     /// That from which the key was unchanged when it was first granted.
@@ -157,7 +157,7 @@ struct Hold {
     last_grant: u64,
 }
 
-impl Place {
+impl QueueEntry {
     fn is(&self, standing: Standing) -> bool {
         self.hold.is_some_and(|hold| hold.standing == standing)
     }
@@ -175,7 +175,7 @@ impl Place {
     }
 }
 
-impl Places {
+impl QueueEntries {
     /// Stands for the locks that have been granted so far.
     pub fn mark(&self) -> u64 {
         self.grants
@@ -196,7 +196,7 @@ impl Places {
     }
 
     fn hold_of(&self, key: &Key) -> Option<Hold> {
-        self.places.get(key)?.hold
+        self.by_key.get(key)?.hold
     }
 
     fn granted_since(&self, mark: u64) -> impl Iterator<Item = Key> {
@@ -223,7 +223,7 @@ impl Places {
                 Reliance::Borrowed(key) => _ = self.borrowed.remove(&key),
                 Reliance::Raised(key, standing, mode) => {
                     // A hint may have been left since, and the key taken anew.
-                    let hold = self.places.get_mut(&key).and_then(|place| place.hold.as_mut());
+                    let hold = self.by_key.get_mut(&key).and_then(|entry| entry.hold.as_mut());
                     let Some(hold) = hold.filter(|hold| hold.standing != Standing::Provisional) else {
                         continue;
                     };
@@ -238,8 +238,8 @@ impl Places {
 
     /// Whether the running statement is the first to hold the key, or to queue for it.
     pub fn is_of_statement(&self, key: &Key) -> bool {
-        self.places.get(key).is_some_and(|place| {
-            place.hold.is_none() || place.is_first_granted_after(self.grants_before_statement)
+        self.by_key.get(key).is_some_and(|entry| {
+            entry.hold.is_none() || entry.is_first_granted_after(self.grants_before_statement)
         })
     }
 
@@ -259,22 +259,22 @@ impl Places {
     }
 
     /// Has the key count as `standing` at least, if it is held in `mode`.
-    pub fn raise(&mut self, key: &Key, standing: Standing, mode: ClaimMode) {
-        let hold = self.places.get_mut(key).and_then(|place| place.hold.as_mut());
+    pub fn raise(&mut self, key: &Key, standing: Standing, mode: QueueMode) {
+        let hold = self.by_key.get_mut(key).and_then(|entry| entry.hold.as_mut());
         let Some(hold) = hold.filter(|hold| hold.mode.includes(mode)) else { return };
-        assert!(standing != Standing::Lock || hold.mode != ClaimMode::Hint, "{key:?} may be another's");
+        assert!(standing != Standing::Lock || hold.mode != QueueMode::Hint, "{key:?} may be another's");
         let before = (hold.standing, hold.needed_mode);
         self.locks += usize::from(standing == Standing::Lock && hold.standing != Standing::Lock);
         let is_only_mode = hold.standing == Standing::Provisional || hold.needed_mode == mode;
         hold.needed_mode = if is_only_mode { mode } else { hold.mode };
         hold.standing = hold.standing.max(standing);
-        if before != (hold.standing, hold.needed_mode) && hold.mode != ClaimMode::Hint {
+        if before != (hold.standing, hold.needed_mode) && hold.mode != QueueMode::Hint {
             self.reliances.push(Reliance::Raised(key.clone(), before.0, before.1));
         }
     }
 
     pub fn is_lock(&self, key: &Key) -> bool {
-        self.places.get(key).is_some_and(|place| place.is(Standing::Lock))
+        self.by_key.get(key).is_some_and(|entry| entry.is(Standing::Lock))
     }
 
     pub fn has_locks(&self) -> bool {
@@ -282,37 +282,37 @@ impl Places {
     }
 
     pub fn locks(&self) -> impl Iterator<Item = (&Key, LockLeaseId)> {
-        let holds = self.places.iter().filter_map(|(key, place)| Some((key, place.hold?)));
+        let holds = self.by_key.iter().filter_map(|(key, entry)| Some((key, entry.hold?)));
         holds.filter(|(_, hold)| hold.standing == Standing::Lock).map(|(key, hold)| (key, hold.lease_id))
     }
 
-    pub fn lock_modes(&self) -> impl Iterator<Item = (&Key, ClaimMode)> {
-        let locks = self.places.iter().filter(|(_, place)| place.is(Standing::Lock));
-        locks.filter_map(|(key, place)| Some((key, place.hold?.mode)))
+    pub fn lock_modes(&self) -> impl Iterator<Item = (&Key, QueueMode)> {
+        let locks = self.by_key.iter().filter(|(_, entry)| entry.is(Standing::Lock));
+        locks.filter_map(|(key, entry)| Some((key, entry.hold?.mode)))
     }
 
     /// The key's checker has said that it has been held from its grant into `lease_id`.
     pub fn note_lease_id(&mut self, key: &Key, lease_id: LockLeaseId) {
-        if let Some(hold) = self.places.get_mut(key).and_then(|place| place.hold.as_mut()) {
+        if let Some(hold) = self.by_key.get_mut(key).and_then(|entry| entry.hold.as_mut()) {
             hold.lease_id = lease_id;
         }
     }
 
     pub fn is_empty(&self) -> bool {
-        self.places.is_empty()
+        self.by_key.is_empty()
     }
 
     pub fn checker_of(&self, key: &Key) -> Option<NodeId> {
-        self.places.get(key).map(|place| place.checker)
+        self.by_key.get(key).map(|entry| entry.checker)
     }
 
-    /// Whether it holds the key, or queues for it, as more than a [`ClaimMode::Hint`].
-    pub fn has_claimed(&self, key: &Key) -> bool {
-        self.places.get(key).is_some_and(|place| place.wanted != ClaimMode::Hint)
+    /// Whether it holds the key, or queues for it, as more than a [`QueueMode::Hint`].
+    pub fn has_requested(&self, key: &Key) -> bool {
+        self.by_key.get(key).is_some_and(|entry| entry.wanted != QueueMode::Hint)
     }
 
     pub fn held(&self) -> usize {
-        self.places.len() - self.queued
+        self.by_key.len() - self.queued
     }
 
     /// How many of the keys that it holds are no user's rows.
@@ -322,61 +322,64 @@ impl Places {
 
     /// How often it has been told that the row changed while it waited.
     pub fn changes_seen(&self, key: &Key) -> u8 {
-        self.places.get(key).map_or(0, |place| place.changes_seen)
+        self.by_key.get(key).map_or(0, |entry| entry.changes_seen)
     }
 
     pub fn note_change(&mut self, key: &Key) {
-        self.places
+        self.by_key
             .get_mut(key)
             .into_iter()
-            .for_each(|place| place.changes_seen = place.changes_seen.saturating_add(1));
+            .for_each(|entry| entry.changes_seen = entry.changes_seen.saturating_add(1));
     }
 
-    pub fn holds(&self, key: &Key, mode: ClaimMode) -> bool {
+    pub fn holds(&self, key: &Key, mode: QueueMode) -> bool {
         self.hold_of(key).is_some_and(|hold| hold.mode.includes(mode))
     }
 
-    pub fn queue(&mut self, key: &Key, checker: NodeId, wanted: ClaimMode) {
+    pub fn queue(&mut self, key: &Key, checker: NodeId, wanted: QueueMode) {
         let mut is_new = false;
-        let place = self.places.entry(key.clone()).or_insert_with(|| {
+        let entry = self.by_key.entry(key.clone()).or_insert_with(|| {
             (self.queued, is_new) = (self.queued + 1, true);
-            Place { checker, hold: None, wanted, changes_seen: 0 }
+            QueueEntry { checker, hold: None, wanted, changes_seen: 0 }
         });
-        // Somebody may have passed the hint, so all that is left of it is the place in the queue.
-        if place.hold.take_if(|hold| hold.mode == ClaimMode::Hint && wanted != ClaimMode::Hint).is_some() {
+        // Somebody may have passed the hint, so all that is left of it is the position in the queue.
+        if entry.hold.take_if(|hold| hold.mode == QueueMode::Hint && wanted != QueueMode::Hint).is_some() {
             self.queued += 1;
         }
-        if is_new || place.wanted != wanted {
+        if is_new || entry.wanted != wanted {
             self.asked.push(key.clone());
         }
-        (place.checker, place.wanted) = (checker, wanted);
+        (entry.checker, entry.wanted) = (checker, wanted);
     }
 
-    /// Keeps only its position at `key`, unless it has come to rely on the turn. The next claim is then a real question.
-    pub fn doubt_turn(&mut self, key: &Key) {
+    /// Keeps only its position at `key`, unless it has come to rely on the lock grant. The next lock request is
+    /// then a real question.
+    pub fn doubt_grant(&mut self, key: &Key) {
         self.ahead.take_if(|ahead| ahead.has(key));
-        let Some(place) = self.places.get_mut(key) else { return };
-        if place.hold.take_if(|hold| hold.standing == Standing::Provisional).is_some() {
+        let Some(entry) = self.by_key.get_mut(key) else { return };
+        if entry.hold.take_if(|hold| hold.standing == Standing::Provisional).is_some() {
             self.queued += 1;
             self.held_of_system -= usize::from(is_of_system(key));
             self.asked.push(key.clone());
         }
     }
 
-    fn hold(&mut self, key: &Key, mode: ClaimMode, lease_id: LockLeaseId, snapshot: Epoch) {
+    fn hold(&mut self, key: &Key, mode: QueueMode, lease_id: LockLeaseId, snapshot: Epoch) {
         if self.holds(key, mode) {
             return;
         }
-        let place =
-            self.places.get_mut(key).unwrap_or_else(|| panic!("a turn at {key:?} has outlived its place"));
+        let entry = self
+            .by_key
+            .get_mut(key)
+            .unwrap_or_else(|| panic!("a grant at {key:?} has outlived its queue entry"));
         self.grants += 1;
         self.granted.push((self.grants, key.clone()));
-        self.has_upgraded |= place.hold.is_some();
-        self.holds_contested_row |= place.changes_seen > 0;
-        place.hold = Some(match place.hold {
+        self.has_upgraded |= entry.hold.is_some();
+        self.holds_contested_row |= entry.changes_seen > 0;
+        entry.hold = Some(match entry.hold {
             // The checker makes an exclusive lock of two modes together. The first lease id stays, or a loss would
             // be hidden.
-            Some(hold) => Hold { mode: ClaimMode::Exclusive, last_grant: self.grants, ..hold },
+            Some(hold) => Hold { mode: QueueMode::Exclusive, last_grant: self.grants, ..hold },
             None => {
                 self.queued -= 1;
                 self.held_of_system += usize::from(is_of_system(key));
@@ -395,44 +398,44 @@ impl Places {
     }
 
     /// For as long as an attempt may commit, or once one has, the transaction's end gives nothing back. Its checkers
-    /// free its places when they see the commit, or when the attempt is void and its lease has run out.
+    /// free its queue entries when they see the commit, or when the attempt is void and its lease has run out.
     pub fn set_committing(&mut self, is_committing: bool) {
         self.is_committing = is_committing;
     }
 
     fn remove(&mut self, key: &Key) -> Option<NodeId> {
-        let place = self.places.remove(key)?;
-        self.queued -= usize::from(place.hold.is_none());
-        self.locks -= usize::from(place.is(Standing::Lock));
-        self.held_of_system -= usize::from(place.hold.is_some() && is_of_system(key));
+        let entry = self.by_key.remove(key)?;
+        self.queued -= usize::from(entry.hold.is_none());
+        self.locks -= usize::from(entry.is(Standing::Lock));
+        self.held_of_system -= usize::from(entry.hold.is_some() && is_of_system(key));
         self.tables.remove(key);
-        // Its reply would be taken for a turn that is no longer ours.
+        // Its reply would be taken for a lock grant that is no longer ours.
         self.ahead.take_if(|ahead| ahead.has(key));
-        Some(place.checker)
+        Some(entry.checker)
     }
 }
 
 impl State {
-    /// The key's turn has come. It is held [provisionally](Standing::Provisional), unless it was held before.
-    pub(crate) fn hold(&mut self, key: &Key, mode: ClaimMode, lease_id: LockLeaseId) {
-        self.places.hold(key, mode, lease_id, self.snapshot.expect("a claim names a snapshot"));
+    /// The key's lock has been granted. It is held [provisionally](Standing::Provisional), unless it was held before.
+    pub(crate) fn hold(&mut self, key: &Key, mode: QueueMode, lease_id: LockLeaseId) {
+        self.queue_entries.hold(key, mode, lease_id, self.snapshot.expect("a lock request names a snapshot"));
     }
 
     /// In order, so that two statements cannot deadlock by claiming the same rows. A row that the transaction has
     /// staged needs no lock, since nobody else can see it. Nor does it need one to write a row that it has put.
-    pub(super) fn still_to_claim<'a>(
+    pub(super) fn still_to_request<'a>(
         &self,
         keys: &'a [Key],
-        mode: ClaimMode,
+        mode: QueueMode,
         is_write: bool,
     ) -> SmallVec<[&'a Key; 4]> {
         let is_own = |key| {
-            self.places.holds(key, mode)
+            self.queue_entries.holds(key, mode)
                 || self.staged.contains(key)
-                || self.places.table_over(key).is_some()
+                || self.queue_entries.table_over(key).is_some()
                 || is_write
                     && matches!(self.writes.get(key), Some(Write::Put(_)))
-                    && !self.places.places.contains_key(key)
+                    && !self.queue_entries.by_key.contains_key(key)
         };
         let mut keys: SmallVec<[&Key; 4]> = keys.iter().filter(|key| !is_own(key)).collect();
         keys.sort_unstable();
@@ -444,15 +447,15 @@ impl State {
 impl Transaction {
     /// For operators: each row lock that it holds, and each that it has asked for and not been granted.
     pub fn row_locks(&self) -> Vec<RowLock> {
-        let (places, mut locks) = (&self.state().places, Vec::new());
-        for (key, place) in &places.places {
-            locks.extend(place.hold.map(|hold| RowLock {
+        let (queue_entries, mut locks) = (&self.state().queue_entries, Vec::new());
+        for (key, entry) in &queue_entries.by_key {
+            locks.extend(entry.hold.map(|hold| RowLock {
                 key: key.clone(),
                 mode: hold.mode,
                 is_granted: true,
             }));
-            if !places.holds(key, place.wanted) && !places.is_only_trying {
-                locks.push(RowLock { key: key.clone(), mode: place.wanted, is_granted: false });
+            if !queue_entries.holds(key, entry.wanted) && !queue_entries.is_only_trying {
+                locks.push(RowLock { key: key.clone(), mode: entry.wanted, is_granted: false });
             }
         }
         locks
@@ -460,31 +463,31 @@ impl Transaction {
 
     /// Notes that it relies on a lock that is its session's. A rollback takes that back as it would a lock of its own.
     pub fn borrow_lock(&self, key: &Key) {
-        let places = &mut self.state().places;
-        if places.borrowed.insert(key.clone()) {
-            places.reliances.push(Reliance::Borrowed(key.clone()));
+        let queue_entries = &mut self.state().queue_entries;
+        if queue_entries.borrowed.insert(key.clone()) {
+            queue_entries.reliances.push(Reliance::Borrowed(key.clone()));
         }
     }
 
     pub fn has_borrowed(&self, key: &Key) -> bool {
-        self.state().places.borrowed.contains(key)
+        self.state().queue_entries.borrowed.contains(key)
     }
 
     /// Whether its end has to give back any lock.
     pub fn has_locks_to_release(&self) -> bool {
-        let places = &self.state().places;
-        places.has_locks() && !places.is_committing
+        let queue_entries = &self.state().queue_entries;
+        queue_entries.has_locks() && !queue_entries.is_committing
     }
 
-    pub(crate) fn enter_queues(&self, checker: NodeId, keys: &[&Key], mode: ClaimMode) -> Claim {
+    pub(crate) fn enter_queues(&self, checker: NodeId, keys: &[&Key], mode: QueueMode) -> LockRequest {
         let mut state = self.state();
-        keys.iter().for_each(|key| state.places.queue(key, checker, mode));
-        state.places.has_lease = true;
+        keys.iter().for_each(|key| state.queue_entries.queue(key, checker, mode));
+        state.queue_entries.has_lease = true;
         self.database.checkers(|checkers| checkers.lease(state.id, checker));
         let snapshot = state.snapshot.expect("rows are read before they are claimed");
         let (keys, holds_contested_row) =
-            (keys.iter().copied().cloned().collect(), state.places.holds_contested_row);
-        Claim {
+            (keys.iter().copied().cloned().collect(), state.queue_entries.holds_contested_row);
+        LockRequest {
             transaction: state.id,
             snapshot,
             mode,
@@ -497,21 +500,21 @@ impl Transaction {
     }
 
     /// Leaves the queues in which it waits, and takes back the upgrades that it waits for.
-    pub(crate) fn leave_unwanted_places(&self, state: &mut State) {
-        state.places.ahead = None;
-        let asked = std::mem::take(&mut state.places.asked);
-        self.downgrade_if(state, asked.iter().cloned(), Place::awaits_upgrade);
-        if state.places.queued > 0 {
-            self.leave_if(state, asked, |_, place| place.hold.is_none());
+    pub(crate) fn leave_unwanted_queues(&self, state: &mut State) {
+        state.queue_entries.ahead = None;
+        let asked = std::mem::take(&mut state.queue_entries.asked);
+        self.downgrade_if(state, asked.iter().cloned(), QueueEntry::awaits_upgrade);
+        if state.queue_entries.queued > 0 {
+            self.leave_if(state, asked, |_, entry| entry.hold.is_none());
         }
     }
 
-    /// Before a wait for `awaited`: leaves the queues of the rows that were claimed ahead and have not been wanted.
+    /// Before a wait for `awaited`: leaves the queues of the rows that were requested ahead and have not been wanted.
     pub(super) fn leave_other_queues(&self, state: &mut State, awaited: &[&Key]) {
-        if state.places.queued > 0 {
-            let asked = state.places.asked.clone();
-            self.leave_if(state, asked, |key, place| {
-                place.hold.is_none() && awaited.binary_search(&key).is_err()
+        if state.queue_entries.queued > 0 {
+            let asked = state.queue_entries.asked.clone();
+            self.leave_if(state, asked, |key, entry| {
+                entry.hold.is_none() && awaited.binary_search(&key).is_err()
             });
         }
     }
@@ -519,49 +522,54 @@ impl Transaction {
     /// Says that a routine's statement has ended, and so does not want the rows that it has read and not locked.
     pub fn end_inner_statement(&self) {
         let state = &mut *self.state();
-        if let Some(Ahead { keys, .. }) = state.places.ahead.take_if(|ahead| ahead.is_reached) {
-            self.downgrade_if(state, keys.iter().cloned(), Place::awaits_upgrade);
-            self.leave_if(state, keys, |_, place| place.hold.is_none());
+        if let Some(Ahead { keys, .. }) = state.queue_entries.ahead.take_if(|ahead| ahead.is_reached) {
+            self.downgrade_if(state, keys.iter().cloned(), QueueEntry::awaits_upgrade);
+            self.leave_if(state, keys, |_, entry| entry.hold.is_none());
         }
-        let Places { places, asked, .. } = &mut state.places;
+        let QueueEntries { by_key, asked, .. } = &mut state.queue_entries;
         asked.retain(|key| {
-            places.get(key).is_some_and(|place| place.hold.is_none() || place.awaits_upgrade())
+            by_key.get(key).is_some_and(|entry| entry.hold.is_none() || entry.awaits_upgrade())
         });
     }
 
     /// Between two statements: leaves all that the first has not come to rely on.
-    pub(crate) fn settle_places(&self, state: &mut State) {
-        self.leave_unwanted_places(state);
-        (state.places.has_met_deadlock, state.places.shy_tries) = (false, 0);
-        let mark = std::mem::replace(&mut state.places.grants_before_statement, state.places.grants);
-        self.leave_provisional_places(state, mark);
-        let granted = std::mem::take(&mut state.places.granted);
-        if std::mem::take(&mut state.places.has_upgraded) {
-            self.downgrade_if(state, granted.into_iter().map(|(_, key)| key), Place::is_stronger_than_needed);
+    pub(crate) fn settle_queue_entries(&self, state: &mut State) {
+        self.leave_unwanted_queues(state);
+        (state.queue_entries.has_met_deadlock, state.queue_entries.backoffs) = (false, 0);
+        let mark =
+            std::mem::replace(&mut state.queue_entries.grants_before_statement, state.queue_entries.grants);
+        self.leave_provisional_queues(state, mark);
+        let granted = std::mem::take(&mut state.queue_entries.granted);
+        if std::mem::take(&mut state.queue_entries.has_upgraded) {
+            self.downgrade_if(
+                state,
+                granted.into_iter().map(|(_, key)| key),
+                QueueEntry::is_stronger_than_needed,
+            );
         }
-        state.places.keep_reliances();
+        state.queue_entries.keep_reliances();
     }
 
     /// Leaves the keys that have been granted since `mark`, and are neither locks nor hints.
-    pub(super) fn leave_provisional_places(&self, state: &mut State, mark: u64) {
-        if state.places.held() > state.places.locks {
-            let granted: SmallVec<[Key; 4]> = state.places.granted_since(mark).collect();
-            self.leave_if(state, granted, |_, place| {
-                place.is(Standing::Provisional) && place.is_first_granted_after(mark)
+    pub(super) fn leave_provisional_queues(&self, state: &mut State, mark: u64) {
+        if state.queue_entries.held() > state.queue_entries.locks {
+            let granted: SmallVec<[Key; 4]> = state.queue_entries.granted_since(mark).collect();
+            self.leave_if(state, granted, |_, entry| {
+                entry.is(Standing::Provisional) && entry.is_first_granted_after(mark)
             });
         }
     }
 
     /// After a rollback to `savepoint`: gives back what it did not rely on then, and a lock that was shared then is shared
-    /// again. The claim that tells others "in progress" stays.
-    pub(crate) fn leave_places_since(&self, state: &mut State, savepoint: Locked) {
-        let mut newer = state.places.stop_relying_since(savepoint.reliances);
-        newer.extend(state.places.granted_since(savepoint.grants));
+    /// again. The lock request that tells others "in progress" stays.
+    pub(crate) fn leave_queues_since(&self, state: &mut State, savepoint: Locked) {
+        let mut newer = state.queue_entries.stop_relying_since(savepoint.reliances);
+        newer.extend(state.queue_entries.granted_since(savepoint.grants));
         for key in newer.iter().filter(|key| !is_row(key)) {
-            state.places.raise(key, Standing::Hint, ClaimMode::Exclusive);
+            state.queue_entries.raise(key, Standing::Hint, QueueMode::Exclusive);
         }
-        self.leave_if(state, newer.iter().cloned(), |_, place| place.is(Standing::Provisional));
-        self.downgrade_if(state, newer, Place::is_stronger_than_needed);
+        self.leave_if(state, newer.iter().cloned(), |_, entry| entry.is(Standing::Provisional));
+        self.downgrade_if(state, newer, QueueEntry::is_stronger_than_needed);
     }
 
     /// Puts some locks back in the mode in which they are needed.
@@ -569,17 +577,18 @@ impl Transaction {
         &self,
         state: &mut State,
         keys: impl IntoIterator<Item = Key>,
-        is_unwanted: impl Fn(&Place) -> bool,
+        is_unwanted: impl Fn(&QueueEntry) -> bool,
     ) {
         let mut downgraded = BTreeMap::<NodeId, Vec<_>>::new();
         for key in keys {
-            let Some(place) = state.places.places.get_mut(&key).filter(|place| is_unwanted(place)) else {
+            let Some(entry) = state.queue_entries.by_key.get_mut(&key).filter(|entry| is_unwanted(entry))
+            else {
                 continue;
             };
-            let hold = place.hold.as_mut().expect("only a lock that is held is upgraded");
-            (hold.mode, place.wanted, hold.last_grant) =
+            let hold = entry.hold.as_mut().expect("only a lock that is held is upgraded");
+            (hold.mode, entry.wanted, hold.last_grant) =
                 (hold.needed_mode, hold.needed_mode, hold.first_grant);
-            downgraded.entry(place.checker).or_default().push((key, hold.mode));
+            downgraded.entry(entry.checker).or_default().push((key, hold.mode));
         }
         for (checker, keys) in downgraded {
             self.abandon_early_checks(state);
@@ -589,43 +598,46 @@ impl Transaction {
 
     /// Whether `key` is one that the statement has taken on its way to others, and could give back unnoticed.
     pub(super) fn is_taken_early(state: &State, key: &Key) -> bool {
-        state.places.is_of_statement(key) && !state.places.is_lock(key) && state.writes.get(key).is_none()
+        state.queue_entries.is_of_statement(key)
+            && !state.queue_entries.is_lock(key)
+            && state.writes.get(key).is_none()
     }
 
     /// Leaves those of `keys` that have been [taken early](Self::is_taken_early), and every queue in which it is still waiting.
     pub(super) fn leave_unwritten_among(&self, state: &mut State, keys: &[Key]) {
         let early: Vec<Key> = keys.iter().filter(|key| Self::is_taken_early(state, key)).cloned().collect();
         self.leave_if(state, early, |_, _| true);
-        self.leave_unwanted_places(state);
+        self.leave_unwanted_queues(state);
     }
 
     /// Keeps its locks, and its position in the queue of `awaited`, unless it holds that row in a weaker mode.
     /// Returns whether there was anything else.
     pub(super) fn leave_all_but_locks_and_keep_waiting(&self, state: &mut State, awaited: &Key) -> bool {
-        let is_unwanted = |(key, place): &(&Key, &Place)| {
-            is_row(key) && !place.is(Standing::Lock) && (*key != awaited || place.hold.is_some())
+        let is_unwanted = |(key, entry): &(&Key, &QueueEntry)| {
+            is_row(key) && !entry.is(Standing::Lock) && (*key != awaited || entry.hold.is_some())
         };
-        let keys: Vec<Key> = state.places.places.iter().filter(is_unwanted).map(|it| it.0.clone()).collect();
+        let keys: Vec<Key> =
+            state.queue_entries.by_key.iter().filter(is_unwanted).map(|it| it.0.clone()).collect();
         let has_any = !keys.is_empty();
         self.leave_if(state, keys, |_, _| true);
         has_any
     }
 
     /// Unless it is a lock.
-    pub(crate) fn leave_place(&self, key: &Key) {
-        self.leave_if(&mut self.state(), [key.clone()], |_, place| !place.is(Standing::Lock));
+    pub(crate) fn leave_queue(&self, key: &Key) {
+        self.leave_if(&mut self.state(), [key.clone()], |_, entry| !entry.is(Standing::Lock));
     }
 
     fn leave_if(
         &self,
         state: &mut State,
         keys: impl IntoIterator<Item = Key>,
-        is_unwanted: impl Fn(&Key, &Place) -> bool,
+        is_unwanted: impl Fn(&Key, &QueueEntry) -> bool,
     ) {
         let mut left = BTreeMap::<NodeId, Vec<Key>>::new();
         for key in keys {
-            if state.places.places.get(&key).is_some_and(|place| is_unwanted(&key, place))
-                && let Some(checker) = state.places.remove(&key)
+            if state.queue_entries.by_key.get(&key).is_some_and(|entry| is_unwanted(&key, entry))
+                && let Some(checker) = state.queue_entries.remove(&key)
             {
                 left.entry(checker).or_default().push(key);
             }
@@ -634,9 +646,9 @@ impl Transaction {
             return;
         }
         self.abandon_early_checks(state);
-        // The lease goes with the last place, so that the transaction's end needs no second message.
-        if state.places.is_empty() {
-            return self.leave_all_places(state);
+        // The lease goes with the last queue entry, so that the transaction's end needs no second message.
+        if state.queue_entries.is_empty() {
+            return self.leave_all_queues(state);
         }
         for (checker, keys) in left {
             // A checker looks for them from the newest back.
@@ -646,9 +658,10 @@ impl Transaction {
         }
     }
 
-    pub(crate) fn leave_all_places(&self, state: &mut State) {
-        if std::mem::take(&mut state.places.has_lease) {
-            self.database.checkers(|checkers| checkers.end_lease(state.id, |_| state.places.is_committing));
+    pub(crate) fn leave_all_queues(&self, state: &mut State) {
+        if std::mem::take(&mut state.queue_entries.has_lease) {
+            self.database
+                .checkers(|checkers| checkers.end_lease(state.id, |_| state.queue_entries.is_committing));
         }
     }
 }

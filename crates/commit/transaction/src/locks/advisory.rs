@@ -1,44 +1,45 @@
 //! What it takes to build a lock that outlasts its transaction out of the ordinary queues.
 //!
 //! Such a lock is a row, and is in no queue. To let the search for deadlocks pass through its holder all the same, the
-//! holder's transactions claim a key that names the holder, their *presence*, whenever they wait. Whoever waits for the
+//! holder's transactions lock a key that names the holder, their *presence*, whenever they wait. Whoever waits for the
 //! lock queues for that key.
 //!
-//! The holder may also [go ahead](Transaction::share_ahead_of_turn) of whoever has the turn at the lock's key. So an
-//! exclusive turn is worth something only if nobody has had the row since a snapshot that is older than the turn.
+//! The holder may also [go ahead](Transaction::share_ahead_of_holder) of whoever has been granted the lock's key.
+//! So an exclusive lock grant is worth something only if nobody has had the row since a snapshot that is older than
+//! the lock grant.
 
-use crate::locks::positions::Standing;
-use crate::locks::request::Inquiry;
+use crate::locks::queue_entries::Standing;
+use crate::locks::request::PendingRequest;
 use crate::{Error, LockMode, Result, Transaction, Wait};
 use protocol::message::check::{
-    Access, Claim, ClaimMode, LockLeaseId, Precedence, Question, Refusal, Reply, WaitLimit,
+    Access, LockLeaseId, LockRequest, Precedence, Question, QueueMode, Refusal, Reply, WaitLimit,
 };
 use protocol::{Epoch, Key, Node};
 
 impl Transaction {
     /// Waits as [`Self::lock`] does, and keeps the keys until the statement ends, unless it goes on to lock them.
-    pub async fn take_turn(&self, keys: &[Key], mode: LockMode, wait: Wait) -> Result<()> {
-        self.await_keys(keys, mode.claim_mode(), false, wait).await
+    pub async fn acquire_grant(&self, keys: &[Key], mode: LockMode, wait: Wait) -> Result<()> {
+        self.await_keys(keys, mode.queue_mode(), false, wait).await
     }
 
-    /// The same, where an exclusive turn must have been the transaction's at some moment after its snapshot.
-    pub async fn take_fresh_turn(&self, key: &Key, mode: LockMode, wait: Wait) -> Result<()> {
-        if !mode.claim_mode().is_shared() {
+    /// The same, where an exclusive lock grant must have been the transaction's at some moment after its snapshot.
+    pub async fn acquire_fresh_grant(&self, key: &Key, mode: LockMode, wait: Wait) -> Result<()> {
+        if !mode.queue_mode().is_shared() {
             self.snapshot().await?;
-            self.state().places.doubt_turn(key);
+            self.state().queue_entries.doubt_grant(key);
         }
-        self.take_turn(std::slice::from_ref(key), mode, wait).await
+        self.acquire_grant(std::slice::from_ref(key), mode, wait).await
     }
 
     /// For the holder of the row: tries to get to the head of the queue at `key`, so that it can share that without waiting.
-    pub async fn share_ahead_of_turn(&self, key: &Key, mode: LockMode) -> Result<()> {
+    pub async fn share_ahead_of_holder(&self, key: &Key, mode: LockMode) -> Result<()> {
         self.snapshot().await?;
-        // It takes two steps, so that a claim which arrives after the place has been left passes nobody.
+        // It takes two steps, so that a lock request which arrives after the queue entry has been left passes nobody.
         for precedence in [Precedence::None, Precedence::OverAll] {
             let checker = self.database.checker_of(key).await?;
-            let claim = Claim { precedence, ..self.enter_queues(checker, &[key], mode.claim_mode()) };
-            let question = Question::Claim { claim, wait: WaitLimit::None, check: None };
-            let reply = self.database.inquire(checker, question).await;
+            let request = LockRequest { precedence, ..self.enter_queues(checker, &[key], mode.queue_mode()) };
+            let question = Question::Lock { request, wait: WaitLimit::None, check: None };
+            let reply = self.database.ask_checker(checker, question).await;
             if !matches!(reply, Some(Reply::Blocked { .. } | Reply::Changed(_))) {
                 break;
             }
@@ -46,27 +47,29 @@ impl Transaction {
         Ok(())
     }
 
-    /// Fails unless the turn at `key` has been the transaction's ever since it was taken.
-    pub async fn confirm_turn(&self, key: &Key) -> Result<()> {
-        let lease_id = self.state().places.lease_id_of(key).ok_or_else(|| Error::LockLost(key.clone()))?;
+    /// Fails unless the lock grant at `key` has been the transaction's ever since it was taken.
+    pub async fn confirm_grant(&self, key: &Key) -> Result<()> {
+        let lease_id =
+            self.state().queue_entries.lease_id_of(key).ok_or_else(|| Error::LockLost(key.clone()))?;
         self.confirm_holdings(|topology| super::lost::gather([(key, lease_id)], topology)).await
     }
 
     /// Unless the key is locked.
-    pub fn give_turn_back(&self, key: &Key) {
-        self.leave_place(key);
+    pub fn give_back_grant(&self, key: &Key) {
+        self.leave_queue(key);
     }
 
     /// Keeps `key` from changing until the transaction ends, whatever became of it between the snapshot and now.
     pub async fn freeze(&self, key: &Key, wait: Wait) -> Result<()> {
-        while !self.state().places.holds(key, ClaimMode::Share) {
-            if let Some(lease_id) = self.claim(key, ClaimMode::Share, wait).await?.and_then(|news| news.turn)
+        while !self.state().queue_entries.holds(key, QueueMode::Share) {
+            if let Some(lease_id) =
+                self.request_lock(key, QueueMode::Share, wait).await?.and_then(|news| news.lock_grant)
             {
-                self.state().hold(key, ClaimMode::Share, lease_id);
+                self.state().hold(key, QueueMode::Share, lease_id);
             }
         }
-        self.count_as_locker(key, ClaimMode::Share);
-        self.state().places.raise(key, Standing::Lock, ClaimMode::Share);
+        self.count_as_locker(key, QueueMode::Share);
+        self.state().queue_entries.raise(key, Standing::Lock, QueueMode::Share);
         Ok(())
     }
 
@@ -113,26 +116,27 @@ impl Transaction {
         }
     }
 
-    /// From now on it claims `presence` whenever it waits.
+    /// From now on it locks `presence` whenever it waits.
     pub fn set_presence(&self, presence: Key) {
-        self.state().places.presence = Some(presence);
+        self.state().queue_entries.presence = Some(presence);
     }
 
     /// Returns at once, unless a transaction with this `presence` is waiting. Then it waits for that one's statement.
     pub async fn wait_behind_presence(&self, presence: &Key, wait: Wait) -> Result<()> {
         self.show_presence();
-        let waited = self.claim(presence, ClaimMode::Share, wait).await;
-        self.leave_place(presence);
+        let waited = self.request_lock(presence, QueueMode::Share, wait).await;
+        self.leave_queue(presence);
         waited.map(drop)
     }
 
-    /// The claim needs no reply, since others queue behind it whether or not it has its turn. It goes with the statement.
+    /// The lock request needs no reply, since others queue behind it whether or not it is granted. It goes with the
+    /// statement.
     pub(super) fn show_presence(&self) {
-        let Some(key) = self.state().places.presence.clone() else { return };
+        let Some(key) = self.state().queue_entries.presence.clone() else { return };
         let Some(owner) = self.database.topology().checkers.get(&key).1 else { return };
-        let claim = self.enter_queues(owner.node, &[&key], ClaimMode::Exclusive);
-        self.state().hold(&key, ClaimMode::Exclusive, LockLeaseId::default());
-        let question = Question::Claim { claim, wait: WaitLimit::None, check: None };
-        Inquiry::default().ask(&self.database, owner.node, question);
+        let request = self.enter_queues(owner.node, &[&key], QueueMode::Exclusive);
+        self.state().hold(&key, QueueMode::Exclusive, LockLeaseId::default());
+        let question = Question::Lock { request, wait: WaitLimit::None, check: None };
+        PendingRequest::default().ask(&self.database, owner.node, question);
     }
 }

@@ -1,8 +1,8 @@
 //! Fair queues for contested rows.
 //!
-//! A place has its turn when no conflicting place is ahead of it and no pending attempt could still change the row.
-//! Places are taken in the order of arrival, with three exceptions: see [`Queue::overtake`],
-//! [`Queue::put_hints_last`] and [`Queue::advance_sharer`]. A place goes when its gateway gives it back, or else as
+//! A queue entry is granted when no conflicting entry is ahead of it and no pending attempt could still change the row.
+//! Entries are queued in the order of arrival, with three exceptions: see [`Queue::overtake`],
+//! [`Queue::put_hints_last`] and [`Queue::advance_sharer`]. A queue entry goes when its gateway gives it back, or else as
 //! [`lease_id`] says.
 
 mod lease_id;
@@ -12,7 +12,7 @@ use crate::history::History;
 use crate::intents::{Intent, Intents};
 use crate::keys::{Keys, Slot};
 use protocol::message::check::{
-    self, Access, Check, ClaimMode, FromChecker, LockLeaseId, News, Pick, Precedence, Preview, Refusal,
+    self, Access, Check, FromChecker, LockLeaseId, News, Pick, Precedence, Preview, QueueMode, Refusal,
     Reply, Unchanged, WaitLimit, Waiter,
 };
 use protocol::{AttemptId, Context, Epoch, HashMap, HashSet, Key, Time, TransactionId, limits, timing};
@@ -33,7 +33,7 @@ const ROOM_FOR_ERRANDS: usize = limits::BACKLOG;
 /// The most rows that are sent with the news of a change.
 const MOST_ROWS: usize = 8;
 
-/// Only waiters within this many places of a queue's head get previews. Each new holder is asked once for each of them,
+/// Only waiters within this many entries of a queue's head get previews. Each new holder is asked once for each of them,
 /// so a whole queue would cost the square of its length, just when the checker is behind.
 const MOST_PREVIEWED: usize = 4;
 
@@ -41,53 +41,53 @@ const MOST_PREVIEWED: usize = 4;
 /// short step by itself, but a long one costs several round trips, for which the row would otherwise lie idle.
 const STALE_AFTER: Duration = timing::STALL;
 
-/// The most places that are given up in one turn. A transaction may have millions.
+/// The most queue entries that are given up in one turn. A transaction may have millions.
 const MOST_LEFT_AT_ONCE: usize = 4 * limits::KEYS_PER_TURN;
 
 type Slots = SmallVec<[Rc<Slot>; 2]>;
 
-pub struct Claims {
+pub struct LockTable {
     lease: Duration,
-    /// Past this many claimants, newcomers are told to come back.
+    /// Past this many requesters, newcomers are told to come back.
     capacity: usize,
-    claimants: HashMap<TransactionId, Claimant>,
-    /// The lease id that a new claimant gets.
+    requesters: HashMap<TransactionId, Requester>,
+    /// The lease id that a new requester gets.
     lease_id: LockLeaseId,
-    /// Claimants whose leases have run out, and whose places nobody has wanted yet.
+    /// Requesters whose leases have run out, and whose queue entries nobody has wanted yet.
     silent: BTreeSet<TransactionId>,
-    /// Places that have been given back, and are still in their queues.
+    /// Queue entries that have been given back, and are still in their queues.
     leaving: BTreeMap<TransactionId, Vec<Rc<Slot>>>,
     /// Queues in which someone's wait may be over.
     stirred: Vec<Rc<Slot>>,
-    /// Checks whose claims have just had their turn, for the owner to take at once.
+    /// Checks whose lock requests have just been granted, for the owner to take at once.
     pub due_checks: Vec<Check>,
     next_sweep: Time,
-    /// How many places those had at the last sweep who have very many.
-    pub places_in_bulk: u32,
+    /// How many queue entries those had at the last sweep who have very many.
+    pub entries_in_bulk: u32,
     pub waits: u64,
 }
 
 #[derive(Default)]
 pub struct Queue {
-    places: VecDeque<(TransactionId, ClaimMode)>,
-    /// No more than this many places lead up to the last that was taken by overtaking.
+    entries: VecDeque<(TransactionId, QueueMode)>,
+    /// No more than this many entries lead up to the last that was taken by overtaking.
     overtaken_through: u32,
     stirred: bool,
     /// What was known of the key when its history was about to be left behind, by this checker or an earlier one.
     pub unchanged: Option<Box<Unchanged>>,
 }
 
-/// A [`check::Claim`] whose keys have been looked up.
-pub struct Claim {
+/// A [`check::LockRequest`] whose keys have been looked up.
+pub struct LockRequest {
     transaction: TransactionId,
     snapshot: Epoch,
-    mode: ClaimMode,
+    mode: QueueMode,
     slots: Slots,
     holds_contested_row: bool,
     passes_hints: bool,
     is_errand: bool,
     precedence: Precedence,
-    /// To be judged when the turn comes.
+    /// To be judged when the lock is granted.
     pub check: Option<Box<Check>>,
     /// The epoch at which it began to wait, if it has had to.
     waits_from: Option<Epoch>,
@@ -96,156 +96,156 @@ pub struct Claim {
 }
 
 #[derive(Default)]
-struct Claimant {
+struct Requester {
     /// Oldest first.
     slots: Slots,
     lease_id: LockLeaseId,
-    /// The other lease ids through which a place has lasted.
+    /// The other lease ids through which a queue entry has lasted.
     earlier_lease_ids: BTreeMap<Key, Vec<LockLeaseId>>,
-    /// The id of its newest claim.
+    /// The id of its newest lock request.
     last_question: u64,
     renewed: Time,
     /// Whom it waits for, here or at another checker.
     chain: Vec<TransactionId>,
-    /// A claim whose reply is held back.
-    waiting: Option<Box<(u64, Claim, WaitLimit)>>,
-    /// It has been told that the turn is its own once the holder commits, which it may see before we do.
+    /// A lock request whose reply is held back.
+    waiting: Option<Box<(u64, LockRequest, WaitLimit)>>,
+    /// It has been told that the lock is its own once the holder commits, which it may see before we do.
     is_heir: bool,
 }
 
 impl Queue {
-    /// The first that `transaction` has to wait for, from its place or else from the back.
-    fn blocker(&self, transaction: TransactionId, mode: ClaimMode) -> Option<TransactionId> {
+    /// The first that `transaction` has to wait for, from its queue entry or else from the back.
+    fn blocker(&self, transaction: TransactionId, mode: QueueMode) -> Option<TransactionId> {
         self.blockers(transaction, mode).next().map(|(other, _)| other)
     }
 
     fn blockers(
         &self,
         transaction: TransactionId,
-        mode: ClaimMode,
-    ) -> impl Iterator<Item = (TransactionId, ClaimMode)> {
+        mode: QueueMode,
+    ) -> impl Iterator<Item = (TransactionId, QueueMode)> {
         let mine =
-            move |(other, held): &(TransactionId, ClaimMode)| *other == transaction && held.includes(mode);
-        let ahead = self.places.iter().copied().take_while(move |place| !mine(place));
+            move |(other, held): &(TransactionId, QueueMode)| *other == transaction && held.includes(mode);
+        let ahead = self.entries.iter().copied().take_while(move |entry| !mine(entry));
         ahead.filter(move |(other, held)| *other != transaction && held.conflicts_with(mode))
     }
 
     fn has(&self, transaction: TransactionId) -> bool {
-        self.places.iter().any(|(other, _)| *other == transaction)
+        self.entries.iter().any(|(other, _)| *other == transaction)
     }
 
     /// Whether anybody here cannot have the row together with `transaction`.
     fn has_rival_of(&self, transaction: TransactionId) -> bool {
-        let is_opposed = |own: ClaimMode| {
-            self.places.iter().any(|(other, mode)| *other != transaction && mode.conflicts_with(own))
+        let is_opposed = |own: QueueMode| {
+            self.entries.iter().any(|(other, mode)| *other != transaction && mode.conflicts_with(own))
         };
-        self.places.iter().any(|(other, own)| *other == transaction && is_opposed(*own))
+        self.entries.iter().any(|(other, own)| *other == transaction && is_opposed(*own))
     }
 
     fn has_hints(&self) -> bool {
-        self.places.iter().any(|(_, mode)| *mode == ClaimMode::Hint)
+        self.entries.iter().any(|(_, mode)| *mode == QueueMode::Hint)
     }
 
     /// Whoever had the row by a hint is not told. It asks again before it relies on the row, and then has to wait.
     fn put_hints_last(&mut self) {
-        self.places.make_contiguous().sort_by_key(|(_, mode)| *mode == ClaimMode::Hint);
+        self.entries.make_contiguous().sort_by_key(|(_, mode)| *mode == QueueMode::Hint);
     }
 
     /// Whether nobody but `holder` is ahead of `transaction`, or would be if it joined now.
     fn has_only(&self, holder: TransactionId, transaction: TransactionId) -> bool {
-        self.places.iter().take_while(|(other, _)| *other != transaction).all(|(other, _)| *other == holder)
+        self.entries.iter().take_while(|(other, _)| *other != transaction).all(|(other, _)| *other == holder)
     }
 
     /// Returns whether the transaction is new to this queue.
-    fn join(&mut self, transaction: TransactionId, mode: ClaimMode) -> bool {
-        let Some(place) = self.places.iter().rposition(|(other, _)| *other == transaction) else {
-            self.places.push_back((transaction, mode));
+    fn join(&mut self, transaction: TransactionId, mode: QueueMode) -> bool {
+        let Some(index) = self.entries.iter().rposition(|(other, _)| *other == transaction) else {
+            self.entries.push_back((transaction, mode));
             return true;
         };
         // An upgrade waits only for those who share the row with it, or it would wait for itself.
-        let held = self.places[place].1;
-        if held == ClaimMode::Hint {
-            self.places[place].1 = mode;
-        } else if held != mode && held != ClaimMode::Exclusive && mode != ClaimMode::Hint {
-            let sharers = self.places.range(place..).take_while(|(_, other)| *other == held).count();
-            self.places.insert(place + sharers, (transaction, ClaimMode::Exclusive));
+        let held = self.entries[index].1;
+        if held == QueueMode::Hint {
+            self.entries[index].1 = mode;
+        } else if held != mode && held != QueueMode::Exclusive && mode != QueueMode::Hint {
+            let sharers = self.entries.range(index..).take_while(|(_, other)| *other == held).count();
+            self.entries.insert(index + sharers, (transaction, QueueMode::Exclusive));
         }
         false
     }
 
-    /// Moves a shared place forward as far as its [`Precedence`] allows.
+    /// Moves a shared queue entry forward as far as its [`Precedence`] allows.
     ///
-    /// Whoever is behind another's shared place that it conflicts with has not been told that its turn has come, nor that
-    /// it is next. So to join those sharers takes nothing from anybody but time.
-    fn advance_sharer(&mut self, place: (TransactionId, ClaimMode), precedence: Precedence) {
-        if precedence == Precedence::None || !place.1.is_shared() {
+    /// Whoever is behind another's shared queue entry that it conflicts with has not been told that its lock has
+    /// been granted, nor that it is next. So to join those sharers takes nothing from anybody but time.
+    fn advance_sharer(&mut self, entry: (TransactionId, QueueMode), precedence: Precedence) {
+        if precedence == Precedence::None || !entry.1.is_shared() {
             return;
         }
-        let sharers = self.places.iter().take_while(|(_, mode)| *mode == place.1).count();
-        let Some(own) = self.places.iter().position(|other| *other == place).filter(|own| *own > sharers)
+        let sharers = self.entries.iter().take_while(|(_, mode)| *mode == entry.1).count();
+        let Some(own) = self.entries.iter().position(|other| *other == entry).filter(|own| *own > sharers)
         else {
             return;
         };
-        let next_waits = self.places.range(..sharers).any(|(sharer, _)| *sharer != self.places[sharers].0);
+        let next_waits = self.entries.range(..sharers).any(|(sharer, _)| *sharer != self.entries[sharers].0);
         if next_waits || precedence == Precedence::OverAll {
-            self.places.remove(own);
-            self.places.insert(sharers, place);
+            self.entries.remove(own);
+            self.entries.insert(sharers, entry);
         }
     }
 
     /// Whether nobody can come between `holder` and `transaction`.
     fn is_next_for_sure(&self, holder: TransactionId, transaction: TransactionId) -> bool {
-        let last_ahead = self.places.iter().take_while(|(other, _)| *other != transaction).last();
+        let last_ahead = self.entries.iter().take_while(|(other, _)| *other != transaction).last();
         self.has_only(holder, transaction) && last_ahead.is_none_or(|(_, mode)| !mode.is_shared())
     }
 
-    pub fn places(&self) -> Vec<(TransactionId, ClaimMode)> {
-        self.places.iter().copied().collect()
+    pub fn entries(&self) -> Vec<(TransactionId, QueueMode)> {
+        self.entries.iter().copied().collect()
     }
 
     /// Leaves the transaction only its first position, in `mode`.
-    fn downgrade(&mut self, transaction: TransactionId, mode: ClaimMode) {
-        if let Some(first) = self.places.iter().position(|(other, _)| *other == transaction) {
-            self.places.retain(|(other, _)| *other != transaction);
-            self.places.insert(first, (transaction, mode));
+    fn downgrade(&mut self, transaction: TransactionId, mode: QueueMode) {
+        if let Some(first) = self.entries.iter().position(|(other, _)| *other == transaction) {
+            self.entries.retain(|(other, _)| *other != transaction);
+            self.entries.insert(first, (transaction, mode));
         }
     }
 
-    /// How many places at the head are those of the row's holders, with their upgrades.
+    /// How many queue entries at the head are those of the row's holders, with their upgrades.
     fn holders(&self) -> usize {
-        let Some(&(first, held)) = self.places.front() else { return 0 };
-        self.places.iter().take_while(|(other, mode)| *other == first || !held.conflicts_with(*mode)).count()
+        let Some(&(first, held)) = self.entries.front() else { return 0 };
+        self.entries.iter().take_while(|(other, mode)| *other == first || !held.conflicts_with(*mode)).count()
     }
 
     fn is_near_head(&self, transaction: TransactionId) -> bool {
-        self.places.iter().take(1 + MOST_PREVIEWED).any(|place| place.0 == transaction)
+        self.entries.iter().take(1 + MOST_PREVIEWED).any(|entry| entry.0 == transaction)
     }
 
-    /// Moves the newest place forward, for a transaction that holds another contested row. If that sat out this whole
+    /// Moves the newest queue entry forward, for a transaction that holds another contested row. If that sat out this whole
     /// queue, so would everybody who waits for it, and waits would multiply along each chain of rows.
     ///
-    /// It stays behind whoever is next, who may have been told so. And somebody else's turn comes between any two who
-    /// overtake, so nobody waits for more than twice as many turns as there were places ahead of it.
+    /// It stays behind whoever is next, who may have been told so. And somebody else's lock grant comes between any two who
+    /// overtake, so nobody waits for more than twice as many grants as there were entries ahead of it.
     fn overtake(&mut self) {
-        let newest = self.places.pop_back().expect("a place has just been taken");
-        let index = (self.holders().max(self.overtaken_through as usize) + 1).min(self.places.len());
-        self.places.insert(index, newest);
+        let newest = self.entries.pop_back().expect("an entry has just been queued");
+        let index = (self.holders().max(self.overtaken_through as usize) + 1).min(self.entries.len());
+        self.entries.insert(index, newest);
         self.overtaken_through = index as u32 + 1;
     }
 
     fn leave(&mut self, transaction: TransactionId) {
-        let front = self.places.iter().take(self.overtaken_through as usize);
+        let front = self.entries.iter().take(self.overtaken_through as usize);
         self.overtaken_through = front.filter(|(other, _)| *other != transaction).count() as u32;
-        self.places.retain(|(other, _)| *other != transaction);
-        if self.places.is_empty() {
-            (self.places, self.unchanged) = (VecDeque::new(), None);
+        self.entries.retain(|(other, _)| *other != transaction);
+        if self.entries.is_empty() {
+            (self.entries, self.unchanged) = (VecDeque::new(), None);
         }
     }
 }
 
-impl Claim {
-    pub fn look_up(claim: &check::Claim, keys: &mut Keys) -> Claim {
-        let check::Claim {
+impl LockRequest {
+    pub fn look_up(request: &check::LockRequest, keys: &mut Keys) -> LockRequest {
+        let check::LockRequest {
             transaction,
             snapshot,
             mode,
@@ -254,12 +254,12 @@ impl Claim {
             is_errand,
             precedence,
             ..
-        } = *claim;
-        Claim {
+        } = *request;
+        LockRequest {
             transaction,
             snapshot,
             mode,
-            slots: claim.keys.iter().map(|key| keys.slot(key)).collect(),
+            slots: request.keys.iter().map(|key| keys.slot(key)).collect(),
             holds_contested_row,
             passes_hints,
             is_errand,
@@ -271,7 +271,7 @@ impl Claim {
     }
 
     fn blocker(&self, slot: &Slot) -> Option<TransactionId> {
-        let counts = |(_, mode): &(TransactionId, ClaimMode)| !self.passes_hints || *mode != ClaimMode::Hint;
+        let counts = |(_, mode): &(TransactionId, QueueMode)| !self.passes_hints || *mode != QueueMode::Hint;
         slot.queue.borrow().blockers(self.transaction, self.mode).find(counts).map(|(other, _)| other)
     }
 
@@ -281,20 +281,20 @@ impl Claim {
     }
 
     fn must_wait_for(&self, slot: &Slot) -> bool {
-        if self.mode == ClaimMode::Table {
+        if self.mode == QueueMode::Table {
             return slot.is_table_in_use_by_others(self.transaction);
         }
         self.blocker(slot).is_some() || slot.is_held(self.transaction, |access| self.minds(access))
     }
 
     fn minds(&self, access: Access) -> bool {
-        if self.mode == ClaimMode::Add { access.exclusive } else { access.changes() }
+        if self.mode == QueueMode::Add { access.exclusive } else { access.changes() }
     }
 
     /// The attempts that it has to wait for at `slot`, if all are early and nothing else is in its way. What is only
     /// foreseen is no reason to refuse a row.
     fn forecasts_in_the_way(&self, slot: &Slot, intents: &Intents) -> Option<Vec<AttemptId>> {
-        if !self.passes_hints || self.mode == ClaimMode::Table || self.blocker(slot).is_some() {
+        if !self.passes_hints || self.mode == QueueMode::Table || self.blocker(slot).is_some() {
             return None;
         }
         let attempts = slot.attempts_of_others(self.transaction, |access| self.minds(access));
@@ -325,7 +325,7 @@ impl Claim {
             !self.changed(slot)
                 && (!self.must_wait_for(slot) || self.forecasts_in_the_way(slot, intents).is_some())
         };
-        let may_meet_any = self.mode != ClaimMode::Table && intents.len() > 0;
+        let may_meet_any = self.mode != QueueMode::Table && intents.len() > 0;
         let eligible = self.slots.iter().take(if may_meet_any { eligible as usize } else { 0 });
         let wanted = eligible.filter(is_free).take(want as usize);
         wanted.filter(|slot| self.recall_forecasts(slot, intents, context)).count() > 0
@@ -334,10 +334,10 @@ impl Claim {
     fn changed(&self, slot: &Slot) -> bool {
         let record = slot.record.borrow();
         record.changed_after(self.snapshot)
-            && !(self.mode == ClaimMode::Add && record.is_only_shared_after(self.snapshot))
+            && !(self.mode == QueueMode::Add && record.is_only_shared_after(self.snapshot))
     }
 
-    /// The check that came with the claim, as it is to be judged now that the turn has come.
+    /// The check that came with the lock request, as it is to be judged now that the lock has been granted.
     fn take_check(&mut self, history: &History) -> Option<Check> {
         let mut check = *self.check.take()?;
         // Only the wait counts, and not the snapshot's age: if the gateway dies, the intent lasts this long.
@@ -349,7 +349,7 @@ impl Claim {
         Some(check)
     }
 
-    /// Tells a gateway that the check which came with the claim has to wait.
+    /// Tells a gateway that the check which came with the lock request has to wait.
     fn put_off_check(&self, refusal: Refusal, context: &mut Context) {
         if let Some(Check { attempt, revision, .. }) = self.check.as_deref() {
             let (attempt, revision) = (*attempt, *revision);
@@ -366,7 +366,7 @@ impl Claim {
         let is_near = queue.is_near_head(self.transaction);
         let would_end =
             (wait == WaitLimit::UntilChanged && is_near) || queue.has_only(holder, self.transaction);
-        let is_alone = matches!(self.mode, ClaimMode::Exclusive | ClaimMode::Hint);
+        let is_alone = matches!(self.mode, QueueMode::Exclusive | QueueMode::Hint);
         if would_end && is_alone && self.slots.len() <= MOST_ROWS {
             self.previewer = Some(holder);
             let keys = self.slots.iter().map(|slot| slot.key.clone()).collect();
@@ -383,47 +383,50 @@ impl Claim {
         lease_id: LockLeaseId,
         history: &History,
     ) -> Option<Reply> {
-        let turn = obstacle.is_none().then_some(lease_id);
+        let lock_grant = obstacle.is_none().then_some(lease_id);
         let wants_news = obstacle.is_none_or(|slot| match wait {
             WaitLimit::UntilChanged => true,
             WaitLimit::UntilNear => {
                 history.position().since(self.snapshot) > STALE_AFTER
                     && slot.queue.borrow().is_near_head(self.transaction)
             }
-            WaitLimit::None | WaitLimit::UntilTurn => false,
+            WaitLimit::None | WaitLimit::UntilGranted => false,
         });
         if !(wants_news && self.slots.iter().any(|slot| self.changed(slot))) {
-            return turn.map(Reply::Turn);
+            return lock_grant.map(Reply::Granted);
         }
         let row = |slot: &Rc<Slot>| Some((slot.key.clone(), history.row_if_newer(slot, self.snapshot)?));
         let rows = self.slots.iter().take(MOST_ROWS).filter_map(row).collect();
-        Some(Reply::Changed(News { epoch: history.position(), turn, rows }))
+        Some(Reply::Changed(News { epoch: history.position(), lock_grant, rows }))
     }
 }
 
-impl Claimant {
-    fn join(&mut self, claim: &Claim, slot: &Rc<Slot>) {
+impl Requester {
+    fn join(&mut self, request: &LockRequest, slot: &Rc<Slot>) {
         let mut queue = slot.queue.borrow_mut();
-        if queue.join(claim.transaction, claim.mode) {
+        if queue.join(request.transaction, request.mode) {
             self.slots.push(slot.clone());
-            if claim.holds_contested_row {
+            if request.holds_contested_row {
                 queue.overtake();
             }
         } else {
-            queue.advance_sharer((claim.transaction, claim.mode), claim.precedence);
+            queue.advance_sharer((request.transaction, request.mode), request.precedence);
         }
         drop(queue);
-        if claim.passes_hints && claim.blocker(slot).is_none() {
+        if request.passes_hints && request.blocker(slot).is_none() {
             slot.queue.borrow_mut().put_hints_last();
         }
     }
 
-    /// Drops the claim that is held back if it is for any such key. Otherwise it would join that key's queue again.
-    fn stop_waiting_for(&mut self, is_key: impl Fn(&Key) -> bool) -> Option<Box<(u64, Claim, WaitLimit)>> {
+    /// Drops the lock that is held back if it is for any such key. Otherwise it would join that key's queue again.
+    fn stop_waiting_for(
+        &mut self,
+        is_key: impl Fn(&Key) -> bool,
+    ) -> Option<Box<(u64, LockRequest, WaitLimit)>> {
         self.waiting.take_if(|waiting| waiting.1.slots.iter().any(|slot| is_key(&slot.key)))
     }
 
-    /// Forgets its places at these keys, and returns their slots. As a rule they are its newest.
+    /// Forgets its queue entries at these keys, and returns their slots. As a rule they are its newest.
     fn take_slots(&mut self, keys: Vec<Key>) -> Slots {
         let mut keys = HashSet::from_iter(keys);
         self.stop_waiting_for(|key| keys.contains(key));
@@ -442,108 +445,110 @@ impl Claimant {
         taken
     }
 
-    /// Joins each queue only on having its turn in the one before, as PostgreSQL locks rows. A place
+    /// Joins each queue only on having its turn in the one before, as PostgreSQL locks rows. A queue entry
     /// taken sooner would deadlock with a holder of the first row who goes on to the second.
     /// Returns the key for which it has to wait.
-    fn advance<'a>(&mut self, claim: &'a Claim) -> Option<&'a Rc<Slot>> {
-        claim.slots.iter().find(|slot| {
-            self.join(claim, slot);
-            claim.must_wait_for(slot)
+    fn advance<'a>(&mut self, request: &'a LockRequest) -> Option<&'a Rc<Slot>> {
+        request.slots.iter().find(|slot| {
+            self.join(request, slot);
+            request.must_wait_for(slot)
         })
     }
 }
 
-impl Claims {
+impl LockTable {
     /// The first `lease_id` must be drawn at random, so that no other checker has it or any that follows.
-    pub fn new(lease: Duration, capacity: usize, lease_id: LockLeaseId) -> Claims {
-        let (claimants, silent, leaving, stirred) = Default::default();
-        Claims {
+    pub fn new(lease: Duration, capacity: usize, lease_id: LockLeaseId) -> LockTable {
+        let (requesters, silent, leaving, stirred) = Default::default();
+        LockTable {
             lease,
             capacity,
-            claimants,
+            requesters,
             lease_id,
             silent,
             leaving,
             stirred,
             due_checks: Vec::new(),
             next_sweep: Time::ZERO,
-            places_in_bulk: 0,
+            entries_in_bulk: 0,
             waits: 0,
         }
     }
 
     pub fn len(&self) -> usize {
-        self.claimants.len()
+        self.requesters.len()
     }
 
-    fn has_room_for(&self, claim: &Claim) -> bool {
-        let capacity = self.capacity + if claim.is_errand { ROOM_FOR_ERRANDS } else { 0 };
-        self.claimants.len() < capacity || self.claimants.contains_key(&claim.transaction)
+    fn has_room_for(&self, request: &LockRequest) -> bool {
+        let capacity = self.capacity + if request.is_errand { ROOM_FOR_ERRANDS } else { 0 };
+        self.requesters.len() < capacity || self.requesters.contains_key(&request.transaction)
     }
 
-    /// Must come before a claim or a pick. False if that has to be asked again later.
-    pub fn make_way_for(&mut self, claim: &Claim) -> bool {
-        self.enqueue_holders_of_tables(claim);
-        self.evict_silent_rivals(claim);
+    /// Must come before a lock request or a pick. False if that has to be asked again later.
+    pub fn make_way_for(&mut self, request: &LockRequest) -> bool {
+        self.enqueue_holders_of_tables(request);
+        self.evict_silent_rivals(request);
         let is_in_the_way = |&leaver: &TransactionId| {
-            leaver == claim.transaction || claim.slots.iter().any(|slot| slot.queue.borrow().has(leaver))
+            leaver == request.transaction || request.slots.iter().any(|slot| slot.queue.borrow().has(leaver))
         };
-        self.has_room_for(claim) && !self.leaving.keys().any(is_in_the_way)
+        self.has_room_for(request) && !self.leaving.keys().any(is_in_the_way)
     }
 
-    fn admit(&mut self, id: u64, transaction: TransactionId, now: Time) -> &mut Claimant {
+    fn admit(&mut self, id: u64, transaction: TransactionId, now: Time) -> &mut Requester {
         self.silent.remove(&transaction);
-        let newcomer = || Claimant { lease_id: self.lease_id, ..Claimant::default() };
-        let claimant = self.claimants.entry(transaction).or_insert_with(newcomer);
-        (claimant.renewed, claimant.last_question) = (now, id.max(claimant.last_question));
-        claimant
+        let newcomer = || Requester { lease_id: self.lease_id, ..Requester::default() };
+        let requester = self.requesters.entry(transaction).or_insert_with(newcomer);
+        (requester.renewed, requester.last_question) = (now, id.max(requester.last_question));
+        requester
     }
 
-    /// A lock that waited behind a hint may have its turn once that has been passed.
-    fn stir_behind_hints(&mut self, claim: &Claim) {
-        for slot in claim.slots.iter().filter(|slot| claim.passes_hints && slot.queue.borrow().has_hints()) {
+    /// A lock that waited behind a hint may be granted once that has been passed.
+    fn stir_behind_hints(&mut self, request: &LockRequest) {
+        for slot in
+            request.slots.iter().filter(|slot| request.passes_hints && slot.queue.borrow().has_hints())
+        {
             self.stir(slot);
         }
     }
 
-    pub fn claim(
+    pub fn request_lock(
         &mut self,
         id: u64,
-        mut claim: Claim,
+        mut request: LockRequest,
         wait: WaitLimit,
         history: &History,
         intents: &Intents,
         context: &mut Context,
     ) {
-        let transaction = claim.transaction;
-        if self.has_claimed_after(transaction, id) {
+        let transaction = request.transaction;
+        if self.has_requested_after(transaction, id) {
             // It has come late, and its reason for passing others may be gone.
-            claim.precedence = Precedence::None;
+            request.precedence = Precedence::None;
         }
-        let claimant = self.admit(id, transaction, context.now);
-        claimant.waiting = None;
+        let requester = self.admit(id, transaction, context.now);
+        requester.waiting = None;
         // Whoever is in an heir's way has committed already, and the stream is about to say so.
-        let is_early = claimant.is_heir && claim.snapshot > history.position();
-        let (obstacle, lease_id) = (claimant.advance(&claim).cloned(), claimant.lease_id);
-        let is_early =
-            is_early || obstacle.as_ref().is_some_and(|slot| claim.recall_forecasts(slot, intents, context));
-        self.stir_behind_hints(&claim);
+        let is_early = requester.is_heir && request.snapshot > history.position();
+        let (obstacle, lease_id) = (requester.advance(&request).cloned(), requester.lease_id);
+        let is_early = is_early
+            || obstacle.as_ref().is_some_and(|slot| request.recall_forecasts(slot, intents, context));
+        self.stir_behind_hints(&request);
         match &obstacle {
-            Some(slot) => claim.put_off_check(Refusal::Claimed(slot.key.clone()), context),
-            None => self.due_checks.extend(claim.take_check(history)),
+            Some(slot) => request.put_off_check(Refusal::Locked(slot.key.clone()), context),
+            None => self.due_checks.extend(request.take_check(history)),
         }
-        let reply = match (claim.reply(obstacle.as_deref(), wait, lease_id, history), obstacle) {
+        let reply = match (request.reply(obstacle.as_deref(), wait, lease_id, history), obstacle) {
             (Some(reply), _) => reply,
             (None, Some(slot)) if wait == WaitLimit::None && !is_early => {
-                Reply::Blocked { key: slot.key.clone(), chain: self.chain(&claim, &slot) }
+                Reply::Blocked { key: slot.key.clone(), chain: self.chain(&request, &slot) }
             }
             (None, obstacle) => {
                 if let Some(slot) = obstacle.filter(|_| !is_early) {
-                    claim.ask_for_preview(id, &slot, wait, context);
+                    request.ask_for_preview(id, &slot, wait, context);
                 }
-                let claimant = self.claimants.get_mut(&transaction).expect("it was admitted above");
-                claim.waits_from = Some(history.position().max(claim.snapshot));
-                claimant.waiting = Some(Box::new((id, claim, wait)));
+                let requester = self.requesters.get_mut(&transaction).expect("it was admitted above");
+                request.waits_from = Some(history.position().max(request.snapshot));
+                requester.waiting = Some(Box::new((id, request, wait)));
                 self.waits += 1;
                 return;
             }
@@ -560,67 +565,67 @@ impl Claims {
         preview: Box<Preview>,
         context: &mut Context,
     ) {
-        let Some(claimant) = self.claimants.get_mut(&waiter) else { return };
-        let Some(waiting) = claimant.waiting.take_if(|waiting| waiting.0 == id) else { return };
-        let (_, claim, wait) = &*waiting;
+        let Some(requester) = self.requesters.get_mut(&waiter) else { return };
+        let Some(waiting) = requester.waiting.take_if(|waiting| waiting.0 == id) else { return };
+        let (_, request, wait) = &*waiting;
         let is_replaced = |slot: &Rc<Slot>| preview.rows.iter().any(|(key, _)| *key == slot.key);
         let is_next = |slot: &Rc<Slot>| slot.queue.borrow().is_next_for_sure(holder, waiter);
-        let has_turn = claim.slots.iter().all(|slot| is_replaced(slot) && is_next(slot));
-        if has_turn {
+        let is_granted = request.slots.iter().all(|slot| is_replaced(slot) && is_next(slot));
+        if is_granted {
             // The holder has all of these rows already, so to join out of order can block nobody who is ahead.
-            claim.slots.iter().for_each(|slot| claimant.join(claim, slot));
-            claimant.is_heir = true;
+            request.slots.iter().for_each(|slot| requester.join(request, slot));
+            requester.is_heir = true;
         }
-        if has_turn || *wait == WaitLimit::UntilChanged {
-            let turn = has_turn.then_some(claimant.lease_id);
-            context.send(waiter.gateway, FromChecker::Preview { id, turn, preview });
+        if is_granted || *wait == WaitLimit::UntilChanged {
+            let lock_grant = is_granted.then_some(requester.lease_id);
+            context.send(waiter.gateway, FromChecker::Preview { id, lock_grant, preview });
         }
-        claimant.waiting = Some(waiting);
+        requester.waiting = Some(waiting);
     }
 
     /// Whether the transaction may have gone on from a commit that the stream has yet to bring.
     pub fn is_heir(&self, transaction: TransactionId) -> bool {
-        self.claimants.get(&transaction).is_some_and(|claimant| claimant.is_heir)
+        self.requesters.get(&transaction).is_some_and(|requester| requester.is_heir)
     }
 
     pub fn pick(
         &mut self,
         id: u64,
-        claim: Claim,
+        request: LockRequest,
         (eligible, mut want): (u32, u32),
         intents: &Intents,
         now: Time,
     ) -> Reply {
         let pick = |(index, slot): (u32, &Rc<Slot>)| {
-            let must_wait = claim.must_wait_for(slot);
-            if must_wait && claim.forecasts_in_the_way(slot, intents).is_none() {
+            let must_wait = request.must_wait_for(slot);
+            if must_wait && request.forecasts_in_the_way(slot, intents).is_none() {
                 Pick::Busy
-            } else if claim.changed(slot) {
+            } else if request.changed(slot) {
                 Pick::Changed
             } else if index < eligible && want > 0 {
                 assert!(!must_wait, "{:?} would be taken from under an intent", slot.key);
                 want -= 1;
-                self.admit(id, claim.transaction, now).join(&claim, slot);
+                self.admit(id, request.transaction, now).join(&request, slot);
                 Pick::Taken
             } else {
                 Pick::Free
             }
         };
-        let picks = (0..).zip(&claim.slots).map(pick).collect();
-        self.stir_behind_hints(&claim);
-        Reply::Picked(picks, self.vouch_for(claim.transaction, now))
+        let picks = (0..).zip(&request.slots).map(pick).collect();
+        self.stir_behind_hints(&request);
+        Reply::Picked(picks, self.vouch_for(request.transaction, now))
     }
 
-    fn chain(&self, claim: &Claim, slot: &Slot) -> Vec<TransactionId> {
-        let Some(blocker) = claim.blocker(slot) else { return Vec::new() };
-        let beyond = self.claimants.get(&blocker).map_or(&[][..], |claimant| &claimant.chain);
+    fn chain(&self, request: &LockRequest, slot: &Slot) -> Vec<TransactionId> {
+        let Some(blocker) = request.blocker(slot) else { return Vec::new() };
+        let beyond = self.requesters.get(&blocker).map_or(&[][..], |requester| &requester.chain);
         [blocker].iter().chain(beyond).copied().take(LONGEST_CHAIN).collect()
     }
 
     /// A key that the attempt changes, and for which others are queued ahead of it.
     pub fn obstacle<'a>(&self, intent: &'a Intent) -> Option<&'a Key> {
         let blocked = |(slot, access): &&(Rc<Slot>, Access)| {
-            let mode = if access.exclusive { ClaimMode::Exclusive } else { ClaimMode::Add };
+            let mode = if access.exclusive { QueueMode::Exclusive } else { QueueMode::Add };
             access.changes() && slot.queue.borrow().blocker(intent.transaction, mode).is_some()
                 || slot.is_locked_with_table(intent.transaction, *access)
         };
@@ -630,26 +635,26 @@ impl Claims {
     /// Notes that the key has changed, or that something no longer stands in its queue's way.
     pub fn stir(&mut self, slot: &Rc<Slot>) {
         let mut queue = slot.queue.borrow_mut();
-        if !queue.places.is_empty() && !std::mem::replace(&mut queue.stirred, true) {
+        if !queue.entries.is_empty() && !std::mem::replace(&mut queue.stirred, true) {
             self.stirred.push(slot.clone());
         }
     }
 
-    /// Whether the transaction has claimed anything since its gateway had asked the question with this id.
-    pub fn has_claimed_after(&self, transaction: TransactionId, id: u64) -> bool {
-        self.claimants.get(&transaction).is_some_and(|claimant| claimant.last_question > id)
+    /// Whether the transaction has requested anything since its gateway had asked the question with this id.
+    pub fn has_requested_after(&self, transaction: TransactionId, id: u64) -> bool {
+        self.requesters.get(&transaction).is_some_and(|requester| requester.last_question > id)
     }
 
     pub fn release(&mut self, transaction: TransactionId, keys: Option<Vec<Key>>) {
-        let Some(claimant) = self.claimants.get_mut(&transaction) else { return };
+        let Some(requester) = self.requesters.get_mut(&transaction) else { return };
         let released = match keys {
-            Some(keys) => claimant.take_slots(keys),
-            None => std::mem::take(&mut claimant.slots),
+            Some(keys) => requester.take_slots(keys),
+            None => std::mem::take(&mut requester.slots),
         };
         let tables = released.iter().filter(|slot| slot.key.len() == Key::PREFIX_LENGTH);
-        let rows = Vec::from_iter(tables.flat_map(|whole| claimant.leave_rows_under(transaction, whole)));
-        if claimant.slots.is_empty() {
-            self.claimants.remove(&transaction);
+        let rows = Vec::from_iter(tables.flat_map(|whole| requester.leave_rows_under(transaction, whole)));
+        if requester.slots.is_empty() {
+            self.requesters.remove(&transaction);
             self.silent.remove(&transaction);
         }
         rows.iter().for_each(|slot| self.stir(slot));
@@ -675,11 +680,11 @@ impl Claims {
     }
 
     /// Takes back the upgrades of these locks.
-    pub fn downgrade(&mut self, transaction: TransactionId, keys: Vec<(Key, ClaimMode)>) {
-        let Some(claimant) = self.claimants.get_mut(&transaction) else { return };
+    pub fn downgrade(&mut self, transaction: TransactionId, keys: Vec<(Key, QueueMode)>) {
+        let Some(requester) = self.requesters.get_mut(&transaction) else { return };
         let modes = BTreeMap::from_iter(keys);
-        claimant.stop_waiting_for(|key| modes.contains_key(key));
-        for slot in claimant.slots.clone() {
+        requester.stop_waiting_for(|key| modes.contains_key(key));
+        for slot in requester.slots.clone() {
             if let Some(&mode) = modes.get(&slot.key) {
                 slot.queue.borrow_mut().downgrade(transaction, mode);
                 self.stir(&slot);
@@ -689,8 +694,8 @@ impl Claims {
 
     pub fn renew(&mut self, leases: Vec<(TransactionId, Vec<TransactionId>)>, now: Time) {
         for (transaction, chain) in leases {
-            if let Some(claimant) = self.claimants.get_mut(&transaction) {
-                (claimant.renewed, claimant.chain) = (now, chain);
+            if let Some(requester) = self.requesters.get_mut(&transaction) {
+                (requester.renewed, requester.chain) = (now, chain);
                 self.silent.remove(&transaction);
             }
         }
@@ -709,7 +714,7 @@ impl Claims {
             let waiters = self.concerned_by(&slot.queue.borrow());
             waiters.into_iter().for_each(|transaction| self.reconsider(transaction, history, context));
         }
-        match (self.leaving.is_empty(), self.claimants.is_empty()) {
+        match (self.leaving.is_empty(), self.requesters.is_empty()) {
             (false, _) => now,
             (true, false) => self.next_sweep,
             (true, true) => Time::NEVER,
@@ -717,31 +722,31 @@ impl Claims {
     }
 
     /// Those for whom there may be news: the first few, and all who wait for a change. To reconsider a waiter takes a
-    /// search of its queue, so each turn would otherwise cost the square of the queue's length.
+    /// search of its queue, so each lock grant would otherwise cost the square of the queue's length.
     fn concerned_by(&self, queue: &Queue) -> SmallVec<[TransactionId; 8]> {
         let awaits_change = |transaction: &TransactionId| {
-            let waiting = self.claimants.get(transaction).and_then(|claimant| claimant.waiting.as_ref());
+            let waiting = self.requesters.get(transaction).and_then(|requester| requester.waiting.as_ref());
             waiting.is_some_and(|waiting| waiting.2 == WaitLimit::UntilChanged)
         };
-        let (all, near) = (queue.places.iter().map(|place| place.0), queue.holders() + MOST_PREVIEWED);
+        let (all, near) = (queue.entries.iter().map(|entry| entry.0), queue.holders() + MOST_PREVIEWED);
         all.clone().take(near).chain(all.skip(near).filter(awaits_change)).collect()
     }
 
     fn reconsider(&mut self, transaction: TransactionId, history: &History, context: &mut Context) {
-        let waiting = self.claimants.get_mut(&transaction).and_then(|claimant| claimant.waiting.take());
+        let waiting = self.requesters.get_mut(&transaction).and_then(|requester| requester.waiting.take());
         let Some(mut waiting) = waiting else { return };
-        let (id, claim, wait) = &mut *waiting;
-        self.enqueue_holders_of_tables(claim);
-        let claimant = self.claimants.get_mut(&transaction).expect("its claim was held back");
-        let obstacle = claimant.advance(claim).cloned();
+        let (id, request, wait) = &mut *waiting;
+        self.enqueue_holders_of_tables(request);
+        let requester = self.requesters.get_mut(&transaction).expect("its claim was held back");
+        let obstacle = requester.advance(request).cloned();
         if obstacle.is_none() {
-            self.due_checks.extend(claim.take_check(history));
+            self.due_checks.extend(request.take_check(history));
         }
-        match claim.reply(obstacle.as_deref(), *wait, claimant.lease_id, history) {
+        match request.reply(obstacle.as_deref(), *wait, requester.lease_id, history) {
             Some(reply) => context.send(transaction.gateway, FromChecker::Reply { id: *id, reply }),
             None => {
-                obstacle.into_iter().for_each(|slot| claim.ask_for_preview(*id, &slot, *wait, context));
-                claimant.waiting = Some(waiting);
+                obstacle.into_iter().for_each(|slot| request.ask_for_preview(*id, &slot, *wait, context));
+                requester.waiting = Some(waiting);
             }
         }
     }
