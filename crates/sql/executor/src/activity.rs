@@ -116,7 +116,9 @@ impl Sessions {
         }
         let holder = services.database.begin_errand();
         // No commit would make up for a hint that was skipped.
-        holder.acquire_grant(&[crate::ddl::door_key(database)], LockMode::SharedWrite, Wait::Forever).await?;
+        holder
+            .acquire_grant(&[crate::catalog_store::door_key(database)], LockMode::SharedWrite, Wait::Forever)
+            .await?;
         // This fails if the database is gone.
         services.aside(async |errand| services.catalog(errand, database).await).await?;
         let open = &mut *self.open_databases.borrow_mut();

@@ -9,7 +9,8 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use catalog::{
-    CATALOG, Catalog, Column, FOUNDER, Object, Oid, Options, RETIRED, Rights, Role, corrupt, release_0_3,
+    CATALOG, Catalog, Column, FOUNDER, NAMES, Object, Oid, Options, RETIRED, Rights, Role, corrupt,
+    release_0_3,
 };
 use protocol::message::read::Scan;
 use protocol::row::{self, Cell};
@@ -268,4 +269,16 @@ pub(crate) fn retire_position(transaction: &Transaction, incarnation: u64) -> Ou
 pub(crate) fn retire_rights(transaction: &Transaction, object: Oid) -> Outcome<()> {
     let listing = Key::new(0, RETIRED, &[&RETIRED_RIGHTS[..], &object.to_be_bytes()].concat());
     Ok(transaction.put(listing, row::from_cells([Cell::Null]))?)
+}
+
+/// The key for `name` within a schema or a database, or among the roles or the databases. It ends in a
+/// zero byte, which no name contains, so no name's key starts with another's.
+pub(crate) fn name_key(scope: Oid, name: &str) -> Key {
+    let columns = [&scope.to_be_bytes(), name.as_bytes(), &[0]].concat();
+    Key::new(Key::bucket_for(&columns), NAMES, &columns)
+}
+
+/// Locked by whoever drops the database, and waited for by a login to it. No commit writes it.
+pub(crate) fn door_key(database: Oid) -> Key {
+    name_key(database, "pg_door")
 }

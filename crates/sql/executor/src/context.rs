@@ -3,12 +3,13 @@
 mod activity;
 mod circumstances;
 mod exports;
+mod packed_keys;
 mod rerun;
 mod rights;
 mod temporary;
 
 use std::cell::{Cell, Ref, RefCell};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use catalog::{Catalog, FIRST_DATABASE, ForeignKey, Oid};
@@ -21,11 +22,13 @@ use types::{Error, Result, Value, code};
 pub use self::activity::{Activity, ShownProgress, Termination, Uninterruptible};
 pub use self::circumstances::Circumstances;
 pub use self::exports::{Exporter, Exports};
+pub use self::packed_keys::PackedKeys;
 pub use self::rerun::Mark;
 pub(crate) use self::rerun::SetToDo;
 pub(crate) use self::rights::Borrowed;
 pub use self::rights::Rights;
 pub use self::temporary::{OnCommit, TemporarySchema};
+use crate::environment::Introspection;
 use crate::failure::Outcome;
 use crate::notifications::Channels;
 use crate::services::Services;
@@ -85,6 +88,7 @@ pub struct Context {
     pub committed_channels: RefCell<Channels>,
     /// How a routine changes the schema or a setting. Those statements are built on queries, so the session supplies it.
     pub run_utility: RunUtility,
+    pub(crate) introspection: &'static dyn Introspection,
     /// The running statement would be planned afresh if it had to be run again.
     pub routines_may_change_schema: Cell<bool>,
     /// The statement whose routines are running is in a transaction block.
@@ -133,8 +137,11 @@ pub struct Staged {
     pub(crate) replaced: Vec<protocol::TableId>,
     /// What its last spill left in the write set.
     pub(crate) unspilled_bytes: usize,
-    pub(crate) catalog_growth: crate::ddl::Growth,
+    pub(crate) catalog_growth: Growth,
 }
+
+/// How much a transaction has added to what each role has.
+pub(crate) type Growth = BTreeMap<Oid, isize>;
 
 impl Staged {
     /// Whether its commit has to be made by `ddl::commit_within_shares`.
@@ -166,7 +173,7 @@ pub struct Obligation {
     /// For each of a child's `keys`, where it comes among the checks that PostgreSQL would make. Empty if that is of no account.
     pub turns: Vec<Turn>,
     /// Further `keys`, of which a load may have millions.
-    pub packed: Option<Rc<crate::execute::PackedKeys>>,
+    pub packed: Option<Rc<PackedKeys>>,
 }
 
 /// How many obligations there were before a table's changes, and the place of a row among those.
@@ -192,6 +199,7 @@ impl Context {
         process_id: i32,
         startup: &[(String, String)],
         run_utility: RunUtility,
+        introspection: &'static dyn Introspection,
     ) -> Result<Context> {
         let given = |name: &str| startup.iter().find(|pair| pair.0 == name).map(|pair| pair.1.clone());
         let user = given("user").unwrap_or_default();
@@ -242,6 +250,7 @@ impl Context {
             notices,
             committed_channels: RefCell::default(),
             run_utility,
+            introspection,
             routines_may_change_schema: Cell::new(false),
             is_in_block: Cell::new(false),
             could_rewrite_online: Cell::new(false),

@@ -11,7 +11,7 @@ mod conclusion;
 mod constraint;
 mod database;
 mod defaults;
-mod difference;
+pub(crate) mod difference;
 mod drop;
 mod extension;
 mod like;
@@ -24,7 +24,7 @@ mod rewrite;
 mod routine;
 mod sequence;
 mod share;
-mod stale;
+pub(crate) mod stale;
 mod storage;
 mod table;
 mod task;
@@ -49,9 +49,6 @@ use transaction::{LockMode, Transaction, Wait};
 use types::{Error, Result, code};
 
 pub use self::constraint::await_namesake;
-pub(crate) use self::constraint::expression_label;
-pub(crate) use self::difference::{door_key, publishing_key};
-pub(crate) use self::share::Growth;
 pub use self::share::commit_within_shares;
 pub(crate) use self::stale::Entries;
 pub use self::table::create_table_as;
@@ -62,11 +59,13 @@ pub(crate) use self::unsteady::{settle_keys, unsettled_indexes};
 
 use self::difference::Difference;
 use self::rewrite::Rewriting;
+use crate::catalog_change::{make_current, write_difference};
 use crate::context::{Context, OnCommit};
 use crate::failure::{Failure, Outcome};
 use crate::replication::{Truncation, trail};
 use crate::services::leases::{Lease, Part};
 use crate::settings::READ_COMMITTED;
+use crate::system::distinct_labels;
 use crate::table_locks::{self, Mode};
 
 const LONGEST_NAME: usize = 63;
@@ -230,13 +229,6 @@ pub(crate) fn adopt_new_storage(
     Ok(())
 }
 
-/// Writes how `catalog` differs from the transaction's own, and takes no lock.
-fn write_difference(context: &Context, transaction: &Transaction, catalog: &Catalog) -> Outcome<()> {
-    let mut difference = Difference::default();
-    difference.add(&context.catalog(), catalog);
-    difference.write(transaction)
-}
-
 /// Removes an index, a constraint or a successor from the `catalog` of the transaction's snapshot, if its build did not finish.
 /// A temporary schema is never finished. The part may also be a spell of validation, which is then ended.
 pub(crate) fn remove_if_unfinished(transaction: &Transaction, catalog: &Catalog, part: Part) -> Outcome<()> {
@@ -264,21 +256,6 @@ pub(crate) fn keys_changed_between(before: &Catalog, after: &Catalog) -> BTreeSe
     let mut difference = Difference::default();
     difference.add(before, after);
     difference.into_changed_keys(before)
-}
-
-/// Makes an edited catalog, which has been written, the transaction's own.
-fn make_current(context: &Context, mut catalog: Catalog) {
-    stale::note_own_change(context, &catalog);
-    let state = &mut *context.state.borrow_mut();
-    let known: HashSet<Oid> = state.catalog.storages().collect();
-    state.staged.own_storage.extend(catalog.storages().filter(|storage| !known.contains(storage)));
-    let known: HashSet<u64> = state.catalog.sequences().map(|sequence| sequence.incarnation).collect();
-    let incarnations = catalog.sequences().map(|sequence| sequence.incarnation);
-    state.staged.own_incarnations.extend(incarnations.filter(|it| !known.contains(it)));
-    let objects = catalog.objects().map(Object::oid);
-    state.staged.own_objects.extend(objects.filter(|&oid| state.catalog.get(oid).is_none()));
-    catalog.is_private = true;
-    state.catalog = Rc::new(catalog);
 }
 
 impl Drop for Editor<'_> {
@@ -581,16 +558,4 @@ fn require_alone(is_alone: bool, what: &str) -> Result<()> {
 
 fn wrong_kind(name: Name, kind: &str) -> Error {
     Error::new(code::WRONG_OBJECT_TYPE, format!("\"{name}\" is not a {kind}"))
-}
-
-/// The names of an index's columns. One that comes again gets a number.
-pub(crate) fn distinct_labels(labels: &[impl AsRef<str>]) -> Vec<String> {
-    let mut distinct = Vec::new();
-    for label in labels.iter().map(AsRef::as_ref) {
-        let mut choices =
-            [label.to_owned()].into_iter().chain((1..).map(|number| format!("{label}{number}")));
-        let is_free = |choice: &String| !governor::paced(&distinct).any(|taken| taken == choice);
-        distinct.push(choices.find(is_free).expect("some number is free"));
-    }
-    distinct
 }

@@ -9,7 +9,14 @@ use planner::plan::{Layout, Statistics};
 use types::{Attribute, Enumeration, Environment, Result, TimeZone, Type, Value};
 
 use crate::context::Context;
-use crate::system::Sight;
+
+/// The part of an [`Environment`] that describes the catalog. The system tables answer it, and they are built on
+/// [`Context`], so the session supplies it.
+pub trait Introspection {
+    fn object_name(&self, context: &Context, ty: Type, oid: u32) -> Option<String>;
+    fn object_oid(&self, context: &Context, ty: Type, name: &str) -> Result<u32>;
+    fn inquire(&self, context: &Context, function: &str, arguments: &[Value]) -> Result<Value>;
+}
 
 impl Environment for Context {
     fn transaction_time(&self) -> i64 {
@@ -61,15 +68,15 @@ impl Environment for Context {
     }
 
     fn object_name(&self, ty: Type, oid: u32) -> Option<String> {
-        Sight::of(self).object_name(ty, oid)
+        self.introspection.object_name(self, ty, oid)
     }
 
     fn object_oid(&self, ty: Type, name: &str) -> Result<u32> {
-        Sight::of(self).object_oid(ty, name)
+        self.introspection.object_oid(self, ty, name)
     }
 
     fn inquire(&self, function: &str, arguments: &[Value]) -> Result<Value> {
-        Sight::of(self).inquire(function, arguments)
+        self.introspection.inquire(self, function, arguments)
     }
 }
 

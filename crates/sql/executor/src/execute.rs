@@ -13,6 +13,7 @@ mod as_found;
 mod candidates;
 mod distinct;
 mod effect;
+mod first_key;
 mod first_run;
 mod foreign;
 mod found_rows;
@@ -59,7 +60,8 @@ pub use apply::{
     duplicate_key, unique_violation, write,
 };
 pub use candidates::{Candidate, Candidates, LockingQuery};
-pub use foreign::{PackedKeys, Parents, Validation, check_deferred, verify};
+pub(crate) use first_key::first_key;
+pub use foreign::{Parents, Validation, check_deferred, verify};
 pub(crate) use lock::lock_rows_to_write;
 pub use memory::Reservation;
 pub(crate) use mirror::{carried_values, checks_of_copies, copy_old_rows, is_carried, successor_values};
@@ -73,9 +75,7 @@ pub(crate) use sequence::{
 
 use crate::context::Context;
 use crate::failure::Outcome;
-
-/// What the governor is told that a row costs, apart from its expressions.
-const UNITS_PER_ROW: usize = 16;
+pub use crate::pace::pace;
 
 pub type Lookout<'a> = &'a dyn Fn(&[Value]);
 
@@ -406,10 +406,4 @@ impl<'a> Execution<'a> {
     fn clear(&self, slots: &[Slot]) {
         slots.iter().for_each(|&slot| self.set(slot, Value::Null));
     }
-}
-
-/// Every loop over rows calls this. Other sessions may then run, and the statement may be stopped.
-#[inline]
-pub fn pace(rows: usize) {
-    governor::work(UNITS_PER_ROW * rows);
 }

@@ -8,8 +8,9 @@
 //! This is the lowest layer of SQL that knows `transaction`. It must never know a prepared statement,
 //! a portal or a socket, nor decide when the client's transaction begins, ends or is run again.
 
-mod abandoned;
+pub mod abandoned;
 pub mod activity;
+mod catalog_change;
 pub mod catalog_store;
 pub mod client;
 pub mod context;
@@ -21,6 +22,7 @@ pub mod explain;
 pub mod failure;
 pub mod load;
 pub mod notifications;
+mod pace;
 pub mod replication;
 mod report;
 mod retired;
@@ -28,6 +30,6 @@ pub mod services;
 pub mod settings;
 mod stage;
 pub mod survey;
-mod system;
+pub mod system;
 pub mod table_locks;
 pub mod temporary;

@@ -16,19 +16,17 @@ use std::rc::Rc;
 use catalog::{Catalog, Oid, Table, Validity};
 use planner::bind::Binder;
 use planner::plan::{Action, Layout, Node, Program};
-use protocol::message::read::Scan;
-use protocol::{Key, KeyRange, TableId};
+use protocol::TableId;
 use transaction::{Reading, Transaction, Wait};
 use types::Value;
 
-pub(crate) use self::commit::explain_loss;
 pub use self::commit::{check_fit, commit, may_catch_up};
 use self::narrow::Room;
 pub use self::rewrite::rewrite_table;
 pub use self::spill::Spill;
 use crate::context::Context;
 use crate::ddl;
-use crate::execute::{Change, Changes, Execution, Reservation, TableReader, apply};
+use crate::execute::{Change, Changes, Execution, Reservation, TableReader, apply, first_key};
 use crate::failure::Outcome;
 use crate::replication::trail;
 use crate::stage::Stage;
@@ -350,29 +348,6 @@ async fn with_new_storage(context: &Context, oid: Oid) -> Outcome<(Catalog, Rc<L
     catalog.put(table);
     let layout = Binder::new(context, &catalog).layout(catalog.table(oid))?;
     Ok((catalog, layout))
-}
-
-/// The key of some row in `storage`, unless it is empty.
-pub(crate) async fn first_key(
-    transaction: &Transaction,
-    storage: TableId,
-    reading: Reading,
-) -> Outcome<Option<Key>> {
-    let mut ranges: Vec<_> =
-        (0..=u8::MAX).map(|bucket| KeyRange::with_prefix(Key::new(bucket, storage, &[]))).collect();
-    // Pages grow, since the transaction itself may have deleted many rows.
-    let mut limit = 1;
-    while !ranges.is_empty() {
-        let scans: Vec<_> = ranges.drain(..).map(|range| Scan { limit, ..Scan::whole(range) }).collect();
-        for page in transaction.scan(&scans, reading).await? {
-            if let Some((key, _)) = page.rows.into_iter().next() {
-                return Ok(Some(key));
-            }
-            ranges.extend(page.rest);
-        }
-        limit = (2 * limit).min(BATCH_ROWS as u32 / 32);
-    }
-    Ok(None)
 }
 
 /// Whether `program` only inserts the rows of a query, and so can be run by [`insert_rows_of_query`].

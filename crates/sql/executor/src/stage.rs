@@ -8,6 +8,7 @@
 //! either keeps all of its rows or forgets the storage. Only a [spill](crate::load::Spill) changes it later.
 
 mod buffer;
+mod loss;
 mod pipeline;
 mod seen;
 mod steps;
@@ -26,12 +27,12 @@ use types::Value;
 
 use self::buffer::Batch;
 pub use self::buffer::{Buffer, Record};
+pub(crate) use self::loss::{age, explain_loss};
 use self::pipeline::{Fault, Pipeline};
 pub(crate) use self::steps::StagedSteps;
 use crate::context::Context;
 use crate::execute::{duplicate_in_new_index, duplicate_key, pace};
 use crate::failure::{Failure, Outcome};
-use crate::load::explain_loss;
 use crate::replication::trail;
 use crate::services::leases::{Lease, Purpose};
 

@@ -20,10 +20,12 @@ use std::rc::Rc;
 
 use catalog::system::{INFORMATION_SCHEMA, PG_CATALOG, SYSTEM_SCHEMAS, SystemTable, TABLES, relation_oid};
 use catalog::{Catalog, Oid};
-use types::{Result, Value};
+use types::{Result, Type, Value};
 
 pub use self::definitions::mentions;
+pub(crate) use self::outline::{distinct_labels, expression_label};
 use crate::context::Context;
+use crate::environment::Introspection;
 
 /// The oid and the name of the only one.
 pub(crate) const TABLESPACE: (Oid, &str) = (1663, "pg_default");
@@ -119,5 +121,22 @@ pub struct Sight<'a> {
 impl Sight<'_> {
     pub fn of(context: &Context) -> Sight<'_> {
         Sight { context, catalog: context.catalog(), path: context.search_path() }
+    }
+}
+
+/// Answers the casts and functions that ask about the catalog.
+pub struct CatalogFunctions;
+
+impl Introspection for CatalogFunctions {
+    fn object_name(&self, context: &Context, ty: Type, oid: u32) -> Option<String> {
+        Sight::of(context).object_name(ty, oid)
+    }
+
+    fn object_oid(&self, context: &Context, ty: Type, name: &str) -> Result<u32> {
+        Sight::of(context).object_oid(ty, name)
+    }
+
+    fn inquire(&self, context: &Context, function: &str, arguments: &[Value]) -> Result<Value> {
+        Sight::of(context).inquire(function, arguments)
     }
 }

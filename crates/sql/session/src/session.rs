@@ -41,6 +41,7 @@ use executor::failure::{Failure, Outcome, stoppable};
 use executor::services::TIMEOUTS;
 use executor::settings::{REPORTED, Settings};
 use executor::survey::{Runner, Status};
+use executor::system::CatalogFunctions;
 use parser::{Syntax, syntax_error};
 use planner::plan::{Program, TimeLiterals};
 use protocol::{HashMap, Time};
@@ -171,8 +172,13 @@ struct Call<'a> {
 impl Session {
     /// Of `startup`, this reads only the user and the database. See [`Self::enter_database`].
     pub fn new(engine: Rc<Engine>, process_id: i32, startup: &[(String, String)]) -> Result<Session> {
-        let context =
-            Rc::new(Context::new(engine.services.clone(), process_id, startup, routines::run_utility)?);
+        let context = Rc::new(Context::new(
+            engine.services.clone(),
+            process_id,
+            startup,
+            routines::run_utility,
+            &CatalogFunctions,
+        )?);
         let (open, history, prepared, portals, canceller, alarm, reported, preparation) = Default::default();
         Ok(Session {
             governor: limits::new_governor(&engine.services, &canceller),

@@ -98,6 +98,7 @@ impl Context {
             database_name: _,
             initial_settings: _,
             run_utility: _,
+            introspection: _,
             grants_by_default: _,
             // These follow the transaction, and a statement that has a snapshot cannot change them.
             transaction_time: _,

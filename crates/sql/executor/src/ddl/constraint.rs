@@ -20,6 +20,7 @@ use crate::context::Context;
 use crate::failure::Outcome;
 use crate::services::leases;
 use crate::survey::{Answer, Question};
+use crate::system::expression_label;
 
 const LOOK_AT_BUILD_EVERY: Duration = Duration::from_millis(100);
 const WAIT_FOR_ABANDONED_BUILD: Duration = Duration::from_secs(2);
@@ -368,11 +369,6 @@ fn promotable(table: &Table, name: &str) -> Result<usize> {
         ));
     }
     Ok(place)
-}
-
-/// What stands for a key that is an expression, in the name that its index is given.
-pub fn expression_label(expression: &ast::Node) -> &str {
-    if let (name, true) = column_name(expression) { name } else { "expr" }
 }
 
 fn index_key(

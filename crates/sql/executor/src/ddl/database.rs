@@ -8,7 +8,7 @@ use parser::{ast, literal_text, text_option, unpack};
 use transaction::LockMode;
 use types::{Error, Result, code};
 
-use super::{Editor, door_key, require_alone};
+use super::{Editor, require_alone};
 use crate::catalog_store;
 use crate::failure::Outcome;
 use crate::survey::{Answer, Question};
@@ -151,7 +151,9 @@ impl Editor<'_> {
             return Err(Error::new(code::OBJECT_IN_USE, message).with_hint("Drop the slot first.").into());
         }
         if !drop.options.iter().any(|option| unpack!(option, DefElem).is_ok_and(|it| it.defname == "force")) {
-            self.transaction.lock(&[door_key(oid)], LockMode::Write, self.context.lock_wait()).await?;
+            self.transaction
+                .lock(&[catalog_store::door_key(oid)], LockMode::Write, self.context.lock_wait())
+                .await?;
             self.require_unused(oid, &drop.dbname).await?;
         }
         let contents = catalog_store::load(self.transaction, oid).await?;

@@ -20,7 +20,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use bytes::Bytes;
-use catalog::{Catalog, Column, FIRST_OID, NAMES, Object, Oid, Rights, Sql, Table};
+use catalog::{Catalog, Column, FIRST_OID, Object, Oid, Rights, Sql, Table};
 use parser::Name;
 use protocol::row::Columns;
 use protocol::{HashSet, Key, KeyRange, TableId};
@@ -28,7 +28,7 @@ use transaction::{LockMode, Transaction, Wait};
 use types::{Extension, Volatility};
 
 use crate::catalog_store::{
-    self, encode, encode_object, object_key, retire, retire_position, retire_rights, rights_key,
+    self, encode, encode_object, name_key, object_key, retire, retire_position, retire_rights, rights_key,
 };
 use crate::failure::Outcome;
 use crate::system::mentions;
@@ -332,24 +332,12 @@ impl Difference {
     }
 }
 
-/// The key for `name` within a schema or a database, or among the roles or the databases. It ends in a
-/// zero byte, which no name contains, so no name's key starts with another's.
-fn name_key(scope: Oid, name: &str) -> Key {
-    let columns = [&scope.to_be_bytes(), name.as_bytes(), &[0]].concat();
-    Key::new(Key::bucket_for(&columns), NAMES, &columns)
-}
-
 /// Where changes queue for a name. No commit writes it, so a change whose turn has lapsed can still commit. Were it held
 /// up by the next in line, whose turn may lapse as well, a queue of long changes could go on with none ever finishing.
 pub(super) fn turn_key(name: &Key) -> Key {
     let mut key = name.clone();
     key.extend(b"turn");
     key
-}
-
-/// Locked by whoever drops the database, and waited for by a login to it. No commit writes it.
-pub(crate) fn door_key(database: Oid) -> Key {
-    name_key(database, "pg_door")
 }
 
 /// Mentioned by whoever adds a table, a schema or a whole database to a publication. No object's name has a NUL.

@@ -98,7 +98,7 @@ impl Editor<'_> {
             KeySource::Column(place) => Ok(table.columns[*place].name.clone()),
             KeySource::Expression(sql) => {
                 let text = self.binder().print(sql, planner::bind::Subject::Table(table));
-                Ok(super::constraint::expression_label(&parser::parse_expression(&text)?).into())
+                Ok(crate::system::expression_label(&parser::parse_expression(&text)?).into())
             }
         };
         let included = index.included.iter().map(|&place| KeySource::Column(place)).collect::<Vec<_>>();

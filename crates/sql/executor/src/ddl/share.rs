@@ -5,7 +5,6 @@
 //!
 //! Invariant: nobody waits for a row while it has a role's turn. No search for deadlocks would see such a cycle.
 
-use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::pin::pin;
 
@@ -20,9 +19,6 @@ use crate::failure::Outcome;
 
 /// Less than one part in this many of a share is a trifle.
 const TRIFLE: usize = 1024;
-
-/// How much a transaction has added to what each role has.
-pub(crate) type Growth = BTreeMap<Oid, isize>;
 
 /// Refuses a change by which a role has more than before, and more than its share. A superuser may give it more.
 pub(super) fn charge(context: &Context, before: &Catalog, after: &Catalog) -> Result<()> {

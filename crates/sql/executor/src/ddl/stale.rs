@@ -11,11 +11,10 @@ use std::rc::Rc;
 
 use catalog::{Catalog, Index, Object, Oid, Table};
 use planner::bind::Binder;
-use planner::expression::Expr;
-use planner::plan::Layout;
-use types::{Result, Type};
+use planner::expression::{Expr, Op};
+use planner::plan::{IndexLayout, Layout};
+use types::{Result, Type, Volatility};
 
-use super::text::{are_alike, is_broken, may_vary};
 use crate::context::Context;
 
 /// What a session knows of the entries of its temporary indexes.
@@ -68,7 +67,7 @@ impl Entries {
 }
 
 /// Notes that the session has made `catalog`, and so has entries that agree with it in all indexes that are not stale.
-pub(super) fn note_own_change(context: &Context, catalog: &Catalog) {
+pub(crate) fn note_own_change(context: &Context, catalog: &Catalog) {
     let Some(temporary) = &mut context.state.borrow_mut().temporary else { return };
     let computed_under = watched_tables(catalog).next().map(|_| Rc::new(catalog.clone()));
     if computed_under.is_some() || temporary.entries.computed_under.is_some() {
@@ -108,4 +107,45 @@ pub(super) fn layout_to_fill(catalog: &Catalog, mut layout: Rc<Layout>) -> Rc<La
 fn watched_tables(catalog: &Catalog) -> impl Iterator<Item = &Rc<Table>> {
     let own = catalog.tables().filter(|table| catalog.temporary_schema == Some(table.schema));
     own.filter(|table| table.indexes.iter().any(may_vary))
+}
+
+/// Whether a change of another object than its table can alter what an index computes.
+pub(super) fn may_vary(index: &Index) -> bool {
+    index.sql().any(|sql| sql.names_row() || !sql.foundations().is_empty())
+}
+
+pub(super) fn is_broken(index: &IndexLayout) -> bool {
+    index.predicate.iter().any(|it| matches!(it.op, Op::Broken(_)))
+}
+
+/// Whether two forms of an index give every row the same entry. One that is broken gives none, and can wait.
+pub(super) fn are_alike(old: &IndexLayout, new: &IndexLayout, is_relabelled: &dyn Fn(Oid) -> bool) -> bool {
+    is_broken(new)
+        || old.collations == new.collations
+            && old.is_unsteady == new.is_unsteady
+            && (!new.reads_times || old.calendar() == new.calendar())
+            && compute_alike(&old.keys, &new.keys, is_relabelled)
+            && compute_alike(&old.predicate, &new.predicate, is_relabelled)
+}
+
+fn compute_alike(old: &[Expr], new: &[Expr], is_relabelled: &dyn Fn(Oid) -> bool) -> bool {
+    let is_alike = |(old, new): (&Expr, &Expr)| {
+        let is_same_step = match (&old.op, &new.op) {
+            (Op::Constant(old), Op::Constant(new)) => old.is_identical(new),
+            (Op::Domain(_), Op::Domain(_)) => true,
+            (Op::Inline(old), Op::Inline(new)) => {
+                let [old_body, new_body] = [old, new].map(|it| std::slice::from_ref(&it.body));
+                old.routine.strict == new.routine.strict && compute_alike(old_body, new_body, is_relabelled)
+            }
+            (old, new) => old == new,
+        };
+        // Within a function that only claims to be immutable, a value may be turned into its label, or back.
+        let mut types = new.arguments.iter().chain([new]).filter_map(|it| it.ty.user_id());
+        let shows_label = new.op.volatility() != Volatility::Immutable && types.any(is_relabelled);
+        is_same_step
+            && !shows_label
+            && old.ty == new.ty
+            && compute_alike(&old.arguments, &new.arguments, is_relabelled)
+    };
+    old.len() == new.len() && governor::paced(old.iter().zip(new)).all(is_alike)
 }

@@ -14,8 +14,8 @@ use types::{Error, Result, code};
 use super::Editor;
 use super::difference::Difference;
 use crate::context::{Context, OnCommit, TemporarySchema};
+use crate::execute::first_key;
 use crate::failure::Outcome;
-use crate::load::first_key;
 use crate::replication::Truncation;
 use crate::services::leases::{Part, Purpose};
 

@@ -10,31 +10,22 @@
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
-use catalog::{AuthorSettings, Catalog, Conditions, Holder, Index, IndexMethod, Object, Oid, Sql, Table};
+use catalog::{Catalog, Conditions, Holder, Index, IndexMethod, Object, Oid, Sql, Table};
 use parser::{Syntax, ast, expression_text, parse_expression, refuse};
 use planner::bind::{Binder, Resolver, Subject};
-use planner::expression::{Expr, Op};
+use planner::expression::Expr;
 use planner::plan::IndexLayout;
-use types::{Environment, Error, Result, Volatility};
+use types::{Error, Result};
 
-use super::stale::layout_as_defined;
+use super::stale::{are_alike, is_broken, layout_as_defined, may_vary};
 use super::task::given_up;
 use super::{Editor, Task};
-use crate::context::Context;
+use crate::catalog_change::author_settings;
 use crate::execute::{checks_of_copies, is_carried, successor_values};
 use crate::system::Sight;
 
 pub(super) fn draft(expression: &ast::Node) -> Result<Sql> {
     Ok(Sql::draft(&expression_text(expression)?))
-}
-
-pub(super) fn author_settings(context: &Context) -> Result<AuthorSettings> {
-    let settings = context.settings();
-    Ok(AuthorSettings {
-        time_zone: settings.get("timezone")?.to_owned(),
-        date_order: settings.styles.date_order,
-        time: context.transaction_time(),
-    })
 }
 
 impl Editor<'_> {
@@ -290,45 +281,4 @@ fn affected(before: &Catalog, after: &Catalog) -> BTreeSet<Oid> {
         found.insert(user);
     }
     found
-}
-
-/// Whether a change of another object than its table can alter what an index computes.
-pub(super) fn may_vary(index: &Index) -> bool {
-    index.sql().any(|sql| sql.names_row() || !sql.foundations().is_empty())
-}
-
-pub(super) fn is_broken(index: &IndexLayout) -> bool {
-    index.predicate.iter().any(|it| matches!(it.op, Op::Broken(_)))
-}
-
-/// Whether two forms of an index give every row the same entry. One that is broken gives none, and can wait.
-pub(super) fn are_alike(old: &IndexLayout, new: &IndexLayout, is_relabelled: &dyn Fn(Oid) -> bool) -> bool {
-    is_broken(new)
-        || old.collations == new.collations
-            && old.is_unsteady == new.is_unsteady
-            && (!new.reads_times || old.calendar() == new.calendar())
-            && compute_alike(&old.keys, &new.keys, is_relabelled)
-            && compute_alike(&old.predicate, &new.predicate, is_relabelled)
-}
-
-fn compute_alike(old: &[Expr], new: &[Expr], is_relabelled: &dyn Fn(Oid) -> bool) -> bool {
-    let is_alike = |(old, new): (&Expr, &Expr)| {
-        let is_same_step = match (&old.op, &new.op) {
-            (Op::Constant(old), Op::Constant(new)) => old.is_identical(new),
-            (Op::Domain(_), Op::Domain(_)) => true,
-            (Op::Inline(old), Op::Inline(new)) => {
-                let [old_body, new_body] = [old, new].map(|it| std::slice::from_ref(&it.body));
-                old.routine.strict == new.routine.strict && compute_alike(old_body, new_body, is_relabelled)
-            }
-            (old, new) => old == new,
-        };
-        // Within a function that only claims to be immutable, a value may be turned into its label, or back.
-        let mut types = new.arguments.iter().chain([new]).filter_map(|it| it.ty.user_id());
-        let shows_label = new.op.volatility() != Volatility::Immutable && types.any(is_relabelled);
-        is_same_step
-            && !shows_label
-            && old.ty == new.ty
-            && compute_alike(&old.arguments, &new.arguments, is_relabelled)
-    };
-    old.len() == new.len() && governor::paced(old.iter().zip(new)).all(is_alike)
 }

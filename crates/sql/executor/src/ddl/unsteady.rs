@@ -14,7 +14,7 @@ use protocol::{Key, TableId};
 use transaction::{Reading, Transaction};
 use types::{Error, code};
 
-use super::text::author_settings;
+use crate::catalog_change::{author_settings, make_current, write_difference};
 use crate::context::Context;
 use crate::execute::TableReader;
 use crate::failure::Outcome;
@@ -61,8 +61,8 @@ pub(crate) async fn settle_keys(
     }
     let mut catalog = Catalog::clone(&catalog);
     catalog.put(table);
-    super::write_difference(context, transaction, &catalog)?;
-    super::make_current(context, catalog);
+    write_difference(context, transaction, &catalog)?;
+    make_current(context, catalog);
     Ok(lay_out(&context.catalog())?)
 }
 

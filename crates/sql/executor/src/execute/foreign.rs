@@ -26,11 +26,11 @@ use transaction::{Isolation, LockMode, Reading, Transaction, Wait, existence_key
 use types::{Error, Type, Value, code};
 
 pub(super) use self::circle::written_before;
-pub use self::loaded::{PackedKeys, Parents};
+pub use self::loaded::Parents;
 use super::Execution;
 use super::apply::{Change, Changes, MOST_PREFETCHED, complete_update, write};
 use super::lock::lock_rows;
-use crate::context::{Context, Obligation, Side};
+use crate::context::{Context, Obligation, PackedKeys, Side};
 use crate::failure::{Failure, Outcome, show};
 use crate::table_locks;
 

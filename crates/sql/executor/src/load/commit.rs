@@ -13,21 +13,21 @@ use protocol::row::Columns;
 use protocol::{HashSet, Key, TableId, timing};
 use transaction::{Error, KnownChanges, Reading, Regained, STORAGE_IS_SLOW, Transaction, Wait};
 
-use super::{Spill, first_key};
+use super::Spill;
 use crate::catalog_store::{object_key, retire};
 use crate::context::Context;
 use crate::ddl;
+use crate::execute::first_key;
 use crate::execute::overruled_sequences;
 use crate::failure::{Failure, Outcome};
 use crate::services::TIMEOUTS;
+use crate::stage::{age, explain_loss};
 use crate::survey::{Answer, Question};
 use crate::table_locks;
 
 const PAUSE_BETWEEN_TRIES: Duration = Duration::from_millis(100);
 /// A commit waits for storage for this long, or for as long as its transaction has taken.
 const LEAST_WAIT_FOR_STORAGE: Duration = timing::IDLE_TIMEOUT;
-/// A transaction that has taken longer and then loses to a writer would lose again, so its client is told at once.
-const LONGEST_REPEATED: Duration = Duration::from_secs(5);
 
 /// `before` is the committed catalog that the transaction has worked from.
 pub async fn commit(context: &Context, transaction: &Transaction, before: &Catalog) -> Outcome<()> {
@@ -73,20 +73,6 @@ pub fn may_catch_up(
 /// Must come before `newer` takes the place of `before`, since [`commit`] looks only for later changes.
 pub async fn check_fit(transaction: &Transaction, before: &Catalog, newer: &Catalog) -> Outcome<()> {
     Ok(transaction.check_fit_of_schema(|| ddl::keys_changed_between(before, newer)).await?)
-}
-
-/// Keeps long work that has lost to a writer from being run again unasked.
-pub(crate) fn explain_loss(context: &Context, failure: Failure) -> Failure {
-    if failure.is_conflict() && age(context) > LONGEST_REPEATED {
-        let hint = "Nothing was changed. Run it again while no other transaction writes the tables involved.";
-        return failure.into_error(context).with_hint(hint).into();
-    }
-    failure
-}
-
-fn age(context: &Context) -> Duration {
-    let micros = context.services.host.now_micros() - context.transaction_time.get();
-    Duration::from_micros(micros.try_into().unwrap_or(0))
 }
 
 fn is_slow_storage(failure: &Failure) -> bool {

@@ -15,7 +15,7 @@ use types::{Error, Result, Value, code};
 
 use super::{TEST_DECODING, past};
 use crate::context::Context;
-use crate::ddl::publishing_key;
+use crate::ddl::difference::publishing_key;
 use crate::execute::{Change, Changes, complete_row, pace, unique_violation};
 use crate::failure::Outcome;
 

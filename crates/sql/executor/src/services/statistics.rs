@@ -20,8 +20,8 @@ use protocol::{HashMap, Key, KeyRange, TableId, Time};
 use transaction::{Reading, Transaction};
 use types::Type;
 
-use crate::execute::pace;
 use crate::failure::Outcome;
+use crate::pace::pace;
 
 /// Every bucket is asked for this many rows, which is all of a small table.
 const GLANCE_ROWS: u32 = 4;

@@ -3,6 +3,8 @@
 use std::borrow::Cow;
 
 use catalog::*;
+use parser::ast;
+use planner::bind::column_name;
 use types::{NO_MODIFIER, Type};
 
 use super::{SYSTEM_SCHEMAS, Sight, SystemTable, TABLES};
@@ -205,8 +207,7 @@ impl Sight<'_> {
                 });
                 let mut columns: Vec<Cow<Column>> =
                     keys.chain(index.included.iter().map(|&place| copy(&table.columns[place]))).collect();
-                let names =
-                    crate::ddl::distinct_labels(&columns.iter().map(|it| &it.name).collect::<Vec<_>>());
+                let names = distinct_labels(&columns.iter().map(|it| &it.name).collect::<Vec<_>>());
                 columns.iter_mut().zip(names).for_each(|(column, name)| column.to_mut().name = name);
                 columns
             }
@@ -218,7 +219,7 @@ impl Sight<'_> {
         let binder = planner::bind::Binder::new(self.context, &self.catalog).unrestricted();
         let parsed =
             parser::parse_expression(&binder.print(expression, planner::bind::Subject::Table(table)));
-        parsed.as_ref().map_or("expr", crate::ddl::expression_label).into()
+        parsed.as_ref().map_or("expr", expression_label).into()
     }
 
     fn type_of(&self, table: &Table, expression: &catalog::Sql) -> types::Result<Type> {
@@ -268,4 +269,21 @@ impl Sight<'_> {
 /// The catalog's vectors have elements, but are not their elements' arrays.
 pub fn array_element(ty: Type) -> Option<Type> {
     ty.element().filter(|element| element.array() == Some(ty))
+}
+
+/// The names of an index's columns. One that comes again gets a number.
+pub(crate) fn distinct_labels(labels: &[impl AsRef<str>]) -> Vec<String> {
+    let mut distinct = Vec::new();
+    for label in labels.iter().map(AsRef::as_ref) {
+        let mut choices =
+            [label.to_owned()].into_iter().chain((1..).map(|number| format!("{label}{number}")));
+        let is_free = |choice: &String| !governor::paced(&distinct).any(|taken| taken == choice);
+        distinct.push(choices.find(is_free).expect("some number is free"));
+    }
+    distinct
+}
+
+/// What stands for a key that is an expression, in the name that its index is given.
+pub fn expression_label(expression: &ast::Node) -> &str {
+    if let (name, true) = column_name(expression) { name } else { "expr" }
 }

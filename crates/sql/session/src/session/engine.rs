@@ -4,6 +4,7 @@ use std::cell::RefCell;
 use std::hash::BuildHasher;
 use std::rc::Rc;
 
+use executor::abandoned::reclaim_leases;
 use executor::activity::Sessions;
 use executor::client::Host;
 use executor::failure::stoppable;
@@ -89,7 +90,7 @@ impl Engine {
     /// The work that belongs to no statement. It never returns: run it beside the sessions.
     pub async fn tidy(self: Rc<Self>) {
         let services = &self.services;
-        let leases = join3(services.renew_leases(), services.reclaim_leases(), services.reap_slots());
+        let leases = join3(services.renew_leases(), reclaim_leases(services), services.reap_slots());
         let locks = join(services.tend_locks(), self.sessions.confirm_long_holders(&services.database));
         let sequences = join(services.restock_sequences(), services.watch_for_recalls());
         let retired = join(services.empty_retired(), services.delete_retired_rights());

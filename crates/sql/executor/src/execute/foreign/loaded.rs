@@ -5,16 +5,15 @@
 use std::collections::BTreeSet;
 
 use catalog::{ForeignKey, Table};
-use protocol::row::Cell;
 use protocol::{Key, TableId};
 use transaction::{Reading, Transaction};
-use types::{Type, Value};
+use types::Value;
 
 use super::{
     Keys, MOST_REQUIRED_PARENTS, is_mixed, key_of, parent_keys, parents_without_nulls, put_off_children,
     require_all_parents,
 };
-use crate::context::Context;
+use crate::context::{Context, PackedKeys};
 use crate::failure::Outcome;
 
 /// What a transaction takes to remember one read, beside a long key.
@@ -54,7 +53,7 @@ impl Parents {
             }
         }
         let types = key.columns.iter().map(|&place| child.columns[place].ty).collect();
-        let missing = PackedKeys { types, cells: Vec::new() };
+        let missing = PackedKeys::new(types);
         let mut parents = Parents { found: Some(BTreeSet::new()), found_bytes: 0, missing };
         for rows in rows() {
             let (partial, whole): (Vec<_>, Vec<_>) = keys_of(rows?, &key.columns)
@@ -83,11 +82,11 @@ impl Parents {
                 }
             }
             parents.found.take_if(|found| found.len() > MOST_REQUIRED_PARENTS);
-            if !parents.missing.cells.is_empty() && !context.is_deferred(key) {
+            if !parents.missing.is_empty() && !context.is_deferred(key) {
                 return Ok(None);
             }
         }
-        parents.missing.cells.shrink_to_fit();
+        parents.missing.shrink_to_fit();
         Ok(Some(parents))
     }
 
@@ -110,13 +109,13 @@ impl Parents {
 
     fn memory(&self) -> usize {
         let of_reads = self.found.as_ref().map_or(0, |_| self.count() * MEMORY_PER_READ + self.found_bytes);
-        of_reads + self.missing.cells.capacity()
+        of_reads + self.missing.memory_bytes()
     }
 
     /// Has the commit fail if one has gone. The snapshot must still be that at which they were found.
     pub fn require(self, context: &Context, transaction: &Transaction, child: &Table, key: &ForeignKey) {
         transaction.guard_schema(TableId(key.parent));
-        if !self.missing.cells.is_empty() {
+        if !self.missing.is_empty() {
             put_off_children(context, child, key, Keys::new(), Some(self.missing.into()));
         }
         let Some(found) = self.found else { return require_all_parents(context, transaction, key) };
@@ -125,31 +124,5 @@ impl Parents {
             // If the constraint is the transaction's own, others do not know to retire a parent that they delete.
             transaction.require_if_redefined(parent);
         }
-    }
-}
-
-/// Values of a foreign key, as their cells one after another.
-pub struct PackedKeys {
-    types: Vec<Type>,
-    cells: Vec<u8>,
-}
-
-impl PackedKeys {
-    fn push(&mut self, values: &[Value]) {
-        let mut scratch = Vec::new();
-        values.iter().for_each(|value| value.to_cell(&mut scratch).write(&mut self.cells));
-    }
-
-    pub(super) fn add_to(&self, keys: &mut Keys) -> types::Result<()> {
-        let mut rest = &self.cells[..];
-        while !rest.is_empty() {
-            governor::work(1);
-            let mut values = Vec::with_capacity(self.types.len());
-            for &ty in &self.types {
-                values.push(Value::from_cell(Cell::take(&mut rest).expect("it was written whole"), ty)?);
-            }
-            keys.insert(values);
-        }
-        Ok(())
     }
 }

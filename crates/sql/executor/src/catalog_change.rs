@@ -1,0 +1,50 @@
+//! Writes an edited catalog, and makes it the transaction's own.
+//!
+//! Changes of schema do that, but so does the first write to an index whose time zone is not yet recorded.
+
+use std::rc::Rc;
+
+use catalog::{AuthorSettings, Catalog, Object, Oid};
+use protocol::HashSet;
+use transaction::Transaction;
+use types::{Environment, Result};
+
+use crate::context::Context;
+use crate::ddl::difference::Difference;
+use crate::ddl::stale;
+use crate::failure::Outcome;
+
+/// Writes how `catalog` differs from the transaction's own, and takes no lock.
+pub(crate) fn write_difference(
+    context: &Context,
+    transaction: &Transaction,
+    catalog: &Catalog,
+) -> Outcome<()> {
+    let mut difference = Difference::default();
+    difference.add(&context.catalog(), catalog);
+    difference.write(transaction)
+}
+
+/// Makes an edited catalog, which has been written, the transaction's own.
+pub(crate) fn make_current(context: &Context, mut catalog: Catalog) {
+    stale::note_own_change(context, &catalog);
+    let state = &mut *context.state.borrow_mut();
+    let known: HashSet<Oid> = state.catalog.storages().collect();
+    state.staged.own_storage.extend(catalog.storages().filter(|storage| !known.contains(storage)));
+    let known: HashSet<u64> = state.catalog.sequences().map(|sequence| sequence.incarnation).collect();
+    let incarnations = catalog.sequences().map(|sequence| sequence.incarnation);
+    state.staged.own_incarnations.extend(incarnations.filter(|it| !known.contains(it)));
+    let objects = catalog.objects().map(Object::oid);
+    state.staged.own_objects.extend(objects.filter(|&oid| state.catalog.get(oid).is_none()));
+    catalog.is_private = true;
+    state.catalog = Rc::new(catalog);
+}
+
+pub(crate) fn author_settings(context: &Context) -> Result<AuthorSettings> {
+    let settings = context.settings();
+    Ok(AuthorSettings {
+        time_zone: settings.get("timezone")?.to_owned(),
+        date_order: settings.styles.date_order,
+        time: context.transaction_time(),
+    })
+}
