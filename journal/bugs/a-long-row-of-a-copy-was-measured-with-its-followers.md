@@ -6,7 +6,7 @@ On 95d1de0c, a `COPY FROM` of a row of 66 MB and thirty of 1 MB failed with 5400
 
 ## Cause
 
-The decoder (`executor/src/copy/format.rs`) tries an unfinished row again only when twice as much has arrived. Past 32 MiB, that is more than the bound on a row.
+The decoder (`bulk/src/copy/format.rs`) tries an unfinished row again only when twice as much has arrived. Past 32 MiB, that is more than the bound on a row.
 So the buffer reached the bound first, with the whole row and its followers in it.
 
 ## Fix

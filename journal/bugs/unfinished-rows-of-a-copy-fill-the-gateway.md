@@ -9,7 +9,7 @@ That is on 95d1de0c. The joining of short messages is not the cause: the ten ses
 
 ## Cause
 
-The decoder keeps up to 64 MiB of a row (`feed` in `executor/src/copy/format.rs`), and nothing asked for memory until the row was whole.
+The decoder keeps up to 64 MiB of a row (`feed` in `bulk/src/copy/format.rs`), and nothing asked for memory until the row was whole.
 The messages are small and complete, so [the bound on unfinished ones](unfinished-messages-added-up.md) does not apply.
 
 ## Fix

@@ -24,7 +24,7 @@ impl Schema {
     /// `rows` are all those of the catalog's own table.
     pub fn of(database: &str, rows: &Rows) -> Result<Schema> {
         let load =
-            |database| executor::catalog_store::from_rows(rows.iter().cloned(), database).map_err(plain);
+            |database| context::catalog_store::from_rows(rows.iter().cloned(), database).map_err(plain);
         let catalog = load(load(FIRST_DATABASE)?.database_oid(database).map_err(plain)?)?;
         Ok(Schema { catalog, names_objects: false })
     }

@@ -62,7 +62,7 @@ impl Tables {
     fn of(rows: &Rows) -> Result<Tables> {
         let is_of_catalog = |(key, _): &(Key, Bytes)| key.table() == Some(catalog::CATALOG);
         let rows: Rows = rows.iter().filter(|row| is_of_catalog(row)).cloned().collect();
-        let first = executor::catalog_store::from_rows(rows.clone(), FIRST_DATABASE).map_err(plain)?;
+        let first = context::catalog_store::from_rows(rows.clone(), FIRST_DATABASE).map_err(plain)?;
         let mut tables = BTreeMap::new();
         for object in first.objects() {
             let Object::Database(database) = object else { continue };

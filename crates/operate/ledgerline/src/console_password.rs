@@ -8,7 +8,7 @@ use anyhow::{Result, anyhow};
 use backup::Cluster;
 use catalog::Verifier;
 use console::{Monitor, Passwords};
-use executor::catalog_store;
+use context::catalog_store;
 use futures_util::future::LocalBoxFuture;
 use protocol::Node;
 use runtime::Access;

@@ -2,31 +2,28 @@
 //!
 //! Changes of schema do that, but so does the first write to an index whose time zone is not yet recorded.
 
+pub mod difference;
+
 use std::rc::Rc;
 
 use catalog::{AuthorSettings, Catalog, Object, Oid};
+use context::failure::Outcome;
+use context::{Context, stale};
 use protocol::HashSet;
 use transaction::Transaction;
 use types::{Environment, Result};
 
-use crate::context::Context;
-use crate::ddl::difference::Difference;
-use crate::ddl::stale;
-use crate::failure::Outcome;
+use self::difference::Difference;
 
 /// Writes how `catalog` differs from the transaction's own, and takes no lock.
-pub(crate) fn write_difference(
-    context: &Context,
-    transaction: &Transaction,
-    catalog: &Catalog,
-) -> Outcome<()> {
+pub fn write_difference(context: &Context, transaction: &Transaction, catalog: &Catalog) -> Outcome<()> {
     let mut difference = Difference::default();
     difference.add(&context.catalog(), catalog);
     difference.write(transaction)
 }
 
 /// Makes an edited catalog, which has been written, the transaction's own.
-pub(crate) fn make_current(context: &Context, mut catalog: Catalog) {
+pub fn make_current(context: &Context, mut catalog: Catalog) {
     stale::note_own_change(context, &catalog);
     let state = &mut *context.state.borrow_mut();
     let known: HashSet<Oid> = state.catalog.storages().collect();
@@ -40,7 +37,7 @@ pub(crate) fn make_current(context: &Context, mut catalog: Catalog) {
     state.catalog = Rc::new(catalog);
 }
 
-pub(crate) fn author_settings(context: &Context) -> Result<AuthorSettings> {
+pub fn author_settings(context: &Context) -> Result<AuthorSettings> {
     let settings = context.settings();
     Ok(AuthorSettings {
         time_zone: settings.get("timezone")?.to_owned(),

@@ -2,6 +2,8 @@
 
 use std::cell::RefCell;
 
+use context::Context;
+use context::failure::Outcome;
 use parser::{ast, boolean_option, text_option, unpack};
 use planner::expression::{Expr, Op, Slot};
 use planner::plan::{Action, JoinMethod, KeyValues, Node, Plan, Program, Scan, Write};
@@ -9,9 +11,7 @@ use protocol::HashMap;
 use transaction::Transaction;
 use types::{Error, Fixed, Result, Value};
 
-use crate::context::Context;
-use crate::execute::Execution;
-use crate::failure::Outcome;
+use crate::Execution;
 
 type Counts = HashMap<*const Plan, (u64, u64)>;
 

@@ -1,35 +1,33 @@
-//! Runs one statement in one transaction.
+//! Runs the plan of one query or write in one transaction.
 //!
-//! [`execute`] runs the plan of a query or a write, [`ddl`] changes the schema, and [`copy`] and
-//! [`explain`] do what their statements say. [`load`] takes more rows than fit in one commit. Each sees its session through a [`context::Context`], and
-//! its thread through [`services::Services`]. A statement that stops says why with a
-//! [`failure::Failure`].
+//! An [`Execution`] is one run of a plan. `query` has its operators, `write` changes rows and enforces constraints,
+//! `locking` locks rows and tests them again after a wait, and `routine` runs functions, procedures and triggers.
 //!
-//! This is the lowest layer of SQL that knows `transaction`. It must never know a prepared statement,
-//! a portal or a socket, nor decide when the client's transaction begins, ends or is run again.
+//! It must never know a prepared statement, a portal or a socket, nor decide when the client's transaction begins, ends
+//! or is run again.
 
-pub mod abandoned;
-pub mod activity;
-mod catalog_change;
-pub mod catalog_store;
-pub mod client;
-pub mod context;
-pub mod copy;
-pub mod ddl;
-mod environment;
-pub mod execute;
+pub mod catalog_change;
+mod execution;
 pub mod explain;
-pub mod failure;
-pub mod load;
-pub mod notifications;
-mod pace;
-pub mod replication;
-mod report;
-mod retired;
-pub mod services;
-pub mod settings;
-mod stage;
-pub mod survey;
-pub mod system;
-pub mod table_locks;
-pub mod temporary;
+mod locking;
+mod query;
+mod routine;
+mod write;
+
+pub use self::execution::{Cursor, Execution, Lookout};
+pub use self::locking::candidates::{Candidate, Candidates, LockingQuery};
+pub use self::locking::lock_rows_to_write;
+pub use self::query::first_key::first_key;
+pub use self::query::memory::Reservation;
+pub use self::query::reader::{Batches, TableReader};
+pub use self::routine::check_body;
+pub use self::write::apply::{
+    Change, Changes, apply, complete_copy, complete_row, complete_update, duplicate_in_new_index,
+    duplicate_key, unique_violation, write,
+};
+pub use self::write::foreign::{Parents, Validation, check_deferred, verify};
+pub use self::write::mirror::{
+    carried_values, checks_of_copies, copy_old_rows, is_carried, successor_values,
+};
+pub use self::write::trail;
+pub use self::write::unsteady::settle_keys;

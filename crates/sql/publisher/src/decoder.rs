@@ -25,8 +25,9 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use catalog::{CATALOG, Catalog, LEASES, Object, Oid, Table};
-use executor::context::Context;
-use executor::replication::{Definition, LSN_BITS_WITHIN_EPOCH, OpenLoad, Past, Truncation};
+use context::Context;
+use context::replication::{LSN_BITS_WITHIN_EPOCH, OpenLoad, Past};
+use executor::trail::{Definition, Truncation};
 use protocol::{AttemptId, Epoch, HashMap, HashSet, Key, TableId};
 use transaction::RowChange;
 use types::{Lsn, Result};

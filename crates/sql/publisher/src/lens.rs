@@ -4,8 +4,8 @@
 use std::rc::Rc;
 
 use catalog::{Catalog, Table};
-use executor::context::Context;
-use executor::replication::Definition;
+use context::Context;
+use executor::trail::Definition;
 use protocol::HashMap;
 
 use crate::decoder::{Commit, Event};

@@ -9,8 +9,8 @@ use std::task::{self, Poll};
 use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes};
-use executor::context::Context;
-use executor::failure::Failure;
+use context::Context;
+use context::failure::Failure;
 use protocol::Time;
 use types::{Error, Lsn, Result, calendar, code};
 

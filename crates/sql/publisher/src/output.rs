@@ -6,8 +6,8 @@ mod test_decoding;
 use std::rc::Rc;
 
 use catalog::{Catalog, IndexKind, PublishedAction, Table};
-use executor::context::Context;
-use executor::replication::{Definition, Truncation};
+use context::Context;
+use executor::trail::{Definition, Truncation};
 use types::{Error, Lsn, Result, Value, code};
 
 use crate::command::Options;

@@ -8,8 +8,8 @@ use std::cell::{Cell, RefCell};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use executor::client::Host;
-use executor::temporary::TemporaryFile;
+use context::client::Host;
+use context::temporary::TemporaryFile;
 use serde::{Deserialize, Serialize};
 use types::{Error, Result, code};
 use xxhash_rust::xxh3::xxh3_128;

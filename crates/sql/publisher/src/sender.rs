@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use catalog::{Catalog, ColumnState, PublishedAction, Table};
-use executor::context::Context;
-use executor::failure::{Failure, Outcome};
-use executor::replication::{HeldSlot, OpenLoad, Past, epoch_before, lsn_after};
+use context::Context;
+use context::failure::{Failure, Outcome};
+use context::replication::{HeldSlot, OpenLoad, Past, epoch_before, lsn_after};
 use protocol::{Epoch, HashMap, HashSet, KeyRange, TableId, Time, codec};
 use transaction::{Database, LogQuery, RowChange, Tables};
 use types::{Lsn, Result, Value, calendar};

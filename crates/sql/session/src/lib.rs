@@ -12,12 +12,12 @@
 mod session;
 
 pub use catalog::Verifier;
-pub use executor::client::{BulkSizes, Canceller, Client, Completion, Formats, Host, Stride};
-pub use executor::context::Termination;
-pub use executor::survey::{
+pub use context::Termination;
+pub use context::client::{BulkSizes, Canceller, Client, Completion, Formats, Host, Stride};
+pub use context::survey::{
     Answer, CancelKey, Costs, Question, Runner, StatementReport, Status, Stop, Survey,
 };
-pub use executor::temporary::TemporaryFile;
+pub use context::temporary::TemporaryFile;
 pub use governor::STACK_BYTES;
 pub use planner::plan::OutputColumn;
 pub use publisher::{Duplex, Incoming};

@@ -4,7 +4,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use crate::support::{Connection, Transcript, World};
-use executor::replication::{epoch_before, lsn_after};
+use context::replication::{epoch_before, lsn_after};
 use futures_util::future::{Either, join, select};
 use protocol::{Epoch, NodeId, Role};
 use session::{BulkSizes, Stride};

@@ -160,7 +160,7 @@ pub fn translate(release: Release, old_rows: &Rows) -> Result<Rows> {
     founder.owns.extend(objects.filter(|&oid| catalog.owner(oid) == catalog::NOBODY));
     catalog.put(founder);
 
-    let mut rows = executor::catalog_store::to_rows(&catalog);
+    let mut rows = context::catalog_store::to_rows(&catalog);
     rows.extend(counter.map(|row| (Key::new(0, OID_COUNTER, &[]), row)));
     Ok(rows)
 }

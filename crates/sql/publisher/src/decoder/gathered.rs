@@ -6,8 +6,8 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use catalog::{CATALOG, LEASES, Oid};
-use executor::client::Host;
-use executor::replication::OpenLoad;
+use context::client::Host;
+use context::replication::OpenLoad;
 use protocol::{AttemptId, HashSet, Key, TableId};
 use serde::{Deserialize, Serialize};
 use transaction::{Arrival, Gather, RowChange};

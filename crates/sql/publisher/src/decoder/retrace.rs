@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use catalog::{Catalog, Object, Oid, Table, corrupt};
-use executor::replication::{Definition, Remark, Truncation};
+use executor::trail::{Definition, Remark, Truncation};
 use protocol::{AttemptId, HashMap, Key, TableId, codec, row};
 use transaction::{Found, Step, Trail, TrailReader};
 use types::Result;

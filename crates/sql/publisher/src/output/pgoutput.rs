@@ -5,8 +5,8 @@ use std::rc::Rc;
 
 use bytes::BufMut;
 use catalog::{Catalog, Column, Generated, Object, Oid, Publication, PublishedAction, Table};
-use executor::context::Context;
-use executor::replication::{Definition, Truncation};
+use context::Context;
+use executor::trail::{Definition, Truncation};
 use parser::split_identifiers;
 use protocol::HashMap;
 use types::{Error, Lsn, Result, Value, code};

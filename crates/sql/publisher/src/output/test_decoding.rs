@@ -3,8 +3,8 @@
 use std::rc::Rc;
 
 use catalog::{PublishedAction, Table};
-use executor::context::Context;
-use executor::replication::Truncation;
+use context::Context;
+use executor::trail::Truncation;
 use types::{Environment, Lsn, Result, Type, Value, quote_identifier, to_text};
 
 use super::{Output, Row, invalid_option, is_identifying};

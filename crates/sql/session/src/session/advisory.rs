@@ -1,6 +1,6 @@
 //! When a statement's calls of the functions for a session's advisory locks take effect.
 
-use executor::failure::Failure;
+use context::failure::Failure;
 
 use super::Session;
 

@@ -7,7 +7,7 @@ use std::cell::RefCell;
 use std::task::Poll;
 use std::time::Duration;
 
-use executor::services::Services;
+use context::services::Services;
 use futures_util::future::LocalBoxFuture;
 
 /// With the time at which it rings.

@@ -2,10 +2,9 @@
 
 use std::rc::Rc;
 
-use executor::context::{Revocable, Staged};
-use executor::failure::{Failure, Outcome};
-use executor::load;
-use executor::{ddl, execute, replication};
+use bulk::load;
+use context::failure::{Failure, Outcome};
+use context::{Revocable, Staged};
 use parser::{Syntax, ast, literal_text, required, unpack};
 use transaction::{Isolation, Savepoint, Transaction};
 use types::{Error, Result, code};
@@ -118,7 +117,7 @@ impl Session {
         let Some(open) = &self.open else { return Ok(()) };
         let checked = async {
             if self.context.has_obligations() {
-                let checks = execute::check_deferred(&self.context, &open.transaction, |_| false);
+                let checks = executor::check_deferred(&self.context, &open.transaction, |_| false);
                 Box::pin(self.interruptible(checks)).await?;
             }
             if !self.context.locks.are_none() && self.context.has_snapshot.get() {
@@ -126,8 +125,12 @@ impl Session {
                 Box::pin(self.interruptible(fence)).await?;
             }
             if !open.transaction.given_up_tables().is_empty() {
-                Box::pin(replication::require_trail(&self.context, &open.transaction, &open.before.catalog))
-                    .await?;
+                Box::pin(executor::trail::require_trail(
+                    &self.context,
+                    &open.transaction,
+                    &open.before.catalog,
+                ))
+                .await?;
             }
             Ok(())
         };
@@ -194,7 +197,7 @@ impl Session {
     /// Does what temporary tables ask for ON COMMIT, once their deferred constraints have been checked.
     async fn settle_temporary_tables(&mut self) -> Outcome<()> {
         let transaction = self.load_catalog().await?;
-        self.interruptible(execute::check_deferred(&self.context, &transaction, |_| false)).await?;
+        self.interruptible(executor::check_deferred(&self.context, &transaction, |_| false)).await?;
         self.edit_catalog(async |session, transaction| {
             ddl::prepare_commit(&session.context, transaction).await
         })
@@ -232,7 +235,7 @@ impl Session {
         state.staged = Staged::default();
         self.context.has_snapshot.set(false);
         self.context.rights.forget();
-        self.context.exports.withdraw(executor::context::Exporter::Transaction);
+        self.context.exports.withdraw(context::Exporter::Transaction);
         self.context.locks.end_transaction();
         self.context.learn_from_inserts();
         self.governor.end_transaction();

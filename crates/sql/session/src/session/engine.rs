@@ -4,12 +4,12 @@ use std::cell::RefCell;
 use std::hash::BuildHasher;
 use std::rc::Rc;
 
-use executor::abandoned::reclaim_leases;
-use executor::activity::Sessions;
-use executor::client::Host;
-use executor::failure::stoppable;
-use executor::services::Services;
-use executor::survey::{Answer, Question};
+use context::activity::Sessions;
+use context::client::Host;
+use context::failure::stoppable;
+use context::services::Services;
+use context::survey::{Answer, Question};
+use ddl::abandoned::reclaim_leases;
 use futures_util::future::{join, join3, join4};
 use parser::parse;
 use protocol::{HashMap, HashSet};

@@ -6,9 +6,8 @@ use std::rc::Rc;
 use std::task::Poll;
 use std::time::Duration;
 
-use executor::ddl;
-use executor::failure::Outcome;
-use executor::services::Services;
+use context::failure::Outcome;
+use context::services::Services;
 use governor::{Governor, Limits, Pause, Stop, WorkingSet};
 use protocol::{Epoch, HashMap};
 use transaction::Transaction;
@@ -128,7 +127,7 @@ impl Session {
 
     /// A script of many short statements can be preempted and cancelled too.
     pub(super) fn check_between_statements(&self) -> Outcome<()> {
-        executor::execute::pace(1);
+        context::pace(1);
         if self.canceller.0.is_raised() { Err(types::stopped(Stop::Cancelled).into()) } else { Ok(()) }
     }
 

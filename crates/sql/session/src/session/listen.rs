@@ -7,7 +7,7 @@ use std::io;
 use std::rc::Rc;
 use std::task::Poll;
 
-use executor::failure::{Failure, Outcome};
+use context::failure::{Failure, Outcome};
 use protocol::Epoch;
 use transaction::{Listener, Notification, Room};
 use types::Result;

@@ -6,9 +6,9 @@
 use std::rc::Rc;
 
 use catalog::Table;
-use executor::context::Context;
-use executor::failure::stoppable;
-use executor::settings::Settings;
+use context::Context;
+use context::failure::stoppable;
+use context::settings::Settings;
 use planner::bind;
 use planner::plan::{Program, TimeLiterals};
 use types::{Result, Type};

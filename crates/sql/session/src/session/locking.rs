@@ -11,9 +11,9 @@ use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use std::rc::Rc;
 
-use executor::context::Context;
-use executor::execute::{Candidate, Candidates, Execution, LockingQuery};
-use executor::failure::{Failure, Outcome};
+use context::Context;
+use context::failure::{Failure, Outcome};
+use executor::{Candidate, Candidates, Execution, LockingQuery};
 use planner::plan::{LockWait, Program};
 use protocol::{Epoch, HashMap, Key};
 use transaction::{FirstRun, Isolation, Past, Transaction};

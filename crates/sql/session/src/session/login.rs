@@ -4,9 +4,9 @@ use std::net::SocketAddr;
 use std::rc::Rc;
 
 use catalog::{Catalog, EVERYONE, FIRST_DATABASE_NAMES, FOUNDER, FOUNDER_NAME, Privileges, denied};
-use executor::context::Context;
-use executor::settings::{READ_COMMITTED, Settings};
-use executor::survey::CancelKey;
+use context::Context;
+use context::settings::{READ_COMMITTED, Settings};
+use context::survey::CancelKey;
 use types::{Error, Result, code};
 
 use super::Session;
@@ -116,7 +116,7 @@ fn settings_at_login(
 ) -> Result<Rc<Settings>> {
     let user = (context.login, context.user.as_str());
     let mut settings = Settings::new(&context.user)?;
-    context.assume(&mut settings, user, executor::settings::NO_ROLE, catalog)?;
+    context.assume(&mut settings, user, context::settings::NO_ROLE, catalog)?;
     catalog.database_by_oid(context.database).inspect(|database| settings.show_locale(&database.locale));
     let is_of_database = |name: &str, value: &str| {
         let mut defaults = catalog.database_by_oid(context.database).into_iter().flat_map(|it| &it.defaults);

@@ -5,7 +5,7 @@
 use std::rc::Rc;
 
 use catalog::Object;
-use executor::context::Context;
+use context::Context;
 use parser::refuse;
 use planner::plan::{Layout, Program};
 use transaction::{Past, Transaction};

@@ -8,7 +8,7 @@
 use std::cell::Cell;
 use std::time::Duration;
 
-use executor::failure::{Failure, Outcome};
+use context::failure::{Failure, Outcome};
 use flow::TokenBucket;
 use protocol::{Time, timing};
 use types::Result;

@@ -5,7 +5,7 @@
 use std::collections::VecDeque;
 use std::rc::Rc;
 
-use executor::failure::Outcome;
+use context::failure::Outcome;
 use parser::{Syntax, ast};
 use transaction::Past;
 use types::{Error, Result, Text, Value, code};
@@ -351,7 +351,7 @@ fn must_be_alone(statement: &Syntax) -> bool {
         Syntax::VacuumStmt(vacuum) => vacuum.is_vacuumcmd,
         Syntax::IndexStmt(index) => index.concurrent,
         Syntax::DropStmt(drop) => drop.concurrent,
-        Syntax::ReindexStmt(reindex) => executor::ddl::reindex_must_be_alone(reindex),
+        Syntax::ReindexStmt(reindex) => ddl::reindex_must_be_alone(reindex),
         _ => false,
     }
 }

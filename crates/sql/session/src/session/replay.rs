@@ -10,8 +10,8 @@
 use std::ops::Range;
 use std::rc::Rc;
 
-use executor::context::Mark;
-use executor::failure::{Failure, Outcome};
+use context::Mark;
+use context::failure::{Failure, Outcome};
 use parser::{Syntax, ast};
 use protocol::HashMap;
 use types::{Text, Value, code};

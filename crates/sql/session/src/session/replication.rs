@@ -1,8 +1,8 @@
 //! A connection that was opened with `replication=database`, and so takes replication commands besides SQL.
 
-use executor::activity::shown_query;
-use executor::context::Exporter;
-use executor::failure::Outcome;
+use context::Exporter;
+use context::activity::shown_query;
+use context::failure::Outcome;
 use governor::Limits;
 use parser::parse_boolean;
 use protocol::Node;

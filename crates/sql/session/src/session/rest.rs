@@ -9,10 +9,10 @@ use std::future::poll_fn;
 use std::rc::Rc;
 use std::task::Poll;
 
-use executor::context::Context;
-use executor::execute::{Execution, Reservation, pace};
-use executor::failure::{Failure, Outcome};
-use executor::settings::Settings;
+use context::failure::{Failure, Outcome};
+use context::settings::Settings;
+use context::{Context, pace};
+use executor::{Execution, Reservation};
 use futures_util::future::LocalBoxFuture;
 use parser::refuse;
 use planner::plan::Program;

@@ -3,9 +3,8 @@
 //! Such a statement may change the schema and the settings, and raise notices. So before it is run again, all of that
 //! is put back, and it is planned afresh under the catalog that goes with its new snapshot.
 
-use executor::context::Context;
-use executor::failure::{Failure, Outcome};
-use executor::{ddl, settings};
+use context::failure::{Failure, Outcome};
+use context::{Context, settings};
 use futures_util::future::LocalBoxFuture;
 use parser::{Syntax, ast, refuse, required};
 use planner::bind;

@@ -3,11 +3,10 @@
 use std::pin::pin;
 use std::rc::Rc;
 
-use executor::context::Context;
-use executor::execute::{Execution, Lookout};
-use executor::failure::{Failure, Outcome};
-use executor::load;
-use executor::table_locks;
+use bulk::load;
+use context::failure::{Failure, Outcome};
+use context::{Context, table_locks};
+use executor::{Execution, Lookout};
 use parser::Syntax;
 use planner::plan::Program;
 use transaction::admission::Class;

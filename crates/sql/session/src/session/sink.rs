@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::hash::{BuildHasher, Hash};
 
 use bytes::Bytes;
-use executor::context::Context;
+use context::Context;
 use futures_util::future::LocalBoxFuture;
 use transaction::{Past, RowVersion};
 use types::{Environment, Error, Result, Value, code};

@@ -14,10 +14,8 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
-use executor::catalog_store;
-use executor::context::Context;
-use executor::failure::{Failure, Outcome};
-use executor::table_locks;
+use context::failure::{Failure, Outcome};
+use context::{Context, catalog_store, table_locks};
 use protocol::Time;
 use transaction::{Isolation, Transaction};
 use types::Type;
@@ -168,7 +166,7 @@ impl Session {
         let (mut catalog, version) = (None, transaction.schema_version().await?);
         let load = async |reader: &Transaction| context.services.catalog(reader, context.database).await;
         let committed = transaction.delegate(transaction.without_own_writes(), load).await?;
-        executor::load::check_fit(transaction, &open.before.catalog, &committed).await?;
+        bulk::load::check_fit(transaction, &open.before.catalog, &committed).await?;
         if context.catalog().is_private {
             let began = context.services.database.now();
             let mut own = catalog_store::load(transaction, context.database).await?;

@@ -4,10 +4,8 @@
 
 use std::cell::Cell;
 
-use executor::failure::{Failure, Outcome};
-use executor::load::{self, Spill};
-use executor::replication;
-
+use bulk::load::{self, Spill};
+use context::failure::{Failure, Outcome};
 use transaction::Transaction;
 
 use super::Session;
@@ -69,7 +67,7 @@ impl Session {
         {
             return Err(failure);
         }
-        replication::require_trail(&self.context, &open.transaction, &open.before.catalog).await?;
+        executor::trail::require_trail(&self.context, &open.transaction, &open.before.catalog).await?;
         load::commit(&self.context, &open.transaction, &open.before.catalog).await
     }
 }

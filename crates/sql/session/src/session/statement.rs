@@ -5,8 +5,8 @@ use std::cell::{Cell, OnceCell, RefCell};
 use std::rc::{Rc, Weak};
 
 use catalog::Catalog;
-use executor::context::{Circumstances, Context};
-use executor::failure::stoppable;
+use context::failure::stoppable;
+use context::{Circumstances, Context};
 use parser::Syntax;
 use planner::bind;
 use planner::plan::Program;

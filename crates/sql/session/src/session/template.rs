@@ -6,7 +6,7 @@
 
 use std::fmt::Write;
 
-use executor::failure::{Outcome, stoppable};
+use context::failure::{Outcome, stoppable};
 use types::{Type, Value};
 
 use super::statement::Script;

@@ -3,11 +3,11 @@
 use std::hash::BuildHasher;
 use std::rc::Rc;
 
-use executor::context::Context;
-use executor::ddl::Occasion;
-use executor::execute::{self, Execution};
-use executor::failure::{Failure, Outcome};
-use executor::{copy, ddl, explain, settings};
+use bulk::copy;
+use context::failure::{Failure, Outcome};
+use context::{Context, settings};
+use ddl::Occasion;
+use executor::{Execution, explain};
 use parser::{Syntax, ast, literal_text, malformed, refuse, required, syntax_error, unpack};
 use planner::bind::Binder;
 use transaction::{Isolation, Transaction};
@@ -478,7 +478,7 @@ impl Session {
         modes.extend(set.constraints.is_empty().then_some((None, set.deferred)));
         self.context.state.borrow_mut().constraint_modes.extend(modes);
         let still_deferred = |key: &_| self.context.is_deferred(key);
-        self.interruptible(execute::check_deferred(&self.context, &transaction, still_deferred)).await?;
+        self.interruptible(executor::check_deferred(&self.context, &transaction, still_deferred)).await?;
         Ok("SET CONSTRAINTS")
     }
 }

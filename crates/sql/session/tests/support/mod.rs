@@ -56,7 +56,7 @@ impl Host for SimulatedHost {
         if self.files_to_refuse.replace(self.files_to_refuse.get().saturating_sub(1)) > 0 {
             return Err(std::io::ErrorKind::StorageFull.into());
         }
-        Ok(std::sync::Arc::new(executor::temporary::InMemory::default()))
+        Ok(std::sync::Arc::new(context::temporary::InMemory::default()))
     }
 
     fn survey(&self, question: &Question) -> LocalBoxFuture<'static, Survey> {

@@ -196,7 +196,7 @@ impl Buyer {
     /// Also that an unfinished index or rewrite has a lease. Returns whether there are any leases, unless the cluster did not answer.
     pub(super) async fn audit_storage(&self) -> Option<bool> {
         let transaction = self.client.database.begin(Isolation::Snapshot);
-        let catalog = executor::catalog_store::load(&transaction, FIRST_DATABASE).await.ok()?;
+        let catalog = context::catalog_store::load(&transaction, FIRST_DATABASE).await.ok()?;
         let (mut listed, mut filled, mut has_leases) =
             (Vec::from_iter(catalog.storages()), BTreeSet::new(), false);
         let mut rest = Some(KeyRange::all());

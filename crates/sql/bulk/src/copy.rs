@@ -1,0 +1,215 @@
+//! COPY between a table and the client.
+
+mod format;
+
+use catalog::{Generated, Privileges, Table};
+use context::client::Client;
+use context::failure::Outcome;
+use context::survey::Work;
+use context::{Context, pace, table_locks};
+use executor::{Execution, complete_row};
+use parser::{ast, refuse, required, strings};
+use planner::bind::{self, Binder, check_distinct};
+use planner::expression::Expr;
+use planner::optimize;
+use planner::plan::{Plan, Program};
+use transaction::Transaction;
+use types::{Error, Value};
+
+use self::format::{Decoder, Format};
+use crate::load::{Load, Writing};
+
+/// Returns how many rows were copied.
+pub async fn run(
+    context: &Context,
+    transaction: &Transaction,
+    copy: &ast::CopyStmt,
+    client: &mut dyn Client,
+) -> Outcome<u64> {
+    refuse([
+        (!copy.filename.is_empty(), "COPY with a file or program on the server"),
+        (copy.where_clause.is_some(), "COPY with WHERE"),
+    ])?;
+    let format = Format::new(&copy.options)?;
+    if copy.is_from {
+        transaction.expect_writes();
+        let copied = copy_in(context, transaction, copy, &format, client).await;
+        transaction.end_statement();
+        return copied;
+    }
+    let mut table = 0;
+    let (program, names) = match &copy.query {
+        Some(query) => {
+            let program = bind::compile(required(&query.node)?, &[], context)?;
+            refuse([(
+                program.writes || !program.parameters.is_empty(),
+                "COPY of a query that writes or has parameters",
+            )])?;
+            let names = program
+                .columns
+                .iter()
+                .flat_map(|columns| columns.iter())
+                .map(|column| column.name.as_str().into())
+                .collect();
+            (program, names)
+        }
+        None => {
+            let layout = Binder::new(context, &context.catalog())
+                .table_for(Privileges::SELECT, required(&copy.relation)?)?;
+            table = layout.table.oid;
+            let (places, columns) = (places(&layout.table, copy)?, &layout.table.columns);
+            let outputs = places.iter().map(|&place| Expr::slot(place, columns[place].ty)).collect();
+            let mut program = Program::internal(Plan::scan(layout.clone(), 0), outputs, layout.width());
+            optimize::program(&mut program);
+            (program, places.iter().map(|&place| columns[place].name.as_str().into()).collect())
+        }
+    };
+    let _shown = context.show_progress(table, Work::CopyTo);
+    transaction.begin_statement();
+    let copied = copy_out(context, transaction, &program, names, &format, client).await;
+    transaction.end_statement();
+    copied
+}
+
+/// Takes the table lock that goes with COPY FROM. Unlike the copying, it can be run again.
+pub async fn lock_table(context: &Context, transaction: &Transaction, copy: &ast::CopyStmt) -> Outcome<()> {
+    let table = Binder::new(context, &context.catalog())
+        .table_for(Privileges::INSERT, required(&copy.relation)?)?
+        .table
+        .oid;
+    if !table_locks::is_due(context, table) {
+        return Ok(());
+    }
+    table_locks::lock_for_writing(context, transaction, table).await
+}
+
+fn places(table: &Table, copy: &ast::CopyStmt) -> types::Result<Vec<usize>> {
+    let is_stored = |place: &usize| table.columns[*place].generated != Generated::Stored;
+    if copy.attlist.is_empty() {
+        return Ok(table.visible().map(|(place, _)| place).filter(is_stored).collect());
+    }
+    let places = strings(&copy.attlist)?
+        .into_iter()
+        .map(|name| table.place_of(name))
+        .collect::<Result<Vec<_>, _>>()?;
+    if !places.iter().all(is_stored) {
+        return Err(Error::new(
+            types::code::INVALID_COLUMN_REFERENCE,
+            "generated columns cannot be used in COPY",
+        ));
+    }
+    check_distinct(table, &places).map(|()| places)
+}
+
+async fn copy_out(
+    context: &Context,
+    transaction: &Transaction,
+    program: &Program,
+    names: Vec<Value>,
+    format: &Format,
+    client: &mut dyn Client,
+) -> Outcome<u64> {
+    let types: Vec<_> = program.outputs.iter().map(|output| output.ty).collect();
+    let execution = Execution::new(context, transaction, program, &[]);
+    let (mut cursor, mut row, mut line, mut count) = (execution.start(), Vec::new(), Vec::new(), 0);
+    client.begin_copy_out(types.len(), format.is_binary());
+    let send = |client: &mut dyn Client, line: &mut Vec<u8>| {
+        if !line.is_empty() {
+            client.write_copy_data(line);
+        }
+        line.clear();
+    };
+    format.write_header(&names, context, &mut line)?;
+    if !format.is_binary() {
+        send(client, &mut line);
+    }
+    while cursor.next().await? {
+        execution.output(&mut row).await?;
+        format.write_row(&row, &types, context, &mut line)?;
+        context.count_progress(1, line.len());
+        send(client, &mut line);
+        count += 1;
+        if client.is_full() {
+            client.flush().await?;
+            context.rights.note_news();
+        }
+    }
+    format.write_trailer(&mut line);
+    send(client, &mut line);
+    client.end_copy_out();
+    Ok(count)
+}
+
+async fn copy_in(
+    context: &Context,
+    transaction: &Transaction,
+    copy: &ast::CopyStmt,
+    format: &Format,
+    client: &mut dyn Client,
+) -> Outcome<u64> {
+    context.check_writable("COPY FROM")?;
+    let catalog = context.catalog();
+    let binder = Binder::new(context, &catalog);
+    let layout = binder.table_for(Privileges::INSERT, required(&copy.relation)?)?;
+    let (table, places) = (&layout.table, places(&layout.table, copy)?);
+    let default = |(place, column)| {
+        if places.contains(&place) {
+            Ok(Expr::null(types::Type::UNKNOWN))
+        } else {
+            binder.default_value(table, column)
+        }
+    };
+    let mut defaults = Program::internal(
+        Plan::default(),
+        table.columns.iter().enumerate().map(default).collect::<Result<_, _>>()?,
+        0,
+    );
+    // The rows that routines must be shown go the way of an INSERT, and not that of a load.
+    if !table.triggers.is_empty() || binder.calls_volatile() {
+        defaults.writes = true;
+        defaults.nesting.is_interleaved = true;
+        // Its routines may lock rows. The data cannot be read twice, so a call to start again will fail the statement.
+        transaction.begin_statement();
+    }
+    let mut defaults = Execution::new(context, transaction, &defaults, &[]);
+    defaults.can_start_again = false;
+    let operation = defaults.begin_operation(&layout, catalog::Event::Insert, Vec::new).await?;
+    let mut load = Load::new(&defaults, layout.clone(), Writing::InBatches);
+    let mut memory = defaults.reservation();
+    let mut decoder = Decoder::new(format, places.iter().map(|&place| &table.columns[place]).collect());
+    let (mut fields, mut count) = (Vec::new(), 0);
+    let _shown = context.show_progress(table.oid, Work::CopyFrom);
+    client.begin_copy_in(places.len(), format.is_binary());
+    loop {
+        let data = load.alongside(async { Ok(client.read_copy_data().await?) }).await?;
+        context.rights.note_news();
+        decoder.feed(data.as_deref())?;
+        context.count_progress(0, data.as_deref().map_or(0, <[u8]>::len));
+        let on_line = |count: u64| {
+            move |error: Error| error.with_hint(format!("COPY {}, row {}", table.name, count + 1))
+        };
+        while decoder.next_row(&mut fields, context).map_err(on_line(count))? {
+            pace(1);
+            let mut row = Vec::with_capacity(layout.width());
+            if places.len() < layout.width() {
+                defaults.output(&mut row).await?;
+            }
+            row.resize(layout.width(), Value::Null);
+            places.iter().zip(fields.drain(..)).for_each(|(&place, value)| row[place] = value);
+            if let Some(operation) = &operation {
+                memory.add_row(&row)?;
+                count += u64::from(Box::pin(defaults.copy_row(operation, row)).await?);
+                context.count_progress(1, 0);
+                continue;
+            }
+            complete_row(&layout, &mut row, context).map_err(on_line(count))?;
+            load.push(row).await?;
+            context.count_progress(1, 0);
+            count += 1;
+        }
+        if data.is_none() {
+            load.finish().await?;
+            return defaults.finish().await.map(|()| count);
+        }
+    }
+}

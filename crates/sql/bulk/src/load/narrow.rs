@@ -1,0 +1,148 @@
+//! An ordinary load of rows that are so many that their keys take most of the statement's memory.
+//!
+//! Any other write keeps several things for each row: a lock on its key, a read of its parent, and room for a trail that
+//! may double. This one locks no row, as a staged load would not, keeps each parent once, and knows its trail's size.
+//!
+//! Invariant: nothing is written or required until all is known to fit. So the load can still be staged instead.
+
+use context::failure::Outcome;
+use context::table_locks;
+use ddl::stage::Stage;
+use executor::{Change, Changes, Parents, trail, write};
+use governor::Earmark;
+use planner::plan::Layout;
+use protocol::TableId;
+use types::Value;
+
+use super::{BATCH_ROWS, Load, Writing};
+
+/// The memory that any other write may take for each key, however narrow its row is.
+const MEMORY_PER_KEY: usize = 384;
+/// And for each parent that a row names.
+const MEMORY_PER_PARENT: usize = 128;
+/// What each key takes while its batch is being written.
+const MEMORY_PER_KEY_OF_BATCH: usize = 256;
+const SPARE_MEMORY: usize = 4 << 20;
+
+/// What a load may take as an ordinary write.
+pub(super) struct Room {
+    /// What any other write would have left, after the rows so far.
+    memory_left: usize,
+    /// What such a write takes for each row, but for its values.
+    memory_per_row: usize,
+    /// Whether it would also hold all their values, twice.
+    holds_values: bool,
+    memory: usize,
+    /// The part of that which one batch takes.
+    batch_memory: usize,
+    /// Of the transaction's one commit, if the trail counts against that.
+    entry_bytes: usize,
+    /// A longer trail is given up.
+    trail_bytes: usize,
+}
+
+impl Room {
+    /// For a load that has gathered its first rows.
+    pub fn of(load: &Load) -> Room {
+        let Load { context, transaction, layout, .. } = load;
+        let (table, memory) = (&layout.table, governor::memory_left());
+        let row_bytes = load.memory.bytes() / load.rows.len();
+        // Any other write that cannot go in batches holds all its rows at once, and their parents.
+        let is_one_piece = matches!(load.writing, Writing::AtTheEnd(_)) && !load.is_plain();
+        let holds_values = is_one_piece && table.successor.is_none();
+        let parents = if holds_values { table.foreign_keys.len() } else { 0 };
+        Room {
+            memory_left: memory,
+            memory_per_row: MEMORY_PER_KEY * layout.indexes.len() + MEMORY_PER_PARENT * parents,
+            holds_values,
+            // Each row is written again for a successor, with a read and an entry that leads there.
+            memory: if table.successor.is_some() { 0 } else { memory },
+            batch_memory: BATCH_ROWS * (2 * row_bytes + MEMORY_PER_KEY_OF_BATCH * layout.indexes.len()),
+            entry_bytes: match trail::is_watched(context, transaction, table) {
+                true => transaction.spare_bytes(),
+                false => usize::MAX,
+            },
+            trail_bytes: trail::most_bytes(context, transaction, table),
+        }
+    }
+
+    /// Each row counts with its own size, since the first ones may be far wider than the rest.
+    pub fn count(&mut self, row: &[Value]) {
+        let size = || size_of::<Vec<Value>>() + row.iter().map(Value::size_bytes).sum::<usize>();
+        let values = if self.holds_values { 2 * size() } else { 0 };
+        self.memory_left = self.memory_left.saturating_sub(self.memory_per_row + values);
+    }
+
+    /// Whether the rows so far fit, however they are written.
+    pub fn has_few_rows(&self) -> bool {
+        self.memory_left > 0
+    }
+
+    /// Whether the rows of `stage` fit, but for their parents.
+    pub fn holds(&self, stage: &Stage) -> bool {
+        self.memory_for(stage) < self.memory && stage.unsent_bytes() + stage.step_bytes() < self.entry_bytes
+    }
+
+    fn memory_for(&self, stage: &Stage) -> usize {
+        let trail_bytes = Some(stage.step_bytes()).filter(|bytes| *bytes <= self.trail_bytes);
+        stage.memory_as_writes() + trail_bytes.unwrap_or(0) + self.batch_memory + SPARE_MEMORY
+    }
+}
+
+/// What a load needs before its first write.
+pub(super) struct Provisions {
+    /// Of all its rows, by foreign key.
+    parents: Vec<Parents>,
+    /// Loads that end together would otherwise all count on the same memory.
+    _memory: Earmark,
+}
+
+impl Load<'_> {
+    /// `None` if the rows of `stage` do not fit beside their parents, or lack one.
+    pub(super) async fn provide_for(&self, stage: &Stage<'_>, room: &Room) -> Outcome<Option<Provisions>> {
+        let (Load { context, transaction, layout, .. }, table) = (self, &self.layout.table);
+        if matches!(self.writing, Writing::AtTheEnd(_)) && table_locks::is_due(context, table.oid) {
+            table_locks::lock_for_writing(context, transaction, table.oid).await?;
+        }
+        // The query may have taken more since the load began. The stage's own goes as its rows are written.
+        let (left, needed) = (governor::memory_left().saturating_add(stage.memory()), room.memory_for(stage));
+        let find_room = |more: usize| Some(needed + more).filter(|bytes| *bytes < left).and_then(Earmark::of);
+        let (mut all, mut keys) = (Vec::new(), table.foreign_keys.iter());
+        while let Some(_memory) = Parents::make_fit(&mut all, find_room) {
+            let Some(key) = keys.next() else { return Ok(Some(Provisions { parents: all, _memory })) };
+            let found =
+                Parents::find(context, transaction, table, key, || batches(layout, stage.held_rows()))
+                    .await?;
+            let Some(parents) = found else { break };
+            all.push(parents);
+        }
+        Ok(None)
+    }
+
+    pub(super) async fn write_narrow_rows(&self, stage: Stage<'_>, provisions: Provisions) -> Outcome<()> {
+        let (Load { context, transaction, layout, .. }, table) = (self, &self.layout.table);
+        for (key, parents) in table.foreign_keys.iter().zip(provisions.parents) {
+            parents.require(context, transaction, table, key);
+        }
+        if trail::follows(context, transaction, table) {
+            transaction.expect_steps(TableId(table.oid), stage.step_bytes());
+        }
+        for rows in batches(layout, stage.into_rows()) {
+            let rows = rows?.into_iter().map(|row| Change::Row { old: None, new: Some(row) }).collect();
+            let changes = Changes { layout: layout.clone(), rows };
+            transaction.fold_reads_into_writes(write(context, transaction, &changes, None)).await?;
+        }
+        Ok(())
+    }
+}
+
+fn batches(
+    layout: &Layout,
+    mut stored: impl Iterator<Item: AsRef<[u8]>>,
+) -> impl Iterator<Item = types::Result<Vec<Vec<Value>>>> {
+    std::iter::from_fn(move || {
+        let rows =
+            governor::paced(stored.by_ref().take(BATCH_ROWS)).map(|row| layout.decode_all(row.as_ref()));
+        Some(rows.collect::<types::Result<Vec<_>>>()).filter(|rows| !rows.as_ref().is_ok_and(Vec::is_empty))
+    })
+}

@@ -1,0 +1,284 @@
+//! The catalog as rows: one for each object, and one for the rights to each object that has any.
+//!
+//! Rights are stored by object, although they are kept in memory by role, so that making or granting
+//! two objects never writes the same row. The rows of a new cluster are implied until they are
+//! overwritten, for the same reason.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+
+use bytes::Bytes;
+use catalog::{
+    CATALOG, Catalog, Column, FOUNDER, NAMES, Object, Oid, Options, RETIRED, Rights, Role, corrupt,
+    release_0_3,
+};
+use protocol::message::read::Scan;
+use protocol::row::{self, Cell};
+use protocol::{Key, KeyRange, TableId, codec};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use transaction::{Reading, Transaction};
+use types::{Error, code};
+
+use crate::failure::Outcome;
+use crate::services::oids::counter_in;
+
+/// Follows the oid in the key of a row of rights.
+const RIGHTS_SUFFIX: u8 = b'r';
+/// What the listings of retired rights start with. They may stay for long, so they come after all others.
+pub(crate) const RETIRED_RIGHTS: [u8; 9] = [u8::MAX; 9];
+/// The second cell of a row, which says how the first is encoded. Those of release 0.3 have none.
+const FORM: i64 = 1;
+
+/// The catalog of `database` at the transaction's snapshot, with the transaction's own changes.
+pub async fn load(transaction: &Transaction, database: Oid) -> Outcome<Catalog> {
+    Ok(from_rows(scan_rows(transaction, CATALOG, Reading::Schema).await?, database)?)
+}
+
+/// The first superuser, without its rights.
+pub async fn load_founder(transaction: &Transaction) -> Outcome<Role> {
+    let key = object_key(FOUNDER);
+    let stored = transaction.get(std::slice::from_ref(&key), Reading::Schema).await?.remove(0);
+    let row = stored.or_else(|| implied_rows().remove(&key)).unwrap_or_default();
+    match decode::<Object, release_0_3::Object>(&row)? {
+        Some(Object::Role(role)) => Ok(Role::clone(&role)),
+        _ => Err(corrupt("the catalog lacks its first superuser").into()),
+    }
+}
+
+/// All of one of the tables that have only the first bucket.
+pub(crate) async fn scan_rows(
+    transaction: &Transaction,
+    table: TableId,
+    reading: Reading,
+) -> Outcome<BTreeMap<Key, Bytes>> {
+    scan_first_rows(transaction, table, u32::MAX, reading).await
+}
+
+/// Like [`scan_rows`], but stops once it has `enough`. One page would not do: it ends with a range, and may be empty.
+pub async fn scan_first_rows(
+    transaction: &Transaction,
+    table: TableId,
+    enough: u32,
+    reading: Reading,
+) -> Outcome<BTreeMap<Key, Bytes>> {
+    scan_first_under(transaction, Key::new(0, table, &[]), enough, reading).await
+}
+
+/// The same, for the keys that start with `prefix`.
+pub(crate) async fn scan_first_under(
+    transaction: &Transaction,
+    prefix: Key,
+    enough: u32,
+    reading: Reading,
+) -> Outcome<BTreeMap<Key, Bytes>> {
+    let mut rows = BTreeMap::new();
+    let mut rest = Some(KeyRange::with_prefix(prefix));
+    while let Some(range) = rest.take().filter(|_| rows.len() < enough as usize) {
+        let scan = Scan { limit: enough.min(4096), ..Scan::whole(range) };
+        for page in transaction.scan(&[scan], reading).await? {
+            rows.extend(page.rows);
+            rest = page.rest;
+        }
+    }
+    Ok(rows)
+}
+
+/// The catalog of `database`, from all the stored rows of the catalog's own table.
+pub fn from_rows(stored: impl IntoIterator<Item = (Key, Bytes)>, database: Oid) -> types::Result<Catalog> {
+    let (implied, mut rows) = (implied_rows(), BTreeMap::from_iter(stored));
+    let is_from_0_3 = |key: &Key| rows.get(key).is_none_or(|row| row::cells(row).count() == 1);
+    let oid_of = |key: &Key| Some(Oid::from_be_bytes(key.columns().try_into().ok()?));
+    let mut inherited: Vec<Oid> =
+        rows.keys().chain(implied.keys()).filter(|key| is_from_0_3(key)).filter_map(oid_of).collect();
+    implied.into_iter().for_each(|(key, row)| _ = rows.entry(key).or_insert(row));
+    if rows.contains_key(&Key::unfinished_restore()) {
+        return Err(being_restored());
+    }
+    let lap = rows.remove(&lap_key()).map_or(Ok(0), |row| counter_in(&row))?;
+    let (mut objects, mut rights, mut unreadable) = (Vec::new(), Vec::new(), BTreeSet::new());
+    for (key, row) in rows {
+        let (oid, suffix) =
+            key.columns().split_first_chunk().ok_or_else(|| corrupt("the catalog has a stray row"))?;
+        let oid = Oid::from_be_bytes(*oid);
+        let read = match suffix {
+            [RIGHTS_SUFFIX] => decode::<Rights, release_0_3::Rights>(&row)
+                .map(|found| rights.extend(found.map(|found| (oid, found)))),
+            _ => decode_object(&row).map(|found| objects.extend(found)),
+        };
+        unreadable.extend(read.is_err().then_some(oid));
+    }
+    set_aside(&mut objects, &mut unreadable);
+    let has_owner: BTreeSet<Oid> =
+        rights.iter().filter(|(_, it)| it.owner.is_some()).map(|(oid, _)| *oid).collect();
+    let mut catalog = Catalog::from_stored(database, objects, rights)?;
+    inherited.retain(|oid| !has_owner.contains(oid));
+    catalog.adopt_from_0_3(inherited);
+    (catalog.lap, catalog.unreadable) = (lap, unreadable.first().copied());
+    planner::bind::resolve_former_sql(&mut catalog).map(|()| catalog)
+}
+
+/// Leaves out the objects whose rows cannot be read, and those that could not be used rightly without them. The rows
+/// stay, and so does their data. No statement is known to store such a row, but one must not cost everything else.
+fn set_aside(objects: &mut Vec<Object>, unreadable: &mut BTreeSet<Oid>) {
+    let foundations = |object: &Object| {
+        let mut oids = vec![object.oid()];
+        oids.extend(object.fields().into_iter().flatten().flat_map(Column::user_types));
+        match object {
+            Object::Table(table) => {
+                oids.extend(table.foreign_keys.iter().map(|key| key.parent));
+                oids.extend(table.triggers.iter().map(|trigger| trigger.function));
+            }
+            Object::Sequence(sequence) => oids.extend(sequence.owner.map(|(table, _)| table)),
+            Object::Routine(routine) => oids.extend(routine.foundations()),
+            Object::Type(ty) => oids.extend(ty.parts().iter().flat_map(Column::user_types)),
+            _ => {}
+        }
+        oids
+    };
+    while !unreadable.is_empty() {
+        let is_unusable =
+            |object: &mut Object| foundations(object).iter().any(|oid| unreadable.contains(oid));
+        let unusable: Vec<Oid> = objects.extract_if(.., is_unusable).map(|object| object.oid()).collect();
+        if unusable.is_empty() {
+            return;
+        }
+        unreadable.extend(unusable);
+    }
+}
+
+pub(crate) fn being_restored() -> Error {
+    Error::new(code::CANNOT_CONNECT_NOW, "the cluster is being restored from a backup")
+        .with_hint("If the restore was interrupted, run it again.")
+}
+
+/// Puts rows of the catalog, and deletes those that are `None`.
+pub fn write(transaction: &Transaction, rows: BTreeMap<Key, Option<Bytes>>) -> Outcome<()> {
+    // Only a restore, or a new lap of oids, changes the catalog as a whole.
+    transaction.guard_schema(CATALOG);
+    let implied = implied_rows();
+    for (key, row) in rows {
+        match row {
+            Some(row) => transaction.put(key, row)?,
+            None if implied.contains_key(&key) => transaction.put(key, tombstone())?,
+            None => transaction.delete(key)?,
+        }
+    }
+    Ok(())
+}
+
+/// The rows to store so that a new cluster has the objects of `catalog`, and no others.
+pub fn to_rows(catalog: &Catalog) -> Vec<(Key, Bytes)> {
+    let mut rows = rows_of(catalog);
+    for key in implied_rows().into_keys() {
+        rows.entry(key).or_insert_with(tombstone);
+    }
+    rows.into_iter().collect()
+}
+
+fn implied_rows() -> BTreeMap<Key, Bytes> {
+    rows_of(&Catalog::default())
+}
+
+fn rows_of(catalog: &Catalog) -> BTreeMap<Key, Bytes> {
+    let objects = catalog.objects().map(|object| (object_key(object.oid()), encode_object(object)));
+    let rights = catalog.rights().into_iter().map(|(oid, rights)| (rights_key(oid), encode(&rights)));
+    objects.chain(rights).collect()
+}
+
+pub fn object_key(oid: Oid) -> Key {
+    Key::new(0, CATALOG, &oid.to_be_bytes())
+}
+
+/// The row that says which [`catalog::Lap`] it is, unless that is the first.
+pub(crate) fn lap_key() -> Key {
+    Key::new(0, CATALOG, b"lap")
+}
+
+/// A row that stands for no object. It hides one of a new cluster's.
+fn tombstone() -> Bytes {
+    row::from_cells([Cell::Null])
+}
+
+pub fn rights_key(oid: Oid) -> Key {
+    let mut key = object_key(oid);
+    key.extend(&[RIGHTS_SUFFIX]);
+    key
+}
+
+pub fn encode(value: &impl Serialize) -> Bytes {
+    let bytes = postcard::to_stdvec(value).expect("the catalog can be serialized");
+    row::from_cells([Cell::Bytes(&bytes), Cell::integer(FORM)])
+}
+
+/// A table or a sequence that has any [`Options`] has them in a third cell.
+pub fn encode_object(object: &Object) -> Bytes {
+    let options = match object {
+        Object::Table(table) => table.all_options(),
+        Object::Sequence(sequence) => vec![&sequence.options],
+        _ => Vec::new(),
+    };
+    if options.iter().all(|it| **it == Options::default()) {
+        return encode(object);
+    }
+    let [object, options] = [postcard::to_stdvec(object), postcard::to_stdvec(&options)]
+        .map(|bytes| bytes.expect("the catalog can be serialized"));
+    row::from_cells([Cell::Bytes(&object), Cell::integer(FORM), Cell::Bytes(&options)])
+}
+
+fn decode_object(row: &[u8]) -> types::Result<Option<Object>> {
+    let mut object = decode::<Object, release_0_3::Object>(row)?;
+    if let (Some(object), Some(Ok(Cell::Bytes(bytes)))) = (&mut object, row::cells(row).nth(2)) {
+        let mut options: Vec<Options> =
+            codec::decode(bytes).map_err(|_| corrupt("the catalog cannot be read"))?;
+        match object {
+            Object::Table(table) => Rc::make_mut(table).restore_options(&mut options.into_iter()),
+            Object::Sequence(sequence) => Rc::make_mut(sequence).options = options.pop().unwrap_or_default(),
+            _ => {}
+        }
+    }
+    Ok(object)
+}
+
+/// `None` for a [`tombstone`].
+fn decode<T: DeserializeOwned, Old: DeserializeOwned + Into<T>>(mut row: &[u8]) -> types::Result<Option<T>> {
+    let decoded = match Cell::take(&mut row) {
+        Ok(Cell::Null) => return Ok(None),
+        Ok(Cell::Bytes(bytes)) if row.is_empty() => codec::decode::<Old>(bytes).map(Old::into),
+        Ok(Cell::Bytes(bytes)) if Cell::take(&mut row) == Ok(Cell::integer(FORM)) => codec::decode(bytes),
+        _ => Err(codec::Malformed),
+    };
+    decoded.map(Some).map_err(|_| corrupt("the catalog cannot be read"))
+}
+
+/// Lists `storage` as no longer used, so that it is emptied in the background.
+pub fn retire(transaction: &Transaction, storage: Oid) -> Outcome<()> {
+    let listing = Key::new(0, RETIRED, &storage.to_be_bytes());
+    Ok(transaction.put(listing, row::from_cells([Cell::integer(storage.into())]))?)
+}
+
+/// Likewise for the position of a sequence's `incarnation`. Others write that row on their own, so a transaction that
+/// deleted it would conflict even with its own `nextval`.
+pub fn retire_position(transaction: &Transaction, incarnation: u64) -> Outcome<()> {
+    let listing = Key::new(0, RETIRED, &incarnation.to_be_bytes());
+    let position = crate::sequence::position_key(incarnation);
+    Ok(transaction.put(listing, row::from_cells([Cell::Bytes(&position)]))?)
+}
+
+/// Likewise for the rights to a dropped `object`, once no snapshot has that any more.
+pub fn retire_rights(transaction: &Transaction, object: Oid) -> Outcome<()> {
+    let listing = Key::new(0, RETIRED, &[&RETIRED_RIGHTS[..], &object.to_be_bytes()].concat());
+    Ok(transaction.put(listing, row::from_cells([Cell::Null]))?)
+}
+
+/// The key for `name` within a schema or a database, or among the roles or the databases. It ends in a
+/// zero byte, which no name contains, so no name's key starts with another's.
+pub fn name_key(scope: Oid, name: &str) -> Key {
+    let columns = [&scope.to_be_bytes(), name.as_bytes(), &[0]].concat();
+    Key::new(Key::bucket_for(&columns), NAMES, &columns)
+}
+
+/// Locked by whoever drops the database, and waited for by a login to it. No commit writes it.
+pub fn door_key(database: Oid) -> Key {
+    name_key(database, "pg_door")
+}

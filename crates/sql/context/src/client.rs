@@ -1,0 +1,205 @@
+//! What a session needs from the world around it: a client to answer, a clock and randomness.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::task::{Poll, Waker};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::future::LocalBoxFuture;
+use planner::plan::OutputColumn;
+use types::{Environment, Error, Result, Value};
+
+use crate::survey::{Question, Survey};
+use crate::temporary::{InMemory, TemporaryFile};
+
+/// The thread that runs sessions.
+pub trait Host {
+    /// Microseconds since 1970.
+    fn now_micros(&self) -> i64;
+
+    fn random(&self) -> u64;
+
+    /// Waits until the thread has looked for input and served it. `None` if a turn of the database's node does that.
+    fn yield_now(&self) -> Option<LocalBoxFuture<'static, ()>> {
+        None
+    }
+
+    /// A new, empty file for a statement that spills.
+    fn temporary_file(&self) -> std::io::Result<std::sync::Arc<dyn TemporaryFile>> {
+        Ok(std::sync::Arc::new(InMemory::default()))
+    }
+
+    /// Puts a question to every engine of the cluster, this one included. A host whose sessions never log in,
+    /// as in the simulator, has nobody to ask.
+    fn survey(&self, _question: &Question) -> LocalBoxFuture<'static, Survey> {
+        Box::pin(async { Survey::default() })
+    }
+
+    /// This thread's part of its gateway's memory.
+    fn thread_bytes(&self) -> usize {
+        usize::MAX
+    }
+
+    /// Tests make these small, so that a few rows take the path of millions.
+    fn bulk_sizes(&self) -> BulkSizes {
+        BulkSizes::default()
+    }
+}
+
+/// How work that is too large for one commit is divided.
+#[derive(Clone, Copy, Debug)]
+pub struct BulkSizes {
+    pub stride: Stride,
+    /// While other sessions are busy.
+    pub gentle_stride: Stride,
+    /// How much a load gathers, in order to make each batch of keys that lie close together.
+    pub buffer_bytes: usize,
+    /// A load of a table that others may be writing too is an ordinary write, unless it is larger than this.
+    pub shared_table_bytes: usize,
+    /// An UPDATE or a DELETE whose rows take more memory than this rewrites its table, if it can. A transaction
+    /// that has written more spills.
+    pub changed_bytes: usize,
+    /// The size of the filter that spares a load from looking up its unique keys.
+    pub filter_bytes: usize,
+    /// For how long a load's gateway may be out of touch before its rows are reclaimed.
+    pub lease: Duration,
+}
+
+/// How fast a load goes.
+#[derive(Clone, Copy, Debug)]
+pub struct Stride {
+    /// The size of each of its commits.
+    pub batch_bytes: usize,
+    pub batches_in_flight: usize,
+}
+
+impl Default for BulkSizes {
+    fn default() -> BulkSizes {
+        BulkSizes {
+            stride: Stride { batch_bytes: 512 << 10, batches_in_flight: 12 },
+            gentle_stride: Stride { batch_bytes: 32 << 10, batches_in_flight: 2 },
+            buffer_bytes: 32 << 20,
+            shared_table_bytes: 200 << 20,
+            changed_bytes: 255 << 20,
+            filter_bytes: 32 << 20,
+            lease: Duration::from_secs(300),
+        }
+    }
+}
+
+/// Which of a list of values are in binary, as the protocol says it: nothing for all text, one
+/// flag for all, or one flag each.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Formats(pub smallvec::SmallVec<[bool; 16]>);
+
+impl Formats {
+    pub fn is_binary(&self, place: usize) -> bool {
+        self.0.get(place).or(self.0.first()).copied().unwrap_or(false)
+    }
+}
+
+/// How a statement ended: `INSERT 0` and 3 rows, or `BEGIN` and no count.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Completion {
+    pub tag: &'static str,
+    pub rows: Option<u64>,
+}
+
+/// Where a session's answers go. Everything is buffered until [`Client::flush`], or until the
+/// session's call returns. Errors are returned to the caller instead.
+pub trait Client {
+    /// Precedes the rows of each statement of a simple query.
+    fn columns(&mut self, columns: &[OutputColumn], formats: &Formats);
+
+    /// Writing values has checkpoints. If the statement is stopped at one, no part of the row may remain.
+    fn row(
+        &mut self,
+        values: &[Value],
+        columns: &[OutputColumn],
+        formats: &Formats,
+        environment: &dyn Environment,
+    ) -> Result<()>;
+
+    fn complete(&mut self, completion: Completion);
+
+    /// The query held no statement.
+    fn empty(&mut self);
+
+    /// The portal has more rows than were asked for.
+    fn suspended(&mut self);
+
+    /// `severity` is `NOTICE` or `WARNING`.
+    fn notice(&mut self, severity: &'static str, notice: &Error);
+
+    /// How many bytes have ever been written, sent or not.
+    fn position(&self) -> u64;
+
+    /// How many of those can no longer be taken back.
+    fn sent_position(&self) -> u64;
+
+    /// Takes back all that was written after `position`. False, with no effect, if some has been sent.
+    fn rewind(&mut self, position: u64) -> bool;
+    /// As [`Self::rewind`], and returns what it took back. A client need not be able to.
+    fn take_back(&mut self, _position: u64) -> Option<Vec<u8>> {
+        None
+    }
+    /// Writes again some whole messages that were [taken back](Self::take_back).
+    fn put_back(&mut self, _messages: &[u8]) {
+        unreachable!("nothing has been taken back")
+    }
+
+    /// Whether so much is buffered that the session should flush before it writes more.
+    fn is_full(&self) -> bool;
+
+    fn flush(&mut self) -> LocalBoxFuture<'_, Result<()>>;
+
+    fn begin_copy_in(&mut self, columns: usize, binary: bool);
+
+    /// Flushes, then waits for the next piece of data. `None` at its end, an error if the client gave up.
+    fn read_copy_data(&mut self) -> LocalBoxFuture<'_, Result<Option<Bytes>>>;
+
+    fn begin_copy_out(&mut self, columns: usize, binary: bool);
+
+    fn write_copy_data(&mut self, data: &[u8]);
+
+    fn end_copy_out(&mut self);
+}
+
+/// Cancels the statement that a session is running, if it is running one.
+#[derive(Clone, Default)]
+pub struct Canceller(pub Rc<Signal>);
+
+impl Canceller {
+    pub fn cancel(&self) {
+        self.0.raise();
+    }
+}
+
+/// A flag that one task can wait for.
+#[derive(Default)]
+pub struct Signal {
+    raised: Cell<bool>,
+    waiter: Cell<Option<Waker>>,
+}
+
+impl Signal {
+    pub fn raise(&self) {
+        self.raised.set(true);
+        self.waiter.take().into_iter().for_each(Waker::wake);
+    }
+
+    pub fn is_raised(&self) -> bool {
+        self.raised.get()
+    }
+
+    pub fn lower(&self) {
+        self.raised.set(false);
+    }
+
+    pub fn poll(&self, task: &std::task::Context) -> Poll<()> {
+        let known = self.waiter.take().filter(|known| known.will_wake(task.waker()));
+        self.waiter.set(Some(known.unwrap_or_else(|| task.waker().clone())));
+        if self.raised.get() { Poll::Ready(()) } else { Poll::Pending }
+    }
+}

@@ -1,0 +1,451 @@
+//! The part of a session that a running statement can see and change.
+
+mod activity;
+mod circumstances;
+mod exports;
+mod packed_keys;
+mod rerun;
+mod rights;
+mod temporary;
+
+use std::cell::{Cell, Ref, RefCell};
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+
+use catalog::{Catalog, FIRST_DATABASE, ForeignKey, Oid};
+use futures_util::future::LocalBoxFuture;
+use parser::Syntax;
+use planner::plan::Program;
+use transaction::{Isolation, Transaction, Wait};
+use types::{Error, Result, Value, code};
+
+pub use self::activity::{Activity, ShownProgress, Termination, Uninterruptible};
+pub use self::circumstances::Circumstances;
+pub use self::exports::{Exporter, Exports};
+pub use self::packed_keys::PackedKeys;
+pub use self::rerun::Mark;
+pub(crate) use self::rerun::SetToDo;
+pub use self::rights::Borrowed;
+pub use self::rights::Rights;
+pub use self::temporary::{OnCommit, TemporarySchema};
+use crate::environment::Introspection;
+use crate::failure::Outcome;
+use crate::notifications::Channels;
+use crate::services::Services;
+use crate::services::advisory::Locks;
+use crate::services::leases::Lease;
+use crate::settings::{self, Settings};
+
+/// Runs a statement that is not the planner's, and returns how many rows it wrote, if it tells.
+pub type RunUtility =
+    for<'a> fn(&'a Context, &'a Transaction, &'a Syntax) -> LocalBoxFuture<'a, Outcome<Option<u64>>>;
+
+pub struct Context {
+    pub services: Rc<Services>,
+    pub process_id: i32,
+    pub user: String,
+    /// The role that `user` logged in as. Without passwords, a user who is no role is the founder.
+    pub login: Oid,
+    pub gave_password: bool,
+    pub rights: Rights,
+    /// `ALTER DEFAULT PRIVILEGES` applies to what it creates.
+    pub grants_by_default: bool,
+    pub exports: Exports,
+    pub activity: Activity,
+    pub database: Oid,
+    /// As the client asked for it.
+    pub database_name: String,
+    /// What RESET goes back to.
+    pub initial_settings: Rc<Settings>,
+    pub state: RefCell<Revocable>,
+    /// Settings such as `app.tenant` that have ever been set. Once that is undone they are empty, not unknown.
+    own_settings: RefCell<Rc<BTreeSet<String>>>,
+    temporary_schema_number: RefCell<Option<u64>>,
+    pub transaction_time: Cell<i64>,
+    pub statement_time: Cell<i64>,
+    /// The level as the client named it.
+    pub isolation: Cell<&'static str>,
+    /// The transaction has read something, so its level is fixed.
+    pub has_snapshot: Cell<bool>,
+    /// Only the first [`Revocable::obligations`] count.
+    deferred: RefCell<Vec<Obligation>>,
+    /// The tables that the loops of running routines are reading.
+    pub looped_tables: RefCell<Vec<Oid>>,
+    /// A query is making rows that may never be fetched.
+    is_ahead_of_client: Cell<bool>,
+    /// Counts the queries of volatile routines. Unlike any other, those see all writes up to the moment that they run.
+    pub volatile_reads: Cell<u64>,
+
+    /// For `currval`, with the most recently used sequence last.
+    pub sequence_values: RefCell<Rc<Vec<(Oid, i64)>>>,
+    /// The incarnations of sequences that the transaction has made and used. No rollback undoes their positions.
+    pub own_positions: RefCell<BTreeSet<u64>>,
+    pub deeds: RefCell<rerun::Deeds>,
+    pub(crate) serials: RefCell<crate::services::serials::Serials>,
+    pub locks: Rc<Locks>,
+    pub notices: RefCell<Vec<(&'static str, Error)>>,
+    /// Those that the session is listening on now.
+    pub committed_channels: RefCell<Channels>,
+    /// How a routine changes the schema or a setting. Those statements are built on queries, so the session supplies it.
+    pub run_utility: RunUtility,
+    pub(crate) introspection: &'static dyn Introspection,
+    /// The running statement would be planned afresh if it had to be run again.
+    pub routines_may_change_schema: Cell<bool>,
+    /// The statement whose routines are running is in a transaction block.
+    pub is_in_block: Cell<bool>,
+    /// The last change of schema was a rewrite that could also be made beside writers.
+    pub could_rewrite_online: Cell<bool>,
+}
+
+/// What a rollback puts back.
+#[derive(Clone)]
+pub struct Revocable {
+    /// The transaction's, or between transactions the last that the session saw.
+    pub catalog: Rc<Catalog>,
+    pub settings: Rc<Settings>,
+    /// The settings without those of SET LOCAL.
+    pub lasting_settings: Rc<Settings>,
+    pub read_only: bool,
+    /// What SET CONSTRAINTS has said, in order: of which constraint or all, and whether it is deferred.
+    pub constraint_modes: Vec<(Option<Oid>, bool)>,
+    /// How many checks have been put off until commit.
+    pub obligations: usize,
+    /// The constraints whose checks are still to be made, each with a table whose change called for that.
+    pub pending_checks: BTreeSet<(Oid, Oid)>,
+    pub staged: Staged,
+    /// As they will be once the transaction commits.
+    pub channels: Channels,
+    pub temporary: Option<Rc<TemporarySchema>>,
+    /// The names of the temporary schemas that it has discarded, and that may not have been removed yet.
+    pub discarded_schemas: Vec<String>,
+}
+
+/// What a transaction has done to storage, beside its writes.
+#[derive(Clone, Default)]
+pub struct Staged {
+    /// The storage that it has brought into the catalog, and which no other transaction can know of.
+    pub own_storage: Vec<Oid>,
+    /// Likewise the incarnations of sequences.
+    pub own_incarnations: BTreeSet<u64>,
+    /// The objects that it has created.
+    pub own_objects: BTreeSet<Oid>,
+    /// The labels that it has added, each by its enum and its rank.
+    pub new_labels: Vec<(Oid, i64)>,
+    /// On the part of its own storage whose rows have been committed ahead of the transaction.
+    pub leases: Vec<Rc<Lease>>,
+    /// The storage that its loads have replaced because it was empty.
+    pub replaced: Vec<protocol::TableId>,
+    /// What its last spill left in the write set.
+    pub unspilled_bytes: usize,
+    pub catalog_growth: Growth,
+}
+
+/// How much a transaction has added to what each role has.
+pub(crate) type Growth = BTreeMap<Oid, isize>;
+
+impl Staged {
+    /// Whether its commit has to be made by `ddl::commit_within_shares`.
+    #[inline]
+    pub fn has_changed_shares(&self) -> bool {
+        !self.catalog_growth.is_empty()
+    }
+
+    /// Whether the transaction has to commit by way of `load::commit`.
+    #[inline]
+    pub fn has_rows(&self) -> bool {
+        !self.leases.is_empty()
+    }
+}
+
+/// Which table was changed, which decides how a violation is worded.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Side {
+    Child,
+    Parent,
+}
+
+/// Values of a foreign key whose check has been put off until commit.
+#[derive(Clone)]
+pub struct Obligation {
+    pub constraint: Oid,
+    pub side: Side,
+    pub keys: BTreeSet<Vec<Value>>,
+    /// For each of a child's `keys`, where it comes among the checks that PostgreSQL would make. Empty if that is of no account.
+    pub turns: Vec<Turn>,
+    /// Further `keys`, of which a load may have millions.
+    pub packed: Option<Rc<PackedKeys>>,
+}
+
+/// How many obligations there were before a table's changes, and the place of a row among those.
+pub type Turn = (usize, usize);
+
+pub struct AheadOfClient<'a>(&'a Context);
+
+impl Drop for AheadOfClient<'_> {
+    fn drop(&mut self) {
+        self.0.is_ahead_of_client.set(false);
+    }
+}
+
+/// Whether the database has PostgreSQL's READ COMMITTED.
+pub fn locks_keys(catalog: &Catalog, database: Oid) -> bool {
+    let mut defaults = catalog.database_by_oid(database).into_iter().flat_map(|it| &it.defaults);
+    defaults.any(|(name, value)| name == settings::READ_COMMITTED && value.eq_ignore_ascii_case("postgresql"))
+}
+
+impl Context {
+    pub fn new(
+        services: Rc<Services>,
+        process_id: i32,
+        startup: &[(String, String)],
+        run_utility: RunUtility,
+        introspection: &'static dyn Introspection,
+    ) -> Result<Context> {
+        let given = |name: &str| startup.iter().find(|pair| pair.0 == name).map(|pair| pair.1.clone());
+        let user = given("user").unwrap_or_default();
+        let settings = Rc::new(Settings::new(&user)?);
+        let (catalog, constraint_modes, deferred, sequence_values, notices) = Default::default();
+        let state = Revocable {
+            catalog,
+            settings: settings.clone(),
+            lasting_settings: settings.clone(),
+            read_only: false,
+            constraint_modes,
+            obligations: 0,
+            pending_checks: BTreeSet::new(),
+            staged: Staged::default(),
+            channels: None,
+            temporary: None,
+            discarded_schemas: Vec::new(),
+        };
+        Ok(Context {
+            locks: Locks::new(services.host.random()),
+            looped_tables: RefCell::default(),
+            services,
+            process_id,
+            login: settings.identity.session,
+            gave_password: false,
+            rights: Rights::default(),
+            grants_by_default: true,
+            exports: Exports::default(),
+            activity: Activity::default(),
+            database: FIRST_DATABASE,
+            database_name: given("database").filter(|name| !name.is_empty()).unwrap_or(user.clone()),
+            user,
+            isolation: Cell::new(settings.isolation),
+            initial_settings: settings,
+            state: RefCell::new(state),
+            own_settings: RefCell::default(),
+            temporary_schema_number: RefCell::default(),
+            transaction_time: Cell::new(0),
+            statement_time: Cell::new(0),
+            has_snapshot: Cell::new(false),
+            deferred,
+            is_ahead_of_client: Cell::new(false),
+            volatile_reads: Cell::new(0),
+            sequence_values,
+            own_positions: RefCell::default(),
+            deeds: RefCell::default(),
+            serials: RefCell::default(),
+            notices,
+            committed_channels: RefCell::default(),
+            run_utility,
+            introspection,
+            routines_may_change_schema: Cell::new(false),
+            is_in_block: Cell::new(false),
+            could_rewrite_online: Cell::new(false),
+        })
+    }
+
+    /// To be called as a transaction ends, however it does.
+    pub fn learn_from_inserts(&self) {
+        self.serials.borrow_mut().end_transaction(&mut self.services.sequels.borrow_mut());
+    }
+
+    pub fn catalog(&self) -> Rc<Catalog> {
+        self.state.borrow().catalog.clone()
+    }
+
+    /// Leaves a check for the commit, unless what calls for it is undone first.
+    pub fn put_off(&self, obligation: Obligation) {
+        let (mut deferred, count) = (self.deferred.borrow_mut(), &mut self.state.borrow_mut().obligations);
+        deferred.truncate(*count);
+        deferred.push(obligation);
+        *count = deferred.len();
+    }
+
+    pub fn obligations(&self) -> Vec<Obligation> {
+        self.deferred.borrow()[..self.state.borrow().obligations].to_vec()
+    }
+
+    #[inline]
+    pub fn has_obligations(&self) -> bool {
+        self.state.borrow().obligations > 0
+    }
+
+    /// To be called as a transaction ends, however it does.
+    #[inline]
+    pub fn forget_obligations(&self) {
+        self.deferred.borrow_mut().clear();
+        self.state.borrow_mut().obligations = 0;
+        self.state.borrow_mut().pending_checks.clear();
+    }
+
+    pub fn settings(&self) -> Ref<'_, Rc<Settings>> {
+        Ref::map(self.state.borrow(), |state| &state.settings)
+    }
+
+    /// The level that is in force.
+    pub fn isolation_level(&self) -> Isolation {
+        match self.isolation.get() {
+            "serializable" => Isolation::Serializable,
+            "repeatable read" => Isolation::Snapshot,
+            _ if self.settings().has_postgresql_read_committed => Isolation::ReadCommitted,
+            _ => Isolation::Snapshot,
+        }
+    }
+
+    /// Whether the client named READ COMMITTED or less, and has snapshot isolation.
+    pub(crate) fn is_stricter_than_named(&self) -> bool {
+        self.isolation_level() == Isolation::Snapshot && self.isolation.get() != "repeatable read"
+    }
+
+    /// Whether keys, foreign keys and tables are locked as in PostgreSQL, so that rivals wait at their statements
+    /// instead of failing at commit. If any session of a database relies on that, all must do it.
+    pub fn locks_keys(&self) -> bool {
+        self.settings().has_postgresql_read_committed || self.database_locks_keys()
+    }
+
+    /// What the database says now, whatever it said when the session connected.
+    pub fn database_locks_keys(&self) -> bool {
+        locks_keys(&self.state.borrow().catalog, self.database)
+    }
+
+    /// False if the transaction has a snapshot to which it will keep. No table vanishes from that.
+    pub fn must_lock_to_keep_tables(&self) -> bool {
+        !self.has_snapshot.get() || self.isolation_level() == Isolation::ReadCommitted
+    }
+
+    /// How long a statement waits for a lock.
+    pub fn lock_wait(&self) -> Wait {
+        self.settings().lock_timeout.map_or(Wait::Forever, Wait::For)
+    }
+
+    pub fn show(&self, name: &str) -> Result<String> {
+        Ok(match name.to_ascii_lowercase().as_str() {
+            "transaction_isolation" if self.is_stricter_than_named() => "repeatable read".into(),
+            "transaction_isolation" => self.isolation.get().into(),
+            "transaction_read_only" => settings::on_or_off(self.state.borrow().read_only),
+            "transaction_deferrable" => return Err(Error::unsupported("showing transaction_deferrable")),
+            own if self.own_settings.borrow().contains(own) => {
+                self.settings().get(name).unwrap_or_default().into()
+            }
+            _ => self.settings().get(name)?.into(),
+        })
+    }
+
+    /// Without a value, resets.
+    pub fn set(&self, name: &str, value: Option<&str>, local: bool) -> Result<()> {
+        let too_late = |what: &str| {
+            Err(Error::new(code::ACTIVE_SQL_TRANSACTION, format!("{what} must be set before any query")))
+        };
+        if Context::is_identity(name) {
+            return self.set_identity(name, value, local, &self.catalog());
+        }
+        let mut state = self.state.borrow_mut();
+        match name.to_ascii_lowercase().as_str() {
+            "transaction_isolation" => {
+                let level = value.map_or(Ok(state.settings.isolation), settings::isolation_level)?;
+                if self.has_snapshot.get() && level != self.isolation.get() {
+                    return too_late("the isolation level");
+                }
+                self.isolation.set(level);
+            }
+            "transaction_read_only" => {
+                let read_only = value.map_or(Ok(false), |value| settings::boolean(name, value))?;
+                if self.has_snapshot.get() && state.read_only && !read_only {
+                    return too_late("transaction read-write mode");
+                }
+                state.read_only = read_only;
+            }
+            // Every read-only transaction already has the safe snapshot that DEFERRABLE waits for.
+            "transaction_deferrable" => {}
+            _ => {
+                let value = value.or(self.initial_settings.get(name).ok()).unwrap_or_default();
+                Rc::make_mut(&mut state.settings).set(name, value)?;
+                if name.contains('.') && self.own_settings.borrow().len() < settings::MOST_SETTINGS {
+                    let name = name.to_ascii_lowercase();
+                    if !self.own_settings.borrow().contains(&name) {
+                        Rc::make_mut(&mut self.own_settings.borrow_mut()).insert(name);
+                    }
+                }
+                if !local {
+                    Rc::make_mut(&mut state.lasting_settings).set(name, value)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub fn check_writable(&self, what: &str) -> Result<()> {
+        if self.state.borrow().read_only {
+            return Err(Error::new(
+                code::READ_ONLY_SQL_TRANSACTION,
+                format!("cannot execute {what} in a read-only transaction"),
+            ));
+        }
+        Ok(())
+    }
+
+    /// Fails if a statement itself writes, and the transaction is read-only. Its routines' statements are asked in turn.
+    pub fn check_program(&self, program: &Program) -> Result<()> {
+        let writes = program.nesting.is_refused_if_read_only;
+        if writes { self.check_writable(program.tag.trim_end_matches(" 0")) } else { Ok(()) }
+    }
+
+    /// Side effects are refused until the guard is dropped.
+    pub fn get_ahead_of_client(&self) -> AheadOfClient<'_> {
+        self.is_ahead_of_client.set(true);
+        AheadOfClient(self)
+    }
+
+    pub fn check_effect(&self) -> Result<()> {
+        let what = "a side effect or SKIP LOCKED in a cursor whose rows must be made before they are fetched";
+        if self.is_ahead_of_client.get() { Err(Error::unsupported(what)) } else { Ok(()) }
+    }
+
+    pub fn is_deferred(&self, key: &ForeignKey) -> bool {
+        let modes = &self.state.borrow().constraint_modes;
+        let said = modes.iter().rfind(|(constraint, _)| constraint.is_none_or(|oid| oid == key.oid));
+        key.deferrable && said.map_or(key.initially_deferred, |mode| mode.1)
+    }
+
+    pub fn notice(&self, message: String) {
+        self.report("NOTICE", Error::new(code::SUCCESSFUL_COMPLETION, message));
+    }
+
+    /// Sends a message that is not an error, unless `client_min_messages` is against it.
+    pub fn report(&self, severity: &'static str, message: Error) {
+        const RISING: [&str; 5] = ["DEBUG", "LOG", "NOTICE", "WARNING", "ERROR"];
+        let rank =
+            |level: &str| RISING.iter().position(|known| level.to_ascii_uppercase().starts_with(known));
+        let least = self.settings().get("client_min_messages").ok().and_then(rank);
+        if severity == "INFO" || rank(severity) >= least {
+            self.notices.borrow_mut().push((severity, message));
+        }
+    }
+
+    pub fn warn(&self, code: &str, message: &str) {
+        self.notices.borrow_mut().push(("WARNING", Error::new(code, message)));
+    }
+}
+
+impl Drop for Context {
+    fn drop(&mut self) {
+        self.abandon_positions(None);
+        self.locks.abandon();
+        if !self.activity.slots.get_mut().is_empty() {
+            self.services.slot_released.raise();
+        }
+    }
+}

@@ -1,0 +1,102 @@
+//! What a session keeps so that others can see it or end it.
+//!
+//! Invariant: a session is never ended in the middle of a commit, so its client has heard of every
+//! transaction that committed before it is told 57P01.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::rc::{Rc, Weak};
+use std::task::Poll;
+
+use catalog::Oid;
+use transaction::Transaction;
+use types::{Error, code};
+
+use super::Context;
+use crate::client::Signal;
+use crate::survey::{Progress, Status, Work};
+
+/// The part of a session that is kept only so that others can see it or stop it.
+#[derive(Default)]
+pub struct Activity {
+    /// The statement that is running, or else the last.
+    pub(crate) query: RefCell<Option<Rc<str>>>,
+    /// While it waits for the client's next exchange: in which state, and since when.
+    pub(crate) idle: Cell<Option<(Status, i64)>>,
+    pub(crate) progress: Cell<Option<Progress>>,
+    /// The replication slots that it uses, each with [its progress](crate::survey::SlotUse::progress).
+    pub(crate) slots: RefCell<BTreeMap<String, Option<(u64, u64)>>>,
+    pub transaction: RefCell<Weak<Transaction>>,
+    pub(crate) terminated: Signal,
+    /// How many pieces of work are under way that must not be dropped. See [`Termination`].
+    pub(crate) uninterruptible: Cell<u32>,
+}
+
+impl Activity {
+    #[inline]
+    pub fn begin_statement(&self, query: Option<Rc<str>>) {
+        self.query.replace(query);
+        self.idle.set(None);
+    }
+
+    #[inline]
+    pub fn await_client(&self, status: Status, now_micros: i64) {
+        self.idle.set(Some((status, now_micros)));
+    }
+}
+
+/// Tells whoever runs a session when to drop it, in whatever call it may be.
+pub struct Termination(pub Rc<Context>);
+
+impl Termination {
+    /// Poll it each time after the session, in the same task. It gives the error for the client.
+    #[inline]
+    pub fn poll(&self, task: &std::task::Context) -> Poll<Error> {
+        let activity = &self.0.activity;
+        if activity.terminated.poll(task).is_pending() || activity.uninterruptible.get() > 0 {
+            return Poll::Pending;
+        }
+        Poll::Ready(Error::new(code::ADMIN_SHUTDOWN, "terminating connection due to administrator command"))
+    }
+}
+
+/// Holds a termination back until it is dropped.
+pub struct Uninterruptible(Rc<Context>);
+
+impl Drop for Uninterruptible {
+    fn drop(&mut self) {
+        self.0.activity.uninterruptible.update(|count| count - 1);
+    }
+}
+
+/// Shows a statement's progress to others until it is dropped.
+pub struct ShownProgress<'a>(&'a Activity);
+
+impl Drop for ShownProgress<'_> {
+    fn drop(&mut self) {
+        self.0.progress.set(None);
+    }
+}
+
+impl Context {
+    pub fn show_progress(&self, table: Oid, work: Work) -> ShownProgress<'_> {
+        self.activity.progress.set(Some(Progress { table, work, rows: 0, bytes: 0 }));
+        ShownProgress(&self.activity)
+    }
+
+    /// Adds to the progress that is being shown, if any is.
+    pub fn count_progress(&self, rows: usize, bytes: usize) {
+        let add = |so_far: Progress| Progress {
+            rows: so_far.rows + rows as u64,
+            bytes: so_far.bytes + bytes as u64,
+            ..so_far
+        };
+        self.activity.progress.update(|progress| progress.map(add));
+    }
+
+    #[inline]
+    pub fn defer_termination(self: &Rc<Context>) -> Uninterruptible {
+        self.activity.uninterruptible.update(|count| count + 1);
+        Uninterruptible(self.clone())
+    }
+}

@@ -1,0 +1,315 @@
+//! Who a session is, and what it may do.
+//!
+//! Invariant: a statement needs its rights twice: at its transaction's snapshot, and in a catalog that is
+//! no older than the statement. So neither an open transaction nor an imported snapshot outlives a REVOKE.
+//!
+//! [`Context::role`] says who is acting, and [`Context::require`] whether it may. That role changes in two ways only:
+//! by the session's own [`Context::set_identity`], and for a while by [`Context::act_as_owner_of`].
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+
+use catalog::{Catalog, EVERYONE, FOUNDER, Oid, Privileges, denied};
+use protocol::Epoch;
+use transaction::Transaction;
+use types::{Error, Result, code};
+
+use super::Context;
+use crate::failure::Outcome;
+use crate::settings::{Identity, NO_ROLE, Settings, is_limit, not_allowed_to_set};
+
+/// What has become of the roles since the transaction's snapshot.
+#[derive(Default)]
+pub struct Rights {
+    /// The schema version up to which this is known.
+    known_until: Cell<Epoch>,
+    /// The client may know of a REVOKE, or a `setval`, that this gateway has not heard of yet.
+    may_be_behind: Cell<bool>,
+    /// So may the running statement, from something that it has heard on its way. Only sequences mind that.
+    has_news: Cell<bool>,
+    /// The committed catalog at the snapshot.
+    at_snapshot: RefCell<Option<Rc<Catalog>>>,
+    /// Present if some role has lost a right.
+    reduced: RefCell<Option<Reduction>>,
+}
+
+struct Reduction {
+    at_snapshot: Rc<Catalog>,
+    newest: Rc<Catalog>,
+}
+
+impl Rights {
+    /// Starts afresh, for a transaction whose snapshot has this schema version and this catalog.
+    pub fn start_at(&self, version: Epoch, catalog: Rc<Catalog>) {
+        self.known_until.set(version);
+        self.at_snapshot.replace(Some(catalog));
+        self.reduced.take();
+    }
+
+    /// Notes whether the next statement may have been sent after the rights were last looked at.
+    pub fn set_behind(&self, may_be_behind: bool) {
+        self.may_be_behind.set(may_be_behind);
+    }
+
+    /// The statement has heard from its client or of another session, or has let time pass.
+    pub fn note_news(&self) {
+        self.has_news.set(true);
+    }
+
+    /// The same, if `transaction` has had an answer about a lock.
+    pub fn note_locks_of(&self, transaction: &Transaction) {
+        self.has_news.update(|has_news| has_news | transaction.take_news_of_locks());
+    }
+
+    /// The session has asked for the present, and been answered.
+    pub fn note_look(&self) {
+        self.may_be_behind.set(false);
+        self.has_news.set(false);
+    }
+
+    /// Whether the session has not asked for the present since its statement arrived, or since it last had news.
+    pub fn may_be_behind(&self) -> bool {
+        self.may_be_behind.get() || self.has_news.get()
+    }
+
+    /// The transaction has ended.
+    pub fn forget(&self) {
+        self.may_be_behind.set(false);
+        self.has_news.set(false);
+        self.at_snapshot.take();
+        self.reduced.take();
+    }
+
+    /// Whether some role has lost a right, so that a plan made at the snapshot proves nothing.
+    pub fn are_reduced(&self) -> bool {
+        self.reduced.borrow().is_some()
+    }
+
+    /// Whether `role` itself has lost a right.
+    pub fn are_reduced_for(&self, role: Oid) -> bool {
+        self.reduced.borrow().as_ref().is_some_and(|it| it.at_snapshot.role_loses_rights_in(role, &it.newest))
+    }
+}
+
+/// The session acts as an object's owner until this is dropped, however the work ends.
+pub struct Borrowed<'a> {
+    context: &'a Context,
+    outer: Rc<Settings>,
+}
+
+impl Drop for Borrowed<'_> {
+    fn drop(&mut self) {
+        let (settings, outer) = (&mut self.context.state.borrow_mut().settings, &self.outer);
+        // Whatever else has been set meanwhile stays in force.
+        if settings.identity != outer.identity && Rc::make_mut(settings).assume_identity_of(outer).is_err() {
+            *settings = outer.clone();
+        }
+    }
+}
+
+impl Context {
+    /// The role whose rights count.
+    pub fn role(&self) -> Oid {
+        self.settings().identity.current
+    }
+
+    /// Whether the schema may have changed since the rights were last looked at. The founder cannot lose any.
+    #[inline]
+    pub fn has_stale_rights(&self) -> bool {
+        (self.login != FOUNDER || self.role() != FOUNDER)
+            && (self.rights.may_be_behind.get()
+                || self.services.database.newest_schema_version() > Some(self.rights.known_until.get()))
+    }
+
+    /// Compares the roles at the snapshot of `transaction` with those of the present. Due before every statement, a
+    /// routine's too, if the session [has stale rights](Self::has_stale_rights).
+    pub async fn review_rights(&self, transaction: &Transaction) -> Outcome<()> {
+        let Some(at_snapshot) = self.rights.at_snapshot.borrow().clone() else { return Ok(()) };
+        let load = async |reader: &Transaction| -> Outcome<_> {
+            Ok((reader.schema_version().await?, self.services.catalog(reader, self.database).await?))
+        };
+        self.rights.note_locks_of(transaction);
+        let (version, newest) = transaction.delegate(self.services.database.begin_errand(), load).await?;
+        self.rights.note_look();
+        if self.rights.known_until.replace(version) == version {
+            return Ok(());
+        }
+        self.rights
+            .reduced
+            .replace(at_snapshot.loses_rights_in(&newest).then_some(Reduction { at_snapshot, newest }));
+        Ok(self.require_standing()?)
+    }
+
+    /// Fails if the session could no longer become who it is: its role has been dropped, or it has lost the right by
+    /// which it took on another.
+    pub fn require_standing(&self) -> Result<()> {
+        self.require_standing_in(&self.catalog())
+    }
+
+    /// Likewise, by the roles of `catalog`.
+    pub fn require_standing_in(&self, catalog: &Catalog) -> Result<()> {
+        let (login, Identity { session, current, is_borrowed }) = (self.login, self.settings().identity);
+        if [login, session, current] == [FOUNDER; 3] {
+            return Ok(());
+        }
+        // The newest catalog knows nothing of a role that this transaction has made.
+        let exist = [session, current].iter().all(|&role| catalog.role(role).is_some());
+        if !exist || !self.is_true(catalog, |roles| roles.role(login).is_some()) {
+            return Err(denied("this session's role has been dropped, or is newer than its snapshot"));
+        }
+        let may_be = |roles: &Catalog| {
+            (session == login || roles.is_superuser(login))
+                && (current == session || is_borrowed || roles.acts_as(session, current))
+        };
+        if !self.is_true(catalog, may_be) {
+            let error = denied("this session may no longer act as the role that it has taken on");
+            return Err(error.with_hint("Use RESET SESSION AUTHORIZATION."));
+        }
+        Ok(())
+    }
+
+    /// For `SECURITY DEFINER`, and for the action of a foreign key.
+    pub fn act_as_owner_of(&self, object: Oid) -> Result<Borrowed<'_>> {
+        let (catalog, outer) = (self.catalog(), self.settings().clone());
+        let ownerless = || catalog::corrupt(&format!("object {object} has no owner"));
+        let owner = catalog.role(catalog.owner(object)).ok_or_else(ownerless)?;
+        if let Some(Reduction { at_snapshot, newest }) = &*self.rights.reduced.borrow()
+            && newest.exists(object)
+            && at_snapshot.owner(object) != newest.owner(object)
+        {
+            return Err(Error::new(
+                code::SERIALIZATION_FAILURE,
+                "an owner was changed during the transaction",
+            ));
+        }
+        let name = if owner.oid == self.login { &self.user } else { &owner.name };
+        let identity = Identity { current: owner.oid, is_borrowed: true, ..outer.identity };
+        let mut inner = Settings::clone(&outer);
+        inner.assume(identity, outer.session_user(), name, owner.superuser)?;
+        self.state.borrow_mut().settings = Rc::new(inner);
+        Ok(Borrowed { context: self, outer })
+    }
+
+    /// The schemas in which bare names are looked up. Those that the role may not use are passed over.
+    pub fn search_path(&self) -> Rc<[String]> {
+        let (catalog, role, path) = (self.catalog(), self.role(), self.settings().search_path());
+        let is_closed = |name: &String| {
+            let schema =
+                catalog.named(0, name).map(catalog::Object::oid).filter(|&oid| !catalog.is_temporary(oid));
+            schema.is_some_and(|schema| !catalog.privileges(role, schema).contains(Privileges::USAGE))
+        };
+        if catalog.is_superuser(role) || !governor::paced(path.iter()).any(is_closed) {
+            return path;
+        }
+        governor::paced(path.iter()).filter(|name| !is_closed(name)).cloned().collect()
+    }
+
+    /// Fails unless `role` has these privileges on an object of `catalog`, and has not lost them since.
+    pub fn require(&self, catalog: &Catalog, role: Oid, wanted: Privileges, object: Oid) -> Result<()> {
+        catalog.require(role, wanted, object)?;
+        match &*self.rights.reduced.borrow() {
+            // The newest catalog knows nothing of what this transaction has made itself.
+            Some(Reduction { at_snapshot, newest }) => {
+                at_snapshot.require_under(newest, role, wanted, object)
+            }
+            None => Ok(()),
+        }
+    }
+
+    /// As [`Self::require`] for the session's role, and for an object that it has not named.
+    pub fn require_unnamed(&self, catalog: &Catalog, wanted: Privileges, object: Oid) -> Result<()> {
+        catalog.require_unnamed_under(catalog, self.role(), wanted, object)?;
+        match &*self.rights.reduced.borrow() {
+            Some(Reduction { at_snapshot, newest }) => {
+                at_snapshot.require_unnamed_under(newest, self.role(), wanted, object)
+            }
+            None => Ok(()),
+        }
+    }
+
+    /// Whether the session has these privileges.
+    pub fn may(&self, wanted: Privileges, object: Oid) -> bool {
+        self.require(&self.catalog(), self.role(), wanted, object).is_ok()
+    }
+
+    /// Whether `test` is true of the roles, both in `catalog` and now.
+    pub fn is_true(&self, catalog: &Catalog, test: impl Fn(&Catalog) -> bool) -> bool {
+        test(catalog) && self.rights.reduced.borrow().as_ref().is_none_or(|reduced| test(&reduced.newest))
+    }
+
+    /// Whether the session acts as a superuser, both in `catalog` and now.
+    pub fn is_superuser(&self, catalog: &Catalog) -> bool {
+        self.is_true(catalog, |roles| roles.is_superuser(self.role()))
+    }
+
+    /// The settings know only whether the role was a superuser when the session took it on.
+    pub fn check_may_set(&self, name: &str, catalog: &Catalog) -> Result<()> {
+        let may = !is_limit(name) || self.is_superuser(catalog);
+        may.then_some(()).ok_or_else(|| not_allowed_to_set(name))
+    }
+
+    /// Whether this setting says who the session is.
+    pub fn is_identity(name: &str) -> bool {
+        name.eq_ignore_ascii_case("role") || name.eq_ignore_ascii_case("session_authorization")
+    }
+
+    /// SET ROLE or SET SESSION AUTHORIZATION. Without a value, resets.
+    pub fn set_identity(
+        &self,
+        name: &str,
+        value: Option<&str>,
+        local: bool,
+        catalog: &Catalog,
+    ) -> Result<()> {
+        let before = self.settings().clone();
+        if before.identity.is_borrowed {
+            return Err(denied(format!("cannot set parameter \"{name}\" within security-definer function")));
+        }
+        let (user, role) = if name.eq_ignore_ascii_case("role") {
+            (None, value.unwrap_or(self.initial_settings.role()))
+        } else {
+            (Some(value.unwrap_or(&self.user)), NO_ROLE)
+        };
+        let session = user.map_or(Ok(before.identity.session), |user| self.role_to_assume(user, catalog))?;
+        if user.is_some() && session != self.login && !self.is_true(catalog, |it| it.is_superuser(self.login))
+        {
+            return Err(denied("permission denied to set session authorization"));
+        }
+        let mut state = self.state.borrow().clone();
+        let user = user.unwrap_or(before.session_user());
+        self.assume(Rc::make_mut(&mut state.settings), (session, user), role, catalog)?;
+        if !local {
+            self.assume(Rc::make_mut(&mut state.lasting_settings), (session, user), role, catalog)?;
+        }
+        self.state.replace(state);
+        Ok(())
+    }
+
+    /// Makes `settings` those of a session user, given by oid and name, who acts as `role`.
+    pub fn assume(
+        &self,
+        settings: &mut Settings,
+        (session, user): (Oid, &str),
+        role: &str,
+        catalog: &Catalog,
+    ) -> Result<()> {
+        let current = if role == NO_ROLE { session } else { self.role_to_assume(role, catalog)? };
+        if !self.is_true(catalog, |it| it.acts_as(session, current)) {
+            return Err(denied(format!("permission denied to set role \"{role}\"")));
+        }
+        settings.assume(
+            Identity { session, current, is_borrowed: false },
+            user,
+            role,
+            catalog.is_superuser(current),
+        )
+    }
+
+    fn role_to_assume(&self, name: &str, catalog: &Catalog) -> Result<Oid> {
+        let oid =
+            if name == self.user { Some(self.login) } else { catalog.role_named(name).map(|it| it.oid) };
+        oid.filter(|&oid| oid != EVERYONE).ok_or_else(|| {
+            Error::new(code::INVALID_PARAMETER_VALUE, format!("role \"{name}\" does not exist"))
+        })
+    }
+}

@@ -1,0 +1,72 @@
+//! Errors as a client gets them, with no value that its role may not read.
+
+use catalog::{Privileges, Table};
+use types::{Error, code};
+
+use crate::context::Context;
+use crate::failure::{Failure, describe};
+use crate::settings::READ_COMMITTED;
+use crate::table_locks;
+
+impl Failure {
+    /// What to tell the client.
+    pub fn into_error(self, context: &Context) -> Error {
+        use transaction::Error as Cause;
+        let cause = match self {
+            Failure::Sql(error) => return error,
+            Failure::Transaction(cause) => *cause,
+            Failure::OidsReserved => unreachable!("whoever runs a routine's change of schema runs it again"),
+            Failure::LiteralsOutdated => Cause::SchemaChanged,
+            Failure::TooManyRows => Cause::TOO_MANY_WRITES,
+            Failure::CounterMatters => unreachable!("a plan without deltas has no counters"),
+        };
+        let (code, key) = match &cause {
+            Cause::Conflict(key) | Cause::LockLost(key) => (code::SERIALIZATION_FAILURE, Some(key)),
+            Cause::Deadlock(key) => (code::DEADLOCK_DETECTED, Some(key)),
+            Cause::LockNotAvailable(key) => (code::LOCK_NOT_AVAILABLE, Some(key)),
+            Cause::Interrupted => (code::QUERY_CANCELED, None),
+            Cause::TooLarge(_) => (code::PROGRAM_LIMIT_EXCEEDED, None),
+            Cause::InTheFuture(_) => (code::INVALID_PARAMETER_VALUE, None),
+            Cause::OutcomeUnknown => (code::STATEMENT_COMPLETION_UNKNOWN, None),
+            Cause::NotificationsMissed(_) => (code::ADMIN_SHUTDOWN, None),
+            Cause::HistoryLost => (code::OBJECT_NOT_IN_PREREQUISITE_STATE, None),
+            _ => (code::SERIALIZATION_FAILURE, None),
+        };
+        let mut error = Error::new(code, cause.to_string());
+        if matches!(cause, Cause::Conflict(_)) && context.is_stricter_than_named() {
+            error = error.with_hint(format!(
+                "Retry the transaction. READ COMMITTED runs as snapshot isolation here, unless the database's \
+                 owner runs ALTER DATABASE ... SET {READ_COMMITTED} = 'postgresql'."
+            ));
+        }
+        if cause == Cause::TOO_MANY_WRITES {
+            error = error.with_hint(
+                "Divide it into several transactions. A transaction may be of any size if the tables that it writes \
+                 most are under 16 GB, in no publication, and written by nobody else. Each of its statements must then \
+                 write less than 255 MiB, or be a plain COPY, INSERT ... SELECT, UPDATE or DELETE.",
+            );
+        }
+        let catalog = context.catalog();
+        if let Cause::LockNotAvailable(key) = &cause
+            && let Some(table) = table_locks::table_of(key).and_then(|oid| catalog.get(oid))
+        {
+            error.message = format!("could not obtain lock on relation \"{}\"", table.identity().2);
+        }
+        let Some((table, key)) = key.and_then(|key| describe(key, &catalog, context)) else {
+            return error;
+        };
+        if let Cause::LockNotAvailable(_) = cause {
+            error.message = format!("{cause} in relation \"{}\"", table.name);
+        }
+        let detail = match key.filter(|_| context.may(Privileges::SELECT, table.oid)) {
+            Some(key) => format!("Key {key} of table \"{}\".", table.name),
+            None => format!("A row of table \"{}\".", table.name),
+        };
+        error.with_detail(detail).with_table(&table.name)
+    }
+}
+
+/// Gives an error a detail that shows values of a table, unless the session may not read that table.
+pub fn with_values(error: Error, table: &Table, context: &Context, detail: impl FnOnce() -> String) -> Error {
+    if context.may(Privileges::SELECT, table.oid) { error.with_detail(detail()) } else { error }
+}

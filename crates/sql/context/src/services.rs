@@ -1,0 +1,263 @@
+//! What the running statements of one thread share: the database, the clock, cached catalogs and statistics,
+//! blocks of sequence values and the upkeep of advisory locks.
+
+pub mod advisory;
+mod catalogs;
+pub mod leases;
+pub(crate) mod oids;
+mod queues;
+pub mod sequence_block;
+pub mod serials;
+pub mod statistics;
+mod traffic;
+
+use std::cell::{Cell, RefCell};
+use std::pin::pin;
+use std::rc::Rc;
+use std::time::Duration;
+
+use catalog::{Catalog, Oid};
+use futures_util::future::{Either, select};
+use protocol::Epoch;
+use transaction::{Database, Transaction};
+use types::Value;
+
+use self::leases::Leases;
+use self::sequence_block::SequenceBlocks;
+use crate::catalog_store;
+use crate::client::{BulkSizes, Host, Signal, Stride};
+use crate::failure::Outcome;
+use crate::settings::Settings;
+
+/// A role's definitions may take one part in this many of a thread's memory, and in any case the least.
+const CATALOG_SHARE: usize = 16;
+const LEAST_CATALOG_SHARE_BYTES: usize = 4 << 20;
+/// How often a transaction that nobody has seen is tried before its conflict is reported.
+const ATTEMPTS: u32 = 64;
+/// How many reads may time out before a change of schema gives up. Unlike a query, it can wait.
+pub const TIMEOUTS: u32 = 15;
+
+pub struct Services {
+    pub database: Database,
+    pub host: Rc<dyn Host>,
+    pub sequences: SequenceBlocks,
+    pub(crate) sequels: RefCell<serials::Sequels>,
+    pub queues: queues::Queues,
+    pub bulk: BulkSizes,
+    pub leases: Leases,
+    pub traffic: traffic::Traffic,
+    pub samples: statistics::Samples,
+    /// The size of the statements and plans that the newer generation of their cache has taken in.
+    pub cached_bytes: Cell<usize>,
+    pub unused_oids: Cell<catalog::Oids>,
+    /// Raised after a change of schema, for [`Self::empty_retired`].
+    pub untidy: Signal,
+    /// Raised when that finds some, for [`Self::delete_retired_rights`].
+    pub(crate) has_retired_rights: Signal,
+    /// By database, the incarnations of sequences that were used and then rolled back.
+    pub(crate) undone_positions: RefCell<std::collections::BTreeMap<Oid, Vec<u64>>>,
+    /// Raised when a session stops using a replication slot, for [`Self::reap_slots`].
+    pub(crate) slot_released: Signal,
+    /// The advisory locks of each session that may have any.
+    pub(crate) lock_holders: RefCell<std::collections::BTreeMap<u64, Rc<advisory::Locks>>>,
+    pub(crate) has_lock_holders: Signal,
+    /// A buffer to borrow by taking it, and to put back.
+    pub scratch: Cell<Vec<u8>>,
+    catalogs: RefCell<catalogs::Catalogs>,
+    /// After a change of schema, one session loads the catalog while the others wait.
+    loading: futures_util::lock::Mutex<()>,
+    /// Those that the last session to log in started with.
+    last_settings: RefCell<Option<Rc<Settings>>>,
+    /// The last row id: a time that only rises, and this engine's own random number.
+    row_id: Cell<(i64, u64)>,
+}
+
+impl Services {
+    pub fn new(database: Database, host: Rc<dyn Host>) -> Rc<Services> {
+        Rc::new(Services {
+            database,
+            row_id: Cell::new((0, host.random())),
+            bulk: host.bulk_sizes(),
+            leases: Leases::default(),
+            traffic: Default::default(),
+            host,
+            sequences: SequenceBlocks::default(),
+            sequels: RefCell::default(),
+            queues: Default::default(),
+            samples: Default::default(),
+            cached_bytes: Cell::new(0),
+            unused_oids: Cell::default(),
+            untidy: Signal::default(),
+            has_retired_rights: Signal::default(),
+            undone_positions: RefCell::default(),
+            slot_released: Signal::default(),
+            lock_holders: RefCell::default(),
+            has_lock_holders: Signal::default(),
+            scratch: Cell::default(),
+            catalogs: RefCell::default(),
+            loading: Default::default(),
+            last_settings: RefCell::default(),
+        })
+    }
+
+    /// Whether bulk work should go in small steps, for the sake of other sessions.
+    pub fn must_be_gentle(&self) -> bool {
+        self.traffic.is_busy(self.database.now())
+    }
+
+    /// Does one step of bulk work, and then rests for as long as the [`Traffic`] calls for.
+    pub async fn step_and_rest<T>(&self, step: impl Future<Output = T>) -> T {
+        let began = self.database.now();
+        let outcome = step.await;
+        let now = self.database.now();
+        let rest = self.traffic.rest_after(now - began, now);
+        if !rest.is_zero() {
+            self.database.sleep(rest).await;
+        }
+        outcome
+    }
+
+    /// The size of a load's next commit, and how many may be under way.
+    pub fn stride(&self) -> Stride {
+        if self.must_be_gentle() { self.bulk.gentle_stride } else { self.bulk.stride }
+    }
+
+    /// The row that has `key`, in words for an operator.
+    pub fn name_row(&self, key: &protocol::Key) -> Option<String> {
+        let describe =
+            |catalog: &Rc<Catalog>| crate::failure::describe(key, catalog, &types::Fixed::default());
+        let (table, key) = self.catalogs.borrow().newest_first().find_map(describe)?;
+        Some(format!("{} {}", table.name, key.unwrap_or_default()))
+    }
+
+    /// A pool's sessions share theirs, which therefore stay in the processor's cache.
+    pub fn share_settings(&self, settings: Settings) -> Rc<Settings> {
+        let mut last = self.last_settings.borrow_mut();
+        match &*last {
+            Some(known) if known.is_same_as(&settings) => known.clone(),
+            _ => last.insert(Rc::new(settings)).clone(),
+        }
+    }
+
+    /// The catalog at the snapshot of a transaction that has not changed it.
+    pub async fn catalog(&self, transaction: &Transaction, database: Oid) -> Outcome<Rc<Catalog>> {
+        transaction.advance_schema();
+        let version = transaction.schema_version().await?;
+        match self.cached_catalog(version, database) {
+            Some(catalog) => Ok(catalog),
+            None => Box::pin(self.load_catalog(transaction, version, database)).await,
+        }
+    }
+
+    pub fn cached_catalog(&self, version: Epoch, database: Oid) -> Option<Rc<Catalog>> {
+        self.catalogs.borrow().get(version, database)
+    }
+
+    /// The wait for another session's load, and for our own, is part of the statement's wait.
+    async fn load_catalog(
+        &self,
+        transaction: &Transaction,
+        version: Epoch,
+        database: Oid,
+    ) -> Outcome<Rc<Catalog>> {
+        let began = self.database.now();
+        let timeout = pin!(self.database.sleep(transaction.count_wait(Duration::ZERO)));
+        let Either::Left((_turn, _)) = select(self.loading.lock(), timeout).await else {
+            return Err(transaction::Error::Unavailable("the catalog").into());
+        };
+        let turn_came = self.database.now();
+        transaction.count_wait(turn_came - began);
+        if let Some(catalog) = self.cached_catalog(version, database) {
+            return Ok(catalog);
+        }
+        let catalog = catalog_store::load(transaction, database).await?;
+        transaction.count_wait(self.database.now() - turn_came);
+        Ok(self.catalogs.borrow_mut().insert(version, catalog, self.catalog_share_bytes() / 2))
+    }
+
+    /// How much of the catalog one role may have. A thread needs several times that while it loads a new version.
+    pub fn catalog_share_bytes(&self) -> usize {
+        (self.host.thread_bytes() / CATALOG_SHARE).max(LEAST_CATALOG_SHARE_BYTES)
+    }
+
+    /// Runs `work` in a transaction of its own, as often as it takes to get past its rivals.
+    pub async fn aside<T>(&self, work: impl AsyncFnMut(&Transaction) -> Outcome<T>) -> Outcome<T> {
+        Ok(self.aside_with_epoch(work).await?.0)
+    }
+
+    /// The same, with the epoch of its commit if it wrote anything.
+    async fn aside_with_epoch<T>(
+        &self,
+        work: impl AsyncFnMut(&Transaction) -> Outcome<T>,
+    ) -> Outcome<(T, Option<Epoch>)> {
+        self.aside_noting_doubt(work, &mut false).await
+    }
+
+    async fn aside_noting_doubt<T>(
+        &self,
+        mut work: impl AsyncFnMut(&Transaction) -> Outcome<T>,
+        is_in_doubt: &mut bool,
+    ) -> Outcome<(T, Option<Epoch>)> {
+        let mut attempt = 0;
+        loop {
+            let transaction = self.database.begin_errand();
+            let done = loop {
+                match work(&transaction).await {
+                    Err(failure) if failure.is_rerun() => {}
+                    Err(failure) => break Err(failure),
+                    Ok(result) => match transaction.commit().await {
+                        // 40003 would say that the client's own transaction may have committed.
+                        Err(transaction::Error::OutcomeUnknown) => {
+                            *is_in_doubt = true;
+                            break Err(transaction::Error::Unavailable("a commit").into());
+                        }
+                        committed => break committed.map(|epoch| (result, epoch)).map_err(Into::into),
+                    },
+                }
+            };
+            drop(transaction);
+            match done {
+                Err(failure) if failure.is_conflict() && self.back_off(&mut attempt).await => {}
+                done => return done,
+            }
+        }
+    }
+
+    /// As [`Self::aside`], for long work that a slow moment should not throw away.
+    pub async fn patiently<T>(&self, work: impl AsyncFnMut(&Transaction) -> Outcome<T>) -> Outcome<T> {
+        self.patiently_noting_doubt(work, &mut false).await
+    }
+
+    /// The same, and it sets `is_in_doubt` if a try that has failed may have committed all the same.
+    pub async fn patiently_noting_doubt<T>(
+        &self,
+        mut work: impl AsyncFnMut(&Transaction) -> Outcome<T>,
+        is_in_doubt: &mut bool,
+    ) -> Outcome<T> {
+        for _ in 0..TIMEOUTS {
+            match self.aside_noting_doubt(&mut work, is_in_doubt).await {
+                Err(failure) if failure.is_timeout() => self.database.sleep(Duration::from_millis(100)).await,
+                done => return Ok(done?.0),
+            }
+        }
+        Ok(self.aside_noting_doubt(work, is_in_doubt).await?.0)
+    }
+
+    /// Waits before another attempt, unless there have been enough.
+    pub async fn back_off(&self, attempt: &mut u32) -> bool {
+        *attempt += 1;
+        if (2..ATTEMPTS).contains(attempt) {
+            let most_micros = 250u64 << (*attempt).min(8);
+            self.database.sleep(Duration::from_micros(self.host.random() % most_micros)).await;
+        }
+        *attempt < ATTEMPTS
+    }
+
+    /// Ids rise with time, so a table without a key tends to be read in the order it was written.
+    pub fn row_id(&self) -> Value {
+        let (last, own) = self.row_id.get();
+        let time = (self.host.now_micros() << 8).max(last + 1);
+        self.row_id.set((time, own));
+        [time.to_be_bytes(), own.to_be_bytes()].as_flattened().into()
+    }
+}

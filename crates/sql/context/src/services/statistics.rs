@@ -1,0 +1,201 @@
+//! Samples the tables of statements that are planned by cost, and remembers what it found.
+//!
+//! Nothing is stored, and nothing runs in the background. Rows are spread over buckets by a hash, so a few
+//! whole buckets are a fair sample, and reading them costs less than the statement that wants them. The same
+//! buckets are read each time, so a table that has not changed keeps its plans.
+
+use std::cell::RefCell;
+use std::hash::BuildHasher;
+use std::rc::Rc;
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use planner::plan::{Assumption, Layout, Statistics};
+use protocol::message::read::Scan;
+use protocol::reduce::{Fold, Goal, Group, Measure, Reduction};
+use protocol::row::{self, Columns};
+use protocol::term::Term;
+use protocol::{HashMap, Key, KeyRange, TableId, Time};
+use transaction::{Reading, Transaction};
+use types::Type;
+
+use crate::failure::Outcome;
+use crate::pace;
+
+/// Every bucket is asked for this many rows, which is all of a small table.
+const GLANCE_ROWS: u32 = 4;
+/// Of the buckets that have more, this many are read at first, and then as many again until there are enough rows.
+const FIRST_BUCKETS: usize = 4;
+const ENOUGH_ROWS: usize = 4096;
+/// The pages of one bucket that are read, and how many more are only counted. The rest is overlooked.
+const READ_PAGES: usize = 4;
+const COUNTED_PAGES: usize = 32;
+
+/// What is kept of each table, and for how many tables. The one that would expire first makes way.
+const KEPT_ROWS: usize = 1024;
+const KEPT_BYTES: usize = 256 << 10;
+const KEPT_TABLES: usize = 128;
+
+/// A large table takes longer to sample, and longer to change by much. So its statistics last longer.
+const LIFETIME_PER_ROW: Duration = Duration::from_millis(1);
+const SHORTEST_LIFETIME: Duration = Duration::from_secs(1);
+const LONGEST_LIFETIME: Duration = Duration::from_secs(600);
+
+/// The statistics that one thread has gathered, by the id of each table's rows.
+#[derive(Default)]
+pub struct Samples(RefCell<HashMap<TableId, Known>>);
+
+struct Known {
+    statistics: Rc<Statistics>,
+    /// The sampled rows can be decoded only as these.
+    types: Vec<Type>,
+    expires: Time,
+}
+
+fn types_of(layout: &Layout) -> impl Iterator<Item = Type> {
+    layout.table.columns.iter().map(|column| column.ty)
+}
+
+impl Samples {
+    /// The latest statistics of a table, even if they have expired.
+    pub fn get(&self, layout: &Layout) -> Option<Rc<Statistics>> {
+        let tables = self.0.borrow();
+        let known = tables.get(&layout.indexes[0].storage)?;
+        types_of(layout).eq(known.types.iter().copied()).then(|| known.statistics.clone())
+    }
+
+    /// Whether a plan made now would be made from the same statistics.
+    pub fn still_hold(&self, assumptions: &[Assumption]) -> bool {
+        let address = |statistics: &Option<Rc<Statistics>>| statistics.as_ref().map(Rc::as_ptr);
+        assumptions.iter().all(|assumed| address(&self.get(&assumed.layout)) == address(&assumed.statistics))
+    }
+
+    /// Has every table sampled again when it is next wanted.
+    pub fn forget(&self) {
+        self.0.borrow_mut().clear();
+    }
+
+    /// Samples those of the tables that have no statistics, or expired ones. It does not count as reading them.
+    pub async fn refresh(
+        &self,
+        transaction: &Transaction,
+        assumptions: &[Assumption],
+        now: Time,
+    ) -> Outcome<()> {
+        let mut stale = Vec::new();
+        for Assumption { layout, .. } in assumptions.iter().take(KEPT_TABLES) {
+            let is_known = self.get(layout).is_some();
+            match self.0.borrow_mut().get_mut(&layout.indexes[0].storage).filter(|_| is_known) {
+                Some(known) if now < known.expires => continue,
+                // Other sessions go on with the old statistics meanwhile.
+                Some(known) => known.expires = now + SHORTEST_LIFETIME,
+                None => {}
+            }
+            stale.push(layout);
+        }
+        for layout in stale {
+            layout.definitions.iter().for_each(|&definition| transaction.use_schema(definition));
+            let statistics = Rc::new(sample(transaction, layout).await?);
+            let lifetime =
+                LIFETIME_PER_ROW.mul_f64(statistics.rows).clamp(SHORTEST_LIFETIME, LONGEST_LIFETIME);
+            let mut tables = self.0.borrow_mut();
+            if tables.len() >= KEPT_TABLES {
+                let first = tables.iter().map(|(&table, known)| (known.expires, table)).min();
+                tables.remove(&first.expect("it is full").1);
+            }
+            let known = Known { statistics, types: types_of(layout).collect(), expires: now + lifetime };
+            tables.insert(layout.indexes[0].storage, known);
+        }
+        Ok(())
+    }
+}
+
+async fn sample(transaction: &Transaction, layout: &Layout) -> Outcome<Statistics> {
+    let bucket = |bucket| KeyRange::with_prefix(Key::new(bucket, layout.indexes[0].storage, &[]));
+    let glances: Vec<_> =
+        (0..=u8::MAX).map(|at| Scan { limit: GLANCE_ROWS, ..Scan::whole(bucket(at)) }).collect();
+    let (mut rows, mut large) = (Vec::new(), Vec::new());
+    for (glance, page) in glances.iter().zip(transaction.scan(&glances, Reading::Schema).await?) {
+        match page.rest {
+            Some(_) => large.push(glance.range.clone()),
+            None => rows.extend(page.rows.into_iter().map(|row| row.1)),
+        }
+    }
+    let (in_small_buckets, mut visited, mut counted) = (rows.len(), 0, 0);
+    while visited < large.len() && rows.len() - in_small_buckets < ENOUGH_ROWS {
+        let next = (2 * visited).max(FIRST_BUCKETS).min(large.len());
+        counted += read_buckets(transaction, &large[visited..next], &mut rows).await?;
+        visited = next;
+    }
+    let buckets_per_visit = large.len().max(1) as f64 / visited.max(1) as f64;
+    let total =
+        in_small_buckets as f64 + (rows.len() - in_small_buckets + counted) as f64 * buckets_per_visit;
+    let tallies = tally(&rows, layout.width());
+    let mut distinct: Vec<_> =
+        tallies.iter().map(|tally| distinct_values(tally, rows.len(), total)).collect();
+    // The first column of the key picks the bucket, so its values come whole, and no bucket shares one.
+    let seen = tallies[layout.key[0]].len();
+    distinct[layout.key[0]] = match seen > 2 * visited {
+        true => seen as f64 * total / rows.len() as f64,
+        false => seen as f64 * buckets_per_visit,
+    };
+    Ok(Statistics { rows: total, distinct, sample: thinned(&rows) })
+}
+
+/// Adds the first rows of each bucket to `rows`, and returns how many more it counted.
+async fn read_buckets(
+    transaction: &Transaction,
+    buckets: &[KeyRange],
+    rows: &mut Vec<Bytes>,
+) -> Outcome<usize> {
+    let measures = vec![Measure { fold: Fold::Count, term: Term::Number { mantissa: 1, scale: 0 } }];
+    let goal = Goal::Groups { keys: Columns::NONE, measures };
+    let count = Reduction::new(Term::And(Vec::new()), Columns::NONE, goal);
+    let (mut ranges, mut counted) = (buckets.to_vec(), 0);
+    for round in 0..READ_PAGES + COUNTED_PAGES {
+        let reduction = (round >= READ_PAGES).then(|| count.clone());
+        let scan = |range| Scan { reduction: reduction.clone(), bulk: true, ..Scan::whole(range) };
+        let scans: Vec<_> = ranges.drain(..).map(scan).collect();
+        for page in transaction.scan(&scans, Reading::Schema).await? {
+            if reduction.is_some() {
+                let folded =
+                    page.groups.iter().flat_map(|group| Group::read_partials(&group.partials).flatten());
+                counted += page.rows.len() + folded.map(|(count, _)| count as usize).sum::<usize>();
+            } else {
+                rows.extend(page.rows.into_iter().map(|row| row.1));
+            }
+            ranges.extend(page.rest);
+        }
+    }
+    Ok(counted)
+}
+
+/// For each column, how often each value occurs, by the value's hash.
+fn tally(rows: &[Bytes], width: usize) -> Vec<HashMap<u64, u32>> {
+    let (mut tallies, hasher) = (vec![HashMap::default(); width], foldhash::quality::FixedState::default());
+    for row in rows {
+        pace(1);
+        for (tally, cell) in tallies.iter_mut().zip(row::cells(row).flatten()) {
+            *tally.entry(hasher.hash_one(cell)).or_default() += 1;
+        }
+    }
+    tallies
+}
+
+/// Haas and Stokes's estimator: the more values were seen just once, the more have not been seen.
+fn distinct_values(tally: &HashMap<u64, u32>, sampled: usize, total: f64) -> f64 {
+    let (sampled, once) = (sampled.max(1) as f64, tally.values().filter(|&&times| times == 1).count() as f64);
+    sampled * tally.len() as f64 / (sampled - once + once * sampled / total.max(1.0))
+}
+
+/// An even selection that fits the bounds. The rows are copied, since each holds on to the message that brought it.
+fn thinned(rows: &[Bytes]) -> Vec<Bytes> {
+    let bytes: usize = rows.iter().map(Bytes::len).sum();
+    let step = rows.len().div_ceil(KEPT_ROWS).max(bytes.div_ceil(KEPT_BYTES)).max(1);
+    rows.iter()
+        .step_by(step)
+        .filter(|row| row.len() <= KEPT_BYTES / 16)
+        .map(|row| Bytes::copy_from_slice(row))
+        .collect()
+}

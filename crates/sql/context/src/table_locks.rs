@@ -1,0 +1,185 @@
+//! Locks on whole tables, in a database that [locks keys](Context::locks_keys).
+//!
+//! With them `LOCK TABLE` keeps writers out, and a change of schema waits for a table's writers instead of failing
+//! them. No stored row depends on them, since commits are still checked against changes of schema. A query takes
+//! none, and so never waits.
+//!
+//! Invariant: whoever writes a row holds its table's lock for writers, be that a statement, a routine, a trigger or a
+//! cascade. Each takes it before it reads the table, and `executor::apply` makes sure.
+//!
+//! Any other database has them only for the temporary tables that another session [may rewrite](is_due).
+//!
+//! PostgreSQL's modes are made of ordinary locks on three kinds of key, one for each group of users that a mode
+//! may keep out. The two busy kinds are striped, so that a table's writers do not all meet at one checker.
+//!
+//! A `LOCK TABLE` that keeps writers out also leaves a *trace* in storage, before its client is answered. So a load
+//! whose lock went with a checker can tell that nobody has passed it, even if a gateway has died too.
+
+use catalog::{Generated, KeySource, LOCK_TRACES, Object, Oid, TABLE_LOCKS};
+pub use pg_query::LockMode as Mode;
+use planner::plan::{Program, RowUse};
+use protocol::row::{self, Cell};
+use protocol::{Epoch, Key, TableId};
+use transaction::{LockMode, Reading, Transaction, Wait};
+
+use crate::context::Context;
+use crate::failure::Outcome;
+use crate::services::Services;
+
+const STRIPES: u8 = 8;
+/// Tables share this many rows for their traces, so none has to be deleted.
+const TRACES: Oid = 4096;
+
+/// Who shares a key, until a stronger mode takes it.
+#[derive(Clone, Copy)]
+enum Users {
+    RowLockers,
+    Writers,
+    Maintainers,
+    /// No mode keeps these two out.
+    Movers,
+    Arrivals,
+}
+
+fn key(table: Oid, users: Users, stripe: u8) -> Key {
+    let bucket = stripe * (u8::MAX / STRIPES + 1);
+    Key::new(bucket, TABLE_LOCKS, &[&table.to_be_bytes()[..], &[users as u8]].concat())
+}
+
+/// What is [touched](Transaction::note_move) when a row of `table` gets another primary key.
+pub fn marker_of_moves(table: Oid) -> Key {
+    key(table, Users::Movers, table as u8 % STRIPES)
+}
+
+/// That marker, and the one that is touched only when the other key is in the same bucket as `row`.
+pub fn markers_of_moves_to(table: Oid, row: &Key) -> [Key; 2] {
+    let arrivals = Key::new(row.bucket(), TABLE_LOCKS, key(table, Users::Arrivals, 0).columns());
+    [marker_of_moves(table), arrivals]
+}
+
+/// The table whose lock `key` is a part of.
+pub(crate) fn table_of(key: &Key) -> Option<Oid> {
+    let columns = key.table().filter(|&table| table == TABLE_LOCKS).map(|_| key.columns())?;
+    Some(Oid::from_be_bytes(*columns.first_chunk()?))
+}
+
+fn own_stripe(context: &Context) -> u8 {
+    context.process_id.rem_euclid(STRIPES.into()) as u8
+}
+
+/// Whether those who write `table` take its lock. They always do for a temporary table whose primary key may go with a
+/// type or a function. The cascade then copies its rows, and any role could otherwise fail that by a write.
+#[inline]
+pub fn is_due(context: &Context, table: Oid) -> bool {
+    context.locks_keys() || context.has_temporary_schema() && may_lose_its_key(context, table)
+}
+
+fn may_lose_its_key(context: &Context, oid: Oid) -> bool {
+    let catalog = context.catalog();
+    let Some(Object::Table(table)) = catalog.get(oid) else { return false };
+    let (key, mut columns) = (&table.indexes[0], table.columns.iter().enumerate());
+    let is_in_key = |place| {
+        key.included.contains(&place) || key.keys.iter().any(|it| it.source == KeySource::Column(place))
+    };
+    catalog.is_temporary(table.schema)
+        && !context.state.borrow().staged.own_objects.contains(&oid)
+        && columns.any(|(place, column)| {
+            is_in_key(place)
+                && (column.generated == Generated::Stored || column.user_types().next().is_some())
+        })
+}
+
+/// Whether [`lock_for_statement`] has any to take.
+#[inline]
+pub fn are_due(context: &Context, program: &Program) -> bool {
+    program.row_uses.iter().any(|&(table, _)| is_due(context, table))
+}
+
+/// Takes the locks that go with a statement's writes and row locks. After [`transaction::Error::Rerun`] the
+/// statement must be planned again, since it may have waited for a change of schema.
+pub async fn lock_for_statement(
+    context: &Context,
+    transaction: &Transaction,
+    program: &Program,
+) -> Outcome<()> {
+    let of_use = |&(table, row_use): &(Oid, RowUse)| {
+        let users = if row_use == RowUse::Write { Users::Writers } else { Users::RowLockers };
+        key(table, users, own_stripe(context))
+    };
+    let keys: Vec<Key> = program.row_uses.iter().filter(|it| is_due(context, it.0)).map(of_use).collect();
+    Ok(transaction.lock(&keys, LockMode::SharedWrite, context.lock_wait()).await?)
+}
+
+/// The same for any write of `table`.
+pub async fn lock_for_writing(context: &Context, transaction: &Transaction, table: Oid) -> Outcome<()> {
+    let keys = [key(table, Users::Writers, own_stripe(context))];
+    Ok(transaction.lock(&keys, LockMode::SharedWrite, context.lock_wait()).await?)
+}
+
+/// Locks a table as `LOCK TABLE` does. The statement is run again at a snapshot that shows what earlier holders did.
+pub async fn lock(
+    context: &Context,
+    transaction: &Transaction,
+    table: Oid,
+    mode: Mode,
+    wait: Wait,
+) -> Outcome<()> {
+    // Nobody else can know of it. And a routine that creates it would, when run again, have another to lock.
+    if context.state.borrow().staged.own_objects.contains(&table) {
+        return Ok(());
+    }
+    let one = |users| vec![key(table, users, own_stripe(context))];
+    let all = |users| (0..STRIPES).map(|stripe| key(table, users, stripe)).collect::<Vec<_>>();
+    let upkeep = || vec![key(table, Users::Maintainers, 0)];
+    let (keys, how) = match mode {
+        Mode::NoLock | Mode::AccessShareLock => return Ok(()),
+        Mode::RowShareLock => (one(Users::RowLockers), LockMode::Share),
+        Mode::RowExclusiveLock => (one(Users::Writers), LockMode::Share),
+        Mode::ShareUpdateExclusiveLock => (upkeep(), LockMode::Update),
+        // This is the other way of sharing a key, which does not go with the writers' own.
+        Mode::ShareLock => ([all(Users::Writers), upkeep()].concat(), LockMode::SharedUpdate),
+        Mode::ShareRowExclusiveLock => ([all(Users::Writers), upkeep()].concat(), LockMode::Update),
+        Mode::ExclusiveLock | Mode::AccessExclusiveLock => {
+            ([all(Users::RowLockers), all(Users::Writers), upkeep()].concat(), LockMode::Update)
+        }
+    };
+    transaction.lock(&keys, how, wait).await?;
+    if transaction.may_have_missed_sharers(&keys) {
+        return Err(transaction.catch_up_with_sharers().await.into());
+    }
+    Ok(())
+}
+
+/// Must come between the grant of a lock that the client has asked for, and the answer.
+pub async fn leave_trace(context: &Context, table: Oid, mode: Mode) -> Outcome<()> {
+    if mode < Mode::ShareLock || context.state.borrow().staged.own_objects.contains(&table) {
+        return Ok(());
+    }
+    let mut first_try = None;
+    let leave = async |errand: &Transaction| {
+        let now = errand.snapshot().await?;
+        // Another holder's trace serves too, if it is no older than this lock.
+        if !has_trace(errand, &[TableId(table)], *first_try.get_or_insert(now)).await? {
+            errand.put(trace_key(table), row::from_cells([Cell::integer(now.0 as i64)]))?;
+        }
+        Ok(())
+    };
+    context.services.aside(leave).await
+}
+
+/// False only if no client has been told, since that snapshot, that it keeps the writers out of one of these tables.
+pub async fn may_have_been_locked(services: &Services, tables: &[TableId], since: Epoch) -> Outcome<bool> {
+    services.aside(async |errand| has_trace(errand, tables, since).await).await
+}
+
+async fn has_trace(errand: &Transaction, tables: &[TableId], since: Epoch) -> Outcome<bool> {
+    // One from the future has come with the backup of another cluster.
+    let epochs = i128::from(since.0)..=i128::from(errand.snapshot().await?.0);
+    let keys = Vec::from_iter(tables.iter().map(|table| trace_key(table.0)));
+    let is_within = |mut row: &[u8]| matches!(Cell::take(&mut row), Ok(Cell::Number { mantissa, .. }) if epochs.contains(&mantissa));
+    Ok(errand.get(&keys, Reading::Untracked).await?.iter().flatten().any(|row| is_within(row)))
+}
+
+fn trace_key(table: Oid) -> Key {
+    Key::new(table as u8, LOCK_TRACES, &(table % TRACES).to_be_bytes())
+}

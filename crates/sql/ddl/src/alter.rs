@@ -1,0 +1,433 @@
+//! ALTER TABLE.
+//!
+//! Invariant: a statement rewrites its table at most once, after all of its commands. So every new value is computed
+//! from the row as it was before the statement, as in PostgreSQL.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use catalog::{Check, Column, Generated, IndexKind, Table, Validity};
+use context::failure::Outcome;
+use executor::carried_values;
+use parser::{Name, ast, refuse, required, syntax_error, unpack, unsupported};
+use planner::expression::Expr;
+use planner::plan::Layout;
+use types::{Error, Result, Value, code};
+
+use super::Editor;
+use super::constraint::{add_check, check_key_types};
+use super::options::{change_parameters, cluster_on};
+use super::table::identity_kind;
+use super::task::Task;
+use super::text::draft;
+use super::widening::{keeps_every_value, keeps_keys_and_checks};
+
+/// What the commands of one statement mean for the rows that its table has.
+struct Alteration {
+    /// The table before the statement.
+    old: Rc<Layout>,
+    /// By place, the columns that are added or retyped, each computed from the old row.
+    values: BTreeMap<usize, Expr>,
+    /// The places of those whose values cannot be told from the cells that are stored.
+    recomputed: Vec<usize>,
+}
+
+impl Alteration {
+    fn retyped(&self) -> impl Iterator<Item = usize> {
+        self.values.keys().copied().filter(|&place| place < self.old.width())
+    }
+}
+
+impl Editor<'_> {
+    pub(super) async fn alter_table(
+        &mut self,
+        alter: &ast::AlterTableStmt,
+        is_alone: bool,
+    ) -> Outcome<&'static str> {
+        let relation = required(&alter.relation)?;
+        if matches!(alter.objtype(), ast::ObjectType::ObjectForeignTable | ast::ObjectType::ObjectMatview) {
+            return Err(unsupported(&alter.objtype()).into());
+        }
+        if self.is_absent(Name::of(relation), alter.missing_ok) {
+            return Ok(super::rename::tag(alter.objtype()));
+        }
+        self.context.check_writable("ALTER TABLE")?;
+        if let Ok(table) = self.own_table(relation) {
+            self.require_idle(&table, "ALTER TABLE")?;
+        }
+        let mut commands = alter
+            .cmds
+            .iter()
+            .map(|command| Ok(&**unpack!(command, AlterTableCmd)?))
+            .collect::<Result<Vec<_>>>()?;
+        commands.sort_by_key(|command| turn(command));
+        let (changes, owners) = commands.split_at(commands.partition_point(|it| it.newowner.is_none()));
+        if !changes.is_empty() {
+            refuse([(
+                alter.objtype() != ast::ObjectType::ObjectTable,
+                "this change of an index, view or sequence",
+            )])?;
+            self.change_table(alter, changes, is_alone && commands.len() == 1)?;
+        }
+        for owner in owners.iter().flat_map(|command| &command.newowner) {
+            // The other commands are authorized while the table is still its owner's.
+            self.publish().await?;
+            self.change_relation_owner(Name::of(relation), owner)?;
+        }
+        Ok(super::rename::tag(alter.objtype()))
+    }
+
+    /// `is_alone` if there is one command, and no other statement in the transaction.
+    fn change_table(
+        &mut self,
+        alter: &ast::AlterTableStmt,
+        commands: &[&ast::AlterTableCmd],
+        is_alone: bool,
+    ) -> Result<()> {
+        use ast::AlterTableType::*;
+        let oid = self.own_table(required(&alter.relation)?)?.oid;
+        self.online = is_alone
+            && matches!(commands[0].subtype(), AtAddConstraint | AtValidateConstraint | AtSetNotNull);
+        let old = self.binder().layout(self.catalog.table(oid))?;
+        let mut alteration = Alteration { old, values: BTreeMap::new(), recomputed: Vec::new() };
+        for command in commands {
+            let mut table = Table::clone(self.catalog.table(oid));
+            self.command(&mut table, command, &mut alteration)?;
+            self.catalog.put(table);
+        }
+        self.review_foreign_keys(&alteration)?;
+        if !self.needs_rewrite(&alteration)? {
+            return Ok(());
+        }
+        let (Alteration { old, values: changed, .. }, mut table) =
+            (alteration, Table::clone(self.catalog.table(oid)));
+        let mut values = carried_values(&self.binder(), &old.table, &table)?;
+        changed.into_iter().for_each(|(place, value)| values[place] = value);
+        table.indexes.iter_mut().for_each(|index| index.storage = self.catalog.allocate_oid());
+        table.columns.iter_mut().for_each(|column| column.missing = None);
+        // Writing the rows afresh fills every index, and tests all but foreign keys.
+        self.tasks.retain(|task| matches!(task, Task::Validate { .. }));
+        self.online = false;
+        if !(is_alone && self.rewrite_online(alter, commands[0], &old, &mut table)?) {
+            self.tasks.insert(0, Task::Rewrite { old, values });
+            self.catalog.put(table);
+        }
+        Ok(())
+    }
+
+    /// False only if the rows and index entries that are stored are right for the table as it is now.
+    fn needs_rewrite(&self, alteration: &Alteration) -> Result<bool> {
+        let (old, new) = (&alteration.old, self.catalog.table(alteration.old.table.oid));
+        if !alteration.recomputed.is_empty() || new.indexes[0].oid != old.table.indexes[0].oid {
+            return Ok(true);
+        }
+        Ok(alteration.retyped().next().is_some() && !keeps_keys_and_checks(old, &*self.binder().layout(new)?))
+    }
+
+    /// Sees that the foreign keys at either end of a retyped column still hold. One statement may retype both ends.
+    fn review_foreign_keys(&mut self, alteration: &Alteration) -> Result<()> {
+        let (oid, retyped) = (alteration.old.table.oid, Vec::from_iter(alteration.retyped()));
+        for child in self.catalog.tables() {
+            for key in &child.foreign_keys {
+                let joins = |place: &usize| {
+                    child.oid == oid && key.columns.contains(place)
+                        || key.parent == oid && key.parent_columns.contains(place)
+                };
+                if retyped.iter().any(joins) {
+                    check_key_types(child, key, self.catalog.table(key.parent))?;
+                }
+                // A validation that is under way has passed some rows by their old values.
+                if key.validity != Validity::NotValid && alteration.recomputed.iter().any(joins) {
+                    self.tasks.push(Task::Validate { table: child.oid, constraint: key.oid, is_new: false });
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn command(
+        &mut self,
+        table: &mut Table,
+        command: &ast::AlterTableCmd,
+        alteration: &mut Alteration,
+    ) -> Result<()> {
+        use ast::AlterTableType::*;
+        let (definition, cascade) =
+            (|| required(&command.def), command.behavior() == ast::DropBehavior::DropCascade);
+        let skip = |why: Error| {
+            if command.missing_ok {
+                self.context.notice(format!("{}, skipping", why.message));
+                Ok(())
+            } else {
+                Err(why)
+            }
+        };
+        match command.subtype() {
+            AtAddColumn => {
+                let definition = unpack!(definition()?, ColumnDef)?;
+                match super::table::check_column_is_new(table, &definition.colname) {
+                    Ok(()) => self.append_column(table, definition, alteration)?,
+                    Err(exists) => skip(exists)?,
+                }
+            }
+            AtDropColumn => match table.place_of(&command.name) {
+                Ok(place) => self.drop_column(table, place, cascade)?,
+                Err(missing) => skip(missing)?,
+            },
+            AtAddConstraint => self.add_constraint(table, unpack!(definition()?, Constraint)?, false)?,
+            AtDropConstraint => match constraint_oid(table, &command.name) {
+                Ok(oid) => {
+                    if let Some(key) = table.foreign_keys.iter().find(|key| key.oid == oid) {
+                        self.require_idle(self.catalog.table(key.parent), "ALTER TABLE")?;
+                    }
+                    self.drop_part(table, oid, cascade)?
+                }
+                Err(missing) => skip(missing)?,
+            },
+            AtValidateConstraint => {
+                let constraint = constraint_oid(table, &command.name)?;
+                if table.indexes.iter().any(|index| index.oid == constraint) {
+                    return Err(super::wrong_kind(Name::bare(&command.name), "check or foreign key"));
+                }
+                // Its own statement may yet fail, and would then take it away again.
+                if table.foreign_keys.iter().any(|key| key.oid == constraint && key.is_tentative())
+                    || table.checks.iter().any(|check| check.oid == constraint && check.is_tentative)
+                {
+                    return Err(super::task::unfinished(&command.name));
+                }
+                if table.checks.iter().any(|check| check.oid == constraint && check.validated) {
+                    return Ok(());
+                }
+                if !self.online {
+                    super::task::mark_done(table, constraint);
+                }
+                if let Some(key) = table.foreign_keys.iter_mut().find(|key| key.oid == constraint)
+                    && key.validity == Validity::NotValid
+                {
+                    key.validity = Validity::Validating(self.catalog.allocate_oid());
+                }
+                self.tasks.push(Task::Validate { table: table.oid, constraint, is_new: false });
+            }
+            AtReplicaIdentity => {
+                let identity = unpack!(definition()?, ReplicaIdentityStmt)?.identity_type.as_str();
+                refuse([(!matches!(identity, "d" | "f"), "a replica identity other than DEFAULT or FULL")])?;
+                table.has_full_identity = identity == "f";
+            }
+            AtSetRelOptions | AtResetRelOptions => {
+                let written = &unpack!(definition()?, List)?.items;
+                change_parameters(&mut table.options, written, None, command.subtype() == AtResetRelOptions)?;
+            }
+            // These tune how PostgreSQL stores and samples a table.
+            AtSetStatistics | AtSetStorage | AtSetCompression | AtSetOptions | AtResetOptions => {
+                table.place_of(&command.name)?;
+            }
+            AtDropOids => {}
+            AtSetLogged | AtSetUnLogged if self.catalog.is_temporary(table.schema) => {
+                let message = format!(
+                    "cannot change logged status of table \"{}\" because it is temporary",
+                    table.name
+                );
+                return Err(Error::new(code::INVALID_TABLE_DEFINITION, message));
+            }
+            AtSetLogged | AtSetUnLogged => self.set_unlogged(table, command.subtype() == AtSetUnLogged)?,
+            AtDropCluster => cluster_on(table, None),
+            AtClusterOn if table.index_names().any(|name| name == command.name) => {
+                cluster_on(table, Some(&command.name))
+            }
+            AtAlterConstraint => alter_deferral(table, unpack!(definition()?, AtalterConstraint)?)?,
+            AtAlterColumnType => {
+                let place = table.place_of(&command.name)?;
+                self.change_type(table, place, unpack!(definition()?, ColumnDef)?, alteration)?;
+            }
+            AtEnableTrig | AtDisableTrig | AtEnableTrigAll | AtDisableTrigAll | AtEnableTrigUser
+            | AtDisableTrigUser => {
+                self.switch_triggers(table, command)?;
+            }
+            AtColumnDefault | AtSetNotNull | AtDropNotNull | AtAddIdentity | AtSetIdentity
+            | AtDropIdentity => {
+                self.alter_column(table, table.place_of(&command.name)?, command)?;
+            }
+            other => {
+                return Err(Error::unsupported(format_args!(
+                    "ALTER TABLE … {}",
+                    unsupported(&other).message.trim_end_matches(" is not supported")
+                )));
+            }
+        }
+        Ok(())
+    }
+
+    /// Old rows are left alone if they would all get the same value.
+    fn append_column(
+        &mut self,
+        table: &mut Table,
+        definition: &ast::ColumnDef,
+        alteration: &mut Alteration,
+    ) -> Result<()> {
+        let (place, constraints) = (table.columns.len(), self.add_column(table, definition)?);
+        let default = self.binder().default_value(table, &table.columns[place])?;
+        let varies =
+            default.is_volatile() || default.waits() || table.columns[place].generated == Generated::Stored;
+        let value = if varies { Value::Null } else { default.compute(&[], self.context)? };
+        if !value.is_null() {
+            table.columns[place].missing =
+                Some(protocol::row::from_cells([value.to_cell(&mut Vec::new())]).to_vec());
+        } else if table.columns[place].not_null {
+            self.tasks.push(Task::NotNull { table: table.oid, column: place, stand_in: None });
+        }
+        constraints.iter().try_for_each(|constraint| self.add_constraint(table, constraint, false))?;
+        // A later command may give the column another default, which is not for the old rows.
+        alteration.values.insert(place, if varies { default } else { Expr::constant(value, default.ty) });
+        alteration.recomputed.extend(varies.then_some(place));
+        Ok(())
+    }
+
+    fn alter_column(&mut self, table: &mut Table, place: usize, command: &ast::AlterTableCmd) -> Result<()> {
+        use ast::AlterTableType::*;
+        let is_key = table.indexes[0].kind == IndexKind::PrimaryKey
+            && table.indexes[0].columns().is_some_and(|key| key.contains(&place));
+        let column = &mut table.columns[place];
+        let is_identity = column.is_identity();
+        let unfit = |why: &str| {
+            Err(Error::new(
+                code::OBJECT_NOT_IN_PREREQUISITE_STATE,
+                format!("column \"{}\" {why}", command.name),
+            ))
+        };
+        match command.subtype() {
+            AtColumnDefault if column.generated != Generated::No => {
+                return Err(syntax_error(format!(
+                    "column \"{}\" is an identity or generated column",
+                    command.name
+                )));
+            }
+            AtColumnDefault => column.default = command.def.as_deref().map(draft).transpose()?,
+            AtSetNotNull if column.not_null => {}
+            AtSetNotNull if self.online => {
+                let expression = catalog::Sql::around("", catalog::Meaning::Column(place), " IS NOT NULL");
+                let oid = self.catalog.allocate_oid();
+                let name = self.invent_name(table, &[&command.name], "not_null");
+                add_check(
+                    table,
+                    Check {
+                        oid,
+                        name,
+                        expression,
+                        validated: false,
+                        is_tentative: true,
+                        copied: None,
+                        options: Default::default(),
+                    },
+                );
+                self.tasks.push(Task::NotNull { table: table.oid, column: place, stand_in: Some(oid) });
+            }
+            AtSetNotNull => {
+                column.not_null = true;
+                self.tasks.push(Task::NotNull { table: table.oid, column: place, stand_in: None });
+            }
+            AtDropNotNull if is_key || is_identity => {
+                let message =
+                    format!("column \"{}\" is in a primary key or is an identity column", command.name);
+                return Err(Error::new(code::INVALID_TABLE_DEFINITION, message));
+            }
+            AtDropNotNull => column.not_null = false,
+            AtAddIdentity if !column.not_null || column.default.is_some() => {
+                return unfit("must be NOT NULL and have no default");
+            }
+            AtAddIdentity => {
+                let identity = unpack!(required(&command.def)?, Constraint)?;
+                self.number_from_sequence(table, place, identity_kind(identity), &identity.options)?;
+            }
+            AtDropIdentity if !is_identity && command.missing_ok => {}
+            _ if !is_identity => return unfit("is not an identity column"),
+            AtDropIdentity => {
+                (column.default, column.generated) = (None, Generated::No);
+                self.owned_sequences(table.oid, Some(place))
+                    .into_iter()
+                    .for_each(|sequence| self.catalog.remove(sequence.oid));
+            }
+            _ => self.alter_identity(table, place, &unpack!(required(&command.def)?, List)?.items)?,
+        }
+        Ok(())
+    }
+
+    fn change_type(
+        &mut self,
+        table: &mut Table,
+        place: usize,
+        definition: &ast::ColumnDef,
+        alteration: &mut Alteration,
+    ) -> Result<()> {
+        refuse([(
+            !self.views_using(table.oid, Some(place)).is_empty(),
+            "altering the type of a column that a view uses",
+        )])?;
+        let is_generated = |place: usize| table.columns[place].generated == Generated::Stored;
+        let mut generated = alteration.old.generated.iter().filter(|(own, _)| is_generated(*own));
+        refuse([
+            (alteration.values.contains_key(&place), "altering the type of a column twice in one statement"),
+            (
+                generated.any(|(_, value)| value.reads(|slot| slot == place)),
+                "altering the type of a column that a generated column uses",
+            ),
+            (is_generated(place) && definition.raw_default.is_some(), "USING for a generated column"),
+        ])?;
+        let Column { ty, modifier, domain, collation, .. } =
+            self.declared_column(&table.columns[place].name, &definition.type_name, &definition.coll_clause)?;
+        let mut binder = self.binder().over_table(&alteration.old.table);
+        let old = table.columns[place].clone();
+        let value = match &definition.raw_default {
+            Some(using) => binder.stored_expression("transform expression", &draft(using)?)?,
+            None => Expr::slot(place, old.ty),
+        };
+        if ty != old.ty {
+            self.redraft_around(table, place)?;
+        }
+        (table.columns[place].ty, table.columns[place].modifier) = (ty, modifier);
+        let value = binder.assign(value, &table.columns[place])?;
+        if !keeps_every_value(&value, place, &old, &table.columns[place]) {
+            alteration.recomputed.push(place);
+        }
+        alteration.values.insert(place, value);
+        domain.into_iter().try_for_each(|domain| self.binder().require_routines_of_domain(domain))?;
+        if old.is_identity() {
+            self.retype_sequences(table, place)?;
+        }
+        (table.columns[place].domain, table.columns[place].collation) = (domain, collation);
+        self.copy_domain_checks(table, place)
+    }
+}
+
+fn alter_deferral(table: &mut Table, alter: &ast::AtAlterConstraint) -> Result<()> {
+    let oid = constraint_oid(table, &alter.conname)?;
+    refuse([(alter.alter_enforceability || alter.alter_inheritability, "this change of a constraint")])?;
+    let key = table.foreign_keys.iter_mut().find(|key| key.oid == oid);
+    let key = key.ok_or_else(|| super::wrong_kind(Name::bare(&alter.conname), "foreign key constraint"))?;
+    (key.deferrable, key.initially_deferred) = (alter.deferrable, alter.initdeferred);
+    Ok(())
+}
+
+/// PostgreSQL runs a statement's commands in this order, whichever they are written in.
+fn turn(command: &ast::AlterTableCmd) -> u8 {
+    use ast::AlterTableType::*;
+    match command.subtype() {
+        _ if command.newowner.is_some() => 4,
+        AtDropColumn | AtDropConstraint | AtDropNotNull | AtDropIdentity => 0,
+        AtColumnDefault if command.def.is_none() => 0,
+        AtAlterColumnType => 1,
+        AtAddColumn => 2,
+        _ => 3,
+    }
+}
+
+pub fn constraint_oid(table: &Table, name: &str) -> Result<u32> {
+    let indexes =
+        table.indexes.iter().filter(|index| index.is_constraint()).map(|index| (&index.name, index.oid));
+    let checks = table.own_checks().map(|check| (&check.name, check.oid));
+    let found = indexes
+        .chain(checks)
+        .chain(table.foreign_keys.iter().map(|key| (&key.name, key.oid)))
+        .find(|known| known.0 == name);
+    let message = || format!("constraint \"{name}\" of relation \"{}\" does not exist", table.name);
+    found.map(|known| known.1).ok_or_else(|| Error::new(code::UNDEFINED_OBJECT, message()))
+}

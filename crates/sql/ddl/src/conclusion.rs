@@ -1,0 +1,133 @@
+//! The last commit of an online change, which puts it to use or takes it away, and what the client is then told.
+//!
+//! Invariant: the statement succeeds if the change has been applied, and fails with anything but 40003 only if it has
+//! not been and never will be. So a client may repeat a failed statement, even one whose USING would not bear that.
+
+use catalog::{Catalog, Object, Oid, Table, Validity};
+use context::Context;
+use context::failure::{Failure, Outcome};
+use transaction::Transaction;
+
+use super::drop::remove_part;
+use super::task::{Premise, Task, given_up, mark_done, own_catalog, stop_validating};
+use super::{Editor, rewrite};
+
+/// What the taking away of a change has found.
+enum Found {
+    Applied,
+    /// It has now been taken away, by a commit that an earlier one cannot follow.
+    Unfinished,
+    /// Somebody else has changed the table, before or after the change could have been applied.
+    Nothing,
+}
+
+impl Task {
+    /// Puts to use what [`Self::run_online`] has finished, or removes what it could not.
+    pub async fn conclude(&self, context: &Context, scanned: Outcome<Premise>) -> Outcome<()> {
+        let part = self.part().expect("only a part is built online");
+        let (services, mut is_in_doubt) = (&context.services, false);
+        let mut done = match scanned {
+            Ok(premise) => {
+                let apply =
+                    async |transaction: &Transaction| self.apply(context, transaction, part, premise).await;
+                services.patiently_noting_doubt(apply, &mut is_in_doubt).await
+            }
+            Err(failure) => Err(failure),
+        };
+        if done.is_err() {
+            let withdraw = async |transaction: &Transaction| {
+                self.withdraw(context, transaction, part, is_in_doubt).await
+            };
+            match services.patiently(withdraw).await {
+                Ok(Found::Applied) => done = Ok(()),
+                Ok(Found::Nothing) | Err(_) if is_in_doubt => {
+                    done = Err(transaction::Error::OutcomeUnknown.into())
+                }
+                // If it is still there, it goes with its lease.
+                _ => {}
+            }
+        }
+        services.untidy.raise();
+        // The first transaction has committed, so the statement must not be run again.
+        done.map_err(|failure| Failure::Sql(failure.into_error(context)))
+    }
+
+    fn is_applied(&self, catalog: &Catalog, part: Oid) -> bool {
+        let Some(Object::Table(table)) = catalog.get(self.table()) else { return false };
+        match *self {
+            Task::Mirror { rows, .. } => table.indexes[0].storage == rows,
+            Task::Fill { replaces: Some(replaced), .. } => table
+                .indexes
+                .iter()
+                .any(|index| (index.oid, index.storage) == (replaced.index, replaced.storage)),
+            Task::NotNull { column, .. } => table.columns[column].not_null && !self.is_upheld(catalog),
+            _ => {
+                table.indexes.iter().any(|index| index.oid == part && index.ready)
+                    || table.checks.iter().any(|check| check.oid == part && check.validated)
+                    || table.foreign_keys.iter().any(|key| key.oid == part && key.validity == Validity::Valid)
+            }
+        }
+    }
+
+    async fn apply(
+        &self,
+        context: &Context,
+        transaction: &Transaction,
+        part: Oid,
+        premise: Premise,
+    ) -> Outcome<()> {
+        let catalog = own_catalog(context, transaction).await?;
+        context.state.borrow_mut().catalog = catalog.clone();
+        // An earlier try may have committed unbeknown to us.
+        if self.is_applied(&catalog, part) {
+            return Ok(());
+        }
+        let mut editor = Editor::new(context, transaction);
+        if let Task::Mirror { statement, .. } = self {
+            return rewrite::finish(&mut editor, part, statement, |after| self.is_applied(after, part)).await;
+        }
+        let Some(Object::Table(table)) = catalog.get(self.table()) else { return Ok(()) };
+        // Since the last batch it may have been removed, so that writers have not upheld it, or the rows rewritten.
+        if !self.still_holds(premise, &catalog) {
+            return Err(given_up().into());
+        }
+        let mut table = Table::clone(table);
+        if let Task::NotNull { column, .. } = *self {
+            table.columns[column].not_null = true;
+            remove_part(&mut table, part);
+        } else if let Task::Fill { replaces: Some(replaced), .. } = *self {
+            replaced.take_over(&mut table, part);
+        } else {
+            mark_done(&mut table, part);
+        }
+        editor.catalog.put(table);
+        editor.publish().await
+    }
+
+    async fn withdraw(
+        &self,
+        context: &Context,
+        transaction: &Transaction,
+        part: Oid,
+        may_be_applied: bool,
+    ) -> Outcome<Found> {
+        let catalog = own_catalog(context, transaction).await?;
+        context.state.borrow_mut().catalog = catalog.clone();
+        if may_be_applied && self.is_applied(&catalog, part) {
+            return Ok(Found::Applied);
+        }
+        let Some(Object::Table(old)) = catalog.get(self.table()) else { return Ok(Found::Nothing) };
+        let mut table = Table::clone(old);
+        if matches!(self, Task::Validate { is_new: false, .. }) {
+            stop_validating(&mut table, |key| key.oid == part);
+        } else {
+            remove_part(&mut table, part);
+        }
+        if table == **old {
+            return Ok(Found::Nothing);
+        }
+        let mut editor = Editor::new(context, transaction);
+        editor.catalog.put(table);
+        editor.publish().await.map(|()| Found::Unfinished)
+    }
+}

@@ -1,0 +1,558 @@
+//! Changes of schema, which are ordinary transactions.
+//!
+//! A statement edits a copy of the catalog and publishes it to its own transaction. What it then has
+//! to do to existing rows is a [`Task`]. Within a transaction a task requires the table to stay
+//! unchanged until commit. A statement that stands alone instead commits first, so that every writer
+//! enforces the new index or constraint, and deals with the old rows afterwards, stopping nobody.
+
+pub mod abandoned;
+mod access;
+mod alter;
+mod conclusion;
+mod constraint;
+mod database;
+mod defaults;
+mod drop;
+mod extension;
+mod like;
+mod object;
+mod options;
+mod publication;
+mod reindex;
+mod rename;
+mod rewrite;
+mod routine;
+mod sequence;
+mod share;
+pub mod stage;
+mod storage;
+mod table;
+mod task;
+mod template;
+mod temporary;
+mod text;
+mod trigger;
+mod user_type;
+mod widening;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+
+use catalog::{
+    Among, Catalog, Object, Oid, Privileges, TEMPORARY_SCHEMA, Table, Validity, undefined_relation,
+};
+use context::failure::{Failure, Outcome};
+use context::services::leases::{Lease, Part};
+use context::settings::READ_COMMITTED;
+use context::table_locks::{self, Mode};
+use context::{Context, OnCommit};
+use executor::catalog_change::difference::{self, Difference};
+use executor::catalog_change::{make_current, write_difference};
+use executor::trail::{self, Truncation};
+use introspection::distinct_labels;
+use parser::{Name, Syntax, ast, refuse, required, unpack, unsupported};
+use planner::bind::Binder;
+use protocol::{HashSet, Key, TableId};
+use transaction::{LockMode, Transaction, Wait};
+use types::{Error, Result, code};
+
+pub use self::constraint::await_namesake;
+pub use self::share::commit_within_shares;
+pub use self::table::create_table_as;
+pub use self::task::Task;
+pub use self::task::check_loaded_rows;
+pub use self::temporary::prepare_commit;
+
+use self::rewrite::Rewriting;
+
+const LONGEST_NAME: usize = 63;
+/// What it takes to find, copy and put back a small object, in units of [`governor::work`].
+const EDIT_COST: usize = 32;
+
+struct Editor<'a> {
+    context: &'a Context,
+    transaction: &'a Transaction,
+    catalog: Catalog,
+    /// The edits to other databases than the session's, and all else that its two catalogs do not show.
+    elsewhere: Difference,
+    /// What has been dropped or changed because it depended on something else. As in PostgreSQL, it may be anybody's.
+    cascaded: HashSet<Oid>,
+    /// The new incarnations of sequences that go on from where the old ones stop.
+    continued_sequences: HashSet<u64>,
+    /// What must be done once the catalog is published.
+    tasks: Vec<Task>,
+    /// The statement may leave its tasks until after its commit.
+    online: bool,
+    rewriting: Rewriting,
+    /// The indexes that it has added only to rebuild others.
+    stand_ins: Vec<Oid>,
+    /// The tables whose new storage is meant to stay empty.
+    truncated: BTreeMap<Oid, Truncation>,
+    /// The routine that the statement has defined, until its body has been checked.
+    unchecked_routine: Option<Oid>,
+    /// The temporary table that the statement has made, if it does not simply keep its rows.
+    on_commit: Option<(Oid, OnCommit)>,
+    /// The enum to which the statement has added a label, and that label's rank.
+    new_label: Option<(Oid, i64)>,
+}
+
+/// What a statement has still to do after its commit.
+pub struct Unfinished {
+    pub task: Task,
+    /// Has the task's new index or constraint removed, should the session or its gateway end first.
+    _lease: Option<Rc<Lease>>,
+}
+
+/// How a statement stands to its transaction.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Occasion {
+    AmongOthers,
+    Alone,
+    /// Also, it is a rewrite or a REINDEX that has lost to a writer of its table.
+    AloneAgain,
+}
+
+/// Returns the command's tag, and the tasks to finish after committing if the statement is alone.
+pub async fn run(
+    context: &Context,
+    transaction: &Transaction,
+    statement: &Syntax,
+    occasion: Occasion,
+) -> Outcome<(&'static str, Vec<Unfinished>)> {
+    let (mut editor, is_alone) = (Editor::new(context, transaction), occasion != Occasion::AmongOthers);
+    if occasion == Occasion::AloneAgain {
+        editor.rewriting = Rewriting::Beginning;
+    }
+    let tag = match statement {
+        Syntax::VacuumStmt(vacuum) => {
+            require_alone(is_alone || !vacuum.is_vacuumcmd, "VACUUM")?;
+            return Ok((editor.vacuum(vacuum)?, Vec::new()));
+        }
+        Syntax::ReindexStmt(reindex) => {
+            require_alone(is_alone || !reindex_must_be_alone(reindex), "this form of REINDEX")?;
+            editor.online = occasion == Occasion::AloneAgain;
+            editor.reindex(reindex)?;
+            if editor.tasks.is_empty() {
+                return Ok(("REINDEX", Vec::new()));
+            }
+            context.could_rewrite_online.set(occasion == Occasion::Alone);
+            "REINDEX"
+        }
+        // Every commit is durable already.
+        Syntax::CheckPointStmt(_) => {
+            return Ok((editor.require_superuser("do CHECKPOINT").map(|()| "CHECKPOINT")?, Vec::new()));
+        }
+        Syntax::LockStmt(lock) => return Ok((editor.lock(lock).await?, Vec::new())),
+        Syntax::CreateStmt(create) => editor.create_table(create)?,
+        Syntax::IndexStmt(index) => {
+            require_alone(is_alone || !index.concurrent, "CREATE INDEX CONCURRENTLY")?;
+            if index.if_not_exists {
+                editor.require_namesake_finished(index)?;
+            }
+            editor.online = is_alone;
+            editor.create_index(index)?
+        }
+        Syntax::AlterTableStmt(alter) => Box::pin(editor.alter_table(alter, is_alone)).await?,
+        Syntax::DropStmt(drop) => {
+            require_alone(is_alone || !drop.concurrent, "DROP INDEX CONCURRENTLY")?;
+            editor.drop_objects(drop)?
+        }
+        Syntax::TruncateStmt(truncate) => editor.truncate(truncate)?,
+        Syntax::RenameStmt(rename) => editor.rename(rename)?,
+        Syntax::AlterObjectSchemaStmt(alter) => editor.set_schema(alter)?,
+        Syntax::CreateSeqStmt(create) => editor.create_sequence(create)?,
+        Syntax::AlterSeqStmt(alter) => editor.alter_sequence(alter)?,
+        Syntax::ViewStmt(view) => editor.create_view(view)?,
+        Syntax::CreateSchemaStmt(create) => editor.create_schema(create)?,
+        Syntax::CreateEnumStmt(create) => editor.create_enum(create)?,
+        Syntax::AlterEnumStmt(alter) => editor.alter_enum(alter)?,
+        Syntax::CompositeTypeStmt(create) => editor.create_composite(create)?,
+        Syntax::CreateDomainStmt(create) => editor.create_domain(create)?,
+        Syntax::AlterDomainStmt(alter) => editor.alter_domain(alter)?,
+        Syntax::CreateFunctionStmt(create) => editor.create_routine(create)?,
+        Syntax::AlterFunctionStmt(alter) => editor.alter_routine(alter)?,
+        Syntax::CreateTrigStmt(create) => editor.create_trigger(create)?,
+        Syntax::CreatePublicationStmt(create) => editor.create_publication(create)?,
+        Syntax::AlterPublicationStmt(alter) => editor.alter_publication(alter)?,
+        Syntax::CommentStmt(comment) => editor.comment(comment)?,
+        Syntax::CreatedbStmt(create) => Box::pin(editor.create_database(create, is_alone)).await?,
+        Syntax::DropdbStmt(drop) => Box::pin(editor.drop_database(drop, is_alone)).await?,
+        Syntax::CreateExtensionStmt(create) => editor.create_extension(create)?,
+        Syntax::CreateRoleStmt(create) => Box::pin(editor.create_role(create)).await?,
+        Syntax::AlterRoleStmt(alter) => editor.alter_role(alter)?,
+        Syntax::AlterRoleSetStmt(alter) => editor.set_role_default(alter)?,
+        Syntax::AlterDatabaseSetStmt(alter) => editor.set_database_default(alter)?,
+        Syntax::AlterDatabaseStmt(alter) => editor.alter_database(alter)?,
+        Syntax::AlterDefaultPrivilegesStmt(alter) => editor.alter_default_privileges(alter)?,
+        Syntax::DropRoleStmt(drop) => editor.drop_roles(drop)?,
+        Syntax::GrantRoleStmt(grant) => editor.grant_roles(grant)?,
+        Syntax::GrantStmt(grant) => editor.grant(grant)?,
+        Syntax::AlterOwnerStmt(alter) => editor.alter_owner(alter)?,
+        other => return Err(unsupported(other).into()),
+    };
+    context.check_writable(tag)?;
+    let later = match statement {
+        _ if !editor.online => Vec::new(),
+        Syntax::ReindexStmt(_) => std::mem::take(&mut editor.tasks),
+        _ => Vec::from_iter(editor.tasks.pop()),
+    };
+    let before = context.catalog();
+    editor.publish().await?;
+    context.state.borrow_mut().staged.new_labels.extend(editor.new_label);
+    editor.check_new_body()?;
+    later.iter().try_for_each(|task| editor.require_homes_for(task, &before))?;
+    let mut unfinished = Vec::new();
+    for task in later {
+        let lease = match task.lease_purpose(&before, &editor.catalog) {
+            Some(purpose) => Some(context.services.lease_part(transaction, purpose).await?),
+            None => None,
+        };
+        unfinished.push(Unfinished { task, _lease: lease });
+    }
+    Ok((tag, unfinished))
+}
+
+/// Publishes a `catalog` in which a table has the storage that a statement has just filled. That takes no privilege
+/// beyond the statement's. Nor does it lock, since a COPY could not be run again after waiting.
+pub fn adopt_new_storage(
+    context: &Context,
+    transaction: &Transaction,
+    catalog: Catalog,
+    are_new_rows_known: bool,
+) -> Outcome<()> {
+    write_difference(context, transaction, &catalog)?;
+    trail::note_new_storage(context, transaction, &catalog, are_new_rows_known);
+    make_current(context, catalog);
+    Ok(())
+}
+
+/// Removes an index, a constraint or a successor from the `catalog` of the transaction's snapshot, if its build did not finish.
+/// A temporary schema is never finished. The part may also be a spell of validation, which is then ended.
+pub(crate) fn remove_if_unfinished(transaction: &Transaction, catalog: &Catalog, part: Part) -> Outcome<()> {
+    if catalog.is_temporary(part.oid) {
+        return temporary::remove_schema(transaction, catalog, part.oid);
+    }
+    let Some(Object::Table(table)) = catalog.get(part.table) else { return Ok(()) };
+    let mut table = Table::clone(table);
+    task::mark_done(&mut table, part.oid);
+    task::stop_validating(&mut table, |key| key.validity == Validity::Validating(part.oid));
+    table.successor.take_if(|successor| successor.oid == part.oid);
+    if table == **catalog.table(part.table) {
+        return Ok(());
+    }
+    drop::remove_part(&mut table, part.oid);
+    let (mut after, mut difference) = (catalog.clone(), Difference::default());
+    after.put(table);
+    difference.add(catalog, &after);
+    difference.write(transaction)
+}
+
+/// Every key of the catalog's rows and names that was written or touched on the way from `before` to `after`,
+/// but for changes that have been undone since.
+pub fn keys_changed_between(before: &Catalog, after: &Catalog) -> BTreeSet<Key> {
+    let mut difference = Difference::default();
+    difference.add(before, after);
+    difference.into_changed_keys(before)
+}
+
+impl Drop for Editor<'_> {
+    fn drop(&mut self) {
+        self.context.services.return_oids(std::mem::take(&mut self.catalog.oids));
+    }
+}
+
+impl<'a> Editor<'a> {
+    fn new(context: &'a Context, transaction: &'a Transaction) -> Editor<'a> {
+        let mut catalog = Catalog::clone(&context.catalog());
+        catalog.oids = context.services.borrow_oids(catalog.lap);
+        catalog.is_private = true;
+        Editor {
+            context,
+            transaction,
+            catalog,
+            elsewhere: Difference::default(),
+            cascaded: HashSet::default(),
+            continued_sequences: HashSet::default(),
+            tasks: Vec::new(),
+            online: false,
+            truncated: BTreeMap::new(),
+            rewriting: Rewriting::Offline,
+            stand_ins: Vec::new(),
+            unchecked_routine: None,
+            on_commit: None,
+            new_label: None,
+        }
+    }
+
+    /// One that no role has ever had.
+    async fn allocate_role_oid(&mut self) -> Outcome<Oid> {
+        match self.catalog.lap {
+            0 => Ok(self.catalog.allocate_oid()),
+            _ => self.context.services.draw_late_role_oid().await,
+        }
+    }
+
+    fn binder(&self) -> Binder<'_> {
+        Binder::new(self.context, &self.catalog)
+    }
+
+    /// Writes the edits so far, makes them the transaction's catalog, and does their tasks.
+    ///
+    /// It may ask for the statement to be run again, after waiting for oids or for a rival change.
+    /// Rights are checked first, so a statement that is refused or changes nothing holds up nobody.
+    async fn publish(&mut self) -> Outcome<()> {
+        let before = self.context.catalog();
+        if before.objects().eq(self.catalog.objects()) && self.tasks.is_empty() {
+            return Ok(());
+        }
+        self.authorize()?;
+        for table in before.tables() {
+            if !self.catalog.exists(table.oid) {
+                self.require_idle(table, "DROP TABLE")?;
+            } else if self.truncated.contains_key(&table.oid) {
+                self.require_idle(table, "TRUNCATE")?;
+            }
+        }
+        self.carry_rows_over(&before)?;
+        self.settle_sql(&before)?;
+        self.keep_temporary_objects_apart(&before)?;
+        if let Some(needed) = self.catalog.oids.shortage() {
+            self.context.services.reserve_oids(needed, self.catalog.lap).await?;
+            // To start the whole of a routine again would use the new oids up before it came back to here.
+            if self.context.routines_may_change_schema.get() {
+                return Err(Failure::OidsReserved);
+            }
+            return Err(self.transaction.restart_statement().into());
+        }
+        self.save(&before).await?;
+        self.hand_sequences_over(&before).await?;
+        let truncated = std::mem::take(&mut self.truncated);
+        trail::note_schema_change(self.context, self.transaction, [&before, &self.catalog], &truncated);
+        self.keep_temporary_schema(&before).await?;
+        make_current(self.context, self.catalog.clone());
+        for task in std::mem::take(&mut self.tasks) {
+            task.run(self.context, self.transaction).await?;
+        }
+        Ok(())
+    }
+
+    async fn save(&mut self, before: &Catalog) -> Outcome<()> {
+        self.fail_unlocked_writers(before).await?;
+        let mut difference = std::mem::take(&mut self.elsewhere);
+        difference.add(before, &self.catalog);
+        difference.add_converted(before, &mut self.catalog);
+        let is_superuser = before.is_superuser(self.context.role());
+        let wait = self.context.lock_wait();
+        let is_table = |&&oid: &&Oid| matches!(before.get(oid), Some(Object::Table(_)));
+        let is_locked = |&&oid: &&Oid| self.context.locks_keys() || self.rewrites_table_of_another(oid);
+        for &table in difference.redefined.iter().filter(is_table).filter(is_locked) {
+            table_locks::lock(self.context, self.transaction, table, Mode::AccessExclusiveLock, wait).await?;
+        }
+        let is_own = |oid: Oid| {
+            self.catalog.exists(oid) && !before.exists(oid)
+                || self.context.state.borrow().staged.own_objects.contains(&oid)
+        };
+        difference.lock(self.transaction, is_superuser, is_own, wait).await?;
+        difference
+            .redefined
+            .iter()
+            .filter(is_table)
+            .for_each(|&oid| self.require_reads_of(before.table(oid)));
+        share::charge(self.context, before, &self.catalog)?;
+        difference.write(self.transaction)
+    }
+
+    /// Keeps a write of `table` from falling between what the transaction reads there and its change of the table.
+    fn require_reads_of(&self, table: &Table) {
+        let own_storage = &self.context.state.borrow().staged.own_storage;
+        let storages = table.indexes.iter().map(|index| index.storage);
+        let shared: Vec<_> = storages.filter(|it| !own_storage.contains(it)).map(TableId).collect();
+        if !shared.is_empty() && !self.catalog.is_temporary(table.schema) {
+            self.transaction.require_reads_of(TableId(table.oid), &shared);
+        }
+    }
+
+    fn find(&self, name: Name) -> Option<&Object> {
+        self.find_among(Among::Relations, name)
+    }
+
+    fn find_among(&self, among: Among, name: Name) -> Option<&Object> {
+        let path = self.context.search_path();
+        governor::work(EDIT_COST + path.len());
+        self.catalog.find(among, name, &path)
+    }
+
+    /// A copy to edit, and then to put back.
+    fn table(&self, relation: &ast::RangeVar) -> Result<Table> {
+        let name = Name::of(relation);
+        match self.find(name).ok_or_else(|| undefined_relation(name))? {
+            Object::Table(table) if table.name == name.name => Ok(Table::clone(table)),
+            Object::View(_) => Err(Error::unsupported(format_args!("this statement on the view \"{name}\""))),
+            _ => Err(wrong_kind(name, "table")),
+        }
+    }
+
+    /// As [`Self::table`], for a statement that only the owner may make, even if it would change nothing.
+    fn own_table(&self, relation: &ast::RangeVar) -> Result<Table> {
+        let table = self.table(relation)?;
+        self.require_own(table.oid).map(|()| table)
+    }
+
+    /// Keeps a `command` from changing a table under a loop that reads it, or under a check that has been put off.
+    /// That check knows rows only by the values that they had, and would miss them.
+    fn require_idle(&self, table: &Table, command: &str) -> Result<()> {
+        let why = if self.context.looped_tables.borrow().contains(&table.oid) {
+            "it is being used by active queries in this session"
+        } else if self.context.state.borrow().pending_checks.iter().any(|&(_, oid)| oid == table.oid) {
+            "it has pending trigger events"
+        } else {
+            return Ok(());
+        };
+        Err(Error::new(code::OBJECT_IN_USE, format!("cannot {command} \"{}\" because {why}", table.name)))
+    }
+
+    /// Whether to skip a statement that says IF EXISTS.
+    fn is_absent(&self, name: Name, if_exists: bool) -> bool {
+        let absent = if_exists && self.find(name).is_none();
+        absent.then(|| self.context.notice(format!("\"{name}\" does not exist, skipping")));
+        absent
+    }
+
+    /// The schema in which to create an object. The temporary one is made when it is first needed.
+    fn schema_for(&mut self, name: Name) -> Result<Oid> {
+        refuse([(!self.catalog.is_home_of(name), "a reference to another database")])?;
+        match name.schema.map_or_else(|| self.current_schema(), |schema| Ok(schema.to_owned()))?.as_str() {
+            TEMPORARY_SCHEMA => Ok(self.temporary_schema()),
+            schema => self.catalog.schema_oid(schema),
+        }
+    }
+
+    /// The first of the search path in which something could be created.
+    fn current_schema(&self) -> Result<String> {
+        let is_there =
+            |schema: &&String| *schema == TEMPORARY_SCHEMA || self.catalog.schema_oid(schema).is_ok();
+        let first = self.context.search_path().iter().find(is_there).cloned();
+        first.ok_or_else(|| Error::new(code::INVALID_SCHEMA_NAME, "no schema has been selected to create in"))
+    }
+
+    /// The schema to create a relation in, or `None` if it is there and the statement allows that.
+    fn place_for(&mut self, relation: &ast::RangeVar, if_not_exists: bool) -> Result<Option<Oid>> {
+        let schema = self.schema_for_relation(relation)?;
+        self.require(Privileges::CREATE, schema)?;
+        Ok(self.is_free(schema, &relation.relname, if_not_exists)?.then_some(schema))
+    }
+
+    fn is_free(&self, schema: Oid, name: &str, if_not_exists: bool) -> Result<bool> {
+        let (code, kind) = match self.catalog.named(schema, name) {
+            None => return Ok(true),
+            Some(Object::Schema(_)) => (code::DUPLICATE_SCHEMA, "schema"),
+            Some(Object::Type(_)) => (code::DUPLICATE_OBJECT, "type"),
+            Some(_) => (code::DUPLICATE_TABLE, "relation"),
+        };
+        if !if_not_exists {
+            return Err(Error::new(code, format!("{kind} \"{name}\" already exists")));
+        }
+        self.context.notice(format!("{kind} \"{name}\" already exists, skipping"));
+        Ok(false)
+    }
+
+    /// A name such as `orders_account_id_key`, shortened and numbered as PostgreSQL would.
+    fn invent_name(&self, table: &Table, columns: &[&str], label: &str) -> String {
+        let is_taken = |name: &String| {
+            self.catalog.named(table.schema, name).is_some()
+                || table
+                    .indexes
+                    .iter()
+                    .map(|index| &index.name)
+                    .chain(table.constraint_names())
+                    .any(|known| known == name)
+        };
+        let columns = distinct_labels(columns);
+        let numbered = |number: usize| {
+            governor::work(1 + table.indexes.len() + table.checks.len() + table.foreign_keys.len());
+            let label = if number == 0 { label.to_owned() } else { format!("{label}{number}") };
+            let (mut first, mut second) = (table.name.clone(), columns.join("_"));
+            while first.len() + second.len() + label.len() + 1 + usize::from(!second.is_empty())
+                > LONGEST_NAME
+            {
+                if first.len() > second.len() {
+                    first.pop()
+                } else {
+                    second.pop()
+                };
+            }
+            if second.is_empty() { format!("{first}_{label}") } else { format!("{first}_{second}_{label}") }
+        };
+        (0..).map(numbered).find(|name| !is_taken(name)).expect("some number is free")
+    }
+
+    /// Storage tidies itself, and tables are sampled when a plan needs it, so it is enough to forget the samples.
+    fn vacuum(&self, vacuum: &ast::VacuumStmt) -> Result<&'static str> {
+        for relation in &vacuum.rels {
+            let relation = unpack!(relation, VacuumRelation)?;
+            let table = self.table(required(&relation.relation)?)?;
+            parser::strings(&relation.va_cols)?.iter().try_for_each(|name| table.place_of(name).map(drop))?;
+        }
+        self.context.services.samples.forget();
+        Ok(if vacuum.is_vacuumcmd { "VACUUM" } else { "ANALYZE" })
+    }
+
+    async fn lock(&self, lock: &ast::LockStmt) -> Outcome<&'static str> {
+        let mode = Mode::try_from(lock.mode).map_err(|_| parser::malformed())?;
+        if mode != Mode::AccessShareLock && !self.context.database_locks_keys() {
+            let error = Error::unsupported("LOCK TABLE other than IN ACCESS SHARE MODE");
+            return Err(error
+                .with_hint(format!("It needs a database whose {READ_COMMITTED} is 'postgresql'."))
+                .into());
+        }
+        for relation in &lock.relations {
+            let name = Name::of(unpack!(relation, RangeVar)?);
+            let object = self.find(name).ok_or_else(|| undefined_relation(name))?;
+            let wait = if lock.nowait { Wait::No } else { self.context.lock_wait() };
+            // Whoever drops a table or changes it needs its name.
+            let name = Vec::from_iter(difference::key_of_name(&self.catalog, object.oid()));
+            let lock_name = async |mode| {
+                let turn = Vec::from_iter(name.iter().map(difference::turn_key));
+                self.transaction.hint(&turn, mode, wait).await?;
+                self.transaction.lock(&name, mode, wait).await
+            };
+            if mode == Mode::AccessShareLock {
+                self.require(Privileges::SELECT, object.oid())?;
+                if self.context.must_lock_to_keep_tables() {
+                    lock_name(LockMode::Share).await?;
+                    self.transaction.note_lock_is_asked_for();
+                }
+                continue;
+            }
+            refuse([(!matches!(object, Object::Table(_)), "LOCK TABLE of anything but a table")])?;
+            let may = |privilege| self.context.may(privilege, object.oid());
+            let may_insert = mode == Mode::RowExclusiveLock && may(Privileges::INSERT);
+            if !(may_insert || may(Privileges::DELETE) || may(Privileges::TRUNCATE)) {
+                self.require(Privileges::UPDATE, object.oid())?;
+            }
+            table_locks::lock(self.context, self.transaction, object.oid(), mode, wait).await?;
+            if mode == Mode::AccessExclusiveLock {
+                lock_name(LockMode::Write).await?;
+            }
+            table_locks::leave_trace(self.context, object.oid(), mode).await?;
+            self.transaction.note_lock_is_asked_for();
+        }
+        Ok("LOCK TABLE")
+    }
+}
+
+/// Whether PostgreSQL would do it in several transactions, and so not within one.
+pub fn reindex_must_be_alone(reindex: &ast::ReindexStmt) -> bool {
+    let is_concurrent =
+        |option: &ast::Node| unpack!(option, DefElem).is_ok_and(|it| it.defname == "concurrently");
+    reindex.relation.is_none() || reindex.params.iter().any(is_concurrent)
+}
+
+fn require_alone(is_alone: bool, what: &str) -> Result<()> {
+    let message = || format!("{what} cannot run inside a transaction block");
+    is_alone.then_some(()).ok_or_else(|| Error::new(code::ACTIVE_SQL_TRANSACTION, message()))
+}
+
+fn wrong_kind(name: Name, kind: &str) -> Error {
+    Error::new(code::WRONG_OBJECT_TYPE, format!("\"{name}\" is not a {kind}"))
+}

@@ -1,0 +1,268 @@
+//! Fills storage that no other transaction can see yet, with any number of rows, in bounded memory.
+//!
+//! A few rows become ordinary writes of the client's transaction. More are *staged*: they are committed ahead of
+//! it in many small transactions, under a lease. They are hidden because only the client's uncommitted catalog
+//! names their storage, so they appear all at once with its commit, or never.
+//!
+//! Invariant: storage is staged by one statement, which also gave it its id. So a rollback to any savepoint
+//! either keeps all of its rows or forgets the storage. Only a spill changes it later.
+
+mod buffer;
+mod loss;
+mod pipeline;
+mod seen;
+mod steps;
+
+use std::future::poll_fn;
+use std::ops::Range;
+use std::pin::pin;
+use std::rc::Rc;
+use std::task::Poll;
+
+use catalog::IndexKind;
+use context::failure::{Failure, Outcome};
+use context::services::leases::{Lease, Purpose};
+use context::{Context, pace};
+use executor::{duplicate_in_new_index, duplicate_key, trail};
+use planner::plan::Layout;
+use protocol::{Epoch, Key, TableId, limits};
+use transaction::{Reading, Transaction};
+use types::Value;
+
+use self::buffer::Batch;
+pub use self::buffer::{Buffer, Record};
+pub use self::loss::{age, explain_loss};
+use self::pipeline::{Fault, Pipeline};
+pub use self::steps::StagedSteps;
+
+/// Takes the rows for some indexes of one table, whose storage must be new and empty.
+pub struct Stage<'a> {
+    context: &'a Context,
+    transaction: &'a Transaction,
+    layout: Rc<Layout>,
+    indexes: Range<usize>,
+    /// Nothing is staged while this is set, however many rows are pushed.
+    pub is_holding_back: bool,
+    /// While this is set the rows are no copies, so consumers are sent them, in the order in which they are pushed.
+    pub are_rows_new: bool,
+    /// How many have been pushed.
+    rows: u64,
+    buffer: Buffer,
+    /// Storage that the rows come from, and that others may write. That fails the commit, so it is watched.
+    source: Option<TableId>,
+    /// How much has been staged since it was last looked at.
+    unwatched_bytes: usize,
+    /// Present once anything is staged.
+    pipeline: Option<Pipeline<'a>>,
+    scratch: Vec<u8>,
+    /// The key of the latest row, as its index entries hold it.
+    pointer: Vec<u8>,
+}
+
+impl<'a> Stage<'a> {
+    pub fn new(
+        context: &'a Context,
+        transaction: &'a Transaction,
+        layout: Rc<Layout>,
+        indexes: Range<usize>,
+    ) -> Stage<'a> {
+        transaction.guard_schema(TableId(layout.table.oid));
+        Stage {
+            context,
+            transaction,
+            layout,
+            indexes,
+            is_holding_back: false,
+            are_rows_new: false,
+            rows: 0,
+            buffer: Buffer::default(),
+            source: None,
+            unwatched_bytes: 0,
+            pipeline: None,
+            scratch: Vec::new(),
+            pointer: Vec::new(),
+        }
+    }
+
+    /// Has it fail soon after `storage` is written, and not only at the commit, which must require all of that storage.
+    pub fn watch(&mut self, storage: TableId) {
+        let is_own = self.context.state.borrow().staged.own_storage.contains(&storage.0);
+        self.source = (!is_own).then_some(storage);
+    }
+
+    /// What the rows that are not on their way yet would count for as ordinary writes.
+    pub fn unsent_bytes(&self) -> usize {
+        self.buffer.bytes()
+    }
+
+    /// The memory that the rows so far would take in a transaction's write set.
+    pub fn memory_as_writes(&self) -> usize {
+        self.buffer.memory_as_writes
+    }
+
+    /// What the new rows so far would add to a transaction's trail.
+    pub fn step_bytes(&self) -> usize {
+        self.buffer.step_bytes
+    }
+
+    /// The memory that the rows take here.
+    pub fn memory(&self) -> usize {
+        self.buffer.memory()
+    }
+
+    /// The encoded new rows that have not been staged, in no order.
+    pub fn held_rows(&self) -> impl Iterator<Item = &[u8]> {
+        self.buffer.rows()
+    }
+
+    /// Whether the rows so far are too many to become ordinary writes.
+    fn is_large(&self) -> bool {
+        self.pipeline.is_some() || self.buffer.bytes() >= self.context.services.bulk.stride.batch_bytes
+    }
+
+    /// Adds a row that has passed its checks. A duplicate key may be reported by any later call.
+    pub async fn push(&mut self, row: &[Value]) -> Outcome<()> {
+        pace(1);
+        let layout = &*self.layout;
+        if self.indexes.end > 1 {
+            Layout::write_entry(&layout.row_key(row, &mut self.scratch), &mut self.pointer);
+        }
+        for index in self.indexes.clone() {
+            let Some(entry) = layout.entry(index, row, self.context, &mut self.scratch)? else { continue };
+            let value = if index == 0 { Layout::write_row(row, &mut self.scratch) } else { &self.pointer };
+            let is_unique = entry.unique && layout.table.indexes[index].kind != IndexKind::RowId;
+            let place = (index == 0 && self.are_rows_new).then_some(self.rows);
+            self.buffer.push(Record { key: &entry.key, value, is_unique, place });
+        }
+        self.rows += 1;
+        let room = self.context.services.bulk.buffer_bytes;
+        if self.buffer.bytes() > room && self.is_large() && !self.is_holding_back {
+            Box::pin(self.send_all_but(room)).await?;
+        }
+        self.alongside(async { Ok(()) }).await
+    }
+
+    /// Waits for `work`, such as the next rows, while the staged batches go on committing.
+    pub async fn alongside<T>(&mut self, work: impl Future<Output = Outcome<T>>) -> Outcome<T> {
+        let mut work = pin!(work);
+        poll_fn(|task| match self.pipeline.as_mut().map(|pipeline| pipeline.advance(task)) {
+            Some(Err(fault)) => Poll::Ready(Err(self.explain(fault))),
+            _ => work.as_mut().poll(task),
+        })
+        .await
+    }
+
+    /// Stages the rows so far. Returns an epoch that has them all, and none that is pushed afterwards.
+    pub async fn settle(&mut self) -> Outcome<Epoch> {
+        self.send_all_but(0).await?;
+        let settled = self.pipeline.as_mut().expect("something has been staged").settle().await;
+        settled.map_err(|fault| self.explain(fault))
+    }
+
+    /// Afterwards the transaction sees every row, and its commit makes them visible.
+    pub async fn finish(mut self) -> Outcome<()> {
+        if !self.is_large() {
+            let batch = self.buffer.take_batch(usize::MAX).map_err(|key| self.duplicate(&key))?;
+            if self.are_rows_new {
+                trail::note_inserts(
+                    self.context,
+                    self.transaction,
+                    &self.layout.table,
+                    batch.keys_in_order(),
+                );
+            }
+            return Ok(batch.put_into(self.transaction)?);
+        }
+        self.finish_staged().await
+    }
+
+    /// As [`Self::finish`], but the rows are staged however few they are.
+    pub async fn finish_staged(mut self) -> Outcome<()> {
+        self.send_all_but(0).await?;
+        let pipeline = self.pipeline.take().expect("something has been staged");
+        let lease = pipeline.finish(self.transaction).await.map_err(|fault| self.explain(fault))?;
+        self.context.state.borrow_mut().staged.leases.push(lease);
+        Ok(())
+    }
+
+    /// Gives back the encoded new rows in their order. None may have been staged.
+    pub fn into_rows(self) -> impl Iterator<Item = Vec<u8>> + use<> {
+        assert!(self.pipeline.is_none(), "rows of {} have been staged already", self.layout.table.name);
+        self.buffer.into_rows()
+    }
+
+    /// Starts to commit batches, until no more than `kept_bytes` are left in the buffer.
+    async fn send_all_but(&mut self, kept_bytes: usize) -> Outcome<()> {
+        let services = &*self.context.services;
+        if self.pipeline.is_none() {
+            let storages = self.layout.indexes[self.indexes.clone()].iter().map(|index| index.storage.0);
+            let is_temporary = self.context.catalog().is_temporary(self.layout.table.schema);
+            let purpose = match self.indexes.start {
+                0 if !is_temporary => Purpose::Rows { database: self.context.database },
+                _ => Purpose::Unpublished,
+            };
+            let lease = services.lease(storages.collect(), self.context.catalog().lap, purpose).await?;
+            self.pipeline = Some(Pipeline::new(services, lease));
+        }
+        self.unwatched_bytes +=
+            self.buffer.bytes().saturating_sub(kept_bytes).max(services.stride().batch_bytes);
+        if let Some(source) = self.source.filter(|_| self.unwatched_bytes > services.bulk.buffer_bytes) {
+            let (context, transaction) = (self.context, self.transaction);
+            self.unwatched_bytes = 0;
+            let check = async {
+                match transaction.check_table(source).await {
+                    Err(transaction::Error::Unavailable(_) | transaction::Error::Overloaded) => Ok(()),
+                    checked => checked.map_err(|error| explain_loss(context, error.into())),
+                }
+            };
+            self.alongside(check).await?;
+        }
+        while let Some(pipeline) = self.pipeline.as_mut().filter(|_| self.buffer.bytes() > kept_bytes) {
+            let sent = match self.buffer.take_batch(services.stride().batch_bytes) {
+                Ok(batch) => pipeline.send(batch).await,
+                Err(key) => Err(Fault::Duplicate(key)),
+            };
+            sent.map_err(|fault| self.explain(fault))?;
+        }
+        Ok(())
+    }
+
+    fn explain(&self, fault: Fault) -> Failure {
+        match fault {
+            Fault::Duplicate(key) => self.duplicate(&key).into(),
+            Fault::Other(failure) => failure,
+        }
+    }
+
+    fn duplicate(&self, key: &Key) -> types::Error {
+        let layout = &*self.layout;
+        let index = layout.indexes.iter().position(|index| key.table() == Some(index.storage));
+        let (index, mut columns) = (index.expect("every record is in one of the indexes"), key.columns());
+        let own = &layout.indexes[index];
+        let values: Vec<_> =
+            (0..own.keys.len()).map(|place| own.decode(place, &mut columns).unwrap_or_default()).collect();
+        let error = duplicate_key(layout, index, &values, self.context);
+        if self.indexes.start == 0 { error } else { duplicate_in_new_index(error, layout, index) }
+    }
+}
+
+/// Commits what `transaction` has since written to the storage under `lease`. The caller then has it forget those writes.
+pub async fn store_writes(context: &Context, transaction: &Transaction, lease: Rc<Lease>) -> Outcome<()> {
+    let services = &*context.services;
+    let keys = transaction.changed_keys(&Vec::from_iter(lease.storages.iter().copied().map(TableId)));
+    if keys.is_empty() {
+        return Ok(());
+    }
+    // A batch whose outcome was unknown may still be on its way, and would put an older row back.
+    services.patiently(async |fence| lease.fence(fence).await).await?;
+    let mut pipeline = Pipeline::of_writes(services, lease);
+    for keys in keys.chunks(limits::KEYS_PER_TURN) {
+        let rows = transaction.get(keys, Reading::Schema).await?;
+        let mut writes = keys.iter().zip(rows.iter().map(Option::as_deref)).peekable();
+        while writes.peek().is_some() {
+            let batch = Batch::of_writes(&mut writes, services.stride().batch_bytes);
+            pipeline.send(batch).await.map_err(Fault::of_writes)?;
+        }
+    }
+    pipeline.finish(transaction).await.map(drop).map_err(Fault::of_writes)
+}

@@ -1,0 +1,568 @@
+//! What a change of schema has to do to the rows that are already there.
+//!
+//! An online task scans each bucket of the table in the order of its primary key, with a new snapshot for each batch.
+//!
+//! Invariant: every row is either met by the scan or dealt with by a writer. A writer deals with a row
+//! whose indexed or constrained values it changes, and with one whose primary key it changes, because
+//! that may carry the row from ahead of the scan to behind it.
+
+use std::rc::Rc;
+
+use catalog::{Catalog, ForeignKey, Object, Oid, Table, Validity};
+use context::failure::Outcome;
+use context::services::leases::{Part, Purpose};
+use context::stale::layout_to_fill;
+use context::survey::Work;
+use context::{Context, ShownProgress, Side, pace};
+use executor::{
+    Batches, Execution, TableReader, Validation, checks_of_copies, complete_copy, complete_row,
+    copy_old_rows, duplicate_in_new_index, unique_violation, verify,
+};
+use futures_util::future::try_join_all;
+use futures_util::lock::Mutex;
+use parser::ast;
+use planner::bind::Binder;
+use planner::expression::Expr;
+use planner::optimize;
+use planner::plan::{Layout, Node, Plan, Program};
+use protocol::row::Columns;
+use protocol::{HashSet, KeyRange, TableId};
+use transaction::{Reading, Transaction};
+use types::{Error, Value, code};
+
+use super::reindex::Replaced;
+use crate::stage::{Buffer, Record, Stage};
+
+/// How many parts of a table an online task scans at once.
+const PARALLEL_SCANS: usize = 8;
+/// After a batch has met a writer, so many protect their entries one by one.
+const BATCHES_AFTER_CONFLICT: u32 = 16;
+/// A batch that has lost more often than this takes fewer rows.
+const LOSSES_BEFORE_SMALL_BATCH: u32 = 2;
+
+pub enum Task {
+    /// Give every row its entry in a new index.
+    Fill {
+        table: Oid,
+        index: Oid,
+        /// Present if the index only stands in for another, which gets its entries in the end.
+        replaces: Option<Replaced>,
+    },
+    /// See that every row satisfies a CHECK or a foreign key.
+    Validate {
+        table: Oid,
+        constraint: Oid,
+        /// If it fails, the constraint goes.
+        is_new: bool,
+    },
+    NotNull {
+        table: Oid,
+        column: usize,
+        /// If the task is online, the CHECK that keeps new nulls out until the column itself can.
+        stand_in: Option<Oid>,
+    },
+    /// Copy every row from where it was, computing each column from the old row.
+    Rewrite { old: Rc<Layout>, values: Vec<Expr> },
+    /// Give the table's successor a copy of every row, in the storage `rows`, and then run the statement again.
+    Mirror { table: Oid, successor: Oid, rows: Oid, statement: Box<ast::AlterTableStmt> },
+}
+
+pub(super) fn layout_of(context: &Context, table: Oid) -> types::Result<Rc<Layout>> {
+    let catalog = context.catalog();
+    Binder::new(context, &catalog).layout(catalog.table(table))
+}
+
+/// The catalog at an errand's snapshot, as the session sees it.
+pub(super) async fn own_catalog(context: &Context, transaction: &Transaction) -> Outcome<Rc<Catalog>> {
+    Ok(context.own_view(context.services.catalog(transaction, context.database).await?)?)
+}
+
+pub(super) fn given_up() -> Error {
+    let message = "another session changed the table, or gave this change up";
+    Error::new(code::SERIALIZATION_FAILURE, message)
+}
+
+/// For a statement that would rely on an index or a constraint which another has yet to finish.
+pub(super) fn unfinished(name: &str) -> Error {
+    Error::new(code::SERIALIZATION_FAILURE, format!("another session has not finished adding \"{name}\""))
+}
+
+/// Says of an index or a constraint that it covers the old rows too.
+pub fn mark_done(table: &mut Table, oid: Oid) {
+    table.indexes.iter_mut().for_each(|index| index.ready |= index.oid == oid);
+    for check in table.checks.iter_mut().filter(|check| check.oid == oid) {
+        (check.validated, check.is_tentative) = (true, false);
+    }
+    table.foreign_keys.iter_mut().filter(|key| key.oid == oid).for_each(|key| key.validity = Validity::Valid);
+}
+
+/// Frees the writers of a table from checking the rows that they move, after the validation of an old key has failed.
+pub(super) fn stop_validating(table: &mut Table, is_meant: impl Fn(&ForeignKey) -> bool) {
+    let is_validating = |key: &ForeignKey| key.validity != Validity::Valid && !key.is_tentative();
+    let keys = table.foreign_keys.iter_mut().filter(|key| is_validating(key) && is_meant(key));
+    keys.for_each(|key| key.validity = Validity::NotValid);
+}
+
+/// What the finished batches of an online task rely on. If it changes, the scan starts over.
+#[derive(Clone, Copy, PartialEq)]
+pub struct Premise {
+    /// A rewrite of the table gives the rows new storage, and perhaps new keys.
+    storage: Oid,
+    /// Of a foreign key. Between two spells of validation, a row may have moved unchecked.
+    validity: Option<Validity>,
+}
+
+/// How far an online task has got.
+struct Progress {
+    premise: Premise,
+    unscanned: Vec<KeyRange>,
+    /// How many the last batch had.
+    rows: usize,
+}
+
+/// How a batch of an online index build is kept from adding the entry of a row that has changed meanwhile.
+#[derive(Clone, Copy, PartialEq)]
+enum Protection {
+    /// Checkers judge each entry, which the row's writer deletes. It disturbs nobody else, and costs more than all the rest.
+    Entries,
+    /// The batch requires all the keys that it has scanned to stay unchanged, and checkers never see its entries.
+    Scan,
+}
+
+impl Task {
+    pub(super) fn table(&self) -> Oid {
+        match self {
+            Task::Fill { table, .. }
+            | Task::Validate { table, .. }
+            | Task::NotNull { table, .. }
+            | Task::Mirror { table, .. } => *table,
+            Task::Rewrite { old, .. } => old.table.oid,
+        }
+    }
+
+    /// The index, constraint or successor that writers uphold while the task runs online.
+    pub(super) fn part(&self) -> Option<Oid> {
+        match *self {
+            Task::Fill { index: oid, .. }
+            | Task::Validate { constraint: oid, .. }
+            | Task::Mirror { successor: oid, .. } => Some(oid),
+            Task::NotNull { stand_in, .. } => stand_in,
+            Task::Rewrite { .. } => None,
+        }
+    }
+
+    /// That of a lease on the part that the statement has added to `before`, or on the validation that it has begun.
+    pub(super) fn lease_purpose(&self, before: &Catalog, after: &Catalog) -> Option<Purpose> {
+        let (database, mut oid) = (after.database, self.part()?);
+        if let Task::Validate { is_new: false, table, constraint } = *self {
+            let spell = |catalog: &Catalog| match catalog
+                .table(table)
+                .foreign_keys
+                .iter()
+                .find(|key| key.oid == constraint)?
+                .validity
+            {
+                Validity::Validating(spell) => Some(spell),
+                _ => None,
+            };
+            oid = spell(after).filter(|_| spell(before).is_none())?;
+        }
+        let part = Part { database, table: self.table(), oid };
+        Some(if let Task::Mirror { rows, .. } = *self {
+            Purpose::Rewrite { part, rows }
+        } else {
+            Purpose::Part(part)
+        })
+    }
+
+    /// A reader of the columns that the task looks at.
+    fn reader(&self, layout: &Layout, reading: Reading) -> TableReader {
+        let mut places = layout.key.clone();
+        match *self {
+            Task::Fill { index, .. } => {
+                let index = &layout.indexes[place_of_index(&layout.table, index)];
+                index.keys.iter().chain(&index.predicate).for_each(|part| part.add_slots_to(&mut places));
+            }
+            Task::Validate { .. } => {
+                layout.checks.iter().for_each(|check| check.add_slots_to(&mut places));
+                places.extend(layout.table.foreign_keys.iter().flat_map(|key| &key.columns));
+            }
+            Task::NotNull { column, .. } => places.push(column),
+            Task::Rewrite { .. } | Task::Mirror { .. } => places.extend(0..layout.width()),
+        }
+        TableReader::new(layout, reading).wanting(places.into_iter().map(|place| place as u16).collect())
+    }
+
+    /// Lists the task in `pg_stat_progress_create_index`, if it belongs there.
+    fn show<'a>(&self, context: &'a Context, is_online: bool) -> Option<ShownProgress<'a>> {
+        let Task::Fill { table, index, .. } = *self else { return None };
+        Some(context.show_progress(table, Work::CreateIndex { index, is_online }))
+    }
+
+    /// Within the transaction that made the change, which fails if the table is written meanwhile.
+    pub(super) async fn run(self, context: &Context, transaction: &Transaction) -> Outcome<()> {
+        transaction.expect_writes();
+        if let Task::Rewrite { old, values } = self {
+            return rewrite(context, transaction, old, values).await;
+        }
+        let (layout, _shown) = (layout_of(context, self.table())?, self.show(context, false));
+        transaction.require_table(layout.indexes[0].storage);
+        match self {
+            Task::Fill { index, .. } => {
+                stage_index(context, transaction, &layout, index, self.reader(&layout, Reading::Untracked))
+                    .await
+            }
+            Task::Validate { constraint, .. }
+                if let Some(key) = layout.table.foreign_keys.iter().find(|key| key.oid == constraint) =>
+            {
+                validate_keys(context, transaction, &layout, vec![Validation::new(key, false)]).await
+            }
+            _ => {
+                let mut reader = self.reader(&layout, Reading::Untracked);
+                while let Some(rows) = reader.next(transaction, &layout).await? {
+                    self.batch(context, transaction, &layout, &rows).await?;
+                }
+                Ok(())
+            }
+        }
+    }
+
+    /// After the change has committed, a transaction for each batch. These need not require the rows
+    /// to stay unchanged: a writer checks its own rows, and deletes the entry that it makes wrong.
+    pub async fn run_online(&self, context: &Context) -> Outcome<Premise> {
+        let _shown = self.show(context, true);
+        loop {
+            let first = self.commit_batch(context, None, &mut 0).await?;
+            let buckets_each = first.unscanned.len().div_ceil(PARALLEL_SCANS).max(1);
+            let parts = first
+                .unscanned
+                .chunks(buckets_each)
+                .map(|part| Progress { unscanned: part.to_vec(), ..first });
+            // Beside traffic, only one part is scanned at a time.
+            let turn = Mutex::default();
+            let scans = parts.map(|part| self.scan_part(context, part, &turn));
+            if !try_join_all(scans).await?.contains(&false) {
+                return Ok(first.premise);
+            }
+        }
+    }
+
+    /// Returns false if the whole scan has to start over.
+    async fn scan_part(&self, context: &Context, mut progress: Progress, turn: &Mutex<()>) -> Outcome<bool> {
+        let (premise, mut wariness) = (progress.premise, 0);
+        while !progress.unscanned.is_empty() {
+            let _turn = if context.services.must_be_gentle() { Some(turn.lock().await) } else { None };
+            let batch = self.commit_batch(context, Some(&progress), &mut wariness);
+            progress = context.services.step_and_rest(batch).await?;
+            if progress.premise != premise && !progress.unscanned.is_empty() {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// `wariness` is for how many more batches writers are expected among the scanned rows.
+    async fn commit_batch(
+        &self,
+        context: &Context,
+        so_far: Option<&Progress>,
+        wariness: &mut u32,
+    ) -> Outcome<Progress> {
+        *wariness = wariness.saturating_sub(1);
+        let mut losses = 0;
+        let batch = async |transaction: &Transaction| {
+            if losses > 0 {
+                *wariness = BATCHES_AFTER_CONFLICT;
+            }
+            let protection = if *wariness == 0 { Protection::Scan } else { Protection::Entries };
+            // A copy conflicts with any write of its row, and a smaller batch is the likelier to get through.
+            let is_contested =
+                losses > LOSSES_BEFORE_SMALL_BATCH || matches!(self, Task::Mirror { .. }) && *wariness > 0;
+            losses += 1;
+            self.advance(context, transaction, so_far, protection, is_contested).await
+        };
+        context.services.patiently(batch).await.inspect(|progress| context.count_progress(progress.rows, 0))
+    }
+
+    /// Does the next batch, under the schema of its own snapshot: other changes go on meanwhile.
+    async fn advance(
+        &self,
+        context: &Context,
+        transaction: &Transaction,
+        so_far: Option<&Progress>,
+        protection: Protection,
+        is_contested: bool,
+    ) -> Outcome<Progress> {
+        // A row's writer may only delete an entry that is absent, which a checker sees and no comparison of values
+        // does. So the batch must commit from this snapshot or not at all.
+        transaction.export_snapshot().await?;
+        let catalog = own_catalog(context, transaction).await?;
+        let premise = self.premise(&catalog).ok_or_else(given_up)?;
+        context.state.borrow_mut().catalog = catalog.clone();
+        let layout = layout_of(context, self.table())?;
+        // Writers read and write the entries of a unique index on account of other rows than their own.
+        let loaded_index = match *self {
+            Task::Fill { index, .. } if protection == Protection::Scan => {
+                Some(place_of_index(&layout.table, index)).filter(|&it| !layout.table.indexes[it].is_unique())
+            }
+            _ => None,
+        };
+        let reading =
+            if loaded_index.is_some() { Reading::Required(Columns::ALL) } else { Reading::Untracked };
+        let mut reader = self.reader(&layout, reading);
+        let batches = match loaded_index {
+            _ if is_contested || context.services.must_be_gentle() => Batches::Gentle,
+            Some(_) => Batches::Large,
+            None => Batches::Usual,
+        };
+        if let Some(so_far) = so_far.filter(|so_far| so_far.premise == premise) {
+            reader.resume(&so_far.unscanned, batches);
+        } else if is_contested {
+            let start = reader.position().clone();
+            reader.resume(&start, batches);
+        }
+        let rows = reader.next(transaction, &layout).await?.unwrap_or_default();
+        // Another part of the scan may have put its own there meanwhile.
+        context.state.borrow_mut().catalog = catalog;
+        match loaded_index {
+            Some(index) => load_entries(context, transaction, &layout, index, &rows)?,
+            None => self.batch(context, transaction, &layout, &rows).await?,
+        }
+        Ok(Progress { premise, unscanned: std::mem::take(reader.position()), rows: rows.len() })
+    }
+
+    /// Whether writers still do their part of this task.
+    pub(super) fn is_upheld(&self, catalog: &Catalog) -> bool {
+        self.premise(catalog).is_some()
+    }
+
+    /// Whether what a finished scan has found under `then` is still true of the table in `catalog`.
+    pub(super) fn still_holds(&self, then: Premise, catalog: &Catalog) -> bool {
+        // A rewrite fills every index and validates the keys that it changes, but passes over a check that is unfinished.
+        let outlasts_rewrite = matches!(self, Task::Fill { .. }) || then.validity.is_some();
+        self.premise(catalog).is_some_and(|now| {
+            now.validity == then.validity && (outlasts_rewrite || now.storage == then.storage)
+        })
+    }
+
+    /// `None` if writers no longer do their part of this task.
+    fn premise(&self, catalog: &Catalog) -> Option<Premise> {
+        let oid = self.part().expect("only indexes and constraints are built online");
+        let Some(Object::Table(table)) = catalog.get(self.table()) else { return None };
+        let validity = table.foreign_keys.iter().find(|key| key.oid == oid).map(|key| key.validity);
+        if let Task::Fill { replaces: Some(replaced), .. } = self {
+            table.indexes.iter().find(|index| index.oid == replaced.index)?;
+        }
+        let is_upheld = table.indexes.iter().any(|index| index.oid == oid)
+            || table.checks.iter().any(|check| check.oid == oid)
+            || table.successor.as_ref().is_some_and(|successor| successor.oid == oid)
+            || validity.is_some_and(|validity| validity != Validity::NotValid);
+        is_upheld.then_some(Premise { storage: table.indexes[0].storage, validity })
+    }
+
+    async fn batch(
+        &self,
+        context: &Context,
+        transaction: &Transaction,
+        layout: &Layout,
+        rows: &[Vec<Value>],
+    ) -> Outcome<()> {
+        let table = &layout.table;
+        pace(rows.len());
+        match *self {
+            Task::Fill { index, .. } => {
+                fill(context, transaction, layout, place_of_index(table, index), rows).await?
+            }
+            Task::Validate { constraint, .. } => {
+                for key in table.foreign_keys.iter().filter(|key| key.oid == constraint) {
+                    let keys =
+                        rows.iter().map(|row| key.columns.iter().map(|&place| row[place].clone()).collect());
+                    verify(context, transaction, table, key, Side::Child, keys.collect(), None).await?;
+                }
+                for (check, test) in
+                    table.checks.iter().zip(&layout.checks).filter(|(check, _)| check.oid == constraint)
+                {
+                    for row in rows {
+                        if test.compute(row, context)? == Value::Bool(false) {
+                            let message = format!(
+                                "check constraint \"{}\" of relation \"{}\" is violated by some row",
+                                check.name, table.name
+                            );
+                            return Err(Error::new(code::CHECK_VIOLATION, message).into());
+                        }
+                    }
+                }
+            }
+            Task::NotNull { column, .. } if rows.iter().any(|row| row[column].is_null()) => {
+                let message = format!(
+                    "column \"{}\" of relation \"{}\" contains null values",
+                    table.columns[column].name, table.name
+                );
+                return Err(Error::new(code::NOT_NULL_VIOLATION, message).into());
+            }
+            Task::Mirror { .. } => copy_old_rows(context, transaction, layout, rows).await?,
+            Task::NotNull { .. } | Task::Rewrite { .. } => {}
+        }
+        Ok(())
+    }
+}
+
+async fn fill(
+    context: &Context,
+    transaction: &Transaction,
+    layout: &Layout,
+    index: usize,
+    rows: &[Vec<Value>],
+) -> Outcome<()> {
+    let (mut scratch, mut entries) = (Vec::new(), Vec::new());
+    for row in rows {
+        pace(1);
+        let stored = Layout::encode_entry(&layout.row_key(row, &mut scratch));
+        entries.extend(layout.entry(index, row, context, &mut scratch)?.map(|entry| (entry, stored, row)));
+    }
+    let unique = || entries.iter().filter(|(entry, ..)| entry.unique);
+    let keys: Vec<_> = unique().map(|(entry, ..)| entry.key.clone()).collect();
+    let mut seen = HashSet::default();
+    for ((entry, own, row), found) in unique().zip(transaction.get(&keys, Columns::ALL).await?) {
+        if found.is_some_and(|found| found != *own) || !seen.insert(&entry.key) {
+            return Err(
+                duplicate_in_new_index(unique_violation(layout, index, row, context), layout, index).into()
+            );
+        }
+    }
+    transaction.guard_schema(TableId(layout.table.oid));
+    Ok(governor::paced(entries).try_for_each(|(entry, stored, _)| transaction.put(entry.key, stored))?)
+}
+
+/// Adds entries to an index that is not unique, for `rows` that the transaction requires to stay unchanged.
+fn load_entries(
+    context: &Context,
+    transaction: &Transaction,
+    layout: &Layout,
+    index: usize,
+    rows: &[Vec<Value>],
+) -> Outcome<()> {
+    let (mut scratch, mut pointer, mut entries) = (Vec::new(), Vec::new(), Buffer::default());
+    for row in rows {
+        pace(1);
+        let Some(entry) = layout.entry(index, row, context, &mut scratch)? else { continue };
+        Layout::write_entry(&layout.row_key(row, &mut scratch), &mut pointer);
+        entries.push(Record { key: &entry.key, value: &pointer, is_unique: false, place: None });
+    }
+    transaction.guard_schema(TableId(layout.table.oid));
+    Ok(transaction.load(&entries.take_batch(usize::MAX).expect("none is unique").rows)?)
+}
+
+/// Fills the table's new storage with `values`, computed from each row that it has in the `old`.
+async fn rewrite(
+    context: &Context,
+    transaction: &Transaction,
+    old: Rc<Layout>,
+    values: Vec<Expr>,
+) -> Outcome<()> {
+    transaction.require_table(old.indexes[0].storage);
+    let (layout, calls_routines) = (layout_of(context, old.table.oid)?, values.iter().any(Expr::waits));
+    let layout = layout_to_fill(&context.catalog(), layout);
+    let checks = checks_of_copies(&old.table, &layout, &values);
+    let source = Some((&*old, &checks[..]));
+    let mut program = Program::internal(Plan::scan(old.clone(), 0), values, old.width());
+    optimize::program(&mut program);
+    if let Node::Scan(scan) = &mut program.plan.node {
+        scan.reading = Reading::Untracked;
+    }
+    if !calls_routines {
+        return copy_rows(context, transaction, &program, &[], layout, source).await.map(drop);
+    }
+    // A routine that reads the table must find its rows, which are still in the old storage.
+    let mut interim = Catalog::clone(&context.catalog());
+    interim.put(Table::clone(&old.table));
+    let interim = Rc::new(interim);
+    let edited = std::mem::replace(&mut context.state.borrow_mut().catalog, interim.clone());
+    let savepoint = transaction.savepoint();
+    let copied = copy_rows(context, transaction, &program, &[], layout, source).await;
+    let left = std::mem::replace(&mut context.state.borrow_mut().catalog, edited);
+    copied?;
+    Ok(parser::refuse([
+        (!Rc::ptr_eq(&left, &interim), "a default that changes the schema while its column is added"),
+        (
+            transaction.has_changed_since(savepoint, old.indexes[0].storage),
+            "a default that writes the table to which its column is added",
+        ),
+    ])?)
+}
+
+/// Writes a query's rows into the empty storage of `layout`. If they are a column short, that is the row id. They may
+/// be copies of the rows of a `source`, which the commit requires to stay unchanged. It comes with the checks that
+/// a copy must pass.
+pub(super) async fn copy_rows(
+    context: &Context,
+    transaction: &Transaction,
+    query: &Program,
+    parameters: &[Value],
+    layout: Rc<Layout>,
+    source: Option<(&Layout, &[Oid])>,
+) -> Outcome<u64> {
+    let execution = Execution::new(context, transaction, query, parameters);
+    let (mut cursor, mut count, mut row) = (execution.start(), 0, Vec::new());
+    let mut stage = Stage::new(context, transaction, layout.clone(), 0..layout.indexes.len());
+    stage.are_rows_new = source.is_none();
+    source.inspect(|(source, _)| stage.watch(source.indexes[0].storage));
+    transaction.expect_writes();
+    while stage.alongside(cursor.next()).await? {
+        stage.alongside(execution.output(&mut row)).await?;
+        row.resize_with(layout.width(), || context.services.row_id());
+        match source {
+            Some((source, checks)) => complete_copy(&layout, &mut row, context, &source.table, checks)?,
+            None => complete_row(&layout, &mut row, context)?,
+        }
+        stage.push(&row).await?;
+        count += 1;
+    }
+    stage.finish().await.map(|()| count)
+}
+
+fn place_of_index(table: &Table, index: Oid) -> usize {
+    table.indexes.iter().position(|known| known.oid == index).expect("it has just been added")
+}
+
+/// Fills an index that no other transaction knows of.
+async fn stage_index(
+    context: &Context,
+    transaction: &Transaction,
+    layout: &Rc<Layout>,
+    index: Oid,
+    mut reader: TableReader,
+) -> Outcome<()> {
+    let place = place_of_index(&layout.table, index);
+    let mut stage = Stage::new(context, transaction, layout.clone(), place..place + 1);
+    stage.watch(layout.indexes[0].storage);
+    while let Some(rows) = stage.alongside(reader.next(transaction, layout)).await? {
+        for row in &rows {
+            stage.push(row).await?;
+        }
+        context.count_progress(rows.len(), 0);
+    }
+    stage.finish().await
+}
+
+/// Checks the foreign keys of a table whose rows have all just been staged.
+pub async fn check_loaded_rows(context: &Context, transaction: &Transaction, table: Oid) -> Outcome<()> {
+    let layout = layout_of(context, table)?;
+    let keys = layout.table.foreign_keys.iter().map(|key| Validation::new(key, context.is_deferred(key)));
+    if keys.len() == 0 { Ok(()) } else { validate_keys(context, transaction, &layout, keys.collect()).await }
+}
+
+async fn validate_keys(
+    context: &Context,
+    transaction: &Transaction,
+    layout: &Layout,
+    mut validations: Vec<Validation<'_>>,
+) -> Outcome<()> {
+    let mut reader = TableReader::new(layout, Reading::Untracked);
+    while let Some(rows) = reader.next(transaction, layout).await? {
+        for validation in &mut validations {
+            validation.check(context, transaction, &layout.table, &rows).await?;
+        }
+    }
+    Ok(())
+}

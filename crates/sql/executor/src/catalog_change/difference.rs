@@ -1,0 +1,393 @@
+//! What a change of schema writes, and what keeps it apart from the changes that it must not overlap.
+//!
+//! Two changes that edit the same object write the same row. Every other way in which they can clash goes
+//! through a *name*: both create it, or one drops, renames or reshapes what it stands for while the other
+//! builds on that. So a change *alters* some names and *relies on* others.
+//!
+//! | | locks the name's turn | touches | requires unchanged |
+//! |---|---|---|---|
+//! | to alter a name | exclusively | the name's key | every key under it |
+//! | to rely on a name | shared | a key of its own under the name's | the name's key |
+//!
+//! Invariant: of two changes that overlap, where one alters a name that the other alters or relies on, at
+//! most one commits. Those that only rely on a name pass each other. The locks merely turn that failure
+//! into a wait. All of this is derived from the catalogs before and after, so no statement can forget it.
+//!
+//! The exception is what the SQL of a temporary object mentions. A change of that name may commit
+//! after it, since any role could otherwise fail every migration.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+
+use bytes::Bytes;
+use catalog::{Catalog, Column, FIRST_OID, Object, Oid, Rights, Sql, Table};
+use context::catalog_store::{
+    self, encode, encode_object, name_key, object_key, retire, retire_position, retire_rights, rights_key,
+};
+use context::failure::Outcome;
+use introspection::mentions;
+use parser::Name;
+use protocol::row::Columns;
+use protocol::{HashSet, Key, KeyRange, TableId};
+use transaction::{LockMode, Transaction, Wait};
+use types::{Extension, Volatility};
+
+/// How some catalogs differ from what they were.
+#[derive(Default)]
+pub struct Difference {
+    /// `None` for a row to delete.
+    rows: BTreeMap<Key, Option<Bytes>>,
+    /// Those of `rows` that others may be changing too, since their objects are not new. Roles are kept apart.
+    contested_rows: BTreeSet<Key>,
+    role_rows: BTreeSet<Key>,
+    /// Rows that must stay as they are, but are not written.
+    required_rows: BTreeSet<Key>,
+    altered: BTreeSet<Key>,
+    relied_on: BTreeSet<Key>,
+    /// Relied on by stored SQL and default privileges. These are not locked, since anybody may mention a name.
+    mentioned: BTreeSet<Key>,
+    /// Mentioned by the SQL of a temporary object. These are required but not touched, so no other change fails for them.
+    glanced_at: BTreeSet<Key>,
+    /// The tables, enums, sequences and routines whose users must notice.
+    pub redefined: BTreeSet<Oid>,
+    retired: Vec<Oid>,
+    /// The incarnations of sequences that have been dropped or replaced.
+    ended: Vec<u64>,
+    /// The dropped objects whose rights stay for now, since older snapshots are judged by them.
+    outlived: Vec<Oid>,
+}
+
+impl Difference {
+    /// Adds how `after` differs from `before`, a catalog of the same database.
+    pub fn add(&mut self, before: &Catalog, after: &Catalog) {
+        let oids: BTreeSet<Oid> = before.objects().chain(after.objects()).map(Object::oid).collect();
+        for oid in oids.into_iter().filter(|&oid| before.get(oid) != after.get(oid)) {
+            let [old, new] = [before, after].map(|catalog| catalog.get(oid).map(encode_object));
+            // A role may differ only in its rights, which have rows of their own.
+            if old != new {
+                self.rows.insert(object_key(oid), new);
+                self.note_alterations(oid, before, after);
+                if let Some(object) = after.get(oid) {
+                    self.note_reliance(object, before, after);
+                    self.note_mentions(object, after);
+                }
+            }
+        }
+        self.add_rights(before, after);
+        let kept: HashSet<Oid> = after.storages().collect();
+        self.retired.extend(before.storages().filter(|storage| !kept.contains(storage)));
+        let living: HashSet<u64> = after.sequences().map(|sequence| sequence.incarnation).collect();
+        self.ended.extend(before.sequences().map(|it| it.incarnation).filter(|it| !living.contains(it)));
+    }
+
+    /// Stores the [converted](Catalog::converted) objects too, if the change could alter what their old text means.
+    pub fn add_converted(&mut self, before: &Catalog, after: &mut Catalog) {
+        let is_lasting_change = |object: &Object| {
+            let (oid, schema, _) = object.identity();
+            let is_temporary =
+                [before, after].iter().any(|it| it.is_temporary(oid) || it.is_temporary(schema));
+            (!object.is_shared() || oid == before.database)
+                && !is_temporary
+                && before.get(oid) != after.get(oid)
+        };
+        if after.converted.is_empty() || !before.objects().chain(after.objects()).any(is_lasting_change) {
+            return;
+        }
+        let rights = after.rights();
+        for object in std::mem::take(&mut after.converted).iter().filter_map(|&oid| after.get(oid)) {
+            let oid = object.oid();
+            // Only the old form of its row has said that it is the founder's.
+            let owner = rights.get(&oid).filter(|_| !before.is_owner_stored(oid));
+            let owner = owner.map(|rights| (rights_key(oid), encode(rights)));
+            for (key, row) in [(object_key(oid), encode_object(object))].into_iter().chain(owner) {
+                self.rows.insert(key.clone(), Some(row));
+                self.contested_rows.insert(key.clone());
+                self.required_rows.insert(key);
+            }
+        }
+    }
+
+    fn note_alterations(&mut self, oid: Oid, before: &Catalog, after: &Catalog) {
+        let [old_names, new_names] = [before, after].map(|catalog| all_name_keys(catalog, oid));
+        self.altered.extend(old_names.symmetric_difference(&new_names).cloned());
+        match before.get(oid) {
+            None => {}
+            // Others rely only on these being there under their names.
+            Some(Object::Role(_)) => _ = self.role_rows.insert(object_key(oid)),
+            Some(Object::Schema(_) | Object::Database(_)) => _ = self.contested_rows.insert(object_key(oid)),
+            Some(old) => {
+                self.altered.extend(key_of_name(before, oid));
+                if let Object::Routine(routine) = old {
+                    self.altered.insert(name_key(routine.schema, &routine.name));
+                }
+                self.redefined.extend(
+                    matches!(
+                        old,
+                        Object::Table(_) | Object::Type(_) | Object::Sequence(_) | Object::Routine(_)
+                    )
+                    .then_some(oid),
+                );
+            }
+        }
+    }
+
+    /// Notes what an object that is new or has changed is built on.
+    fn note_reliance(&mut self, object: &Object, before: &Catalog, after: &Catalog) {
+        let mut foundations = BTreeSet::from([object.identity().1]);
+        match object {
+            Object::Schema(schema) => foundations.extend([schema.database]),
+            Object::Table(table) => {
+                foundations.extend(table.columns.iter().flat_map(Column::user_types));
+                // It has copies of the checks of the domains that its own are based on, too.
+                let domains = table.columns.iter().flat_map(|column| after.domains(column.domain));
+                foundations.extend(domains.map(|(ty, _)| ty.oid));
+                foundations.extend(table.triggers.iter().map(|trigger| trigger.function));
+                for key in &table.foreign_keys {
+                    foundations.insert(key.parent);
+                    // Those who write a parent must know of every key that refers to it.
+                    if before.references_to(key.parent).all(|(_, old)| old.oid != key.oid) {
+                        self.redefined.insert(key.parent);
+                        self.altered.extend(key_of_name(after, key.parent));
+                    }
+                }
+            }
+            Object::View(view) => {
+                foundations.extend(view.columns.iter().flat_map(Column::user_types));
+                // Indirect sources count too, or two changes could close a cycle of views between them.
+                foundations.extend(all_sources(after, view.oid));
+            }
+            Object::Routine(routine) => foundations.extend(routine.foundations()),
+            Object::Type(ty) => foundations.extend(ty.parts().iter().flat_map(Column::user_types)),
+            Object::Sequence(sequence) => foundations.extend(sequence.owner.map(|(table, _)| table)),
+            Object::Publication(_) => {
+                let known = before.get(object.oid()).map(members).unwrap_or_default();
+                self.mentioned.extend(members(object).difference(&known).copied().map(publishing_key));
+            }
+            Object::Role(role) => {
+                let grantees = role.default_grants.keys().map(|grant| grant.grantee);
+                self.mentioned.extend(grantees.filter_map(|grantee| key_of_name(after, grantee)));
+                let is_new =
+                    |group: &&Oid| before.role(role.oid).is_none_or(|old| !old.member_of.contains(group));
+                for &group in role.member_of.iter().filter(is_new) {
+                    foundations.insert(group);
+                    // Likewise for a cycle of memberships.
+                    self.required_rows.extend(after.memberships(group).into_iter().map(object_key));
+                }
+            }
+            _ => {}
+        }
+        self.relied_on.extend(foundations.into_iter().filter_map(|oid| key_of_name(after, oid)));
+    }
+
+    /// Notes what the object's SQL names.
+    pub fn note_mentions(&mut self, object: &Object, catalog: &Catalog) {
+        let is_temporary = catalog.is_temporary(object.identity().1);
+        for (_, sql) in object.sql() {
+            let mut names = BTreeSet::new();
+            for oid in sql.foundations() {
+                let has_index = |table: &&Rc<Table>| table.indexes.iter().any(|index| index.oid == oid);
+                let table = || key_of_name(catalog, catalog.tables().find(has_index)?.oid);
+                names.extend(key_of_name(catalog, oid).or_else(table));
+            }
+            names.extend(sql.extensions().map(|name| extension_key(catalog, name)));
+            let path = sql.conditions().iter().flat_map(|it| &it.search_path).copied().collect::<Vec<_>>();
+            let is_bound_with_bodies = matches!(object, Object::Table(_) | Object::Type(_));
+            Self::note_calls(
+                &mut names,
+                sql.routines().collect(),
+                is_bound_with_bodies.then_some(&path),
+                catalog,
+            );
+            // It is bound anew when it is next used. It fails then, or its index is found to be stale.
+            if is_temporary { &mut self.glanced_at } else { &mut self.mentioned }.extend(names);
+        }
+    }
+
+    /// Notes these routines, and any that could come to rival them. Given the `path` along which their bodies are
+    /// bound, it also notes every place where a name in those is looked for, whether or not it is found there.
+    fn note_calls(
+        names: &mut BTreeSet<Key>,
+        mut routines: Vec<Oid>,
+        path: Option<&Vec<Oid>>,
+        catalog: &Catalog,
+    ) {
+        let mut seen = BTreeSet::new();
+        while let Some(oid) = routines.pop() {
+            let Some(routine) = catalog.routine(oid).filter(|_| seen.insert(oid)) else { continue };
+            names.insert(name_key(routine.schema, &routine.name));
+            names.extend(routine.foundations().filter_map(|oid| key_of_name(catalog, oid)));
+            routines.extend(routine.parameters.iter().flat_map(|it| &it.default).flat_map(Sql::routines));
+            let Some(path) = path.filter(|_| routine.volatility == Volatility::Immutable) else { continue };
+            let path = catalog
+                .path_of(path.iter().copied().chain([routine.schema]).chain(catalog.schema_oid("public")));
+            for parts in mentions(&routine.body).names {
+                let Ok(name) = Name::from_parts(&parts.iter().map(String::as_str).collect::<Vec<_>>()) else {
+                    continue;
+                };
+                for schema in name.schema.map_or_else(|| path.to_vec(), |schema| vec![schema.to_owned()]) {
+                    names.insert(name_key(catalog.database, &schema));
+                    names.extend(catalog.schema_oid(&schema).map(|oid| name_key(oid, name.name)));
+                }
+                names.extend(Extension::providing(name.name).map(|it| extension_key(catalog, it.name)));
+                routines.extend(catalog.overloads(name, &path).iter().map(|routine| routine.oid));
+            }
+        }
+    }
+
+    fn add_rights(&mut self, before: &Catalog, after: &Catalog) {
+        let (old, new) = (before.rights(), after.rights());
+        let is_due = |oid: Oid| !before.is_owner_stored(oid) && before.get(oid) != after.get(oid);
+        let is_dropped =
+            |&oid: &Oid| oid >= FIRST_OID && before.get(oid).is_some() && after.get(oid).is_none();
+        self.outlived.extend(new.keys().copied().filter(is_dropped));
+        // Such a row is deleted in the background, and gives nothing to a role that is dropped meanwhile.
+        let drops_role = before.roles().any(|role| after.role(role.oid).is_none());
+        let is_left_over =
+            |oid: Oid| drops_role && oid >= FIRST_OID && !before.exists(oid) && !after.exists(oid);
+        for &oid in old.keys().chain(new.keys()).filter(|&&oid| old.get(&oid) != new.get(&oid) || is_due(oid))
+        {
+            if is_left_over(oid) {
+                continue;
+            }
+            self.rows.insert(rights_key(oid), new.get(&oid).map(encode));
+            self.contested_rows.extend(before.exists(oid).then(|| rights_key(oid)));
+            if let Some(Rights { owner, grants }) = new.get(&oid) {
+                // The founder cannot be dropped.
+                let owner = owner.iter().filter(|&&owner| owner != catalog::FOUNDER);
+                let foundations = owner.chain(grants.keys()).chain([&oid]);
+                self.relied_on.extend(foundations.filter_map(|&oid| key_of_name(after, oid)));
+            }
+        }
+    }
+
+    /// Waits for the open transactions whose changes clash with this one. If one of them commits, this
+    /// fails with [`transaction::Error::Rerun`], and the edit must be made again on the newer catalog.
+    ///
+    /// Anybody may change her own password. If she could hold her role's row by that, she could keep
+    /// a superuser from locking her out. So only a superuser's change locks the rows of roles.
+    ///
+    /// Nobody else knows of an object that `is_own`, so neither its rows nor the names within it are locked. If its
+    /// statement is run again it gets another oid, and each run would have new locks to take.
+    pub async fn lock(
+        &self,
+        transaction: &Transaction,
+        is_superuser: bool,
+        is_own: impl Fn(Oid) -> bool,
+        wait: Wait,
+    ) -> Outcome<()> {
+        let is_open =
+            |key: &&Key| key.columns().first_chunk().is_none_or(|oid| !is_own(Oid::from_be_bytes(*oid)));
+        let role_rows = self.role_rows.iter().filter(|_| is_superuser);
+        let rows = self.contested_rows.iter().chain(role_rows).filter(is_open).cloned();
+        let exclusive: Vec<_> = self.altered.iter().filter(is_open).map(turn_key).chain(rows).collect();
+        let shared: Vec<_> = self.relied_on.difference(&self.altered).filter(is_open).map(turn_key).collect();
+        let held = transaction.locks_held();
+        transaction.hint(&exclusive, LockMode::Write, wait).await?;
+        transaction.hint(&shared, LockMode::Share, wait).await?;
+        // No change writes the key of a turn, so the lock did not tell of those that we have waited for.
+        // The next run asks for the same locks, none being named after a new oid, and so gets past here.
+        if transaction.locks_held() > held {
+            transaction.catch_up_with_schema().await?;
+        }
+        Ok(())
+    }
+
+    /// The rows and names that the changes behind this difference have written or touched.
+    pub fn into_changed_keys(self, before: &Catalog) -> BTreeSet<Key> {
+        // Changes in other databases do not show here, and may have come to rely on any role.
+        let roles = before.objects().filter(|object| matches!(object, Object::Role(_)));
+        let roles = roles.filter_map(|role| key_of_name(before, role.oid()));
+        let relied_on = self.relied_on.into_iter().chain(self.mentioned).chain(roles);
+        self.rows.into_keys().chain(self.altered).chain(relied_on.map(|name| name.successor())).collect()
+    }
+
+    pub fn write(self, transaction: &Transaction) -> Outcome<()> {
+        if self.rows.is_empty() {
+            return Ok(());
+        }
+        for name in &self.altered {
+            transaction.touch(name);
+            transaction.require_range(KeyRange::with_prefix(name.clone()));
+        }
+        let own_suffix = protocol::codec::encode(&transaction.id());
+        for name in self.relied_on.union(&self.mentioned).filter(|name| !self.altered.contains(*name)) {
+            transaction.require(name.clone(), Columns::ALL);
+            let mut own_key = name.clone();
+            own_key.extend(&own_suffix);
+            transaction.touch(&own_key);
+        }
+        self.required_rows
+            .into_iter()
+            .chain(self.glanced_at)
+            .for_each(|key| transaction.require(key, Columns::ALL));
+        self.redefined.iter().for_each(|&oid| transaction.change_schema(TableId(oid)));
+        if self.redefined.is_empty() {
+            transaction.announce_schema();
+        }
+        self.retired.into_iter().try_for_each(|storage| retire(transaction, storage))?;
+        self.ended.into_iter().try_for_each(|incarnation| retire_position(transaction, incarnation))?;
+        self.outlived.into_iter().try_for_each(|oid| retire_rights(transaction, oid))?;
+        catalog_store::write(transaction, self.rows)
+    }
+}
+
+/// Where changes queue for a name. No commit writes it, so a change whose turn has lapsed can still commit. Were it held
+/// up by the next in line, whose turn may lapse as well, a queue of long changes could go on with none ever finishing.
+pub fn turn_key(name: &Key) -> Key {
+    let mut key = name.clone();
+    key.extend(b"turn");
+    key
+}
+
+/// Mentioned by whoever adds a table, a schema or a whole database to a publication. No object's name has a NUL.
+pub(crate) fn publishing_key(member: Oid) -> Key {
+    name_key(member, "\0publication member")
+}
+
+/// The tables, schemas and databases that `object` publishes.
+fn members(object: &Object) -> BTreeSet<Oid> {
+    let Object::Publication(it) = object else { return BTreeSet::new() };
+    it.tables.iter().chain(&it.schemas).copied().chain(it.has_all_tables.then_some(it.database)).collect()
+}
+
+/// No schema can have a name that starts so.
+fn extension_key(catalog: &Catalog, extension: &str) -> Key {
+    name_key(catalog.database, &format!("pg_extension {extension}"))
+}
+
+/// The key for the name that an object has.
+pub fn key_of_name(catalog: &Catalog, oid: Oid) -> Option<Key> {
+    Some(match catalog.get(oid)? {
+        Object::Schema(schema) => name_key(schema.database, &schema.name),
+        // Its name is free of those of the database's schemas and extensions.
+        Object::Publication(it) => name_key(it.database, &format!("pg_publication {}", it.name)),
+        object => name_key(object.identity().1, object.identity().2),
+    })
+}
+
+/// The keys for an object's own name, for those of its indexes or extensions, and for the bare name that SQL calls a routine by.
+fn all_name_keys(catalog: &Catalog, oid: Oid) -> BTreeSet<Key> {
+    let mut keys = BTreeSet::from_iter(key_of_name(catalog, oid));
+    match catalog.get(oid) {
+        Some(Object::Table(table)) => {
+            keys.extend(table.index_names().map(|name| name_key(table.schema, name)))
+        }
+        Some(Object::Routine(routine)) => keys.extend([name_key(routine.schema, &routine.name)]),
+        Some(Object::Schema(schema)) => {
+            keys.extend(schema.extensions.iter().map(|it| extension_key(catalog, &it.name)))
+        }
+        _ => {}
+    }
+    keys
+}
+
+/// Every relation that a view reads, directly or through other views.
+fn all_sources(catalog: &Catalog, view: Oid) -> BTreeSet<Oid> {
+    let (mut found, mut unvisited) = (BTreeSet::new(), vec![view]);
+    while let Some(next) = unvisited.pop() {
+        if let Some(Object::View(view)) = catalog.get(next) {
+            unvisited.extend(view.sources().map(|source| source.oid).filter(|&oid| found.insert(oid)));
+        }
+    }
+    found
+}

@@ -1,0 +1,364 @@
+//! One run of a plan.
+//!
+//! Each operator is an async function that leaves a row in the frame and calls `emit`, which
+//! suspends it until its consumer asks for the next. So operators read as plain loops, stream, and
+//! cost one allocation each rather than one for each row.
+//!
+//! Invariant: a statement reads the database as it was when the statement began. Its writes are
+//! gathered, and reach the transaction only in [`Execution::finish`], unless one of its routines must see
+//! them sooner (see `nesting`).
+
+use std::cell::{Cell, RefCell};
+use std::future::poll_fn;
+use std::rc::Rc;
+use std::task::Poll;
+
+use context::failure::Outcome;
+use context::{Context, pace};
+use futures_util::future::LocalBoxFuture;
+use planner::expression::{Answers, Expr, Slot};
+use planner::plan::{JoinMethod, Node, Plan, Program, Scan};
+use protocol::{HashMap, HashSet, Key};
+use transaction::{Past, Transaction};
+use types::Value;
+
+use crate::locking::{candidates, first_run, row_in_turn};
+use crate::query::rescan;
+use crate::routine::{self, nesting, trigger};
+use crate::write::apply::{Changes, apply};
+use crate::write::with_writes;
+
+pub type Lookout<'a> = &'a dyn Fn(&[Value]);
+
+/// One run of one statement.
+pub struct Execution<'a> {
+    pub context: &'a Context,
+    pub transaction: &'a Transaction,
+    pub(crate) program: &'a Program,
+    pub(crate) parameters: &'a [Value],
+    /// Never borrowed across an await.
+    pub(crate) frame: RefCell<Vec<Value>>,
+    /// Tells a consumer that the operator it has just polled is suspended with a row, not waiting.
+    pub(crate) emitted: Cell<bool>,
+    pub(crate) memory_bytes: Cell<usize>,
+    /// What the statement now has in temporary files.
+    pub(crate) spilled_bytes: Cell<u64>,
+    pub(crate) answers: Answers,
+    pub(crate) ctes: RefCell<HashMap<usize, Rc<Vec<Vec<Value>>>>>,
+    /// Computed once, since tools read them again for each row of another.
+    pub(crate) system_rows: RefCell<HashMap<&'static str, Rc<Vec<Vec<Value>>>>>,
+    /// For `pg_blocking_pids`, which is as a rule called for every session.
+    pub(crate) waits: std::cell::OnceCell<context::activity::Waits>,
+    /// By the oid of the function.
+    pub(crate) unfinished_sets: RefCell<HashMap<catalog::Oid, routine::UnfinishedSet>>,
+    pub(crate) generations: Cell<i64>,
+    pub(crate) rescans: RefCell<HashMap<*const Scan, rescan::Rescan>>,
+    /// From hash joins to the scans that feed them, until those pick them up.
+    pub(crate) join_filters: RefCell<Vec<(*const Scan, protocol::reduce::BloomFilter)>>,
+    pub(crate) changes: RefCell<Vec<Changes>>,
+    /// The keys of rows that the statement has changed, where it could meet one again.
+    pub(crate) changed: RefCell<HashSet<Key>>,
+    /// How many rows some operators have locked at a time, since their consumers may stop early.
+    pub(crate) lock_steps: RefCell<HashMap<*const Plan, usize>>,
+    /// A routine's loop fetches its rows.
+    pub(crate) is_looped_over: bool,
+    /// Present if it is a loop's query that looks again by itself after a wait.
+    pub(crate) loop_may_end_early: Option<bool>,
+    /// Present if it is one that tests a changed row again instead: how many rows are made before the first round.
+    pub(crate) loop_first_batch: Option<usize>,
+    pub(crate) retested: RefCell<Vec<row_in_turn::Retested>>,
+    /// Meanwhile, what that row has [carried](planner::plan::Lock::carried).
+    pub(crate) carried: RefCell<HashMap<Slot, Value>>,
+    /// The WITH queries that are locked as far as their readers have got.
+    pub(crate) partly_locked: RefCell<HashMap<usize, candidates::Progress>>,
+    /// It has begun to read some table.
+    pub(crate) has_read: Cell<bool>,
+    /// Once a write has had to find its rows again: the first slot of its own table, and the snapshot for all others.
+    pub(crate) second_look: Cell<Option<(Slot, protocol::Epoch)>>,
+    /// Keeps that snapshot readable until the statement ends.
+    pub(crate) first_look: Cell<Option<transaction::FirstRun>>,
+    pub(crate) runs: first_run::Runs,
+    /// The rows that it reads now may never be locked, so they are not to be requested ahead.
+    pub(crate) makes_candidates: Cell<bool>,
+    /// Is shown the first row that any scan finds.
+    pub lookout: Option<Lookout<'a>>,
+    pub(crate) has_found_a_row: Cell<bool>,
+    /// Whoever runs it is ready for [`context::failure::Failure::TooManyRows`].
+    pub may_rewrite: bool,
+    /// For EXPLAIN ANALYZE: by the address of an operator, how often it ran and the rows that it gave.
+    pub counts: Option<RefCell<HashMap<*const Plan, (u64, u64)>>>,
+    /// False if its input cannot be read twice.
+    pub can_start_again: bool,
+    /// It or one of its routines [may have missed](Transaction::may_have_missed_sharers) the commit of one who shared
+    /// a row that it has locked. It goes on to take all of its locks, and then starts again, once for them all.
+    pub(crate) has_missed_sharers: Cell<bool>,
+    /// The keys of the rows that it and its routines have inserted. Nobody can have shared those, and another run
+    /// might generate others, so a lock on one is no reason to start again.
+    pub(crate) inserted_keys: RefCell<std::collections::BTreeSet<protocol::Key>>,
+    /// When it began, if its transaction may write before it has read all. It sees none of those writes.
+    pub past: Option<Past>,
+    /// What the system's tables show, if the schema may change before it has read them.
+    pub(crate) first_catalog: Option<Rc<catalog::Catalog>>,
+    /// Present if this is a routine's statement.
+    pub(crate) caller: Option<nesting::Caller<'a>>,
+    pub(crate) interference: nesting::Interference,
+    pub(crate) agenda: trigger::Agenda,
+    pub(crate) with_writes: with_writes::Progress,
+    /// One of its triggers is running.
+    pub(crate) is_in_trigger: Cell<bool>,
+}
+
+/// A running operator.
+pub struct Cursor<'a> {
+    pub(crate) operator: Option<LocalBoxFuture<'a, Outcome<()>>>,
+    pub(crate) emitted: &'a Cell<bool>,
+}
+
+impl Cursor<'_> {
+    /// Whether there is another row, which is then in the frame.
+    #[inline]
+    #[expect(clippy::should_implement_trait, reason = "it is asynchronous, which `Iterator` cannot be")]
+    pub fn next(&mut self) -> impl Future<Output = Outcome<bool>> {
+        poll_fn(|task| {
+            let Some(operator) = &mut self.operator else { return Poll::Ready(Ok(false)) };
+            match operator.as_mut().poll(task) {
+                Poll::Ready(ended) => {
+                    self.operator = None;
+                    Poll::Ready(ended.map(|()| false))
+                }
+                Poll::Pending if self.emitted.replace(false) => Poll::Ready(Ok(true)),
+                Poll::Pending => Poll::Pending,
+            }
+        })
+    }
+}
+
+impl<'a> Execution<'a> {
+    pub fn new(
+        context: &'a Context,
+        transaction: &'a Transaction,
+        program: &'a Program,
+        parameters: &'a [Value],
+    ) -> Self {
+        Execution {
+            context,
+            transaction,
+            program,
+            parameters,
+            frame: RefCell::new(vec![Value::Null; program.slot_names.len()]),
+            emitted: Cell::new(false),
+            memory_bytes: Cell::new(0),
+            spilled_bytes: Cell::new(0),
+            answers: RefCell::default(),
+            ctes: RefCell::default(),
+            system_rows: RefCell::default(),
+            waits: Default::default(),
+            unfinished_sets: RefCell::default(),
+            generations: Cell::new(0),
+            rescans: RefCell::default(),
+            join_filters: RefCell::default(),
+            changes: RefCell::default(),
+            changed: RefCell::default(),
+            lock_steps: RefCell::default(),
+            is_looped_over: false,
+            loop_may_end_early: None,
+            loop_first_batch: None,
+            retested: RefCell::default(),
+            carried: RefCell::default(),
+            partly_locked: RefCell::default(),
+            has_read: Cell::new(false),
+            second_look: Cell::new(None),
+            first_look: Cell::new(None),
+            runs: Default::default(),
+            makes_candidates: Cell::new(false),
+            lookout: None,
+            has_found_a_row: Cell::new(false),
+            may_rewrite: false,
+            counts: None,
+            can_start_again: true,
+            has_missed_sharers: Cell::new(false),
+            inserted_keys: RefCell::default(),
+            past: program.nesting.may_be_overtaken().then(|| transaction.past()),
+            first_catalog: program.nesting.is_interleaved.then(|| context.catalog()),
+            caller: None,
+            interference: Default::default(),
+            agenda: trigger::Agenda::of(program),
+            with_writes: Default::default(),
+            is_in_trigger: Cell::new(false),
+        }
+    }
+
+    pub fn start(&self) -> Cursor<'_> {
+        self.open(&self.program.plan)
+    }
+
+    /// The statement's outputs for the row that [`Self::start`]'s cursor is at.
+    pub async fn output(&self, row: &mut Vec<Value>) -> Outcome<()> {
+        self.evaluate_all(&self.program.outputs, row).await
+    }
+
+    /// Makes the statement's writes, once all its rows have been taken.
+    pub async fn finish(&self) -> Outcome<()> {
+        if self.program.ctes.iter().any(|cte| cte.writes) {
+            Box::pin(self.run_unread_writes()).await?;
+        }
+        if !self.agenda.is_empty() {
+            self.end_operations()?;
+        }
+        let changes = self.changes.take();
+        if self.context.locks_keys() {
+            self.note_inserted_keys(&changes)?;
+        }
+        if !changes.is_empty() || !self.interference.unchecked.borrow().is_empty() {
+            Box::pin(apply(self, changes, self.program.writes.then(|| self.context.lock_wait()))).await?;
+        }
+        if !self.agenda.is_empty() {
+            Box::pin(self.fire_after_triggers()).await?;
+        }
+        if self.has_missed_sharers.take() && self.can_start_again {
+            Box::pin(self.transaction.catch_up_with_sharers_of_rows()).await?;
+        }
+        Ok(())
+    }
+
+    /// Runs the statement to its end, and returns its outputs.
+    pub async fn collect(&self) -> Outcome<Vec<Vec<Value>>> {
+        let rows = self.collect_rows(&self.program.plan, &self.program.outputs).await?;
+        self.finish().await?;
+        Ok(rows)
+    }
+
+    pub(crate) async fn collect_rows(&self, plan: &Plan, outputs: &[Expr]) -> Outcome<Vec<Vec<Value>>> {
+        let (mut cursor, mut rows, mut memory) = (self.open(plan), Vec::new(), self.reservation());
+        while cursor.next().await? {
+            let mut row = Vec::new();
+            self.evaluate_all(outputs, &mut row).await?;
+            memory.add_row(&row)?;
+            rows.push(row);
+        }
+        Ok(rows)
+    }
+
+    pub fn open<'b>(&'b self, plan: &'b Plan) -> Cursor<'b> {
+        pace(1);
+        let input = || &plan.inputs[0];
+        let operator: LocalBoxFuture<'b, Outcome<()>> = match &plan.node {
+            Node::Unit => Box::pin(async {
+                self.emit().await;
+                Ok(())
+            }),
+            Node::Values { rows, slots } => Box::pin(self.values(rows, slots)),
+            Node::Scan(scan) if scan.repeats => Box::pin(self.rescan(scan)),
+            Node::Scan(scan) => Box::pin(self.scan(scan, None)),
+            Node::System { table, first } => Box::pin(self.system(table, *first)),
+            Node::Functions { .. } | Node::Project(_) if self.has_carried_from(&plan.node) => {
+                Box::pin(self.give_carried(plan))
+            }
+            Node::Functions { calls, ordinality } => Box::pin(self.functions(calls, *ordinality)),
+            Node::With { cte, generation, reads, .. } => {
+                Box::pin(self.with(*cte, *generation, reads, input()))
+            }
+            Node::CteScan { cte, slots, .. } if let Some(parts) = self.locked_in_parts(*cte, plan) => {
+                Box::pin(self.scan_in_parts(*cte, parts, slots))
+            }
+            Node::CteScan { cte, slots, .. } if self.writes_in_turns(*cte, plan) => {
+                Box::pin(self.write_in_turns(*cte, slots))
+            }
+            Node::CteScan { cte, slots, .. } => Box::pin(self.cte_scan(*cte, slots)),
+            Node::Recursive { work, generation, distinct, union } => {
+                Box::pin(self.recursive(*work, *generation, *distinct, union, &plan.inputs))
+            }
+            Node::Filter(conjuncts) => Box::pin(self.filter(conjuncts, input())),
+            Node::Project(values) => Box::pin(self.project(values, self.open(input()))),
+            Node::Join(join) => match &join.method {
+                JoinMethod::Loop => Box::pin(self.loop_join(join, &plan.inputs)),
+                JoinMethod::Hash { left, right, keeps_order } => {
+                    Box::pin(self.hash_join(join, [left, right], *keeps_order, &plan.inputs))
+                }
+                JoinMethod::Lookup => Box::pin(self.lookup_join(join, &plan.inputs)),
+            },
+            Node::Aggregate { keys, calls } => Box::pin(self.aggregate(keys, calls, input())),
+            Node::Window(windows) => Box::pin(self.window(windows, input())),
+            Node::Sort { keys, keep } => Box::pin(self.sort(keys, keep, input())),
+            Node::Distinct(keys) => Box::pin(self.distinct(keys, input())),
+            Node::Limit(limit) => Box::pin(self.limit(limit, input())),
+            Node::Append(union) => Box::pin(self.append(union, &plan.inputs)),
+            Node::Compare { keep_matches, all, union } => {
+                Box::pin(self.compare(*keep_matches, *all, union, &plan.inputs))
+            }
+            Node::Lock(lock) => Box::pin(self.lock(lock, plan)),
+            Node::Write(write) => self.write(write, input()),
+        };
+        self.cursor(plan, operator)
+    }
+
+    /// A cursor over `operator`, which gives the rows of `plan`.
+    pub(crate) fn cursor<'b>(
+        &'b self,
+        plan: &'b Plan,
+        operator: LocalBoxFuture<'b, Outcome<()>>,
+    ) -> Cursor<'b> {
+        let mut cursor = Cursor { operator: Some(operator), emitted: &self.emitted };
+        if self.may_interfere(plan) {
+            cursor =
+                Cursor { operator: Some(Box::pin(self.keep_apart(plan, cursor))), emitted: &self.emitted };
+        }
+        let Some(counts) = &self.counts else { return cursor };
+        Cursor { operator: Some(Box::pin(self.count(cursor, plan, counts))), emitted: &self.emitted }
+    }
+
+    async fn count(
+        &self,
+        mut cursor: Cursor<'_>,
+        plan: &Plan,
+        counts: &RefCell<HashMap<*const Plan, (u64, u64)>>,
+    ) -> Outcome<()> {
+        counts.borrow_mut().entry(plan).or_default().0 += 1;
+        while cursor.next().await? {
+            counts.borrow_mut().entry(plan).or_default().1 += 1;
+            self.emit().await;
+        }
+        Ok(())
+    }
+
+    /// Hands the row in the frame to the consumer, and returns when it wants another.
+    #[inline]
+    pub(crate) fn emit(&self) -> impl Future<Output = ()> {
+        let mut taken = false;
+        poll_fn(move |_| {
+            if std::mem::replace(&mut taken, true) {
+                return Poll::Ready(());
+            }
+            self.emitted.set(true);
+            Poll::Pending
+        })
+    }
+
+    pub(crate) fn get(&self, slot: Slot) -> Value {
+        self.frame.borrow()[slot].clone()
+    }
+
+    pub(crate) fn set(&self, slot: Slot, value: Value) {
+        self.frame.borrow_mut()[slot] = value;
+    }
+
+    pub(crate) fn save(&self, slots: &[Slot], row: &mut Vec<Value>) {
+        governor::work(slots.len());
+        let frame = self.frame.borrow();
+        row.extend(slots.iter().map(|&slot| frame[slot].clone()));
+    }
+
+    pub(crate) fn restore(&self, slots: &[Slot], row: &[Value]) {
+        governor::work(slots.len());
+        let mut frame = self.frame.borrow_mut();
+        slots.iter().zip(row).for_each(|(&slot, value)| frame[slot].clone_from(value));
+    }
+
+    pub(crate) fn set_row(&self, first: Slot, row: &[Value]) {
+        self.frame.borrow_mut()[first..first + row.len()].clone_from_slice(row);
+    }
+
+    pub(crate) fn clear(&self, slots: &[Slot]) {
+        slots.iter().for_each(|&slot| self.set(slot, Value::Null));
+    }
+}

@@ -1,0 +1,188 @@
+//! The rows that a rival changed while a statement waited, as the statement's [first run](super::first_run) found them.
+//!
+//! PostgreSQL tests, joins and sorts a row as it was, and tests it again if it has changed by its turn. Here the row is
+//! brought up to date first, so operators take a second look at it as it was.
+//!
+//! Invariant: a rival's change neither makes a row match, nor moves it in the order in which rows are locked.
+
+use context::failure::Outcome;
+use planner::expression::{Expr, Slot};
+use planner::plan::{Join, JoinKind, JoinMethod, KeyValues, Node, Plan, Scan, Update};
+use types::Value;
+
+use crate::Execution;
+use crate::query::reader::Reader;
+
+/// What has made the row in the frame, short of any lock or write.
+#[derive(Default)]
+struct Origin<'p> {
+    scans: Vec<&'p Scan>,
+    /// What has been computed from them since any join or sort, outermost first.
+    computed: Vec<&'p [(Slot, Expr)]>,
+}
+
+impl<'p> Origin<'p> {
+    fn of(inputs: &'p [Plan]) -> Origin<'p> {
+        let mut origin = Origin::default();
+        inputs.iter().for_each(|input| origin.add(input, inputs.len() == 1));
+        origin
+    }
+
+    fn add(&mut self, plan: &'p Plan, mut is_direct: bool) {
+        governor::work(1);
+        match &plan.node {
+            Node::Scan(scan) => self.scans.push(scan),
+            Node::Project(values) if is_direct => self.computed.push(values),
+            Node::Project(_) | Node::Filter(_) | Node::With { .. } | Node::Limit(_) => {}
+            Node::Join(_) | Node::Sort { .. } => is_direct = false,
+            _ => return,
+        }
+        plan.inputs.iter().for_each(|input| self.add(input, is_direct));
+    }
+}
+
+impl Execution<'_> {
+    /// Whether the row that `scan` has put in the frame failed its filter at first.
+    pub(crate) async fn failed_scan_at_first(&self, scan: &Scan) -> Outcome<bool> {
+        let origin = Origin { scans: vec![scan], ..Origin::default() };
+        Ok(self.as_found(origin, self.passes(&scan.filter)).await? == Some(false)
+            || self.has_left_its_set(scan).await?)
+    }
+
+    /// The same for a row of `inputs`, and other conditions.
+    pub(crate) async fn failed_at_first(&self, inputs: &[Plan], conjuncts: &[Expr]) -> Outcome<bool> {
+        // A loop's row has passed them as it was, with all their effects.
+        let has_passed = self.is_testing_again() && conjuncts.iter().any(Expr::is_volatile);
+        Ok(!has_passed && self.as_found(Origin::of(inputs), self.passes(conjuncts)).await? == Some(false)
+            || self.seeks_other_values(|| Origin::of(inputs), conjuncts).await?)
+    }
+
+    /// Whether the row that `scan` has put in the frame would need another partner for an `IN`.
+    pub(super) async fn has_left_its_set(&self, scan: &Scan) -> Outcome<bool> {
+        self.seeks_other_values(|| Origin { scans: vec![scan], ..Origin::default() }, &scan.filter).await
+    }
+
+    /// An `IN` counts as a join, in which a changed row gets no new partner either.
+    async fn seeks_other_values<'p>(
+        &self,
+        origin: impl Fn() -> Origin<'p>,
+        conjuncts: &[Expr],
+    ) -> Outcome<bool> {
+        self.differs_from_found(origin, conjuncts.iter().filter_map(Expr::sought_in_subquery)).await
+    }
+
+    /// Whether a rival has changed any row of `inputs` that is in the frame.
+    pub(super) fn has_changed(&self, inputs: &[Plan]) -> bool {
+        Origin::of(inputs).scans.iter().any(|scan| self.row_as_found(scan).is_some())
+    }
+
+    /// PostgreSQL computes a row's new values before it locks it, and again if it has changed by then.
+    pub(crate) async fn assign_in_vain(&self, update: &Update, input: &Plan) -> Outcome<()> {
+        let assign = async {
+            for (_, value) in update.assignments.iter().filter(|assignment| assignment.1.is_volatile()) {
+                self.evaluate(value).await?;
+            }
+            Ok(())
+        };
+        self.as_found(Origin::of(std::slice::from_ref(input)), assign).await.map(drop)
+    }
+
+    /// Whether a change has made a pair of the two rows in the frame.
+    pub(crate) async fn is_new_pair(&self, join: &Join, inputs: &[Plan]) -> Outcome<bool> {
+        // Its caller asks whether the row had any partner at first.
+        if join.kind == JoinKind::Anti {
+            return Ok(join.judges_once && self.has_changed(&inputs[..1]));
+        }
+        match (&join.method, &inputs[1].node) {
+            (JoinMethod::Hash { left, right, .. }, _) => {
+                Ok(self.has_changed_any(inputs, left.iter().chain(right)).await?
+                    || self.failed_at_first(inputs, &join.condition).await?)
+            }
+            // A scan has seen to its own rows.
+            (_, Node::Scan(scan)) => {
+                let prefix = if let [bounds] = &scan.access.ranges[..] { &bounds.prefix[..] } else { &[] };
+                let keys = prefix.iter().filter_map(|values| match values {
+                    KeyValues::One(value) => Some(value),
+                    KeyValues::Any(_) | KeyValues::Null => None,
+                });
+                Ok(self.has_changed_any(&inputs[..1], keys).await?
+                    || self.failed_at_first(&inputs[..1], &scan.filter).await?)
+            }
+            _ => Ok(false),
+        }
+    }
+
+    /// Keeps `reader` to the keys that the row of `left` would have looked up at first.
+    pub(crate) async fn look_up_as_at_first(
+        &self,
+        left: &[Plan],
+        scan: &Scan,
+        reader: &mut Reader,
+    ) -> Outcome<()> {
+        if let Some(bounds) = self.as_found(Origin::of(left), self.keys_of(scan)).await? {
+            reader.narrow_to(&bounds);
+        }
+        Ok(())
+    }
+
+    /// For a join that [seeks lone rows](Join::seeks_lone_rows): whether the left row has changed, and as it was found `has_partner`.
+    pub(crate) async fn had_partner_at_first(
+        &self,
+        inputs: &[Plan],
+        has_partner: impl Future<Output = Outcome<bool>>,
+    ) -> Outcome<bool> {
+        Ok(self.as_found(Origin::of(&inputs[..1]), has_partner).await? == Some(true))
+    }
+
+    pub(crate) async fn has_changed_any(
+        &self,
+        inputs: &[Plan],
+        values: impl Iterator<Item = &Expr>,
+    ) -> Outcome<bool> {
+        self.differs_from_found(|| Origin::of(inputs), values).await
+    }
+
+    async fn differs_from_found<'p>(
+        &self,
+        origin: impl Fn() -> Origin<'p>,
+        values: impl Iterator<Item = &Expr>,
+    ) -> Outcome<bool> {
+        for value in values {
+            let at_first = self.as_found(origin(), async { self.evaluate(value).await }).await?;
+            let Some(at_first) = at_first else { break };
+            if at_first != self.evaluate(value).await? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// What `slots` held at first for the row of `input`.
+    pub(crate) async fn values_at_first(&self, input: &Plan, slots: &[Slot]) -> Outcome<Vec<Value>> {
+        let values = || Vec::from_iter(slots.iter().map(|&slot| self.get(slot)));
+        let at_first = self.as_found(Origin::of(std::slice::from_ref(input)), async { Ok(values()) });
+        Ok(at_first.await?.unwrap_or_else(values))
+    }
+
+    /// Takes a `look` with the rows as they were found in the frame. `None` if none of them has changed.
+    async fn as_found<T>(
+        &self,
+        origin: Origin<'_>,
+        look: impl Future<Output = Outcome<T>>,
+    ) -> Outcome<Option<T>> {
+        let mut now = None;
+        for scan in origin.scans {
+            if let Some(stored) = self.row_as_found(scan) {
+                now.get_or_insert_with(|| self.frame.borrow().clone());
+                self.decode(scan, &stored)?;
+            }
+        }
+        let Some(now) = now else { return Ok(None) };
+        for values in origin.computed.iter().rev() {
+            self.compute(values).await?;
+        }
+        let seen = look.await?;
+        self.frame.replace(now);
+        Ok(Some(seen))
+    }
+}

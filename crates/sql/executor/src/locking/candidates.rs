@@ -1,0 +1,250 @@
+//! A locking query whose rows are made at once, and locked only as they are asked for.
+//!
+//! Invariant: nobody is given a candidate before it has been locked, and found unchanged.
+
+use context::failure::Outcome;
+use planner::expression::{Expr, Slot};
+use planner::plan::{Cte, Lock, LockWait, Node, Plan};
+use protocol::{HashMap, Key};
+use types::Value;
+
+use super::row_in_turn::{MOST_CANDIDATES, Turns};
+use crate::Execution;
+
+/// A query of which nothing but its `LIMIT` and its outputs depends on which rows have been locked.
+#[derive(Clone, Copy)]
+pub struct LockingQuery<'a> {
+    plan: &'a Plan,
+    outputs: &'a [Expr],
+    pub lock: &'a Lock,
+}
+
+/// The first rows of such a query, its `LIMIT` aside.
+#[derive(Default)]
+pub struct Candidates {
+    pub rows: Vec<Candidate>,
+    /// No other row comes after them.
+    pub are_all: bool,
+    /// How many of those that get locked are not returned, and how many get locked at most.
+    pub bounds: (usize, usize),
+    pub bytes: usize,
+}
+
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub struct Candidate {
+    /// Those of the rows that it is made of.
+    pub keys: Vec<Key>,
+    pub row: Vec<Value>,
+}
+
+/// How far the readers of a WITH query that locks have got.
+#[derive(Default)]
+pub(crate) struct Progress {
+    candidates: Candidates,
+    /// How many of those have been tried.
+    tried: usize,
+    /// The places of those that were locked.
+    taken: Vec<usize>,
+    /// In a loop's query: the outputs of those that had changed by their turn.
+    changed: HashMap<usize, Vec<Value>>,
+    turns: Turns,
+}
+
+impl<'a> LockingQuery<'a> {
+    pub fn of(plan: &'a Plan, outputs: &'a [Expr]) -> Option<LockingQuery<'a>> {
+        let (mut below, mut is_calm) = (plan, !outputs.iter().any(Expr::is_volatile));
+        loop {
+            match &below.node {
+                Node::Lock(lock) => {
+                    return (is_calm && lock.has_calm_input).then_some(LockingQuery { plan, outputs, lock });
+                }
+                Node::Project(values) => is_calm &= !values.iter().any(|(_, value)| value.is_volatile()),
+                Node::Limit(_) => is_calm &= matches!(below.inputs[0].node, Node::Lock(_)),
+                Node::With { volatile: false, .. } => {}
+                _ => return None,
+            }
+            below = &below.inputs[0];
+        }
+    }
+
+    /// What makes the rows that it locks, and the operators above the lock, outermost first.
+    fn parts(&self) -> (&'a Plan, Vec<&'a Node>) {
+        let (mut plan, mut above) = (self.plan, Vec::new());
+        while !matches!(plan.node, Node::Lock(_)) {
+            above.push(&plan.node);
+            plan = &plan.inputs[0];
+        }
+        (&plan.inputs[0], above)
+    }
+}
+
+impl Execution<'_> {
+    /// Makes as many as the query may return, and `spare` more.
+    pub async fn candidates(&self, query: LockingQuery<'_>, spare: usize) -> Outcome<Candidates> {
+        self.candidates_including(query, spare, &[]).await
+    }
+
+    /// The same, and also those of the rows `found` earlier that now come later.
+    pub async fn candidates_including(
+        &self,
+        query: LockingQuery<'_>,
+        spare: usize,
+        found: &[&Candidate],
+    ) -> Outcome<Candidates> {
+        let (mut missing, mut left) = (HashMap::<&[Key], usize>::default(), found.len());
+        found.iter().for_each(|row| *missing.entry(&row.keys).or_default() += 1);
+        let (input, above) = query.parts();
+        for node in &above {
+            if let Node::With { cte, generation, reads, .. } = node {
+                self.begin_with(*cte, *generation, reads);
+            }
+        }
+        let bounds = match &query.lock.limit {
+            Some(limit) => self.bounds(limit).await?,
+            None => (0, usize::MAX),
+        };
+        let (mut cursor, mut rows, mut memory) = (self.open(input), Vec::new(), self.reservation());
+        let (most, was_making) = (bounds.1.saturating_add(spare), self.makes_candidates.replace(true));
+        while (rows.len() < most || left > 0) && cursor.next().await? {
+            let mut candidate = Candidate { keys: self.locked_keys(query.lock), row: Vec::new() };
+            match missing.get_mut(&candidate.keys[..]) {
+                Some(count @ 1..) => (*count, left) = (*count - 1, left - 1),
+                _ if rows.len() >= most => continue,
+                _ => {}
+            }
+            candidate.row = self.outputs_of(query, &above).await?;
+            memory.add_row(&candidate.row)?;
+            rows.push(candidate);
+        }
+        self.makes_candidates.set(was_making);
+        Ok(Candidates { are_all: rows.len() < most, rows, bounds, bytes: memory.bytes() })
+    }
+
+    /// What `query` returns for the row in the frame, given the operators `above` its lock.
+    async fn outputs_of(&self, query: LockingQuery<'_>, above: &[&Node]) -> Outcome<Vec<Value>> {
+        for node in above.iter().rev() {
+            if let Node::Project(values) = node {
+                self.compute(values).await?;
+            }
+        }
+        let mut row = Vec::new();
+        self.evaluate_all(query.outputs, &mut row).await?;
+        Ok(row)
+    }
+
+    /// Locks all of `rows`, which were made at `snapshot`. Asks for a second run if one has changed since.
+    pub async fn lock_candidates(
+        &self,
+        lock: &Lock,
+        rows: &[&Candidate],
+        snapshot: protocol::Epoch,
+    ) -> Outcome<()> {
+        let keys = Vec::from_iter(rows.iter().map(|row| self.in_scope(row.keys.clone(), lock.scope)));
+        self.lock_first(lock, &keys, keys.len()).await?;
+        if self
+            .transaction
+            .may_have_changed(&keys.concat(), snapshot, self.transaction.snapshot().await?)
+            .await?
+        {
+            return Err(self.transaction.restart_statement().into());
+        }
+        Ok(())
+    }
+
+    /// The WITH query as one that is locked in parts, if `reader` or an earlier one may not want all of it.
+    pub(crate) fn locked_in_parts(&self, cte: usize, reader: &Plan) -> Option<(LockingQuery<'_>, usize)> {
+        let Cte { plan, outputs, .. } = &self.program.ctes[cte];
+        let step = self.lock_steps.borrow().get(&std::ptr::from_ref(reader)).copied();
+        let step = step.or(self.partly_locked.borrow().contains_key(&cte).then_some(usize::MAX))?;
+        let query = LockingQuery::of(plan, outputs).filter(|_| !self.ctes.borrow().contains_key(&cte))?;
+        Some((query, step))
+    }
+
+    /// Gives the rows that earlier readers have locked, and then locks `step` more at a time.
+    pub(crate) async fn scan_in_parts(
+        &self,
+        cte: usize,
+        (query, step): (LockingQuery<'_>, usize),
+        slots: &[Slot],
+    ) -> Outcome<()> {
+        for place in 0usize.. {
+            let known = self.partly_locked.borrow_mut().remove(&cte);
+            let mut progress = match known {
+                Some(progress) => progress,
+                None => Progress { candidates: self.candidates(query, 0).await?, ..Progress::default() },
+            };
+            let offset = progress.candidates.bounds.0;
+            let (place, goal) =
+                (place + offset, (place / step + 1).saturating_mul(step).saturating_add(offset));
+            while progress.taken.len() <= place && self.lock_more(query, &mut progress, goal).await? {}
+            let row_at = |place| progress.changed.get(place).unwrap_or(&progress.candidates.rows[*place].row);
+            let row = progress.taken.get(place).map(row_at).cloned();
+            self.partly_locked.borrow_mut().insert(cte, progress);
+            let Some(row) = row else { break };
+            self.emit_row(slots, &row).await;
+        }
+        Ok(())
+    }
+
+    /// Locks rows towards a `goal` of so many in all. False if there are no more to be had.
+    async fn lock_more(
+        &self,
+        query: LockingQuery<'_>,
+        progress: &mut Progress,
+        goal: usize,
+    ) -> Outcome<bool> {
+        let Progress { candidates, tried, taken, .. } = progress;
+        let (lock, wanted) = (query.lock, goal.min(candidates.bounds.1) - taken.len());
+        if wanted > 0 && *tried == candidates.rows.len() && !candidates.are_all {
+            *candidates = self.candidates(query, 4 * *tried).await?;
+        }
+        let has_all_tables = |row: &Candidate| row.keys.len() == lock.tables.len();
+        let next = &candidates.rows[(*tried).min(candidates.rows.len())..];
+        let next = &next[..next.len().min(*tried + 1 - taken.len()).min(MOST_CANDIDATES)];
+        let is_in_loop = self.loop_first_batch.is_some() && lock.may_test_again;
+        if is_in_loop && wanted > 0 && !next.is_empty() && next.iter().all(has_all_tables) {
+            let keys = Vec::from_iter(next.iter().map(|row| row.keys.clone()));
+            return Box::pin(self.lock_in_turn(query, &keys, progress)).await.map(|()| true);
+        }
+        let batch = if lock.wait == LockWait::Skip { wanted.saturating_add(*tried) } else { wanted };
+        let rows = candidates.rows.iter().skip(*tried).take(batch);
+        let keys = Vec::from_iter(rows.map(|row| self.in_scope(row.keys.clone(), lock.scope)));
+        if wanted == 0 || keys.is_empty() {
+            if wanted > 0 && lock.wait == LockWait::Skip {
+                self.transaction.check_none_is_missed()?;
+            }
+            return Ok(false);
+        }
+        let locked = self.keeping_to_its_rows(self.lock_first(lock, &keys, wanted)).await?;
+        let reached = locked.last().filter(|_| locked.len() == wanted).map_or(keys.len(), |last| last + 1);
+        let is_overtaken = |place: &usize| keys[*place].iter().any(|key| self.is_overtaken_at(key));
+        taken.extend(locked.into_iter().filter(|place| !is_overtaken(place)).map(|place| *tried + place));
+        *tried += reached;
+        Ok(true)
+    }
+
+    /// For a loop: locks one of the next candidates, which have these `keys`, and [tests it again](super::row_in_turn) if it has changed.
+    async fn lock_in_turn(
+        &self,
+        query: LockingQuery<'_>,
+        keys: &[Vec<Key>],
+        progress: &mut Progress,
+    ) -> Outcome<()> {
+        let Some(turn) = self.next_turn(query.lock, keys, &progress.turns).await? else {
+            progress.tried += keys.len();
+            return Ok(());
+        };
+        let (own, place, (input, above)) = (&keys[turn.place], progress.tried + turn.place, query.parts());
+        progress.tried = place + 1;
+        if own.iter().any(|key| self.is_overtaken_at(key)) {
+            return Ok(());
+        }
+        if let Some(made) = self.remake(query.lock, input, own, turn, &mut progress.turns).await? {
+            let Some(row) = made.pop_front() else { return Ok(()) };
+            self.restore(&input.live, &row);
+            progress.changed.insert(place, self.outputs_of(query, &above).await?);
+        }
+        progress.taken.push(place);
+        Ok(())
+    }
+}

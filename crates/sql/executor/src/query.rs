@@ -1,0 +1,20 @@
+//! The operators that read, join, group and sort rows, and the memory that they may use.
+
+mod distinct;
+mod effect;
+pub(crate) mod first_key;
+mod group;
+mod hash_join;
+mod join;
+pub(crate) mod memory;
+mod operators;
+mod pushdown;
+pub(crate) mod reader;
+pub(crate) mod rescan;
+mod scan;
+mod size;
+mod sort;
+mod sorter;
+mod subquery;
+mod term;
+mod window;

@@ -1,0 +1,97 @@
+//! Joins that read their right input for each left row.
+
+use context::failure::Outcome;
+use planner::plan::{Join, JoinKind, Node, Plan};
+
+use super::reader::{fetch, fetch_put_off};
+use crate::Execution;
+
+/// A lookup join starts with few left rows, in case a LIMIT is soon met, and doubles up to this.
+const MOST_LOOKUPS: usize = 2048;
+
+impl Execution<'_> {
+    /// Deals with a matching pair. Returns whether further matches of this left row matter.
+    pub(super) async fn matched(&self, kind: JoinKind) -> bool {
+        if kind != JoinKind::Anti {
+            self.emit().await;
+        }
+        !matches!(kind, JoinKind::Semi | JoinKind::Anti)
+    }
+
+    pub(super) async fn unmatched(&self, kind: JoinKind, right: &Plan) {
+        if matches!(kind, JoinKind::Left | JoinKind::Full | JoinKind::Anti) {
+            self.clear(&right.live);
+            self.emit().await;
+        }
+    }
+
+    /// Whether only a rival's change has left the row in the frame without a partner, in a join that seeks such rows.
+    async fn has_lost_partner(&self, join: &Join, inputs: &[Plan]) -> Outcome<bool> {
+        let has_partner = async { self.open(&inputs[1]).next().await };
+        Ok(join.seeks_lone_rows && self.had_partner_at_first(inputs, has_partner).await?)
+    }
+
+    /// The optimizer has pushed the whole condition into the right input.
+    pub(crate) async fn loop_join(&self, join: &Join, inputs: &[Plan]) -> Outcome<()> {
+        let mut left = self.open(&inputs[0]);
+        while left.next().await? {
+            let (mut right, mut any, mut more) = (self.open(&inputs[1]), false, true);
+            while more && right.next().await? {
+                if self.has_renewed_rows() && Box::pin(self.is_new_pair(join, inputs)).await? {
+                    continue;
+                }
+                (any, more) = (true, self.matched(join.kind).await);
+            }
+            if !(any || self.has_renewed_rows() && Box::pin(self.has_lost_partner(join, inputs)).await?) {
+                self.unmatched(join.kind, &inputs[1]).await;
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) async fn lookup_join(&self, join: &Join, inputs: &[Plan]) -> Outcome<()> {
+        let Node::Scan(scan) = &inputs[1].node else { unreachable!("a lookup is of a scan") };
+        let (mut left, mut rows, mut batch) = (self.open(&inputs[0]), self.spool(&inputs[0].live), 32);
+        let mut piece = None;
+        loop {
+            let mut readers = Vec::new();
+            let mut ranges = 0;
+            while ranges < batch && left.next().await? {
+                rows.push()?;
+                let mut reader = self.reader(scan, batch).await?;
+                if self.has_renewed_rows() && join.kind != JoinKind::Anti {
+                    Box::pin(self.look_up_as_at_first(&inputs[..1], scan, &mut reader)).await?;
+                }
+                reader.piece = piece.unwrap_or(reader.piece);
+                ranges += reader.lookups().max(1);
+                readers.push(reader);
+            }
+            if readers.is_empty() {
+                return Ok(());
+            }
+            fetch(self.transaction, &mut readers).await?;
+            piece = Some(readers[0].piece);
+            let mut readers = readers.into_iter();
+            // The last row restored is the last that the left input gave, as that input expects.
+            for place in 0..readers.len() {
+                if readers.as_slice()[0].has_put_off() {
+                    Box::pin(fetch_put_off(self.transaction, readers.as_mut_slice())).await?;
+                }
+                let mut reader = readers.next().expect("each left row has a reader");
+                rows.restore(place);
+                let (mut any, mut more) = (false, true);
+                while more && self.next_match(scan, &mut reader).await? {
+                    if self.has_renewed_rows() && Box::pin(self.is_new_pair(join, inputs)).await? {
+                        continue;
+                    }
+                    (any, more) = (true, self.matched(join.kind).await);
+                }
+                if !(any || self.has_renewed_rows() && Box::pin(self.has_lost_partner(join, inputs)).await?) {
+                    self.unmatched(join.kind, &inputs[1]).await;
+                }
+            }
+            rows.clear();
+            batch = (batch * 4).min(MOST_LOOKUPS);
+        }
+    }
+}

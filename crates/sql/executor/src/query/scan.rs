@@ -1,0 +1,377 @@
+//! Turns a scan's bounds into keys and ranges, and its stored rows into slots.
+
+use std::ops::Bound;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use context::failure::Outcome;
+use context::pace;
+use planner::expression::{Comparison, Expr};
+use planner::plan::{IndexLayout, KeyBounds, KeyValues, Layout, MAX_KEY_BYTES, Pushed, Scan};
+use protocol::reduce::Reduction;
+use protocol::row::{Filter, Test};
+use protocol::{Key, KeyRange};
+use smallvec::SmallVec;
+use transaction::LockMode;
+use types::Value;
+
+use super::reader::{MOST_REQUESTED_AHEAD, Reader, WIDE_RANGES, request_locks_beside_read};
+use super::term::LONGEST_CONSTANT_BYTES;
+use crate::Execution;
+
+/// A range of a first column that holds no more integers than this is read value by value, since
+/// otherwise every bucket has to be asked.
+const MOST_ENUMERATED: i64 = 512;
+/// Lists for further columns are left to the filter once they would multiply to more keys than this.
+const MOST_PREFIXES: usize = 65_536;
+
+/// Keys that so far have the same columns.
+struct Prefixes<'a> {
+    index: &'a IndexLayout,
+    keys: SmallVec<[Key; 1]>,
+    columns: usize,
+    scratch: &'a mut Vec<u8>,
+}
+
+impl Prefixes<'_> {
+    fn extend(&mut self, values: &[Value]) {
+        let leading = std::mem::take(&mut self.keys);
+        for value in values {
+            self.scratch.clear();
+            self.index.encode(self.columns, value, self.scratch);
+            if self.columns == 0 {
+                self.keys.push(extended(
+                    &Key::new(Key::bucket_for(self.scratch), self.index.storage, &[]),
+                    self.scratch,
+                ));
+            }
+            self.keys.extend(leading.iter().map(|key| extended(key, self.scratch)));
+        }
+        self.columns += 1;
+    }
+}
+
+/// The result is cut to one byte more than any stored key has. It then still equals none, and sorts among them as it did.
+fn extended(key: &Key, column: &[u8]) -> Key {
+    let mut key = key.clone();
+    key.extend(&column[..column.len().min((MAX_KEY_BYTES + 1).saturating_sub(key.len()))]);
+    governor::work_on_bytes(key.len());
+    key
+}
+
+impl Execution<'_> {
+    /// The operator above may have a `reduction` that goes further than the scan's own.
+    pub(crate) async fn scan(&self, scan: &Scan, reduction: Option<Arc<Reduction>>) -> Outcome<()> {
+        let mut reader = self.reader(scan, 1).await?;
+        // Storage cannot tell which rows come first if they may have changed since.
+        if reduction.is_some() && reader.renewal.is_none() {
+            reader.reduction = reduction;
+        }
+        // Any that are left over are about an earlier run.
+        self.take_join_filters(scan, None);
+        while self.next_match(scan, &mut reader).await? {
+            self.emit().await;
+            self.take_join_filters(scan, Some(&mut reader));
+        }
+        Ok(())
+    }
+
+    /// Puts the next row that passes the scan's filter into the frame.
+    #[inline]
+    pub(super) async fn next_match(&self, scan: &Scan, reader: &mut Reader) -> Outcome<bool> {
+        loop {
+            while let Some(stored) = reader.take_ready() {
+                pace(1);
+                if !reader.bounds.is_empty() && !self.is_within(&reader.bounds, scan, &stored)? {
+                    continue;
+                }
+                self.decode(scan, &stored)?;
+                if reader.renewal.is_some() && Box::pin(self.failed_scan_at_first(scan)).await? {
+                    continue;
+                }
+                if self.passes(&scan.filter).await? {
+                    self.show_first_row(&self.frame.borrow()[scan.layout.slots(scan.first)]);
+                    return Ok(true);
+                }
+            }
+            if !reader.advance(self.transaction).await? {
+                return Ok(false);
+            }
+        }
+    }
+
+    /// Shows the lookout the first row that the statement finds or makes.
+    #[inline]
+    pub(crate) fn show_first_row(&self, row: &[Value]) {
+        if let Some(lookout) = self.lookout.filter(|_| !self.has_found_a_row.replace(true)) {
+            lookout(row);
+        }
+    }
+
+    #[inline]
+    pub(crate) fn decode(&self, scan: &Scan, stored: &[u8]) -> types::Result<()> {
+        scan.layout.decode(stored, scan.decoded.iter().copied(), &mut self.frame.borrow_mut()[scan.first..])
+    }
+
+    /// Must come before any read of a table's rows, so that the transaction notices a change of the table.
+    pub fn use_definitions(&self, layout: &Layout) {
+        layout.definitions.iter().for_each(|&definition| self.transaction.use_schema(definition));
+    }
+
+    /// A reader for the outer values that are now in the frame, as one of `sharing` read together.
+    pub(super) async fn reader(&self, scan: &Scan, sharing: usize) -> Outcome<Reader> {
+        self.use_definitions(&scan.layout);
+        let access = &scan.access;
+        let mut reader = Reader::new(self.reading_of(scan));
+        self.has_read.set(true);
+        reader.past = self.past.clone();
+        (reader.order, reader.indirect) = (access.ordered.then_some(access.reverse), access.index != 0);
+        let whole = [KeyBounds::default()];
+        for bounds in if access.ranges.is_empty() { &whole[..] } else { &access.ranges } {
+            self.add_bounds(scan, bounds, &mut reader).await?;
+        }
+        if reader.lookups() > 1 {
+            remove_overlaps(&mut reader);
+        }
+        if self.is_testing_again()
+            && let Some(only) = Box::pin(self.reader_of_retested(scan, &reader)).await?
+        {
+            return Ok(only);
+        }
+        if let Some(statement) = self.repeated_statement() {
+            Box::pin(self.read_as_at_first(statement, scan, &mut reader)).await?;
+        }
+        // A statement that writes or locks may move on to a later snapshot, at which an entry's row could be gone.
+        reader.may_put_off = !self.program.writes
+            && scan.locks.is_none()
+            && matches!(reader.reading, transaction::Reading::Columns(_));
+        // A lock request for a row that turns out not to be wanted is briefly in others' way.
+        let is_one_row = reader.points.len() == 1 && reader.ranges.is_empty();
+        let wants_most = scan.limit.is_none() && (!reader.indirect || scan.filter.is_empty());
+        // Where keys are locked, FOR UPDATE and its kin may want other keys than the rows' own.
+        let locks = scan.locks.filter(|&mode| mode == LockMode::Write || !self.context.locks_keys());
+        reader.locks = locks.filter(|_| is_one_row || wants_most && !self.makes_candidates.get());
+        if !reader.indirect {
+            request_locks_beside_read(self.transaction, &reader.points, reader.locks);
+        }
+        if !reader.ranges.is_empty() {
+            for (column, pushed) in &scan.pushed {
+                let test = match pushed {
+                    Pushed::IsNull(true) => Some(Test::IsNull),
+                    Pushed::IsNull(false) => Some(Test::IsNotNull),
+                    Pushed::Compare(comparison, value) => {
+                        storage_test(*comparison, &self.evaluate(value).await?)
+                    }
+                };
+                reader.filters.extend(test.map(|test| Filter { column: *column, test }));
+            }
+        }
+        // For a few rows, a reduction costs more to make and to send than it saves.
+        let is_wide = reader.ranges.len() >= WIDE_RANGES;
+        let has_hard_filter =
+            sharing == 1 && !reader.ranges.is_empty() && scan.filter.len() > reader.filters.len();
+        if access.index == 0
+            && (is_wide || has_hard_filter)
+            && scan.locks.is_none()
+            && reader.renewal.is_none()
+        {
+            reader.reduction = Some(self.reduction_to_rows(scan));
+        } else if self.is_index_only(scan) {
+            reader.covering = Some((scan.layout.clone(), access.index));
+        }
+        let wanted = self.rows_wanted(&scan.limit).await?;
+        let is_candidates = matches!(scan.reading, transaction::Reading::Untracked);
+        let candidates = || self.context.services.queues.candidates_for(scan.layout.table.oid, wanted);
+        reader.expect(if is_candidates { candidates() } else { wanted }, sharing, self.transaction);
+        Ok(reader)
+    }
+
+    /// The keys that a reader would have for the outer values that are now in the frame, in order.
+    pub(crate) async fn keys_of(&self, scan: &Scan) -> Outcome<Vec<KeyRange>> {
+        let mut reader = Reader::new(scan.reading);
+        for bounds in &scan.access.ranges {
+            self.add_bounds(scan, bounds, &mut reader).await?;
+        }
+        remove_overlaps(&mut reader);
+        Ok(reader.keys_to_read())
+    }
+
+    /// Whether the index's entries say all that the scan needs. A change to any of that moves the entry, so it is
+    /// enough to have read the index. A statement that writes or locks wants the rows themselves.
+    pub(super) fn is_index_only(&self, scan: &Scan) -> bool {
+        let mut needed = (0..scan.decoded.len()).filter(|&place| scan.decoded[place]);
+        scan.access.index != 0
+            && !self.program.writes
+            && matches!(scan.reading, transaction::Reading::Columns(_))
+            && needed.all(|place| scan.layout.covers(scan.access.index, place))
+    }
+
+    async fn add_bounds(&self, scan: &Scan, bounds: &KeyBounds, reader: &mut Reader) -> Outcome<()> {
+        let index = &scan.layout.indexes[scan.access.index];
+        let mut scratch = self.context.services.scratch.take();
+        let mut prefixes = Prefixes { index, keys: SmallVec::new(), columns: 0, scratch: &mut scratch };
+        let mut unique = scan.layout.table.indexes[scan.access.index].is_unique();
+        for values in &bounds.prefix {
+            match values {
+                KeyValues::One(value) => {
+                    let value = self.evaluate(value).await?;
+                    prefixes.extend(value.non_null().map_or(&[], std::slice::from_ref));
+                }
+                KeyValues::Any(array) => {
+                    let mut values =
+                        self.evaluate(array).await?.non_null().map_or(Vec::new(), Value::elements);
+                    values.retain(|value| !value.is_null());
+                    if prefixes.keys.len() > 1 && prefixes.keys.len() * values.len() > MOST_PREFIXES {
+                        break;
+                    }
+                    prefixes.extend(&values);
+                }
+                KeyValues::Null => {
+                    unique = false;
+                    prefixes.extend(&[Value::Null]);
+                }
+            }
+        }
+        let (mut lower, mut upper) = (Bound::Unbounded, Bound::Unbounded);
+        for (comparison, value) in bounds.limits.iter().filter(|_| prefixes.columns == bounds.prefix.len()) {
+            let value = self.evaluate(value).await?;
+            if value.is_null() {
+                return Ok(());
+            }
+            let is_lower = matches!(comparison, Comparison::Greater | Comparison::GreaterOrEqual);
+            tighten(if is_lower { &mut lower } else { &mut upper }, is_lower, value, comparison.is_strict());
+        }
+        if let Some(pattern) = bounds.pattern.as_ref().filter(|_| prefixes.columns == bounds.prefix.len()) {
+            let Value::Text(pattern) = self.evaluate(pattern).await? else { return Ok(()) };
+            let start = pattern.split(['%', '_', '\\']).next().unwrap_or_default();
+            tighten(&mut lower, true, start.into(), false);
+            after_all_with(start).into_iter().for_each(|end| tighten(&mut upper, false, end.into(), true));
+        }
+        let locks_rows = scan.locks.is_some() && scan.access.index == 0 && scan.limit.is_none();
+        let most = match prefixes.columns {
+            0 => MOST_ENUMERATED,
+            known if locks_rows && known + 1 == index.keys.len() => MOST_REQUESTED_AHEAD as i64,
+            _ => 0,
+        };
+        if let Some(values) = few_integers(&lower, &upper, most) {
+            prefixes.extend(&values);
+            (lower, upper) = (Bound::Unbounded, Bound::Unbounded);
+        } else if prefixes.columns == 0 {
+            prefixes.keys.extend((0..=u8::MAX).map(|bucket| Key::new(bucket, index.storage, &[])));
+        }
+        let next_column = index.keys.get(prefixes.columns).and_then(Expr::as_slot);
+        let excludes_nulls = |(column, pushed): &(u16, Pushed)| {
+            next_column == Some(usize::from(*column)) && matches!(pushed, Pushed::IsNull(false))
+        };
+        if upper == Bound::Unbounded && scan.pushed.iter().any(excludes_nulls) {
+            upper = Bound::Excluded(Value::Null);
+        }
+        if unique && prefixes.columns == index.keys.len() {
+            reader.points.append(&mut prefixes.keys);
+        }
+        let (lower, upper) = encode_bounds(&lower, &upper, prefixes.scratch);
+        for prefix in &prefixes.keys {
+            let range = range_within(prefix, lower, upper);
+            reader.ranges.extend((!range.is_empty()).then_some(range));
+        }
+        drop(prefixes);
+        self.context.services.scratch.set(scratch);
+        Ok(())
+    }
+}
+
+fn tighten(bound: &mut Bound<Value>, is_lower: bool, value: Value, strict: bool) {
+    let is_tighter = match &*bound {
+        Bound::Unbounded => true,
+        Bound::Included(known) | Bound::Excluded(known) if value == *known => strict,
+        Bound::Included(known) | Bound::Excluded(known) => (value > *known) == is_lower,
+    };
+    if is_tighter {
+        *bound = if strict { Bound::Excluded(value) } else { Bound::Included(value) };
+    }
+}
+
+/// The first string after all that begin with `start`.
+fn after_all_with(start: &str) -> Option<String> {
+    let mut end = start.trim_end_matches(char::MAX).to_owned();
+    let last = end.pop()?;
+    end.extend((last..=char::MAX).nth(1));
+    Some(end)
+}
+
+fn few_integers(lower: &Bound<Value>, upper: &Bound<Value>, most: i64) -> Option<Vec<Value>> {
+    let inclusive = |bound: &Bound<Value>, inwards: i64| match bound {
+        Bound::Included(Value::Int(number)) => Some(*number),
+        Bound::Excluded(Value::Int(number)) => number.checked_add(inwards),
+        _ => None,
+    };
+    let (low, high) = (inclusive(lower, 1)?, inclusive(upper, -1)?);
+    (high.checked_sub(low)? < most).then(|| (low..=high).map(Value::Int).collect())
+}
+
+/// The bounds as they follow a prefix. One from below alone leaves out NULL, which sorts last.
+fn encode_bounds<'a>(
+    lower: &Bound<Value>,
+    upper: &Bound<Value>,
+    scratch: &'a mut Vec<u8>,
+) -> (Bound<&'a [u8]>, Bound<&'a [u8]>) {
+    let upper = match (upper, lower) {
+        (Bound::Unbounded, Bound::Included(_) | Bound::Excluded(_)) => Bound::Excluded(&Value::Null),
+        _ => upper.as_ref(),
+    };
+    scratch.clear();
+    let mut encode = |value: &Value| {
+        let start = scratch.len();
+        types::key::encode(value, scratch);
+        start..scratch.len()
+    };
+    let (lower, upper) = (lower.as_ref().map(&mut encode), upper.map(&mut encode));
+    (lower.map(|span| &scratch[span]), upper.map(|span| &scratch[span]))
+}
+
+fn range_within(prefix: &Key, lower: Bound<&[u8]>, upper: Bound<&[u8]>) -> KeyRange {
+    let start = match lower {
+        Bound::Included(column) => extended(prefix, column),
+        Bound::Excluded(column) => extended(prefix, column).prefix_end(),
+        Bound::Unbounded => prefix.clone(),
+    };
+    let end = match upper {
+        Bound::Included(column) => extended(prefix, column).prefix_end(),
+        Bound::Excluded(column) => extended(prefix, column),
+        Bound::Unbounded => prefix.prefix_end(),
+    };
+    KeyRange { start, end }
+}
+
+/// Leaves each key to be read once. Ranges that merely touch stay apart: they may be in two buckets.
+fn remove_overlaps(reader: &mut Reader) {
+    reader.ranges.sort_unstable();
+    reader.ranges.dedup_by(|next, kept| {
+        let overlaps = next.start < kept.end;
+        if overlaps && kept.end < next.end {
+            kept.end = next.end.clone();
+        }
+        overlaps
+    });
+    reader.points.sort_unstable();
+    reader.points.dedup();
+    let ranges = &reader.ranges;
+    reader.points.retain(|key| {
+        !ranges
+            .get(ranges.partition_point(|range| range.end <= *key))
+            .is_some_and(|range| range.contains(key))
+    });
+}
+
+fn storage_test(comparison: Comparison, value: &Value) -> Option<Test> {
+    let number = match (comparison, value) {
+        // It is copied for each bucket, and again for the checkers.
+        (Comparison::Equal, Value::Text(text)) if text.len() <= LONGEST_CONSTANT_BYTES => {
+            return Some(Test::Equals(Bytes::copy_from_slice(text.as_bytes())));
+        }
+        (_, Value::Int(number)) => i128::from(*number),
+        _ => return None,
+    };
+    let (low, high) = crate::write::integers_where(comparison, number)?.into_inner();
+    Some(Test::Between { low, high, scale: 0 })
+}

@@ -1,0 +1,166 @@
+//! A routine's body, parsed, with the plans of its statements. The sessions of a thread share it.
+
+use std::cell::{OnceCell, RefCell};
+use std::rc::Rc;
+
+use catalog::{Catalog, Language, Oid, Routine};
+use context::{Circumstances, Context};
+use parser::plpgsql::{self, Body, Header, Precedence, Sql};
+use parser::{Syntax, parse};
+use planner::bind::{Binder, Reference, Scope, Variable, compile_in, result_columns};
+use planner::plan::{OutputColumn, Program};
+use protocol::HashMap;
+use types::{Cast, Coercion, Error, Result, Type, code};
+
+use super::TRIGGER_VARIABLES;
+
+/// One for each role, search path or shape of record that a statement is run with. The oldest makes way.
+const PLANS_PER_STATEMENT: usize = 4;
+
+pub struct Code {
+    pub routine: Rc<Routine>,
+    pub source: Source,
+    /// For a trigger's function: the shape of `NEW` and `OLD`.
+    pub row_type: OnceCell<Rc<[OutputColumn]>>,
+    /// By [`Sql::number`].
+    plans: RefCell<HashMap<usize, Vec<Rc<Planned>>>>,
+}
+
+pub enum Source {
+    Sql(Vec<Sql>),
+    PlPgSql(Body),
+}
+
+pub struct Planned {
+    pub program: Program,
+    /// What each parameter stands for, and how its variable was declared or shaped at the time.
+    pub inputs: Vec<(Reference, Variable)>,
+    circumstances: Circumstances,
+}
+
+impl Code {
+    /// Kept with the catalog under `user`: the routine's oid, or a trigger's, since each table needs its own plans.
+    pub fn of(routine: &Rc<Routine>, user: Oid, catalog: &Catalog) -> Result<Rc<Code>> {
+        if let Some(code) = catalog.derived::<Code>(user).filter(|code| Rc::ptr_eq(&code.routine, routine)) {
+            return Ok(code);
+        }
+        let (row_type, plans) = Default::default();
+        let code = Rc::new(Code { routine: routine.clone(), source: Source::of(routine)?, row_type, plans });
+        catalog.keep_derived(user, code.clone());
+        Ok(code)
+    }
+
+    pub fn plan(&self, sql: &Sql, scope: Scope, context: &Context) -> Result<Rc<Planned>> {
+        let is_unchanged = |(reference, then): &(Reference, Variable)| {
+            let now = &scope.variables[reference.variable];
+            (now.ty, now.collation) == (then.ty, then.collation)
+                && match (&now.fields, &then.fields) {
+                    (Some(now), Some(then)) => Rc::ptr_eq(now, then) || now == then,
+                    (now, then) => now.is_none() && then.is_none(),
+                }
+        };
+        let catalog = context.catalog();
+        let fits = |plan: &&Rc<Planned>| {
+            plan.circumstances.hold(&catalog, context) && plan.inputs.iter().all(is_unchanged)
+        };
+        if let Some(plan) = self.plans.borrow().get(&sql.number).and_then(|plans| plans.iter().rfind(fits)) {
+            return Ok(plan.clone());
+        }
+        let plan = Rc::new(Planned::new(&sql.syntax, scope, context)?);
+        if !context.rights.are_reduced() {
+            let mut all = self.plans.borrow_mut();
+            let plans = all.entry(sql.number).or_default();
+            plans.drain(..plans.len().saturating_sub(PLANS_PER_STATEMENT - 1));
+            plans.push(plan.clone());
+        }
+        Ok(plan)
+    }
+}
+
+impl Planned {
+    pub fn new(statement: &Syntax, scope: Scope, context: &Context) -> Result<Planned> {
+        let (program, references) = compile_in(scope, statement, context)?;
+        let inputs = references.into_iter().map(|it| (it, scope.variables[it.variable].clone())).collect();
+        Ok(Planned { program, inputs, circumstances: Circumstances::of(context) })
+    }
+}
+
+impl Source {
+    fn of(routine: &Routine) -> Result<Source> {
+        if routine.language == Language::Sql {
+            let statements = parse(&routine.body)?.into_iter().enumerate();
+            return Ok(Source::Sql(statements.map(|(number, syntax)| Sql { number, syntax }).collect()));
+        }
+        let mut variables: Vec<_> = routine.parameters.iter().map(|it| it.name.as_str()).collect();
+        variables.push("found");
+        variables.extend(TRIGGER_VARIABLES.into_iter().filter(|_| routine.result == Type::TRIGGER));
+        let header = Header {
+            name: &routine.name,
+            variables,
+            returns_set: routine.returns_set,
+            has_outputs: routine.outputs().next().is_some(),
+            returns_void: routine.result == Type::VOID,
+        };
+        plpgsql::parse(&routine.body, &header).map(Source::PlPgSql)
+    }
+}
+
+/// Whether the planner has a part in a statement. The session runs any other.
+pub fn is_planned(statement: &Syntax) -> bool {
+    use Syntax::*;
+    matches!(
+        statement,
+        SelectStmt(_)
+            | InsertStmt(_)
+            | UpdateStmt(_)
+            | DeleteStmt(_)
+            | MergeStmt(_)
+            | CallStmt(_)
+            | DoStmt(_)
+    )
+}
+
+/// Checks as much of a new routine as PostgreSQL does: the syntax and types of PL/pgSQL, and the meaning of SQL as well.
+pub fn check_body(routine: &Routine, context: &Context) -> Result<()> {
+    let catalog = context.catalog();
+    let statements = match Source::of(routine)? {
+        Source::Sql(statements) => statements,
+        Source::PlPgSql(body) => {
+            let binder = Binder::new(context, &catalog);
+            return body.types.iter().try_for_each(|written| match binder.relation_as_type(written)? {
+                Some(_) => Ok(()),
+                None => binder.type_name(written).map(drop),
+            });
+        }
+    };
+    let variable = |it: &catalog::Parameter| Variable::of_type(&it.name, &routine.name, it.ty, &catalog);
+    let variables: Vec<_> = routine.inputs().map(variable).collect();
+    let scope = Scope { variables: &variables, numbered: variables.len(), precedence: Precedence::Column };
+    let mut columns = None;
+    for Sql { syntax, .. } in &statements {
+        columns = if is_planned(syntax) { compile_in(scope, syntax, context)?.0.columns } else { None };
+    }
+    check_final_columns(routine, result_columns(&catalog, routine).as_deref(), columns.as_deref())
+}
+
+/// Checks that the last statement of a function in SQL gives what the function is declared to return.
+pub fn check_final_columns(
+    routine: &Routine,
+    fields: Option<&[OutputColumn]>,
+    given: Option<&[OutputColumn]>,
+) -> Result<()> {
+    let fits = |given: &OutputColumn, wanted| Cast::find(given.ty, wanted, Coercion::Assignment).is_some();
+    let is_right = match (routine.result, fields, given) {
+        (Type::VOID, ..) | (Type::RECORD, None, Some(_)) => true,
+        (Type::RECORD, Some(_), Some([only])) if only.ty.is_record() => true,
+        (result, Some(_), Some([only])) if fits(only, result) => true,
+        (_, Some(fields), Some(given)) => {
+            fields.len() == given.len()
+                && given.iter().zip(fields).all(|(given, field)| fits(given, field.ty))
+        }
+        (result, None, Some([only])) => fits(only, result),
+        _ => false,
+    };
+    let message = || format!("return type mismatch in function declared to return {}", routine.result);
+    is_right.then_some(()).ok_or_else(|| Error::new(code::INVALID_FUNCTION_DEFINITION, message()))
+}

@@ -1,0 +1,359 @@
+//! The interpreter of PL/pgSQL, which walks its tree.
+
+use context::failure::Outcome;
+use context::pace;
+use futures_util::future::LocalBoxFuture;
+use parser::plpgsql::{
+    Action, Block, Body, Branch, CASE_SUBJECT, Declaration, Into, Loop, Query, Sql, Statement, Target,
+};
+use parser::{refuse, syntax_error};
+use planner::bind::Reference;
+use types::{Error, Result, Type, Value, code};
+
+use super::activation::{Activation, Typed, convert};
+use super::fetch::RowLoop;
+use super::query::{Answer, Wanted};
+
+/// Where control goes after a statement.
+pub enum Flow<'a> {
+    Next,
+    /// To the end of the loop or block with this label, or of the innermost loop.
+    Leave {
+        continues: bool,
+        label: Option<&'a str>,
+    },
+    Return,
+}
+
+/// What a loop has yet to go through.
+enum Rounds<'a> {
+    While(Option<&'a Sql>),
+    /// The counter is the last variable.
+    Count {
+        next: i64,
+        last: i64,
+        step: i64,
+    },
+    Elements {
+        target: &'a Target,
+        ty: Type,
+        values: std::vec::IntoIter<Value>,
+    },
+}
+
+impl<'a> Activation<'a> {
+    pub async fn run_body(&mut self, body: &'a Body) -> Outcome<()> {
+        let routine = &self.code.routine;
+        self.declare("found", Type::BOOL, false.into());
+        self.block(&body.block).await?;
+        if routine.returns_set || !self.results.is_empty() {
+            return Ok(());
+        }
+        if routine.result != Type::VOID && routine.outputs().next().is_none() {
+            let message = "control reached end of function without RETURN";
+            return Err(Error::new(code::FUNCTION_EXECUTED_NO_RETURN_STATEMENT, message).into());
+        }
+        Ok(self.give_outputs()?)
+    }
+
+    async fn block(&mut self, block: &'a Block) -> Outcome<Flow<'a>> {
+        let outer = self.variables.len();
+        self.label = block.label.as_str().into();
+        for declaration in &block.declarations {
+            self.declare_variable(declaration).await?;
+        }
+        let flow = match block.handlers.is_empty() {
+            true => self.statements(&block.body).await?,
+            false => Box::pin(self.guarded(block)).await?,
+        };
+        self.forget_beyond(outer);
+        Ok(match flow {
+            Flow::Leave { label: Some(label), .. } if label == block.label => Flow::Next,
+            flow => flow,
+        })
+    }
+
+    async fn declare_variable(&mut self, declaration: &Declaration) -> Outcome<()> {
+        match declaration {
+            Declaration::Alias { name, of } => {
+                let Reference { variable, field } = self.find(of)?;
+                refuse([(field.is_some(), "an alias for a field")])?;
+                self.declare(name, Type::VOID, Value::Null).alias_of = Some(variable);
+            }
+            Declaration::Variable { name, ty, not_null, default } => {
+                let initial = match default {
+                    Some(default) => Some(self.evaluate(default).await?),
+                    None => None,
+                };
+                self.push(self.variable_of_type(name, ty)?, Value::Null).not_null = *not_null;
+                let reference = Reference { variable: self.variables.len() - 1, field: None };
+                match (initial, self.variables[reference.variable].domain) {
+                    (Some(initial), _) => self.assign(reference, initial)?,
+                    (None, Some(domain)) => {
+                        types::Environment::check_domain(self.caller.context, domain, &Value::Null)?
+                    }
+                    (None, None) => {}
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub fn statements<'s>(
+        &'s mut self,
+        statements: &'a [Statement],
+    ) -> LocalBoxFuture<'s, Outcome<Flow<'a>>> {
+        Box::pin(async move {
+            for Statement { line, action } in statements {
+                pace(1);
+                match self.statement(action).await.map_err(|failure| self.locate(failure, *line))? {
+                    Flow::Next => {}
+                    flow => return Ok(flow),
+                }
+            }
+            Ok(Flow::Next)
+        })
+    }
+
+    async fn statement(&mut self, action: &'a Action) -> Outcome<Flow<'a>> {
+        match action {
+            Action::Block(block) => return self.block(block).await,
+            Action::Choose { subject, branches, otherwise } => {
+                return self.choose(subject.as_deref(), branches, otherwise.as_deref()).await;
+            }
+            Action::Loop { label, kind, body } => return Box::pin(self.repeat(label, kind, body)).await,
+            Action::Leave { condition: Some(condition), .. } if !self.holds(condition).await? => {}
+            Action::Leave { continues, label, .. } => {
+                return Ok(Flow::Leave { continues: *continues, label: label.as_deref() });
+            }
+            Action::Return(None) => return Ok(Flow::Return),
+            Action::Return(Some(value)) => return self.give_value(value).await.map(|()| Flow::Return),
+            Action::ReturnNext(Some(value)) => self.give_value(value).await?,
+            Action::ReturnNext(None) => self.give_outputs()?,
+            Action::ReturnQuery(query) => Box::pin(self.return_query(query)).await?,
+            Action::Assign { target, subscript: None, value } => {
+                let (given, target) = (self.evaluate(value).await?, self.find(target)?);
+                if let (Value::Record(_), Type::RECORD) = (&given.value, given.ty)
+                    && let Some(fields) = self.fields_of_variable(value)?
+                {
+                    self.adopt_fields(target, &fields);
+                }
+                self.assign(target, given)?;
+            }
+            Action::Assign { target, subscript: Some(subscript), value } => {
+                let is_json = self.scope().type_of(self.find(target)?).0 == Type::JSONB;
+                refuse([(is_json, "assigning to a subscript of a jsonb variable")])?;
+                let (index, value) =
+                    (self.evaluate_as(subscript, Type::INT4).await?, self.evaluate(value).await?);
+                self.assign_element(self.find(target)?, &index, value)?;
+            }
+            Action::Perform(query) => {
+                let answer = Box::pin(self.run_sql(query, Wanted::None)).await?;
+                self.note_count(answer.count, true);
+            }
+            Action::Run { query, into } => Box::pin(self.run(query, into.as_ref())).await?,
+            Action::Raise(raise) => Box::pin(self.raise(raise)).await?,
+            Action::RaiseAgain => return Err(self.caught_error()?.clone().into()),
+            Action::Assert { condition, message } => {
+                Box::pin(self.assert(condition, message.as_deref())).await?
+            }
+            Action::Diagnostics { stacked, items } => self.get_diagnostics(*stacked, items)?,
+        }
+        Ok(Flow::Next)
+    }
+
+    async fn choose(
+        &mut self,
+        subject: Option<&Sql>,
+        branches: &'a [Branch],
+        otherwise: Option<&'a [Statement]>,
+    ) -> Outcome<Flow<'a>> {
+        let (outer, mut chosen) = (self.variables.len(), otherwise);
+        if let Some(subject) = subject {
+            let Typed { value, ty } = self.evaluate(subject).await?;
+            self.declare(CASE_SUBJECT, ty, value);
+        }
+        for Branch { condition, body } in branches {
+            if self.holds(condition).await? {
+                chosen = Some(body);
+                break;
+            }
+        }
+        self.forget_beyond(outer);
+        self.statements(chosen.ok_or_else(|| Error::new(code::CASE_NOT_FOUND, "case not found"))?).await
+    }
+
+    async fn repeat(&mut self, label: &'a str, kind: &'a Loop, body: &'a [Statement]) -> Outcome<Flow<'a>> {
+        let outer = self.variables.len();
+        self.label = label.into();
+        let (flow, has_run) = match kind {
+            Loop::Rows { targets, query } => {
+                Box::pin(self.loop_over(query, RowLoop { label, targets, body })).await?
+            }
+            _ => self.go_round(label, kind, body).await?,
+        };
+        self.forget_beyond(outer);
+        if !matches!(kind, Loop::While(_)) {
+            self.set_found(has_run);
+        }
+        Ok(flow)
+    }
+
+    /// Returns where control goes, and whether there was any round.
+    async fn go_round(
+        &mut self,
+        label: &str,
+        kind: &'a Loop,
+        body: &'a [Statement],
+    ) -> Outcome<(Flow<'a>, bool)> {
+        let (mut rounds, mut has_run) = (self.rounds(kind).await?, false);
+        while self.begin_round(&mut rounds).await? {
+            pace(1);
+            has_run = true;
+            if let Some(flow) = self.round(label, body).await? {
+                return Ok((flow, true));
+            }
+        }
+        Ok((Flow::Next, has_run))
+    }
+
+    /// Runs a loop's body once. Returns where control goes if that leaves the loop.
+    pub async fn round(&mut self, own_label: &str, body: &'a [Statement]) -> Outcome<Option<Flow<'a>>> {
+        Ok(match self.statements(body).await? {
+            Flow::Leave { continues, label } if label.is_none_or(|label| label == own_label) => {
+                (!continues).then_some(Flow::Next)
+            }
+            Flow::Next => None,
+            flow => Some(flow),
+        })
+    }
+
+    async fn rounds(&mut self, kind: &'a Loop) -> Outcome<Rounds<'a>> {
+        Ok(match kind {
+            Loop::While(condition) => Rounds::While(condition.as_deref()),
+            Loop::Count { variable, reverse, from, to, step } => {
+                let mut numbers = [1; 3];
+                for (number, written) in numbers.iter_mut().zip([from, to].into_iter().chain(step)) {
+                    let null =
+                        || Error::new(code::NULL_VALUE_NOT_ALLOWED, "a bound of FOR loop cannot be null");
+                    *number = self.evaluate_as(written, Type::INT4).await?.non_null().ok_or_else(null)?.int();
+                }
+                let [next, last, step] = numbers;
+                if step <= 0 {
+                    let message = "BY value of FOR loop must be greater than zero";
+                    return Err(Error::new(code::INVALID_PARAMETER_VALUE, message).into());
+                }
+                self.declare(variable, Type::INT4, Value::Null);
+                Rounds::Count { next, last, step: if *reverse { -step } else { step } }
+            }
+            Loop::Rows { .. } => unreachable!("a query's rows are fetched"),
+            Loop::Elements { targets, array } => {
+                let Typed { value, ty } = self.evaluate(array).await?;
+                let null = || Error::new(code::NULL_VALUE_NOT_ALLOWED, "FOREACH expression must not be null");
+                let array = value.non_null().ok_or_else(null)?;
+                let element = ty.element().ok_or_else(|| {
+                    Error::new(
+                        code::DATATYPE_MISMATCH,
+                        format!("FOREACH expression must yield an array, not {ty}"),
+                    )
+                })?;
+                refuse([(targets.len() > 1, "FOREACH with several variables")])?;
+                Rounds::Elements { target: &targets[0], ty: element, values: array.elements().into_iter() }
+            }
+        })
+    }
+
+    /// Sets the loop's variables for its next round, if there is one.
+    async fn begin_round(&mut self, rounds: &mut Rounds<'_>) -> Outcome<bool> {
+        Ok(match rounds {
+            Rounds::While(None) => true,
+            Rounds::While(Some(condition)) => self.holds(condition).await?,
+            Rounds::Count { next, last, step } => {
+                let number = std::mem::replace(next, *next + *step);
+                *self.values.last_mut().expect("the loop has a counter") = number.into();
+                (*last - number) * step.signum() >= 0
+            }
+            Rounds::Elements { target, ty, values } => match values.next() {
+                Some(value) => self.assign(self.find(target)?, Typed { value, ty: *ty }).map(|()| true)?,
+                None => false,
+            },
+        })
+    }
+
+    /// A statement of SQL, or `EXECUTE`.
+    async fn run(&mut self, query: &Query, into: Option<&Into>) -> Outcome<()> {
+        let is_static = matches!(query, Query::Static(_));
+        let is_write =
+            matches!(query, Query::Static(sql) if !matches!(sql.syntax, parser::Syntax::SelectStmt(_)));
+        let takes_one = into.is_some_and(|into| into.strict || is_write);
+        let so_many = if is_static { Wanted::First } else { Wanted::Kept };
+        let wanted = into.map_or(Wanted::None, |_| so_many(1 + usize::from(takes_one)));
+        let Answer { columns, mut rows, count, .. } = self.run_query(query, wanted).await?;
+        self.note_count(count, is_static);
+        match (into, columns) {
+            (None, Some(_)) if is_static => {
+                Err(syntax_error("query has no destination for result data").into())
+            }
+            (None, _) => Ok(()),
+            (Some(_), None) => Err(syntax_error("INTO used with a command that cannot return data").into()),
+            (Some(into), _) if into.strict && rows.is_empty() => {
+                Err(Error::new(code::NO_DATA_FOUND, "query returned no rows").into())
+            }
+            _ if rows.len() > 1 => {
+                Err(Error::new(code::TOO_MANY_ROWS, "query returned more than one row").into())
+            }
+            (Some(into), Some(columns)) => {
+                Ok(self.assign_row(&into.targets, &columns, rows.pop().unwrap_or_default())?)
+            }
+        }
+    }
+
+    async fn give_value(&mut self, value: &Sql) -> Outcome<()> {
+        let mut given = self.evaluate(value).await?;
+        given.value = self.as_member_of_set(given.value);
+        self.check_shape(&given.value)?;
+        Ok(self.give(given)?)
+    }
+
+    async fn return_query(&mut self, query: &Query) -> Outcome<()> {
+        let Answer { columns, rows, count, .. } = self.run_query(query, Wanted::All).await?;
+        let columns =
+            columns.ok_or_else(|| syntax_error("the query of RETURN QUERY does not return tuples"))?;
+        let mut given = columns.iter().map(|column| column.ty);
+        let fits = match (&self.result_fields, self.code.routine.result) {
+            (Some(fields), _) => given.eq(fields.iter().map(|field| field.ty)),
+            (None, result) => result == Type::RECORD || given.next() == Some(result) && columns.len() == 1,
+        };
+        if !fits {
+            let message = "structure of query does not match function result type";
+            return Err(Error::new(code::DATATYPE_MISMATCH, message).into());
+        }
+        self.note_count(count, true);
+        Ok(rows.into_iter().try_for_each(|row| self.give_row(&columns, row))?)
+    }
+
+    fn assign_element(&mut self, reference: Reference, index: &Value, given: Typed) -> Result<()> {
+        let (ty, modifier) = self.scope().type_of(reference);
+        refuse([(ty == Type::JSONB, "assigning to part of a value of jsonb")])?;
+        let element = ty.element().ok_or_else(|| {
+            Error::new(code::DATATYPE_MISMATCH, format!("cannot subscript type {ty}, which is not an array"))
+        })?;
+        let new = convert(given, element, modifier, self.caller.context)?;
+        let value = types::with_element(&self.get(reference), &new, std::slice::from_ref(index))?;
+        self.assign(reference, Typed { value, ty })
+    }
+
+    fn note_count(&mut self, count: Option<u64>, sets_found: bool) {
+        self.row_count = count.unwrap_or(0);
+        if let Some(count) = count.filter(|_| sets_found) {
+            self.set_found(count > 0);
+        }
+    }
+
+    /// `FOUND` is declared just before the body's own variables, one of which may hide it.
+    fn set_found(&mut self, found: bool) {
+        let beyond_parameters = self.variables.iter().enumerate().skip(self.code.routine.parameters.len());
+        let place = beyond_parameters.into_iter().find(|(_, variable)| variable.name == "found");
+        self.values[place.expect("every body has FOUND").0] = found.into();
+    }
+}

@@ -1,0 +1,429 @@
+//! The statements of SQL within a routine.
+
+use std::rc::Rc;
+
+use context::failure::{Failure, Outcome};
+use context::{Context, table_locks};
+use parser::plpgsql::{Precedence, Query, Sql};
+use parser::{Syntax, parse, syntax_error};
+use planner::bind::{Reference, Scope, Variable};
+use planner::expression::{Expr, Op};
+use planner::plan::{Node, OutputColumn, Program};
+use transaction::{Isolation, Outer};
+use types::{Error, NO_MODIFIER, Result, Type, Value, code};
+
+use super::activation::{Activation, Typed, convert};
+use super::code::{Planned, check_final_columns, is_planned};
+use super::fetch::UnfinishedSet;
+use crate::Execution;
+use crate::routine::nesting::Caller;
+
+/// What a statement gave.
+#[derive(Default)]
+pub struct Answer {
+    /// `None` unless it returns rows.
+    pub columns: Option<Rc<[OutputColumn]>>,
+    pub rows: Vec<Vec<Value>>,
+    /// How many rows it found or changed. `None` for a statement that is not about rows.
+    pub count: Option<u64>,
+}
+
+/// How many of a statement's rows are of use.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Wanted {
+    All,
+    /// A query stops after so many. A write goes on to its end.
+    First(usize),
+    /// It runs to its end, and so many are kept.
+    Kept(usize),
+    /// It runs to its end all the same.
+    None,
+}
+
+/// The statements of an `EXECUTE`, and its arguments.
+struct Dynamic {
+    statements: Vec<Syntax>,
+    variables: Vec<Variable>,
+    values: Vec<Value>,
+}
+
+impl Dynamic {
+    fn plan(&self, statement: &Syntax, context: &Context) -> Result<(Rc<Planned>, Vec<Value>)> {
+        let Dynamic { variables, values, .. } = self;
+        let scope = Scope { variables, numbered: variables.len(), precedence: Precedence::Column };
+        let plan = Planned::new(statement, scope, context)?;
+        let parameters = plan.inputs.iter().map(|it| values[it.0.variable].clone()).collect();
+        Ok((Rc::new(plan), parameters))
+    }
+}
+
+/// Our refusal of a statement over whose rows PostgreSQL would loop.
+fn unfit_for_loop(statement: &Syntax) -> Option<Error> {
+    use Syntax::*;
+    matches!(statement, ExplainStmt(_) | VariableShowStmt(_) | FetchStmt(_) | ExecuteStmt(_))
+        .then(|| parser::unsupported(statement))
+}
+
+/// Whether a run that is given up for a row's sake may have done more than to take locks.
+fn may_wait_after_effects(program: &Program) -> bool {
+    let nesting = &program.nesting;
+    let has_triggers = || nesting.tables.iter().any(|layout| !layout.table.triggers.is_empty());
+    !nesting.targets.is_empty()
+        && (nesting.is_interleaved || nesting.has_effects || program.changes_rows && has_triggers())
+}
+
+impl<'a> Activation<'a> {
+    /// Runs the body of a routine in SQL, whose result is that of its last statement.
+    pub async fn run_statements(&mut self, statements: &[Sql]) -> Outcome<()> {
+        let (routine, mut answer) = (&self.code.routine, Answer::default());
+        for (place, sql) in statements.iter().enumerate() {
+            let wanted =
+                match (place + 1 == statements.len() && routine.result != Type::VOID, routine.returns_set) {
+                    (false, _) => Wanted::None,
+                    (true, false) => Wanted::First(1),
+                    (true, true) => Wanted::All,
+                };
+            answer = self.run_sql(sql, wanted).await.map_err(|failure| self.locate(failure, place + 1))?;
+        }
+        check_final_columns(routine, self.result_fields.as_deref(), answer.columns.as_deref())?;
+        if routine.returns_set && self.caller.caller.is_some() {
+            self.note_unfinished_set(statements)?;
+        }
+        let columns = answer.columns.unwrap_or_default();
+        answer.rows.into_iter().try_for_each(|row| self.give_row(&columns, row))?;
+        if self.results.is_empty() && !routine.returns_set {
+            self.results.push(Value::Null);
+        }
+        Ok(())
+    }
+
+    /// Tells the caller which tables PostgreSQL would still be reading, if the last of these `statements` is a query.
+    fn note_unfinished_set(&self, statements: &[Sql]) -> Result<()> {
+        let is_query = |sql: &&Sql| matches!(sql.syntax, Syntax::SelectStmt(_)) && is_planned(&sql.syntax);
+        let (routine, Some(last)) = (&self.code.routine, statements.last().filter(is_query)) else {
+            return Ok(());
+        };
+        let program = &self.code.plan(last, self.scope(), self.caller.context)?.program;
+        let tables = program.nesting.tables.iter().filter(|_| !program.changes_rows);
+        let is_plain = !(routine.is_volatile() || routine.strict || routine.security_definer);
+        let set = UnfinishedSet {
+            tables: tables.map(|layout| layout.table.oid).collect(),
+            may_be_inlined: is_plain && routine.settings.is_empty() && statements.len() == 1,
+        };
+        self.caller.unfinished_sets.borrow_mut().insert(routine.oid, set);
+        Ok(())
+    }
+
+    pub async fn evaluate(&self, expression: &Sql) -> Outcome<Typed> {
+        self.review_rights().await?;
+        let plan = self.code.plan(expression, self.scope(), self.caller.context)?;
+        let (program, parameters) = (&plan.program, self.parameters_of(&plan));
+        let [output] = &program.outputs[..] else {
+            return Err(syntax_error(format!("query returned {} columns", program.outputs.len())).into());
+        };
+        // Most expressions need no operators, and so no execution.
+        if matches!(program.plan.node, Node::Unit) && program.ctes.is_empty() && !output.waits() {
+            governor::work(1);
+            return Ok(Typed {
+                value: output.compute_with(&[], &parameters, self.caller.context)?,
+                ty: output.ty,
+            });
+        }
+        let mut rows = Box::pin(self.run_program(program, &parameters, Wanted::First(2))).await?.rows;
+        if rows.len() > 1 {
+            return Err(Error::new(code::CARDINALITY_VIOLATION, "query returned more than one row").into());
+        }
+        Ok(Typed { value: rows.pop().and_then(|mut row| row.pop()).unwrap_or_default(), ty: output.ty })
+    }
+
+    /// The shape of the record variable that an expression consists of, if it does.
+    pub fn fields_of_variable(&self, expression: &Sql) -> Result<Option<Rc<[OutputColumn]>>> {
+        let plan = self.code.plan(expression, self.scope(), self.caller.context)?;
+        Ok(match plan.program.outputs.first().map(|output| &output.op) {
+            Some(Op::Parameter(place))
+                if let (Reference { field: None, .. }, variable) = &plan.inputs[*place] =>
+            {
+                variable.fields.clone()
+            }
+            _ => None,
+        })
+    }
+
+    pub async fn evaluate_as(&self, expression: &Sql, ty: Type) -> Outcome<Value> {
+        Ok(convert(self.evaluate(expression).await?, ty, NO_MODIFIER, self.caller.context)?)
+    }
+
+    pub async fn holds(&self, condition: &Sql) -> Outcome<bool> {
+        Ok(matches!(self.evaluate_as(condition, Type::BOOL).await?, Value::Bool(true)))
+    }
+
+    /// The value as its type prints it, or `None` for NULL.
+    pub async fn print(&self, expression: &Sql) -> Outcome<Option<String>> {
+        let Typed { value, ty } = self.evaluate(expression).await?;
+        Ok(value.non_null().map(|value| types::to_text(value, ty, self.caller.context)).transpose()?)
+    }
+
+    pub async fn run_query(&self, query: &Query, wanted: Wanted) -> Outcome<Answer> {
+        match query {
+            Query::Static(sql) => self.run_sql(sql, wanted).await,
+            Query::Dynamic { text, arguments } => Box::pin(self.run_dynamic(text, arguments, wanted)).await,
+        }
+    }
+
+    pub async fn run_sql(&self, sql: &Sql, wanted: Wanted) -> Outcome<Answer> {
+        self.review_rights().await?;
+        if !is_planned(&sql.syntax) {
+            return self.afresh(self.run_utility(&sql.syntax)).await;
+        }
+        let plan = self.code.plan(sql, self.scope(), self.caller.context)?;
+        self.run_program(&plan.program, &self.parameters_of(&plan), wanted).await
+    }
+
+    /// `EXECUTE`. Its statements see their arguments, and none of the routine's variables.
+    async fn run_dynamic(&self, text: &Sql, arguments: &[Sql], wanted: Wanted) -> Outcome<Answer> {
+        let (dynamic, mut answer) = (self.dynamic(text, arguments).await?, Answer::default());
+        for statement in &dynamic.statements {
+            self.review_rights().await?;
+            answer = if is_planned(statement) {
+                let (plan, parameters) = dynamic.plan(statement, self.caller.context)?;
+                self.run_program(&plan.program, &parameters, wanted).await?
+            } else {
+                self.afresh(self.run_utility(statement)).await?
+            };
+        }
+        Ok(answer)
+    }
+
+    /// The plan of a loop's query, and its parameters.
+    pub async fn plan_for_loop(&self, query: &Query) -> Outcome<(Rc<Planned>, Vec<Value>)> {
+        self.review_rights().await?;
+        let unfit = || {
+            Error::new(code::INVALID_CURSOR_DEFINITION, "cannot loop over a statement that returns no rows")
+        };
+        let (plan, parameters) = match query {
+            Query::Static(sql) if is_planned(&sql.syntax) => {
+                let plan = self.code.plan(sql, self.scope(), self.caller.context)?;
+                (plan.clone(), self.parameters_of(&plan))
+            }
+            Query::Static(sql) => return Err(unfit_for_loop(&sql.syntax).unwrap_or_else(unfit).into()),
+            Query::Dynamic { text, arguments } => {
+                let dynamic = self.dynamic(text, arguments).await?;
+                match &dynamic.statements[..] {
+                    [statement] if is_planned(statement) => dynamic.plan(statement, self.caller.context)?,
+                    [statement] => return Err(unfit_for_loop(statement).unwrap_or_else(unfit).into()),
+                    _ => return Err(unfit().into()),
+                }
+            }
+        };
+        plan.program.columns.as_ref().ok_or_else(unfit)?;
+        Ok((plan, parameters))
+    }
+
+    async fn dynamic(&self, text: &Sql, arguments: &[Sql]) -> Outcome<Dynamic> {
+        let missing = || Error::new(code::NULL_VALUE_NOT_ALLOWED, "query string argument of EXECUTE is null");
+        let text = self.print(text).await?.ok_or_else(missing)?;
+        let (mut variables, mut values) = (Vec::new(), Vec::new());
+        for argument in arguments {
+            let Typed { value, ty } = self.evaluate(argument).await?;
+            let column = |it: &types::Field| OutputColumn::new(it.name.clone(), it.ty, NO_MODIFIER);
+            let fields = (matches!(value, Value::Record(_)) && ty.subtype().is_none())
+                .then(|| value.record().iter().map(column).collect());
+            variables.push(Variable { fields, ..Variable::new("", "", ty) });
+            values.push(value);
+        }
+        Ok(Dynamic { statements: parse(&text)?, variables, values })
+    }
+
+    /// A routine may run for long, so a REVOKE stops its next statement as it does the client's.
+    async fn review_rights(&self) -> Outcome<()> {
+        let Execution { context, transaction, .. } = *self.caller;
+        if context.has_stale_rights() { Box::pin(context.review_rights(transaction)).await } else { Ok(()) }
+    }
+
+    fn parameters_of(&self, plan: &Planned) -> Vec<Value> {
+        plan.inputs.iter().map(|(reference, _)| self.get(*reference)).collect()
+    }
+
+    fn require_volatile(&self, what: &str) -> Result<()> {
+        if self.code.routine.is_volatile() && self.caller.lets_routines_write() {
+            return self.caller.context.check_effect();
+        }
+        Err(Error::new(
+            code::FEATURE_NOT_SUPPORTED,
+            format!("{what} is not allowed in a non-volatile function"),
+        ))
+    }
+
+    /// Comes before each run of a program.
+    pub fn admit(&self, program: &Program) -> Outcome<()> {
+        if program.writes && !program.nesting.only_routines_write {
+            let what = program.tag.trim_end_matches(" 0");
+            self.require_volatile(what)?;
+            self.caller.context.check_program(program)?;
+        }
+        let is_query =
+            !matches!(program.plan.node, Node::Unit) || program.outputs.iter().any(Expr::has_subquery);
+        if self.code.routine.is_volatile() && is_query {
+            self.caller.context.volatile_reads.update(|count| count + 1);
+        }
+        if program.changes_rows {
+            self.caller.transaction.expect_writes();
+        }
+        Ok(())
+    }
+
+    pub async fn run_program(
+        &self,
+        program: &Program,
+        parameters: &[Value],
+        wanted: Wanted,
+    ) -> Outcome<Answer> {
+        self.admit(program)?;
+        let plain = program.without_deltas.as_ref().map(|plain| (plain, self.caller.context.mark()));
+        match (self.afresh(self.execute(program, parameters, wanted)).await, plain) {
+            // It has written nothing yet, since a statement with deltas calls nothing that writes before its end.
+            (Err(Failure::CounterMatters), Some((plain, mark))) => {
+                self.caller.context.go_back_to(&mark);
+                Box::pin(self.afresh(self.execute(plain, parameters, wanted))).await
+            }
+            (done, _) => done,
+        }
+    }
+
+    async fn afresh(&self, statement: impl Future<Output = Outcome<Answer>>) -> Outcome<Answer> {
+        let outer = self.take_own_snapshot().await?;
+        let done = Box::pin(statement).await;
+        self.return_to(outer, done)
+    }
+
+    /// Under READ COMMITTED, each statement of a volatile routine has a snapshot of its own. Returns its caller's.
+    pub async fn take_own_snapshot(&self) -> Outcome<Option<Outer>> {
+        let transaction = self.caller.transaction;
+        let is_fresh = self.code.routine.is_volatile() && transaction.isolation() == Isolation::ReadCommitted;
+        Ok(if is_fresh { Some(Box::pin(transaction.begin_inner_statement()).await?) } else { None })
+    }
+
+    /// Follows [`Self::take_own_snapshot`], once the statement is `done`.
+    pub fn return_to<T>(&self, outer: Option<Outer>, done: Outcome<T>) -> Outcome<T> {
+        if let Some(outer) = outer.filter(|_| !done.as_ref().is_err_and(Failure::is_rerun)) {
+            self.caller.transaction.return_to(outer);
+        }
+        done
+    }
+
+    /// See [`Execution::inner`].
+    pub async fn begin<'b>(
+        &self,
+        program: &'b Program,
+        parameters: &'b [Value],
+        pauses: bool,
+    ) -> Outcome<Execution<'b>>
+    where
+        'a: 'b,
+    {
+        let Execution { context, transaction, .. } = *self.caller;
+        if table_locks::are_due(context, program) {
+            Box::pin(table_locks::lock_for_statement(context, transaction, program)).await?;
+        }
+        let definitions = program.nesting.tables.iter().flat_map(|layout| &layout.definitions);
+        if self.caller.needs_newer_catalog(definitions.copied()) {
+            Box::pin(transaction.catch_up_with_sharers_of_rows()).await?;
+        }
+        let (is_volatile, is_outside_block) = (self.code.routine.is_volatile(), self.is_outside_block());
+        Execution::inner(
+            Caller { execution: self.caller, is_volatile, is_outside_block },
+            program,
+            parameters,
+            pauses,
+        )
+        .await
+    }
+
+    /// Whether it is a procedure or a `DO` that PostgreSQL would allow to commit.
+    pub fn is_outside_block(&self) -> bool {
+        let (statement, routine) = (self.caller, &self.code.routine);
+        let is_called = routine.is_procedure || routine.oid == 0;
+        (is_called && !routine.security_definer && routine.settings.is_empty())
+            && statement.caller.map_or(!statement.context.is_in_block.get(), |it| it.is_outside_block)
+    }
+
+    async fn execute(&self, program: &Program, parameters: &[Value], wanted: Wanted) -> Outcome<Answer> {
+        let Execution { context, transaction, .. } = *self.caller;
+        let (mut first_run, mut start) = (None, None);
+        if transaction.isolation() == Isolation::ReadCommitted && may_wait_after_effects(program) {
+            // Written any later, the callers' changes would be undone with its own.
+            Box::pin(self.caller.write_early(None)).await?;
+            start = Some(Box::new((transaction.savepoint(), context.mark())));
+        }
+        loop {
+            let mut execution = self.begin(program, parameters, false).await?;
+            execution.prepare_to_repeat(first_run.as_ref()).await?;
+            let answer = Self::answer(&execution, wanted).await;
+            let Some(snapshot) = execution.runs.must_repeat.get() else { return answer };
+            first_run.get_or_insert_with(|| transaction.first_run_at(snapshot));
+            if let Some((savepoint, mark)) = start.as_deref() {
+                transaction.undo_inner_statement(*savepoint);
+                context.go_back_to(mark);
+            }
+        }
+    }
+
+    async fn answer(execution: &Execution<'_>, wanted: Wanted) -> Outcome<Answer> {
+        let program = execution.program;
+        if let (Wanted::First(rows), "SELECT") = (wanted, program.tag) {
+            execution.expect_at_most(&program.plan, rows);
+        }
+        let (mut cursor, mut memory) = (execution.start(), execution.reservation());
+        let (mut rows, mut count) = (Vec::new(), 0);
+        while !(program.tag == "SELECT" && wanted == Wanted::First(count)) && cursor.next().await? {
+            let mut row = Vec::new();
+            execution.output(&mut row).await?;
+            count += 1;
+            let is_kept = match wanted {
+                Wanted::All => true,
+                Wanted::First(most) | Wanted::Kept(most) => count <= most,
+                Wanted::None => false,
+            };
+            if is_kept {
+                memory.add_row(&row)?;
+                rows.push(row);
+            }
+        }
+        drop(cursor);
+        execution.finish().await?;
+        execution.transaction.end_inner_statement();
+        let count = program.counts_rows().then_some(count as u64);
+        Ok(Answer { columns: program.columns.clone(), rows, count })
+    }
+
+    /// A change of schema or of a setting, which is the session's to make.
+    async fn run_utility(&self, statement: &Syntax) -> Outcome<Answer> {
+        let Execution { context, transaction, .. } = *self.caller;
+        self.require_volatile("this statement")?;
+        let is_setting = matches!(
+            statement,
+            Syntax::VariableSetStmt(_)
+                | Syntax::NotifyStmt(_)
+                | Syntax::ListenStmt(_)
+                | Syntax::UnlistenStmt(_)
+        );
+        let is_in_trigger = self.caller.lineage().any(|execution| execution.is_in_trigger.get());
+        parser::refuse([(is_in_trigger && !is_setting, "a change of schema in a trigger")])?;
+        self.caller.write_early(None).await?;
+        let count = (context.run_utility)(context, transaction, statement).await?;
+        self.caller.require_same_tables()?;
+        Ok(Answer { count, ..Answer::default() })
+    }
+
+    /// Says where in the routine an error arose: at which line, or in SQL at which statement.
+    pub fn locate(&self, failure: Failure, place: usize) -> Failure {
+        let Failure::Sql(mut error) = failure else { return failure };
+        let name = &self.code.routine.name;
+        error.position = None;
+        error.context.get_or_insert_with(|| match self.code.routine.language {
+            catalog::Language::Sql => format!("SQL function \"{name}\" statement {place}"),
+            catalog::Language::PlPgSql => format!("PL/pgSQL function {name} line {place}"),
+        });
+        error.into()
+    }
+}

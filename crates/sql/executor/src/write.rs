@@ -1,0 +1,544 @@
+//! INSERT, UPDATE and DELETE: works out what changes, and leaves it for [`self::apply`].
+
+pub(crate) mod apply;
+pub(crate) mod foreign;
+mod merge;
+pub(crate) mod mirror;
+pub mod trail;
+pub(crate) mod unsteady;
+pub(crate) mod with_writes;
+
+use std::ops::RangeInclusive;
+use std::pin::pin;
+use std::rc::Rc;
+
+use catalog::{Column, Event, corrupt};
+use context::failure::{Failure, Outcome};
+use context::pace;
+use futures_util::future::LocalBoxFuture;
+use planner::expression::{Comparison, Expr, Op};
+use planner::plan::{Action, Counter, Layout, Node, OnConflict, Plan, Update, Write};
+use protocol::row::{self, Cell, Columns};
+use protocol::{HashSet, Key};
+use transaction::{Addition, Isolation, LockMode, existence_key};
+use types::{Error, Type, Value, Volatility, code};
+
+use self::apply::{Change, Changes, complete_row, complete_update};
+use crate::Execution;
+use crate::locking::found_rows::Finder;
+use crate::locking::{lock_rows, uncharged_if_many};
+use crate::query::memory::Spool;
+use crate::routine::trigger::{Operation, Step};
+
+/// Keeps sums of counters and their bounds far from overflow.
+const LARGEST_MANTISSA: i128 = 10i128.pow(36);
+
+/// Present if triggers or routines must be allowed for.
+type Watched<'a> = Option<&'a Rc<Operation>>;
+
+impl Execution<'_> {
+    pub(super) fn write<'b>(&'b self, write: &'b Write, input: &'b Plan) -> LocalBoxFuture<'b, Outcome<()>> {
+        self.use_definitions(&write.layout);
+        // A delta can be refused at commit, and READ COMMITTED promises that no conflict fails a transaction.
+        // The copy of a row in a successor is made from the row's whole value.
+        let forbids_deltas = || {
+            self.transaction.isolation() == Isolation::ReadCommitted || write.layout.table.successor.is_some()
+        };
+        if write.action.has_deltas() && forbids_deltas() {
+            return Box::pin(async { Err(Failure::CounterMatters) });
+        }
+        let run: LocalBoxFuture<'b, Outcome<()>> = match &write.action {
+            Action::Insert { values, on_conflict: None } => Box::pin(self.insert(write, values, input)),
+            Action::Insert { values, on_conflict: Some(clause) } => {
+                Box::pin(self.upsert(write, values, clause, input))
+            }
+            Action::Update(update) => Box::pin(self.change_rows(write, Some(update), input)),
+            Action::Delete => Box::pin(self.change_rows(write, None, input)),
+            Action::Merge(clauses) => Box::pin(self.merge_rows(write, clauses, input)),
+        };
+        if !self.agenda.has_steps() {
+            return run;
+        }
+        Box::pin(async move {
+            run.await?;
+            Ok(self.end_write(write)?)
+        })
+    }
+
+    /// Notes a change, and leaves the row for RETURNING in the frame.
+    fn record(&self, write: &Write, operation: Watched, change: Change) {
+        if let Change::Row { new: Some(row), .. } | Change::Row { old: Some(row), .. } = &change {
+            self.set_row(write.first, row);
+        }
+        self.gather(&write.layout, operation, change);
+    }
+
+    pub(super) fn gather(&self, layout: &Rc<Layout>, operation: Watched, change: Change) {
+        operation.inspect(|operation| self.after_row(operation, &change));
+        self.agenda.note(Step::Row(layout.table.oid));
+        let mut all = self.changes.borrow_mut();
+        match all.iter_mut().find(|changes| changes.layout.table.oid == layout.table.oid) {
+            Some(changes) => changes.rows.push(change),
+            None => all.push(Changes { layout: layout.clone(), rows: vec![change] }),
+        }
+    }
+
+    /// `None` if a trigger skips it.
+    pub async fn proposed_row(
+        &self,
+        layout: &Layout,
+        operation: Watched<'_>,
+        values: &[Expr],
+    ) -> Outcome<Option<Vec<Value>>> {
+        let mut row = Vec::new();
+        self.evaluate_all(values, &mut row).await?;
+        let Some(operation) = operation else {
+            complete_row(layout, &mut row, self.context)?;
+            return Ok(Some(row));
+        };
+        Ok(match Box::pin(self.before_row(operation, None, Some(row))).await? {
+            Some(Change::Row { new, .. }) => new,
+            _ => None,
+        })
+    }
+
+    /// PostgreSQL computes constants as it plans, so one that fails does so before any sequence is drawn from.
+    async fn try_constants(&self, values: &[Expr], input: &Plan) -> Outcome<()> {
+        let rows = match &input.node {
+            Node::Values { rows, .. } => &rows[..],
+            Node::Unit => &[],
+            _ => return Ok(()),
+        };
+        let in_order = rows.iter().take(1).flatten().chain(values).chain(rows.iter().skip(1).flatten());
+        let is_at_top = self.program.plan.inputs.first().is_some_and(|top| std::ptr::eq(top, input));
+        let returned = self.program.outputs.iter().filter(|_| is_at_top);
+        for value in in_order.chain(returned).skip_while(|value| !value.is_volatile()) {
+            if !value.arguments.is_empty() && is_constant(value) {
+                self.evaluate(value).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn insert(&self, write: &Write, values: &[Expr], input: &Plan) -> Outcome<()> {
+        self.try_constants(values, input).await?;
+        let operation = self.begin_operation(&write.layout, Event::Insert, Vec::new).await?;
+        let (mut cursor, mut memory) = (self.open(input), self.reservation());
+        while cursor.next().await? {
+            let Some(row) = self.proposed_row(&write.layout, operation.as_ref(), values).await? else {
+                continue;
+            };
+            memory.add_row(&row)?;
+            self.show_first_row(&row);
+            self.record(write, operation.as_ref(), Change::Row { old: None, new: Some(row) });
+            self.emit().await;
+        }
+        Ok(())
+    }
+
+    /// Whether the statement gives way to a rewrite of its table. For a consumer's sake it may go on for as long as it can.
+    /// `outgrows` says whether its rows take more than so many bytes, or than memory allows.
+    pub(super) fn is_too_large(&self, write: &Write, outgrows: impl Fn(usize) -> bool) -> bool {
+        let (context, transaction, layout) = (self.context, self.transaction, &write.layout);
+        // Only an ordinary write puts the steps of rows in order that pass unique values on.
+        let may_change_unique_keys = || {
+            let is_changed = |place| {
+                write.assigned().contains(&place)
+                    || layout.table.columns[place].generated == catalog::Generated::Stored
+            };
+            let mut unique = layout.indexes.iter().zip(&layout.table.indexes).filter(|it| it.1.is_unique());
+            matches!(write.action, Action::Update(_))
+                && unique.any(|(index, _)| {
+                    index.keys.iter().chain(&index.predicate).any(|it| it.reads(is_changed))
+                })
+        };
+        if !self.may_rewrite || !outgrows(context.services.bulk.changed_bytes) {
+            false
+        } else if trail::may_stage_steps(context, transaction, &layout.table) {
+            outgrows(usize::MAX) || !may_change_unique_keys()
+        } else {
+            !trail::is_rewritten_reluctantly(context, transaction, &layout.table)
+        }
+    }
+
+    async fn change_rows(&self, write: &Write, update: Option<&Update>, input: &Plan) -> Outcome<()> {
+        let event = if update.is_some() { Event::Update } else { Event::Delete };
+        let operation = self.begin_operation(&write.layout, event, || write.assigned()).await?;
+        if self.program.nesting.changes_row_by_row {
+            return Box::pin(self.change_row_by_row(write, operation.as_ref(), update, input)).await;
+        }
+        let mut rows = self.spool(&input.live);
+        let keys = self.find_and_lock(Finder::Write(write), input, &mut rows).await?;
+        self.change_found(write, operation.as_ref(), update, input, &rows, keys).await
+    }
+
+    async fn change_row_by_row(
+        &self,
+        write: &Write,
+        operation: Watched<'_>,
+        update: Option<&Update>,
+        input: &Plan,
+    ) -> Outcome<()> {
+        let (layout, mut scratch, mut memory) = (&write.layout, Vec::new(), self.reservation());
+        let (mut cursor, mut rows) = (self.open(input), self.spool(&input.live));
+        while cursor.next().await? {
+            let found = self.frame.borrow()[layout.slots(write.first)].to_vec();
+            let keys = vec![layout.row_key(&found, &mut scratch)];
+            memory.add_row(&found)?;
+            if self.is_first_change(input, &keys[0]) {
+                rows.push()?;
+                self.keeping_to_its_rows(self.lock_found(Finder::Write(write), &keys)).await?;
+                self.change_found(write, operation, update, input, &rows, keys).await?;
+                rows.clear();
+                // A join goes on from the row as it was found.
+                self.set_row(write.first, &found);
+            }
+        }
+        Ok(())
+    }
+
+    /// Changes `rows` of `input`, which have these `keys` and have been locked.
+    async fn change_found(
+        &self,
+        write: &Write,
+        operation: Watched<'_>,
+        update: Option<&Update>,
+        input: &Plan,
+        rows: &Spool<'_>,
+        keys: Vec<Key>,
+    ) -> Outcome<()> {
+        let mut new_rows = self.reservation();
+        for (place, key) in keys.into_iter().enumerate() {
+            pace(1);
+            rows.restore(place);
+            let old = self.frame.borrow()[write.layout.slots(write.first)].to_vec();
+            if update.is_none_or(|update| update.counters.is_empty()) {
+                self.look_at_whole_row(&write.layout, || key.clone());
+            }
+            if let Some(update) = update.filter(|_| self.has_renewed_rows()) {
+                Box::pin(self.assign_in_vain(update, input)).await?;
+            }
+            let change = match update {
+                Some(update) => self.updated(write, operation, update, key, old).await?,
+                None => self.deleted(operation, old).await?,
+            };
+            if let (true, Some(Change::Row { new: Some(new), .. })) = (self.may_rewrite, &change) {
+                new_rows.add_row(new)?;
+                if self.is_too_large(write, |most| new_rows.outgrows(most)) {
+                    return Err(Failure::TooManyRows);
+                }
+            }
+            if let Some(change) = change {
+                self.record(write, operation, change);
+                self.emit().await;
+            }
+        }
+        Ok(())
+    }
+
+    /// To be called before a row is replaced or deleted, for checks and triggers may read any of its columns. As a rule
+    /// the write covers that. But a trigger may skip the write, and a savepoint may undo it or outlive its failure.
+    pub(super) fn look_at_whole_row(&self, layout: &Layout, key: impl FnOnce() -> Key) {
+        if !layout.table.triggers.is_empty() || self.transaction.has_made_savepoint() {
+            self.transaction.note_whole_row(key());
+        }
+    }
+
+    /// `None` if a trigger keeps the row.
+    pub(super) async fn deleted(&self, operation: Watched<'_>, old: Vec<Value>) -> Outcome<Option<Change>> {
+        match operation {
+            Some(operation) => Box::pin(self.before_row(operation, Some(old), None)).await,
+            None => Ok(Some(Change::Row { old: Some(old), new: None })),
+        }
+    }
+
+    /// What an update does to `old`, which is also in the frame. `None` if its condition fails.
+    pub(super) async fn updated(
+        &self,
+        write: &Write,
+        operation: Watched<'_>,
+        update: &Update,
+        key: Key,
+        old: Vec<Value>,
+    ) -> Outcome<Option<Change>> {
+        let operation = operation.filter(|_| update.counters.is_empty());
+        let new = async {
+            if !self.passes(&update.condition).await? {
+                return Ok(None);
+            }
+            let mut new = old.clone();
+            for (place, value) in &update.assignments {
+                new[*place] = self.evaluate(value).await?;
+            }
+            if operation.is_none() {
+                let is_assigned = |place| update.assignments.iter().any(|assignment| assignment.0 == place);
+                complete_update(&write.layout, &mut new, self.context, is_assigned)?;
+            }
+            Ok::<_, Failure>(Some(new))
+        };
+        let new = match (new.await, update.counters.is_empty()) {
+            (Ok(new @ Some(_)), _) if let Some(operation) = operation => {
+                return Box::pin(self.before_row(operation, Some(old), new)).await;
+            }
+            (new, true) => return Ok(new?.map(|new| Change::Row { old: Some(old), new: Some(new) })),
+            (Ok(Some(new)), false) => new,
+            (Ok(None) | Err(Failure::Sql(_)), false) => return Err(Failure::CounterMatters),
+            (Err(other), false) => return Err(other),
+        };
+        let mut additions = Vec::with_capacity(update.counters.len());
+        for (counter, (place, value)) in update.counters.iter().zip(&update.assignments) {
+            let column = &write.layout.table.columns[*place];
+            let is_rounded =
+                matches!(value.op, Op::Cast(_)) && self.evaluate(&value.arguments[0]).await? != new[*place];
+            if is_rounded || column.missing.is_some() && !Box::pin(self.is_stored(&key, *place)).await? {
+                return Err(Failure::CounterMatters);
+            }
+            let addition = self.addition(counter, column, *place, &old[*place], &new[*place]).await?;
+            additions.push(addition.ok_or(Failure::CounterMatters)?);
+        }
+        Ok(Some(Change::Add { key, additions }))
+    }
+
+    /// A row that was written before a column was added has no cell to add to.
+    async fn is_stored(&self, key: &Key, place: usize) -> Outcome<bool> {
+        let stored = self.transaction.get(std::slice::from_ref(key), Columns::NONE).await?.remove(0);
+        Ok(stored.is_some_and(|stored| row::cells(&stored).count() > place))
+    }
+
+    /// `None` if the change cannot be put as an amount and bounds at the stored scale.
+    async fn addition(
+        &self,
+        counter: &Counter,
+        column: &Column,
+        place: usize,
+        old: &Value,
+        new: &Value,
+    ) -> Outcome<Option<Addition>> {
+        let (Some((seen, scale)), Some((sum, new_scale))) = (number(old), number(new)) else {
+            return Ok(None);
+        };
+        let amount = sum - seen;
+        let (least, most) = mantissa_range(column, scale);
+        let (mut low, mut high) = (least.max(least - amount), most.min(most - amount));
+        for bound in &counter.bounds {
+            let mut limit = if bound.before { 0 } else { -amount };
+            for (subtracted, term) in &bound.terms {
+                let term = number(&self.evaluate(term).await?).and_then(|(mantissa, own)| {
+                    mantissa.checked_mul(10i128.checked_pow(scale.checked_sub(own)?.into())?)
+                });
+                let sum = term.and_then(|term| {
+                    if *subtracted { limit.checked_sub(term) } else { limit.checked_add(term) }
+                });
+                let Some(sum) = sum else { return Ok(None) };
+                limit = sum;
+            }
+            let Some(allowed) = integers_where(bound.comparison, limit) else { return Ok(None) };
+            (low, high) = (low.max(*allowed.start()), high.min(*allowed.end()));
+        }
+        let addition = Addition { column: place as u16, amount, seen, allowed: low..=high };
+        Ok(Some(addition).filter(|addition| scale == new_scale && addition.allowed.contains(&seen)))
+    }
+
+    async fn upsert(&self, write: &Write, values: &[Expr], clause: &OnConflict, input: &Plan) -> Outcome<()> {
+        self.try_constants(values, input).await?;
+        let settled = match self::unsteady::unsettled_indexes(&write.layout).next() {
+            Some(_) => Some(
+                Box::pin(self::unsteady::settle_keys(self.context, self.transaction, &write.layout)).await?,
+            ),
+            None => None,
+        };
+        let (layout, mut scratch) = (settled.as_ref().unwrap_or(&write.layout), Vec::new());
+        let (mut cursor, mut memory) = (self.open(input), self.reservation());
+        let mut arbiter_keys = |row: &[Value]| -> Outcome<Vec<(usize, Key)>> {
+            let mut keys = Vec::new();
+            for &index in &clause.arbiters {
+                let entry = layout.entry(index, row, self.context, &mut scratch)?;
+                keys.extend(entry.filter(|entry| entry.unique).map(|entry| (index, entry.key)));
+            }
+            Ok(keys)
+        };
+        let inserting = self.begin_operation(layout, Event::Insert, Vec::new).await?;
+        let updating = match clause.update {
+            Some(_) => self.begin_operation(layout, Event::Update, || write.assigned()).await?,
+            None => None,
+        };
+        // A routine must see each row's outcome before the next row is made. Otherwise all are looked up at once.
+        let batch = if self.program.nesting.is_interleaved { 1 } else { usize::MAX };
+        // The unique keys that this statement has written.
+        let (mut taken, mut known_changes) = (HashSet::default(), 0);
+        loop {
+            let mut proposals = Vec::new();
+            while proposals.len() < batch && cursor.next().await? {
+                let Some(row) = self.proposed_row(layout, inserting.as_ref(), values).await? else {
+                    continue;
+                };
+                memory.add_row(&row)?;
+                proposals.push((arbiter_keys(&row)?, row));
+            }
+            let is_last = proposals.len() < batch;
+            // The statement's other parts may have written the table too.
+            if !self.program.ctes.is_empty() {
+                let (written, gathered) = (self.interference.unchecked.borrow(), self.changes.borrow());
+                let own =
+                    written.iter().chain(&*gathered).filter(|it| it.layout.table.oid == layout.table.oid);
+                for change in own.flat_map(|changes| &changes.rows).skip(known_changes) {
+                    pace(1);
+                    known_changes += 1;
+                    let Change::Row { new: Some(row), .. } = change else { continue };
+                    taken.extend(arbiter_keys(row)?.into_iter().map(|(_, key)| key));
+                }
+            }
+            let probes: Vec<_> = proposals.iter().flat_map(|(keys, _)| keys).collect();
+            for (index, key) in probes.iter().filter(|probe| layout.indexes[probe.0].is_unsteady) {
+                let (context, transaction) = (self.context, self.transaction);
+                Box::pin(self::apply::remove_if_left_over(context, transaction, layout, *index, key)).await?;
+            }
+            let mut found = self.find_conflicts(clause, &probes).await?.into_iter();
+            for (keys, row) in proposals {
+                pace(1);
+                let existing: Vec<_> = found.by_ref().take(keys.len()).flatten().collect();
+                let existing = existing.into_iter().find(|(key, _)| !self.changed.borrow().contains(key));
+                let is_own = keys.iter().any(|(_, key)| taken.contains(key))
+                    || clause.update.is_some()
+                        && existing.as_ref().is_some_and(|it| self.is_overtaken_at(&it.0));
+                let (operation, change) = match (is_own, existing, &clause.update) {
+                    (false, None, _) => {
+                        taken.extend(keys.into_iter().map(|(_, key)| key));
+                        (&inserting, Change::Row { old: None, new: Some(row) })
+                    }
+                    (_, _, None) => continue,
+                    (true, _, Some(_)) => {
+                        let message = "ON CONFLICT DO UPDATE command cannot affect row a second time";
+                        return Err(Error::new(code::CARDINALITY_VIOLATION, message).into());
+                    }
+                    (false, Some((key, stored)), Some(update)) => {
+                        let old = layout.decode_all(&stored)?;
+                        self.set_row(write.first, &old);
+                        self.set_row(clause.excluded, &row);
+                        let Some(change) =
+                            self.updated(write, updating.as_ref(), update, key.clone(), old).await?
+                        else {
+                            continue;
+                        };
+                        // Its assignments may have run a WITH query that changed the row first.
+                        if !self.changed.borrow_mut().insert(key) {
+                            continue;
+                        }
+                        let keys = if let Change::Row { new: Some(new), .. } = &change {
+                            arbiter_keys(new)?
+                        } else {
+                            keys
+                        };
+                        taken.extend(keys.into_iter().map(|(_, key)| key));
+                        (&updating, change)
+                    }
+                };
+                self.set(clause.xmax, i64::from(!matches!(change, Change::Row { old: None, .. })).into());
+                self.record(write, operation.as_ref(), change);
+                self.emit().await;
+            }
+            if is_last {
+                return Ok(());
+            }
+        }
+    }
+
+    /// For each key in an index, the key and contents of the row that has it. Waits its turn for
+    /// what will be written, so that a rival's insert is seen rather than collided with.
+    async fn find_conflicts(
+        &self,
+        clause: &OnConflict,
+        probes: &[&(usize, Key)],
+    ) -> Outcome<Vec<Option<(Key, bytes::Bytes)>>> {
+        let (columns, locks_rows) = match &clause.update {
+            None => (Columns::NONE, false),
+            Some(update) if update.counters.is_empty() => (Columns::ALL, true),
+            Some(update) => (update.looked_at, false),
+        };
+        // All of an entry matters if it is followed, since it says which row is meant.
+        let follows = clause.update.is_some() && clause.arbiters.iter().any(|index| *index != 0);
+        let probed = if follows { Columns::ALL } else { columns };
+        let keys: Vec<Key> = probes.iter().map(|probe| probe.1.clone()).collect();
+        let (mut found, mut to_lock, mut to_follow) = (Vec::new(), Vec::new(), Vec::new());
+        for (&(index, key), stored) in probes.iter().zip(self.transaction.get(&keys, probed).await?) {
+            let Some(stored) = stored else {
+                to_lock.push(key.clone());
+                found.push(None);
+                continue;
+            };
+            let key = if *index == 0 { key.clone() } else { Layout::decode_entry(&stored)? };
+            to_lock.extend(locks_rows.then(|| key.clone()));
+            to_follow.extend((*index != 0 && clause.update.is_some()).then(|| (found.len(), key.clone())));
+            found.push(Some((key, stored)));
+        }
+        let keys: Vec<Key> = to_follow.iter().map(|(_, key)| key.clone()).collect();
+        for ((place, key), stored) in to_follow.into_iter().zip(self.transaction.get(&keys, columns).await?) {
+            found[place] = Some((key, stored.ok_or_else(|| corrupt("an index entry leads to no row"))?));
+        }
+        if self.context.locks_keys() && !locks_rows {
+            // A key is known to be taken only once whoever may be removing it has ended.
+            let present: Vec<Key> = found.iter().flatten().map(|row| existence_key(&row.0)).collect();
+            let wait = self.context.lock_wait();
+            uncharged_if_many(
+                &present,
+                pin!(self.transaction.acquire_grant(&present, LockMode::Share, wait)),
+            )
+            .await?;
+        }
+        if !to_lock.is_empty() {
+            let wait = self.context.lock_wait();
+            uncharged_if_many(&to_lock, pin!(self.transaction.hint(&to_lock, LockMode::Write, wait))).await?;
+            // Unless keys are locked, the turn at one that is absent only spares a rival its failure.
+            if !self.context.locks_keys() {
+                to_lock = found.iter().flatten().filter(|_| locks_rows).map(|row| row.0.clone()).collect();
+            }
+            lock_rows(self.transaction, &to_lock, LockMode::Write, wait).await?;
+        }
+        Ok(found)
+    }
+}
+
+/// A number's mantissa and scale, as they are stored.
+fn number(value: &Value) -> Option<(i128, u8)> {
+    match value.to_cell(&mut Vec::new()) {
+        Cell::Number { mantissa, scale } if mantissa.unsigned_abs() < LARGEST_MANTISSA as u128 => {
+            Some((mantissa, scale))
+        }
+        _ => None,
+    }
+}
+
+fn mantissa_range(column: &Column, scale: u8) -> (i128, i128) {
+    match (column.ty, column.ty.unpack(column.modifier)) {
+        (Type::INT2, _) => (i16::MIN.into(), i16::MAX.into()),
+        (Type::INT4, _) => (i32::MIN.into(), i32::MAX.into()),
+        (Type::INT8, _) => (i64::MIN.into(), i64::MAX.into()),
+        (_, (Some(precision), Some(declared)))
+            if let digits @ 0..36 = precision - declared + i32::from(scale) =>
+        {
+            (1 - 10i128.pow(digits as u32), 10i128.pow(digits as u32) - 1)
+        }
+        _ => (1 - LARGEST_MANTISSA, LARGEST_MANTISSA - 1),
+    }
+}
+
+/// The integers `n` for which `n comparison limit` holds, if they form a range.
+pub fn integers_where(comparison: Comparison, limit: i128) -> Option<RangeInclusive<i128>> {
+    Some(match comparison {
+        Comparison::Equal => limit..=limit,
+        Comparison::Less => i128::MIN..=limit.checked_sub(1)?,
+        Comparison::LessOrEqual => i128::MIN..=limit,
+        Comparison::Greater => limit.checked_add(1)?..=i128::MAX,
+        Comparison::GreaterOrEqual => limit..=i128::MAX,
+        Comparison::NotEqual => return None,
+    })
+}
+
+/// A statement's literals may have become parameters.
+fn is_constant(value: &Expr) -> bool {
+    !value.any(&mut |part| match part.op {
+        Op::Constant(_) | Op::Parameter(_) => false,
+        Op::Cast(_) | Op::Call(_) => part.op.volatility() != Volatility::Immutable,
+        _ => true,
+    })
+}

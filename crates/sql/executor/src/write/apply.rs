@@ -1,0 +1,404 @@
+//! Makes a statement's changes: rows, index entries, uniqueness and foreign keys.
+//!
+//! Invariant: every write of a row goes through here, with all of its index entries. Old keys are
+//! removed before new ones are probed, so uniqueness is judged at the end of a write.
+
+use std::rc::Rc;
+
+use bytes::Bytes;
+use catalog::{Check, IndexKind, KeySource, Table};
+use context::failure::{Outcome, show};
+use context::report::with_values;
+use context::{Context, pace, sequence, table_locks};
+use planner::expression::Expr;
+use planner::plan::{Entry, Layout};
+use protocol::row::Columns;
+use protocol::{HashSet, Key, TableId};
+use transaction::{Addition, Departures, LockMode, Reading, Transaction, Wait, existence_key};
+use types::{Error, Result, Value, code};
+
+use super::foreign;
+use super::mirror::mirror;
+use super::unsteady;
+use crate::Execution;
+use crate::locking::lock_rows;
+use crate::write::trail;
+
+/// A statement with more unique keys than this is a bulk load, and meets its rivals at commit.
+const MOST_QUEUED_FOR: usize = 64;
+/// A transaction keeps only a few rows at hand. A larger statement shares its round trips among many rows.
+pub(super) const MOST_PREFETCHED: usize = 16;
+
+pub struct Changes {
+    pub layout: Rc<Layout>,
+    pub rows: Vec<Change>,
+}
+
+#[derive(Clone)]
+pub enum Change {
+    Row { old: Option<Vec<Value>>, new: Option<Vec<Value>> },
+    Add { key: Key, additions: Vec<Addition> },
+}
+
+/// Computes a new row's generated columns, and tests it against NOT NULL and CHECK.
+pub fn complete_row(layout: &Layout, row: &mut [Value], context: &Context) -> Result<()> {
+    generate(layout, row, context, |_, _| true)?;
+    test_row(layout, row, context, |_| true)
+}
+
+/// The same for a row of which an update has set the columns that `is_assigned`. A generated column that reads none of
+/// them keeps its value, which others may refer to, although its function may have been replaced since.
+pub fn complete_update(
+    layout: &Layout,
+    row: &mut [Value],
+    context: &Context,
+    is_assigned: impl Fn(usize) -> bool,
+) -> Result<()> {
+    generate(layout, row, context, |place, value| is_assigned(place) || value.reads(&is_assigned))?;
+    test_row(layout, row, context, |_| true)
+}
+
+/// The same for the copy that a rewrite makes of a row of the table `old`. Only the generated columns that are added
+/// are computed, and only the [checks that are due](crate::checks_of_copies) are tested.
+pub fn complete_copy(
+    layout: &Layout,
+    row: &mut [Value],
+    context: &Context,
+    old: &Table,
+    checks: &[catalog::Oid],
+) -> Result<()> {
+    generate(layout, row, context, |place, _| place >= old.columns.len())?;
+    test_row(layout, row, context, |check| checks.contains(&check.oid))
+}
+
+#[inline]
+fn generate(
+    layout: &Layout,
+    row: &mut [Value],
+    context: &Context,
+    is_due: impl Fn(usize, &Expr) -> bool,
+) -> Result<()> {
+    for (place, value) in layout.generated.iter().filter(|(place, value)| is_due(*place, value)) {
+        row[*place] = value.compute(row, context)?;
+    }
+    Ok(())
+}
+
+fn test_row(
+    layout: &Layout,
+    row: &[Value],
+    context: &Context,
+    applies: impl Fn(&Check) -> bool,
+) -> Result<()> {
+    let table = &layout.table;
+    let failing = |code, message: String| {
+        let values: Vec<_> =
+            table.visible().map(|(place, column)| show(&row[place], column.ty, context)).collect();
+        let error = Error::new(code, message).with_table(&table.name);
+        with_values(error, table, context, || format!("Failing row contains ({}).", values.join(", ")))
+    };
+    if let Some((column, _)) =
+        table.columns.iter().zip(row).find(|(column, value)| column.not_null && value.is_null())
+    {
+        let message = format!(
+            "null value in column \"{}\" of relation \"{}\" violates not-null constraint",
+            column.name, table.name
+        );
+        return Err(failing(code::NOT_NULL_VIOLATION, message).with_column(&column.name));
+    }
+    for (test, check) in layout.checks.iter().zip(&table.checks).filter(|(_, check)| applies(check)) {
+        if matches!(test.compute(row, context)?, Value::Bool(false)) {
+            if let Some(copied) = check.copied {
+                let catalog = context.catalog();
+                let domain = catalog.domains(table.columns[copied.column].domain).next();
+                let name = (!copied.is_not_null).then_some(check.name.as_str());
+                return Err(planner::expression::domain_violation(domain.map_or("", |it| &it.0.name), name));
+            }
+            let message = format!(
+                "new row for relation \"{}\" violates check constraint \"{}\"",
+                table.name, check.name
+            );
+            return Err(failing(code::CHECK_VIOLATION, message).with_constraint(&check.name));
+        }
+    }
+    Ok(())
+}
+
+/// With a `wait`, the caller must be ready to run the statement again.
+pub async fn apply(statement: &Execution<'_>, changes: Vec<Changes>, wait: Option<Wait>) -> Outcome<()> {
+    let Execution { context, transaction, .. } = *statement;
+    let is_related = |changes: &Changes| !changes.layout.table.foreign_keys.is_empty();
+    let uses_sequences = !context.sequence_values.borrow().is_empty();
+    if changes.len() > 1 || changes.iter().any(is_related) || uses_sequences {
+        Box::pin(prefetch_probes(context, transaction, &changes)).await?;
+    }
+    let written_before = foreign::written_before(statement, &changes);
+    let mut related = statement.interference.unchecked.take();
+    for mut changes in changes {
+        match statement.has_borders() {
+            true => Box::pin(statement.write_in_order(&mut changes, &related, wait)).await?,
+            false => write(context, transaction, &changes, wait).await?,
+        }
+        statement.caller.inspect(|caller| caller.execution.note_written(&changes.layout));
+        if changes.layout.is_in_foreign_key() || statement.agenda.has_steps() {
+            related.push(changes);
+        }
+    }
+    if related.is_empty() {
+        Ok(())
+    } else {
+        Box::pin(foreign::enforce(statement, related, written_before, wait)).await
+    }
+}
+
+/// Each table's unique keys, and each foreign key's parents, are looked up in turn. This starts all of those
+/// lookups at once, so that a small statement waits for one round trip however many constraints it has.
+async fn prefetch_probes(context: &Context, transaction: &Transaction, all: &[Changes]) -> Outcome<()> {
+    let (mut keys, mut scratch) = (Vec::new(), Vec::new());
+    for (place, changes) in
+        all.iter().enumerate().filter(|(_, changes)| changes.rows.len() <= MOST_PREFETCHED)
+    {
+        keys.extend(foreign::new_parents(context, changes, |_| true)?);
+        // The first table's unique keys are about to be looked up anyway.
+        for change in changes.rows.iter().filter(|_| place > 0) {
+            let Change::Row { old: None, new: Some(row) } = change else { continue };
+            for (index, definition) in changes.layout.table.indexes.iter().enumerate() {
+                if definition.is_unique() && definition.kind != IndexKind::RowId {
+                    let entry = changes.layout.entry(index, row, context, &mut scratch)?;
+                    keys.extend(entry.filter(|entry| entry.unique).map(|entry| entry.key));
+                }
+            }
+        }
+    }
+    keys.truncate(MOST_PREFETCHED);
+    if let [Changes { layout, rows }] = all
+        && let [Change::Row { old: None, new: Some(row) }] = &rows[..]
+    {
+        keys.extend(sequence::foresee_keys(context, transaction.schema_version().await?, layout, row));
+    }
+    if !keys.is_empty() {
+        // What is fetched at a tentative snapshot would be thrown away.
+        transaction.confirm_snapshot().await?;
+    }
+    keys.into_iter().for_each(|key| transaction.read_ahead(key));
+    Ok(())
+}
+
+/// A key that no row may have yet.
+struct Probe {
+    change: usize,
+    index: usize,
+}
+
+/// Writes rows and their index entries, but knows nothing of foreign keys.
+pub async fn write(
+    context: &Context,
+    transaction: &Transaction,
+    changes: &Changes,
+    wait: Option<Wait>,
+) -> Outcome<()> {
+    let settled = match adds_unsettled_key(changes) {
+        true => Some(Box::pin(unsteady::settle_keys(context, transaction, &changes.layout)).await?),
+        false => None,
+    };
+    let layout = &**settled.as_ref().unwrap_or(&changes.layout);
+    if wait.is_some() && table_locks::is_due(context, layout.table.oid) {
+        Box::pin(table_locks::lock_for_writing(context, transaction, layout.table.oid)).await?;
+    }
+    transaction.guard_schema(TableId(layout.table.oid));
+    trail::note_changes(context, transaction, changes)?;
+    let mut scratch = context.services.scratch.take();
+    let (mut probes, mut probed, mut puts) = (Vec::new(), Vec::new(), Vec::<(Key, Bytes)>::new());
+    // The unique keys that rows give up, and the key locks of those rows.
+    let (locks_keys, mut vacated) = (wait.is_some() && context.locks_keys(), Vec::new());
+    let mut departures = Departures::default();
+    for (place, change) in changes.rows.iter().enumerate() {
+        pace(1);
+        let (old, new) = match change {
+            Change::Row { old, new } => (old.as_deref(), new.as_deref()),
+            Change::Add { key, additions } => {
+                transaction.add(key.clone(), additions)?;
+                continue;
+            }
+        };
+        let mut row_keys = [None, None];
+        for (index, definition) in layout.table.indexes.iter().enumerate() {
+            let mut entry = |row: Option<&[Value]>| {
+                row.map_or(Ok(None), |row| layout.entry(index, row, context, &mut scratch))
+            };
+            let (before, after) = (entry(old)?, entry(new)?);
+            if index == 0 {
+                row_keys = [&before, &after].map(|entry| entry.as_ref().map(|entry| entry.key.clone()));
+                if let (true, [Some(old), Some(new)]) = (locks_keys, &row_keys)
+                    && old != new
+                {
+                    transaction.note_move(&table_locks::markers_of_moves_to(layout.table.oid, new));
+                }
+                if let [Some(old), new] = &row_keys
+                    && new.as_ref() != Some(old)
+                {
+                    transaction.add_departure(&mut departures, old, new.as_ref().filter(|_| locks_keys));
+                }
+                if let (true, [None, Some(new)]) = (locks_keys, &row_keys) {
+                    transaction.note_new_row(new)?;
+                }
+            }
+            // A row with a new primary key may have slipped past the scan that fills the index.
+            let is_exact = definition.ready && !layout.indexes[index].is_unsteady;
+            let moves = before != after || !is_exact && row_keys[0] != row_keys[1];
+            if let (true, Some(before), Some(row_key)) = (moves, before, &row_keys[0])
+                && (is_exact || Box::pin(is_own(transaction, &before, row_key)).await?)
+            {
+                if locks_keys && before.unique {
+                    vacated.extend([before.key.clone(), existence_key(row_key)]);
+                }
+                transaction.delete(before.key)?;
+            }
+            let (Some(after), Some(new), Some(row_key)) = (after, new, &row_keys[1]) else { continue };
+            if moves && after.unique && definition.kind != IndexKind::RowId {
+                probes.push(Probe { change: place, index });
+                probed.push(after.key.clone());
+            }
+            if index == 0 {
+                puts.push((after.key, layout.encode(new, &mut scratch)));
+            } else if moves || row_keys[0] != row_keys[1] {
+                // A duplicate waits to see what becomes of a row that is getting another key.
+                vacated.extend((locks_keys && !moves && after.unique).then(|| after.key.clone()));
+                Layout::write_entry(row_key, &mut scratch);
+                puts.push((after.key, Bytes::copy_from_slice(&scratch)));
+            }
+        }
+    }
+    context.services.scratch.set(scratch);
+    if let Some(wait) = wait.filter(|_| locks_keys) {
+        // Whether a key is taken is known only once those who are adding or removing it have ended.
+        vacated.extend_from_slice(&probed);
+        if !vacated.is_empty() {
+            // The reads travel beside the locks.
+            probed.iter().take(MOST_QUEUED_FOR).for_each(|key| transaction.read_ahead(key.clone()));
+            Box::pin(lock_rows(transaction, &vacated, LockMode::Update, wait)).await?;
+        }
+    }
+    // Two people do pick the same name at once. Queueing for it gives the second 23505 rather than 40001.
+    // A primary key is nearly always generated, and not worth the message.
+    let chosen =
+        probes.iter().zip(&probed).filter(|(probe, _)| probe.index != 0 && probed.len() <= MOST_QUEUED_FOR);
+    let chosen: Vec<Key> = chosen.map(|(_, key)| key.clone()).collect();
+    let wait = wait.filter(|_| !chosen.is_empty() && !locks_keys);
+    wait.inspect(|_| transaction.request_locks_ahead(&chosen, LockMode::Write));
+    for (probe, key) in probes.iter().zip(&probed).filter(|it| layout.indexes[it.0.index].is_unsteady) {
+        Box::pin(remove_if_left_over(context, transaction, layout, probe.index, key)).await?;
+    }
+    if !probed.is_empty() {
+        let (found, mut seen) = (transaction.get(&probed, Columns::NONE).await?, HashSet::default());
+        let mut is_taken =
+            |place: usize| found[place].is_some() || probed.len() > 1 && !seen.insert(&probed[place]);
+        if let Some(Probe { change, index }) =
+            (0..probed.len()).find(|&place| is_taken(place)).map(|place| &probes[place])
+            && let Change::Row { new: Some(row), .. } = &changes.rows[*change]
+        {
+            return Err(unique_violation(layout, *index, row, context).into());
+        }
+    }
+    if let Some(wait) = wait {
+        Box::pin(transaction.hint(&chosen, LockMode::Write, wait)).await?;
+    }
+    // A large write takes the most memory from here on.
+    drop((probes, probed, vacated));
+    for (key, stored) in puts {
+        pace(1);
+        if departures.has_moves() && key.table() == Some(layout.indexes[0].storage) {
+            transaction.note_new_row(&key)?;
+        }
+        transaction.put(key, stored)?;
+    }
+    transaction.note_departures(departures, || table_locks::marker_of_moves(layout.table.oid));
+    match &layout.table.successor {
+        Some(successor) => Box::pin(mirror(context, transaction, changes, successor)).await,
+        None => Ok(()),
+    }
+}
+
+/// Whether some row may get a new entry in a unique index that has no time zone yet.
+#[inline]
+fn adds_unsettled_key(Changes { layout, rows }: &Changes) -> bool {
+    unsteady::unsettled_indexes(layout).any(|(_, index)| {
+        let parts = index.keys.iter().chain(&index.predicate).chain(&layout.indexes[0].keys);
+        let is_new = |change: &Change| match change {
+            Change::Row { old: Some(old), new: Some(new) } => {
+                parts.clone().any(|part| part.reads(|place| !old[place].is_identical(&new[place])))
+            }
+            Change::Row { new, .. } => new.is_some(),
+            Change::Add { .. } => false,
+        };
+        governor::paced(rows).any(is_new)
+    })
+}
+
+/// While a unique index is being filled, a row's key in it may be held by a duplicate of the row.
+/// An absent entry is deleted all the same, which conflicts with a filling that is about to add it.
+/// The duplicate's entry must stay until commit, or the filling could put this row's old value there.
+async fn is_own(transaction: &Transaction, entry: &Entry, row_key: &Key) -> Outcome<bool> {
+    if !entry.unique {
+        return Ok(true);
+    }
+    let reading = Reading::Required(Columns::ALL);
+    let stored = transaction.get(std::slice::from_ref(&entry.key), reading).await?.remove(0);
+    Ok(stored.is_none_or(|stored| stored == Layout::encode_entry(row_key)))
+}
+
+/// Frees a key of an [unsteady](planner::plan::IndexLayout::is_unsteady) index, unless its row still has it. A writer
+/// in another time zone may have changed that row, and looked for its entry elsewhere.
+pub(super) async fn remove_if_left_over(
+    context: &Context,
+    transaction: &Transaction,
+    layout: &Layout,
+    index: usize,
+    key: &Key,
+) -> Outcome<()> {
+    let read = async |key: Key| transaction.get(&[key], Columns::ALL).await.map(|mut rows| rows.remove(0));
+    let Some(entry) = read(key.clone()).await? else { return Ok(()) };
+    let row_key = Layout::decode_entry(&entry)?;
+    if let Some(stored) = read(row_key.clone()).await? {
+        let own = layout.entry(index, &layout.decode_all(&stored)?, context, &mut Vec::new())?;
+        if own.is_some_and(|own| own.key == *key) {
+            return Ok(());
+        }
+    }
+    transaction.require(row_key, Columns::ALL);
+    transaction.guard_schema(TableId(layout.table.oid));
+    Ok(transaction.delete(key.clone())?)
+}
+
+pub fn unique_violation(layout: &Layout, index: usize, row: &[Value], context: &Context) -> Error {
+    let keys = layout.indexes[index].keys.iter();
+    let values: Vec<_> = keys.map(|key| key.compute(row, context).unwrap_or_default()).collect();
+    duplicate_key(layout, index, &values, context)
+}
+
+/// Rewords a [`duplicate_key`] for two rows that were there before their index.
+pub fn duplicate_in_new_index(mut error: Error, layout: &Layout, index: usize) -> Error {
+    error.message = format!("could not create unique index \"{}\"", layout.table.indexes[index].name);
+    error.detail = error.detail.take().map(|detail| detail.replace("already exists", "is duplicated"));
+    error
+}
+
+/// The error for a second row that has these `values` in a unique index.
+pub fn duplicate_key(layout: &Layout, index: usize, values: &[Value], context: &Context) -> Error {
+    let (table, definition) = (&layout.table, &layout.table.indexes[index]);
+    let name = |source: &KeySource| match source {
+        KeySource::Column(place) => types::quote_identifier(&table.columns[*place].name),
+        KeySource::Expression(sql) => {
+            introspection::Sight::of(context).print(sql, planner::bind::Subject::Table(table))
+        }
+    };
+    let names: Vec<_> = definition.keys.iter().map(|key| name(&key.source)).collect();
+    let keys = layout.indexes[index].keys.iter();
+    let values: Vec<_> = keys.zip(values).map(|(key, value)| show(value, key.ty, context)).collect();
+    let message = format!("duplicate key value violates unique constraint \"{}\"", definition.name);
+    let error =
+        Error::new(code::UNIQUE_VIOLATION, message).with_table(&table.name).with_constraint(&definition.name);
+    with_values(error, table, context, || {
+        format!("Key ({})=({}) already exists.", names.join(", "), values.join(", "))
+    })
+}

@@ -1,0 +1,744 @@
+//! Foreign keys.
+//!
+//! Both sides come down to one rule for each key that a statement touches: a parent has it, or no
+//! child does. Whichever read shows that is required to be unchanged at commit, so the rule holds
+//! under any concurrency and at any isolation level.
+//!
+//! Where [keys are locked](Context::locks_keys), a child also shares a lock on its parent's existence, which
+//! the parent's removal takes for itself. One side then waits, instead of failing at commit.
+
+mod circle;
+mod loaded;
+mod replaced;
+mod turns;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+
+use catalog::{Catalog, Event, ForeignKey, Privileges, ReferentialAction, Table, Validity};
+use context::failure::{Failure, Outcome, show};
+use context::{Context, Obligation, PackedKeys, Side, table_locks};
+use planner::bind::Binder;
+use planner::expression::{Comparison, Expr, Op};
+use planner::optimize;
+use planner::plan::{Layout, Node, Plan, Program};
+use protocol::row::Columns;
+use protocol::{Key, TableId};
+use transaction::{Isolation, LockMode, Reading, Transaction, Wait, existence_key};
+use types::{Error, Type, Value, code};
+
+pub(super) use self::circle::written_before;
+pub use self::loaded::Parents;
+use super::apply::{Change, Changes, MOST_PREFETCHED, complete_update, write};
+use crate::Execution;
+use crate::locking::lock_rows;
+
+/// A validation that finds more parents than this requires that their table is not written at all.
+const MOST_REQUIRED_PARENTS: usize = 1 << 20;
+
+type Keys = BTreeSet<Vec<Value>>;
+
+fn key_of(columns: &[usize], row: &[Value]) -> Vec<Value> {
+    columns.iter().map(|&place| row[place].clone()).collect()
+}
+
+fn is_mixed(values: &[Value]) -> bool {
+    values.iter().any(Value::is_null) && !values.iter().all(Value::is_null)
+}
+
+/// Each row's key before and after, where that changed.
+fn moves(changes: &Changes, columns: &[usize]) -> impl Iterator<Item = [Option<Vec<Value>>; 2]> {
+    let keys = changes.rows.iter().filter_map(move |change| match change {
+        Change::Row { old, new } => Some([old, new].map(|row| row.as_ref().map(|row| key_of(columns, row)))),
+        Change::Add { .. } => None,
+    });
+    keys.filter(|keys| match keys {
+        [Some(old), Some(new)] => !old.iter().zip(new).all(|(old, new)| old.is_identical(new)),
+        _ => true,
+    })
+}
+
+/// The keys of the rows that were given a new primary key, and so may slip past a validation under way.
+fn unseen_by_validation(changes: &Changes, key: &ForeignKey) -> impl Iterator<Item = Vec<Value>> {
+    let rows = if let Validity::Validating(_) = key.validity { &changes.rows[..] } else { &[] };
+    rows.iter().filter_map(|change| {
+        let Change::Row { old: Some(old), new: Some(new) } = change else { return None };
+        changes.layout.key.iter().any(|&place| old[place] != new[place]).then(|| key_of(&key.columns, new))
+    })
+}
+
+/// Where the parents are that the changed rows have come to refer to, by the constraints that are `wanted`.
+pub(super) fn new_parents(
+    context: &Context,
+    changes: &Changes,
+    wanted: impl Fn(&ForeignKey) -> bool,
+) -> types::Result<Vec<Key>> {
+    let mut parents = Vec::new();
+    for key in changes.layout.table.foreign_keys.iter().filter(|key| wanted(key)) {
+        let keys: Keys = moves(changes, &key.columns).filter_map(|[_, new]| new).collect();
+        parents.extend(parents_without_nulls(context, key, keys)?);
+    }
+    Ok(parents)
+}
+
+fn parents_without_nulls(context: &Context, key: &ForeignKey, mut keys: Keys) -> types::Result<Vec<Key>> {
+    keys.retain(|values| !values.iter().any(Value::is_null));
+    if keys.is_empty() { Ok(Vec::new()) } else { parent_keys(context, key, &keys) }
+}
+
+/// Keeps new children from the keys that the changed rows have given up.
+fn retire_parents(
+    context: &Context,
+    transaction: &Transaction,
+    changes: &Changes,
+    key: &ForeignKey,
+) -> Outcome<()> {
+    let (mut gone, mut respelled) = (Keys::new(), Keys::new());
+    for [old, new] in moves(changes, &key.parent_columns) {
+        if old == new { respelled.extend(old) } else { gone.extend(old) }
+    }
+    // Nothing refers to a key with a NULL, and the key beside it may be another row's entry.
+    parents_without_nulls(context, key, gone)?.iter().try_for_each(|parent| transaction.retire(parent))?;
+    // A row whose key goes from 1.0 to 1.00 is still there. Whoever waits for it must not take it for deleted.
+    for parent in parents_without_nulls(context, key, respelled)? {
+        transaction.touch(&existence_key(&parent));
+    }
+    Ok(())
+}
+
+/// Takes the actions that `changes`, which have been written, call for, and then checks the keys.
+pub(super) async fn enforce(
+    statement: &Execution<'_>,
+    mut changes: Vec<Changes>,
+    written_before: BTreeSet<Key>,
+    wait: Option<Wait>,
+) -> Outcome<()> {
+    let Execution { context, transaction, .. } = *statement;
+    let catalog = context.catalog();
+    let (mut done, wait) = (0, wait.filter(|_| context.locks_keys()));
+    if turns::are_needed(statement, &changes) {
+        done = Box::pin(turns::take(statement, &mut changes, wait)).await?;
+    }
+    while done < changes.len() {
+        let round = done..changes.len();
+        for place in round.clone() {
+            statement.fire_early_triggers().await?;
+            let cascaded = act_at_once(statement, &changes[place], wait).await?;
+            changes.extend(cascaded);
+        }
+        done = round.end;
+        circle::check(statement, &changes[round.clone()], &changes[done..], &written_before)?;
+        // A trigger that has been held back might have mended a key.
+        if done < changes.len() && !statement.agenda.has_due() {
+            Box::pin(turns::check_round(statement, &changes[round], wait)).await?;
+        }
+    }
+    for changes in &changes {
+        let table = &changes.layout.table;
+        if let Some(wait) = wait.filter(|_| !table.foreign_keys.is_empty()) {
+            let references = replaced::references(changes, |key| !context.is_deferred(key));
+            Box::pin(replaced::await_parents(context, transaction, references, wait)).await?;
+        }
+        if let Some(wait) =
+            wait.filter(|_| table.foreign_keys.len() > 1 && changes.rows.len() <= MOST_PREFETCHED)
+        {
+            let parents = new_parents(context, changes, |key| !context.is_deferred(key))?;
+            hold_parents(transaction, &parents, wait).await?;
+        }
+        let earlier = context.state.borrow().obligations;
+        let as_child = table.foreign_keys.iter().map(|key| (table, key, Side::Child));
+        for (child, key, side) in
+            as_child.chain(catalog.references_to(table.oid).map(|(child, key)| (child, key, Side::Parent)))
+        {
+            let keys: Keys = match side {
+                Side::Child => moves(changes, &key.columns)
+                    .filter_map(|[_, new]| new)
+                    .chain(unseen_by_validation(changes, key))
+                    .collect(),
+                Side::Parent => moves(changes, &key.parent_columns).filter_map(|[old, _]| old).collect(),
+            };
+            if side == Side::Parent {
+                retire_parents(context, transaction, changes, key)?;
+            }
+            if !keys.is_empty() && context.is_deferred(key) {
+                let turns = match side == Side::Child && transaction.isolation() == Isolation::ReadCommitted {
+                    true => replaced::turns(changes, key, &keys, earlier),
+                    false => Vec::new(),
+                };
+                context.put_off(Obligation { constraint: key.oid, side, keys, turns, packed: None });
+                if leaves_check_pending(changes, key, side) {
+                    context.state.borrow_mut().pending_checks.insert((key.oid, table.oid));
+                }
+            } else {
+                verify_for(statement, child, key, side, keys, wait).await?;
+            }
+        }
+    }
+    Ok(())
+}
+
+/// [`verify`], for a statement that has found all of its rows. Under READ COMMITTED its routines have snapshots of their
+/// own, so one may have seen a parent that the statement does not, and have left it at that. Or it may have put back
+/// one that a rival has deleted since, which the commit would take for a conflict.
+async fn verify_for(
+    statement: &Execution<'_>,
+    child: &Rc<Table>,
+    key: &ForeignKey,
+    side: Side,
+    keys: Keys,
+    wait: Option<Wait>,
+) -> Outcome<()> {
+    let Execution { context, transaction, .. } = *statement;
+    let has_routines = statement.program.nesting.is_interleaved || !statement.agenda.is_empty();
+    if has_routines
+        && side == Side::Child
+        && wait.is_some()
+        && transaction.isolation() == Isolation::ReadCommitted
+        && (statement.writes_to(key.parent) > 0 && !keys.is_empty()
+            || Box::pin(lacks_parent(statement, key, keys.clone())).await?)
+    {
+        Box::pin(transaction.look_past_sharers()).await?;
+    }
+    verify(context, transaction, child, key, side, keys, wait).await
+}
+
+/// Whether one of these `keys` seems to have no parent. Nothing may rest on the answer, for which nothing is locked.
+async fn lacks_parent(statement: &Execution<'_>, key: &ForeignKey, keys: Keys) -> Outcome<bool> {
+    let parents = parents_without_nulls(statement.context, key, keys)?;
+    Ok(!parents.is_empty() && statement.transaction.get(&parents, Reading::Untracked).await?.contains(&None))
+}
+
+/// Whether PostgreSQL too would have a check to make for a deferred `key`, and so keep the table from being altered.
+fn leaves_check_pending(changes: &Changes, key: &ForeignKey, side: Side) -> bool {
+    let is_whole =
+        |values: &Option<Vec<Value>>| values.as_ref().is_some_and(|it| !it.iter().any(Value::is_null));
+    match side {
+        Side::Child => moves(changes, &key.columns).any(|[old, new]| {
+            old.is_none() || is_whole(&new) || key.match_full && new.is_some_and(|new| is_mixed(&new))
+        }),
+        Side::Parent => moves(changes, &key.parent_columns).any(|[old, new]| {
+            is_whole(&old)
+                && (if new.is_some() { key.on_update } else { key.on_delete }) == ReferentialAction::NoAction
+        }),
+    }
+}
+
+/// Takes the actions for all of `changes`, key by key. Returns what those have changed.
+async fn act_at_once(
+    statement: &Execution<'_>,
+    changes: &Changes,
+    wait: Option<Wait>,
+) -> Outcome<Vec<Changes>> {
+    let (catalog, mut cascaded) = (statement.context.catalog(), Vec::new());
+    let keys: Vec<_> = catalog.references_to(changes.layout.table.oid).collect();
+    for (place, &(child, key)) in keys.iter().enumerate() {
+        if let Some(wait) = wait {
+            keep_out_children(statement, key, changes, wait).await?;
+        }
+        match act(statement, child, key, changes, None, wait).await {
+            Err(Failure::Sql(error))
+                if error.code == code::FOREIGN_KEY_VIOLATION && may_free_in_time(changes, &keys[place..]) =>
+            {
+                cascaded.extend(Box::pin(act_row_by_row(statement, changes, &keys[place..], wait)).await?);
+                break;
+            }
+            Err(failure) => return Err(without_hidden_values(statement.context, child, failure)),
+            Ok(changed) => cascaded.extend(changed),
+        }
+    }
+    Ok(cascaded)
+}
+
+/// Whether the first of `keys` restricts these deletions, but a later one, acting for an earlier row, might remove the
+/// child that is in the way. Rows with new keys do not count: one by one, their children could be moved twice.
+fn may_free_in_time(changes: &Changes, keys: &[(&Rc<Table>, &ForeignKey)]) -> bool {
+    let [(child, first), later @ ..] = keys else { return false };
+    first.on_delete == ReferentialAction::Restrict
+        && changes.rows.iter().all(|change| matches!(change, Change::Row { new: None, .. }))
+        && later.iter().any(|(table, key)| table.oid == child.oid && event_for_children(key, true).is_some())
+}
+
+/// Takes the actions of `keys` in PostgreSQL's order: all for one row, and then all for the next.
+async fn act_row_by_row(
+    statement: &Execution<'_>,
+    changes: &Changes,
+    keys: &[(&Rc<Table>, &ForeignKey)],
+    wait: Option<Wait>,
+) -> Outcome<Vec<Changes>> {
+    let mut cascaded = Vec::new();
+    if let Some(wait) = wait {
+        for (_, key) in keys {
+            keep_out_children(statement, key, changes, wait).await?;
+        }
+    }
+    for change in &changes.rows {
+        context::pace(1);
+        let parent = Changes { layout: changes.layout.clone(), rows: vec![change.clone()] };
+        for &(child, key) in keys {
+            let changed = act(statement, child, key, &parent, None, wait).await;
+            cascaded.extend(changed.map_err(|it| without_hidden_values(statement.context, child, it))?);
+        }
+    }
+    Ok(cascaded)
+}
+
+/// Waits for those who are adding children to the keys that `changes` remove, and keeps others from doing so.
+async fn keep_out_children(
+    statement: &Execution<'_>,
+    key: &ForeignKey,
+    changes: &Changes,
+    wait: Wait,
+) -> Outcome<()> {
+    let Execution { context, transaction, .. } = *statement;
+    let removed = moves(changes, &key.parent_columns).filter_map(|[old, _]| old);
+    let removed: Keys = removed.filter(|values| !values.iter().any(Value::is_null)).collect();
+    if removed.is_empty() {
+        return Ok(());
+    }
+    let locks: Vec<Key> = parent_keys(context, key, &removed)?.iter().map(existence_key).collect();
+    lock_rows(transaction, &locks, LockMode::Write, wait).await?;
+    if !statement.may_have_missed_sharers(&locks) {
+        return Ok(());
+    }
+    // To start again could find more parents to remove, and so on without end.
+    if transaction.isolation() == Isolation::ReadCommitted {
+        transaction.look_past_sharers().await?;
+    } else {
+        statement.outermost().has_missed_sharers.set(true);
+    }
+    Ok(())
+}
+
+/// Checks what was put off, but for constraints that are `still_deferred`. It counts as a statement.
+pub async fn check_deferred(
+    context: &Context,
+    transaction: &Transaction,
+    still_deferred: impl Fn(&ForeignKey) -> bool,
+) -> Outcome<()> {
+    transaction.begin_statement();
+    loop {
+        match check_obligations(context, transaction, &still_deferred).await {
+            Err(failure) if failure.is_rerun() => {}
+            done => return done,
+        }
+    }
+}
+
+async fn check_obligations(
+    context: &Context,
+    transaction: &Transaction,
+    still_deferred: impl Fn(&ForeignKey) -> bool,
+) -> Outcome<()> {
+    let (catalog, obligations) = (context.catalog(), context.obligations());
+    let mut checks = Vec::new();
+    let wait = context.locks_keys().then(|| context.lock_wait());
+    for (child, key) in
+        catalog.tables().flat_map(|table| table.foreign_keys.iter().map(move |key| (table, key)))
+    {
+        for side in [Side::Child, Side::Parent].into_iter().filter(|_| !still_deferred(key)) {
+            let due = obligations
+                .iter()
+                .filter(|obligation| obligation.constraint == key.oid && obligation.side == side);
+            let mut keys: Keys = due.clone().flat_map(|due| due.keys.iter().cloned()).collect();
+            due.filter_map(|due| due.packed.as_ref()).try_for_each(|packed| packed.add_to(&mut keys))?;
+            checks.extend((!keys.is_empty()).then_some((child, key, side, keys)));
+        }
+    }
+    // One round trip for all of the constraints.
+    let mut parents = Vec::new();
+    if checks.iter().map(|(.., keys)| keys.len()).sum::<usize>() <= MOST_PREFETCHED {
+        for (_, key, _, keys) in &checks {
+            parents.extend(parents_without_nulls(context, key, keys.clone())?);
+        }
+        parents.iter().for_each(|parent| transaction.read_ahead(parent.clone()));
+    }
+    if let Some(wait) = wait {
+        let mut due = Vec::new();
+        for Obligation { constraint, keys, turns, .. } in &obligations {
+            if let Some(&(child, key, ..)) = checks.iter().find(|check| check.1.oid == *constraint) {
+                due.extend(turns.iter().zip(keys).map(|(turn, values)| (turn, child, key, values)));
+            }
+        }
+        due.sort_by_key(|reference| reference.0);
+        let in_order = due.into_iter().map(|(_, child, key, values)| (child, key, values.clone()));
+        Box::pin(replaced::await_parents(context, transaction, in_order, wait)).await?;
+        hold_parents(transaction, &parents, wait).await?;
+    }
+    for (child, key, side, mut keys) in checks {
+        if key.match_full && side == Side::Child {
+            // A row that had half a key may have been mended or deleted since.
+            let mixed: Keys = keys.extract_if(.., |values| is_mixed(values)).collect();
+            let (_, rows) = children(context, transaction, child, key, &mixed).await?;
+            keys.extend(rows.iter().map(|row| key_of(&key.columns, row)));
+        }
+        verify(context, transaction, child, key, side, keys, wait).await?;
+    }
+    let keys = catalog.tables().flat_map(|table| &table.foreign_keys);
+    let deferred: BTreeSet<_> = keys.filter(|key| still_deferred(key)).map(|key| key.oid).collect();
+    context.state.borrow_mut().pending_checks.retain(|(constraint, _)| deferred.contains(constraint));
+    Ok(())
+}
+
+/// Checks one foreign key for all the rows of a table, within one transaction and in bounded memory.
+pub struct Validation<'a> {
+    key: &'a ForeignKey,
+    /// Batches in which a parent is missing are left for the commit to check.
+    is_deferred: bool,
+    /// The parents that have been required one by one. `None` once all of their index is required.
+    required: Option<Keys>,
+}
+
+/// How a transaction makes sure that the parents which it has found stay.
+#[derive(Clone, Copy, PartialEq)]
+enum Protection {
+    /// With a `wait`, each is locked too.
+    EachParent { wait: Option<Wait> },
+    /// The commit already fails if anything in the parents' index changes.
+    WholeIndex,
+}
+
+impl<'a> Validation<'a> {
+    pub fn new(key: &'a ForeignKey, is_deferred: bool) -> Validation<'a> {
+        Validation { key, is_deferred, required: Some(Keys::new()) }
+    }
+
+    pub async fn check(
+        &mut self,
+        context: &Context,
+        transaction: &Transaction,
+        child: &Rc<Table>,
+        rows: &[Vec<Value>],
+    ) -> Outcome<()> {
+        let key = self.key;
+        if self.required.take_if(|required| required.len() > MOST_REQUIRED_PARENTS).is_some() {
+            require_all_parents(context, transaction, key);
+        }
+        let mut keys: Keys = rows.iter().map(|row| key_of(&key.columns, row)).collect();
+        let mut protection = Protection::WholeIndex;
+        if let Some(required) = &mut self.required {
+            keys.retain(|values| required.insert(values.clone()));
+            protection = Protection::EachParent { wait: None };
+        }
+        let put_off = self.is_deferred.then(|| keys.clone());
+        match (verify_with(context, transaction, child, key, Side::Child, keys, protection).await, put_off) {
+            (Err(Failure::Sql(error)), Some(keys)) if error.code == code::FOREIGN_KEY_VIOLATION => {
+                put_off_children(context, child, key, keys, None);
+                Ok(())
+            }
+            (verified, _) => verified,
+        }
+    }
+}
+
+fn require_all_parents(context: &Context, transaction: &Transaction, key: &ForeignKey) {
+    let catalog = context.catalog();
+    let mut indexes = catalog.table(key.parent).indexes.iter();
+    let index = indexes.find(|index| index.oid == key.parent_index).expect("it cannot be dropped");
+    transaction.require_table(TableId(index.storage));
+}
+
+fn put_off_children(
+    context: &Context,
+    child: &Table,
+    key: &ForeignKey,
+    keys: Keys,
+    packed: Option<Rc<PackedKeys>>,
+) {
+    context.put_off(Obligation { constraint: key.oid, side: Side::Child, keys, turns: Vec::new(), packed });
+    context.state.borrow_mut().pending_checks.insert((key.oid, child.oid));
+}
+
+/// With a `wait` it locks what it relies on, and the caller must be ready to run the statement again.
+pub async fn verify(
+    context: &Context,
+    transaction: &Transaction,
+    child: &Rc<Table>,
+    key: &ForeignKey,
+    side: Side,
+    keys: Keys,
+    wait: Option<Wait>,
+) -> Outcome<()> {
+    verify_with(context, transaction, child, key, side, keys, Protection::EachParent { wait }).await
+}
+
+async fn verify_with(
+    context: &Context,
+    transaction: &Transaction,
+    child: &Rc<Table>,
+    key: &ForeignKey,
+    side: Side,
+    mut keys: Keys,
+    protection: Protection,
+) -> Outcome<()> {
+    let catalog = context.catalog();
+    if let Some(values) =
+        keys.iter().find(|it| is_mixed(it)).filter(|_| key.match_full && side == Side::Child)
+    {
+        let detail = "MATCH FULL does not allow mixing of null and nonnull key values.";
+        return Err(violation(context, &catalog, child, key, side, values).with_detail(detail).into());
+    }
+    keys.retain(|values| !values.iter().any(Value::is_null));
+    if keys.is_empty() {
+        return Ok(());
+    }
+    let parents = parent_keys(context, key, &keys)?;
+    transaction.guard_schema(TableId(key.parent));
+    if let Protection::EachParent { wait: Some(wait) } = protection {
+        if let [parent] = &parents[..] {
+            transaction.read_ahead(parent.clone());
+        }
+        hold_parents(transaction, &parents, wait).await?;
+    }
+    if protection != Protection::WholeIndex {
+        parents.iter().for_each(|parent| transaction.require_existence(parent));
+    }
+    let is_serializable = context.isolation.get() == "serializable";
+    let found = transaction
+        .get(&parents, if is_serializable { Columns::NONE.into() } else { Reading::Untracked })
+        .await?;
+    if let (Protection::EachParent { wait: Some(wait) }, Side::Child) = (protection, side)
+        && catalog.table(key.parent).indexes[0].oid != key.parent_index
+    {
+        // FOR UPDATE knows a parent only by the key of its row.
+        let rows: types::Result<Vec<Key>> =
+            found.iter().flatten().map(|entry| Layout::decode_entry(entry)).collect();
+        hold_parents(transaction, &rows?, wait).await?;
+    }
+    let missing = keys
+        .into_iter()
+        .zip(found)
+        .filter(|(_, parent)| parent.is_none())
+        .map(|(values, _)| values)
+        .collect();
+    let (layout, orphans) = children(context, transaction, child, key, &missing).await?;
+    let Some(orphan) = orphans.first() else { return Ok(()) };
+    let values = key_of(&key.columns, orphan);
+    // The error tells that there is no such parent, and a savepoint lets the transaction act on that.
+    transaction.get(&parent_keys(context, key, [&values])?, Columns::NONE).await?;
+    if let Protection::EachParent { wait: Some(wait) } = protection {
+        // Somebody may be about to delete it.
+        transaction.lock(&[layout.row_key(orphan, &mut Vec::new())], LockMode::Share, wait).await?;
+    }
+    Err(violation(context, &catalog, child, key, side, &values).into())
+}
+
+/// Keeps others from removing `parents`. Those of several constraints take one round trip if they are asked for together.
+async fn hold_parents(transaction: &Transaction, parents: &[Key], wait: Wait) -> Outcome<()> {
+    // Nobody can remove a key that this transaction has locked.
+    let exposed = parents.iter().filter(|parent| !transaction.holds_exclusively(parent));
+    let locks: Vec<Key> = exposed.map(existence_key).collect();
+    Ok(lock_rows(transaction, &locks, LockMode::Share, wait).await?)
+}
+
+/// Where the parents with these values would be, in the index that the foreign key refers to.
+fn parent_keys<'k>(
+    context: &Context,
+    key: &ForeignKey,
+    keys: impl IntoIterator<Item = &'k Vec<Value>, IntoIter: Clone>,
+) -> types::Result<Vec<Key>> {
+    let keys = keys.into_iter();
+    assert!(!keys.clone().flatten().any(Value::is_null), "an entry with a NULL has more to its key");
+    let catalog = context.catalog();
+    let parent = Binder::new(context, &catalog).layout(catalog.table(key.parent))?;
+    let index = parent.table.indexes.iter().position(|index| index.oid == key.parent_index);
+    let index = &parent.indexes[index.expect("it cannot be dropped")];
+    let place_in_key =
+        |part: &Expr| key.parent_columns.iter().position(|&place| Some(place) == part.as_slot());
+    let (order, mut scratch): (Vec<_>, _) =
+        (index.keys.iter().filter_map(place_in_key).collect(), Vec::new());
+    Ok(keys.map(|values| index.key(order.iter().map(|&place| &values[place]), &mut scratch)).collect())
+}
+
+/// An action's error may show a row of `child`, as its owner sees it.
+fn without_hidden_values(context: &Context, child: &Table, mut failure: Failure) -> Failure {
+    if let Failure::Sql(error) = &mut failure
+        && [code::NOT_NULL_VIOLATION, code::CHECK_VIOLATION, code::UNIQUE_VIOLATION]
+            .contains(&error.code.as_str())
+        && !context.may(Privileges::SELECT, child.oid)
+    {
+        error.detail = None;
+    }
+    failure
+}
+
+/// The keys that `changes` take away from parents and that call for an action, each with the key that replaces it.
+fn parents_acted_on(changes: &Changes, key: &ForeignKey) -> BTreeMap<Vec<Value>, Option<Vec<Value>>> {
+    let moved = moves(changes, &key.parent_columns).filter_map(|[old, new]| Some((old?, new)));
+    let has_action = |new: &Option<_>| {
+        (if new.is_some() { key.on_update } else { key.on_delete }) != ReferentialAction::NoAction
+    };
+    moved.filter(|(old, new)| has_action(new) && !old.iter().any(Value::is_null)).collect()
+}
+
+/// What `key` does to the children of a parent that `is_deleted`, or else is given another key.
+fn event_for_children(key: &ForeignKey, is_deleted: bool) -> Option<Event> {
+    match if is_deleted { key.on_delete } else { key.on_update } {
+        ReferentialAction::NoAction | ReferentialAction::Restrict => None,
+        ReferentialAction::Cascade if is_deleted => Some(Event::Delete),
+        _ => Some(Event::Update),
+    }
+}
+
+/// Changes the children of the parents in `changes` that were deleted or given another key. As in PostgreSQL, that is
+/// done as their table's owner, whose triggers, defaults and checks it runs. The children may be `known` already.
+async fn act(
+    statement: &Execution<'_>,
+    child: &Rc<Table>,
+    key: &ForeignKey,
+    changes: &Changes,
+    known: Option<Vec<Vec<Value>>>,
+    wait: Option<Wait>,
+) -> Outcome<Option<Changes>> {
+    let Execution { context, transaction, .. } = *statement;
+    let action = |new: &Option<Vec<Value>>| if new.is_some() { key.on_update } else { key.on_delete };
+    let moved = parents_acted_on(changes, key);
+    if moved.is_empty() {
+        return Ok(None);
+    }
+    if wait.is_some() {
+        table_locks::lock_for_writing(context, transaction, child.oid).await?;
+    }
+    let catalog = context.catalog();
+    let (layout, found) = match known {
+        Some(known) => (Binder::new(context, &catalog).layout(child)?, known),
+        None => children(context, transaction, child, key, &moved.keys().cloned().collect()).await?,
+    };
+    // What an action does could not be undone if the key then failed to be added. So the writer has to come again.
+    let changes_child =
+        |row: &Vec<Value>| action(&moved[&key_of(&key.columns, row)]) != ReferentialAction::Restrict;
+    if key.is_tentative() && found.iter().any(changes_child) {
+        return Err(transaction::Error::SchemaChanged.into());
+    }
+    if let Some(wait) = wait {
+        let keys: Vec<Key> = found.iter().map(|row| layout.row_key(row, &mut Vec::new())).collect();
+        lock_rows(transaction, &keys, LockMode::Write, wait).await?;
+    }
+    let owner = context.act_as_owner_of(child.oid)?;
+    if !child.triggers.is_empty() {
+        for event in moved.values().filter_map(|new| event_for_children(key, new.is_none())) {
+            statement.begin_operation(&layout, event, || key.columns.clone()).await?;
+        }
+    }
+    let mut rows = Vec::new();
+    for old in found {
+        statement.look_at_whole_row(&layout, || layout.row_key(&old, &mut Vec::new()));
+        let old_key = key_of(&key.columns, &old);
+        let values = match (action(&moved[&old_key]), &moved[&old_key]) {
+            (ReferentialAction::Cascade, None) => {
+                rows.push(Change::Row { old: Some(old), new: None });
+                continue;
+            }
+            (ReferentialAction::Cascade, Some(new_key)) => {
+                let parent_types =
+                    key.parent_columns.iter().map(|&place| changes.layout.table.columns[place].ty);
+                let mut values = Vec::new();
+                for ((value, from), &place) in new_key.iter().zip(parent_types).zip(&key.columns) {
+                    let column = &child.columns[place];
+                    let cast = types::Cast::find(from, column.ty, types::Coercion::Assignment);
+                    let cast = cast.ok_or_else(|| Error::unsupported("a cascade between these types"))?;
+                    values.push(cast.with_modifier(column.modifier).apply(value.clone(), context)?);
+                }
+                values
+            }
+            (ReferentialAction::SetNull, _) => vec![Value::Null; key.columns.len()],
+            (ReferentialAction::SetDefault, _) => {
+                let binder = Binder::new(context, &catalog);
+                let defaults =
+                    key.columns.iter().map(|&place| binder.default_value(child, &child.columns[place]));
+                let program = Program::internal(Plan::default(), defaults.collect::<Result<_, _>>()?, 0);
+                Box::pin(Execution::new(context, transaction, &program, &[]).collect()).await?.remove(0)
+            }
+            _ => {
+                drop(owner);
+                return Err(violation(context, &catalog, child, key, Side::Parent, &old_key).into());
+            }
+        };
+        let mut new = old.clone();
+        key.columns.iter().zip(values).for_each(|(&place, value)| new[place] = value);
+        if child.triggers.is_empty() {
+            complete_update(&layout, &mut new, context, |place| key.columns.contains(&place))?;
+        }
+        rows.push(Change::Row { old: Some(old), new: Some(new) });
+    }
+    let mut changes = Changes { layout, rows };
+    if child.triggers.is_empty() {
+        write(context, transaction, &changes, wait).await?;
+        statement.caller.inspect(|caller| caller.execution.note_written(&changes.layout));
+    } else {
+        Box::pin(statement.cascade_through_triggers(&mut changes, &key.columns, wait)).await?;
+    }
+    Ok(Some(changes).filter(|changes| !changes.rows.is_empty()))
+}
+
+/// The rows of `child` that have any of these keys.
+async fn children(
+    context: &Context,
+    transaction: &Transaction,
+    child: &Rc<Table>,
+    key: &ForeignKey,
+    keys: &Keys,
+) -> Outcome<(Rc<Layout>, Vec<Vec<Value>>)> {
+    let layout = Binder::new(context, &context.catalog()).layout(child)?;
+    if keys.is_empty() {
+        return Ok((layout, Vec::new()));
+    }
+    transaction.guard_schema(TableId(child.oid));
+    let column = |place: usize| Expr::slot(place, child.columns[place].ty);
+    let is_listed = |(part, &place): (usize, &usize)| {
+        let values: BTreeSet<_> = keys.iter().map(|values| values[part].clone()).collect();
+        let any = Op::Quantified { test: Box::new(Op::Compare(Comparison::Equal)), all: false, sorted: true };
+        Expr::test(
+            any,
+            vec![column(place), Expr::constant(values.into_iter().collect::<Value>(), Type::ANYARRAY)],
+        )
+    };
+    let parts = key.columns.iter().enumerate().filter(|(part, _)| keys.iter().all(|it| !it[*part].is_null()));
+    let plan = Plan::scan(layout.clone(), 0).filter(parts.map(is_listed).collect());
+    let mut program = Program::internal(plan, (0..layout.width()).map(column).collect(), layout.width());
+    optimize::program(&mut program);
+    let Node::Scan(scan) = &mut program.plan.node else { unreachable!("the filter moves into the scan") };
+    scan.reading = Reading::Required(key.columns.iter().map(|&place| place as u16).collect());
+    let mut rows = Box::pin(Execution::new(context, transaction, &program, &[]).collect()).await?;
+    rows.retain(|row| keys.contains(&key_of(&key.columns, row)));
+    Ok((layout, rows))
+}
+
+fn violation(
+    context: &Context,
+    catalog: &Catalog,
+    child: &Table,
+    key: &ForeignKey,
+    side: Side,
+    values: &[Value],
+) -> Error {
+    let parent = catalog.table(key.parent);
+    let (table, columns) =
+        if side == Side::Child { (child, &key.columns) } else { (&**parent, &key.parent_columns) };
+    let names: Vec<_> = columns.iter().map(|&place| table.columns[place].name.as_str()).collect();
+    let values: Vec<_> = columns
+        .iter()
+        .zip(values)
+        .map(|(&place, value)| show(value, table.columns[place].ty, context))
+        .collect();
+    let shown = match context.may(Privileges::SELECT, table.oid) {
+        true => format!("Key ({})=({})", names.join(", "), values.join(", ")),
+        false => "Key".to_owned(),
+    };
+    let (child, parent, constraint) = (&child.name, &parent.name, &key.name);
+    let (message, detail) = match side {
+        Side::Child => (
+            format!("insert or update on table \"{child}\" violates foreign key constraint \"{constraint}\""),
+            format!("{shown} is not present in table \"{parent}\"."),
+        ),
+        Side::Parent => (
+            format!(
+                "update or delete on table \"{parent}\" violates foreign key constraint \"{constraint}\" on table \"{child}\""
+            ),
+            format!("{shown} is still referenced from table \"{child}\"."),
+        ),
+    };
+    Error::new(code::FOREIGN_KEY_VIOLATION, message)
+        .with_detail(detail)
+        .with_table(child)
+        .with_constraint(constraint)
+}

@@ -1,0 +1,565 @@
+//! Tells the transaction's [trail](transaction::Trail) what statements do, so that a consumer is sent just that.
+//!
+//! Invariant: after each step, the rows of a published table satisfy its unique indexes. A subscriber checks them
+//! row by row, whereas a statement here is checked at its end.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+
+use catalog::{Catalog, Column, Generated, Object, Oid, Publication, Table};
+use context::failure::Outcome;
+use context::replication::{TEST_DECODING, past};
+use context::{Context, pace};
+use planner::plan::Layout;
+use protocol::{Audience, Epoch, HashMap, Key, KeyRange, TableId, codec};
+use serde::{Deserialize, Serialize};
+use transaction::{Following, Step, Transaction};
+use types::{Error, Result, Value, code};
+
+use crate::catalog_change::difference::publishing_key;
+use crate::{Change, Changes, complete_row, unique_violation};
+
+/// A larger statement is not worth putting in order for a table that probably nobody reads.
+const MOST_UNWATCHED_ROWS: usize = 1 << 18;
+/// About what it takes to put one row in order.
+const ORDERING_BYTES: usize = 512;
+
+/// What happened to a table as a whole.
+#[derive(Serialize, Deserialize)]
+pub enum Remark {
+    /// It has been changed or dropped, or has new storage. The earlier steps are told by this definition.
+    Redefined(Box<Definition>),
+    Truncated,
+    /// So many new rows have been put into this storage, which was empty.
+    Loaded {
+        storage: Oid,
+        rows: u64,
+    },
+    /// As `Loaded`, for rows that were staged. After the epoch `copied_after`, old rows and later writes may have been stored there too.
+    Appended {
+        storage: Oid,
+        rows: u64,
+        copied_after: Epoch,
+    },
+    /// Some of its updates are told as a delete and an insert. It was in no publication then.
+    Split,
+    /// As `Truncated`, by a statement that has one of these options.
+    TruncatedWith(Truncation),
+}
+
+/// The options of a `TRUNCATE`, which consumers are told. A subscriber restarts its own sequences by them.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub struct Truncation {
+    pub cascades: bool,
+    pub restarts_identity: bool,
+}
+
+/// All that a consumer's view of a table depends on.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Definition {
+    pub database: Oid,
+    pub table: Rc<Table>,
+    /// The types of its columns, and the schemas of all these.
+    pub surroundings: Vec<Object>,
+    /// Those that its transaction went on to change, or all if it dropped the table, without their other tables.
+    /// `None` for one that it created.
+    pub publications: BTreeMap<Oid, Option<Publication>>,
+}
+
+impl Definition {
+    /// As it is in `catalog`, with the publications that differ in `later`.
+    fn of([catalog, later]: [&Catalog; 2], table: Oid) -> Option<Definition> {
+        let Object::Table(table) = catalog.get(table)? else { return None };
+        let types = table.visible().flat_map(|(_, column)| column.user_types());
+        let (mut waiting, mut found) = (Vec::from_iter(types.chain([table.schema])), BTreeMap::new());
+        while let Some(oid) = waiting.pop() {
+            if let Some(object) = catalog.get(oid)
+                && found.insert(oid, object.clone()).is_none()
+                && let Object::Type(ty) = object
+            {
+                waiting.extend(object.fields().into_iter().flatten().flat_map(Column::user_types));
+                waiting.push(ty.schema);
+            }
+        }
+        let narrowed = |catalog: &Catalog, oid| {
+            let Object::Publication(it) = catalog.get(oid)? else { return None };
+            let tables = it.tables.get(&table.oid).copied().into_iter().collect();
+            Some(Publication { tables, ..Publication::clone(it) })
+        };
+        let all = catalog.publications().chain(later.publications());
+        let mut publications: BTreeMap<_, _> = all.map(|it| (it.oid, narrowed(catalog, it.oid))).collect();
+        // No later remark tells of a table that is gone.
+        publications.retain(|&oid, then| later.get(table.oid).is_none() || *then != narrowed(later, oid));
+        let surroundings = found.into_values().collect();
+        Some(Definition { database: catalog.database, table: table.clone(), surroundings, publications })
+    }
+}
+
+/// The oids of a catalog's published tables, and the names of its publications.
+struct Published(BTreeSet<Oid>, BTreeSet<String>);
+
+fn published(catalog: &Catalog) -> Rc<Published> {
+    // Every transaction that writes asks this. No table has the database's oid.
+    catalog.derived::<Published>(catalog.database).unwrap_or_else(|| {
+        let publications: Vec<_> = catalog.publications().collect();
+        let tables = catalog.tables().filter(|table| publications.iter().any(|it| it.includes(table)));
+        let names = publications.iter().map(|it| it.name.clone()).collect();
+        let published = Rc::new(Published(tables.map(|table| table.oid).collect(), names));
+        catalog.keep_derived(catalog.database, published.clone());
+        published
+    })
+}
+
+pub fn is_published(catalog: &Catalog, table: Oid) -> bool {
+    published(catalog).0.contains(&table)
+}
+
+/// A table that nobody watches may be published, or get a slot, before the commit. A slot may also come to ask for a
+/// publication that is made afterwards.
+fn decide(context: &Context, table: &Table) -> Following {
+    let catalog = context.catalog();
+    if catalog.is_temporary(table.schema) {
+        Following::Never
+    } else if is_published(&catalog, table.oid) || context.has_slot(|_, it| it.wants_all_tables) {
+        Following::Always
+    } else if context.has_slot(|_, _| true) {
+        Following::WhileItFits
+    } else {
+        Following::IfCheap
+    }
+}
+
+/// Whether the steps of `table` are given up before they take much memory.
+pub fn is_cheap(context: &Context, transaction: &Transaction, table: &Table) -> bool {
+    let following = transaction.following(TableId(table.oid)).unwrap_or_else(|| decide(context, table));
+    !matches!(following, Following::Always | Following::WhileItFits)
+}
+
+/// How much the steps of `table` may take before they are given up.
+pub fn most_bytes(context: &Context, transaction: &Transaction, table: &Table) -> usize {
+    if is_cheap(context, transaction, table) { transaction::MOST_OPTIONAL_STEP_BYTES } else { usize::MAX }
+}
+
+/// Whether a consumer is owed each change of `table`.
+pub fn is_watched(context: &Context, transaction: &Transaction, table: &Table) -> bool {
+    match transaction.following(TableId(table.oid)) {
+        Some(Following::Always) => true,
+        // It is too late, and the commit decides whether that matters.
+        Some(Following::GivenUp) => false,
+        _ => decide(context, table) == Following::Always,
+    }
+}
+
+/// Whether `table` is watched but in no publication. It may then get new storage, provided that its steps are staged too.
+pub fn may_stage_steps(context: &Context, transaction: &Transaction, table: &Table) -> bool {
+    is_watched(context, transaction, table)
+        && !is_published(&context.catalog(), table.oid)
+        && follows(context, transaction, table)
+}
+
+/// Whether `table` is to be rewritten only if one commit cannot hold its changes.
+pub fn is_rewritten_reluctantly(context: &Context, transaction: &Transaction, table: &Table) -> bool {
+    is_watched(context, transaction, table) || is_publication_missing(context)
+}
+
+/// It may come back with any table.
+fn is_publication_missing(context: &Context) -> bool {
+    context.has_slot_without_publication(|name| published(&context.catalog()).1.contains(name))
+}
+
+/// For updates of `table` that are to be told as deletes and inserts. A subscriber may be sent only one
+/// of the two, so the commit fails if the table is published first. The step that is returned stops a stream at a publication that is
+/// made later. `None` if a subscriber is waiting for the table already, or may be.
+pub fn split_updates(context: &Context, transaction: &Transaction, table: &Table) -> Option<Step> {
+    if is_published(&context.catalog(), table.oid) || is_publication_missing(context) {
+        return None;
+    }
+    require_unpublished(transaction, [table.oid, table.schema, context.catalog().database]);
+    Some(Step::Remark(TableId(table.oid), codec::encode(&Remark::Split).into()))
+}
+
+/// The commit fails if a publication gains one of these tables, schemas or databases first.
+fn require_unpublished(transaction: &Transaction, members: impl IntoIterator<Item = Oid>) {
+    let keys = members.into_iter().map(publishing_key);
+    keys.for_each(|key| transaction.require_range(KeyRange::with_prefix(key)));
+}
+
+#[inline]
+pub fn follows(context: &Context, transaction: &Transaction, table: &Table) -> bool {
+    transaction.follows(TableId(table.oid), || decide(context, table), || context.services.host.now_micros())
+}
+
+/// Fails a commit that has given up a table which is watched by now, so that no consumer is sent a net effect. The commit
+/// itself fails if a watcher comes later. `before` is the committed catalog that the transaction has worked from.
+pub async fn require_trail(context: &Context, transaction: &Transaction, before: &Catalog) -> Outcome<()> {
+    let (services, database) = (&context.services, context.database);
+    let mut slots = services.logical_slots().await?;
+    let present = services.database.begin_errand();
+    let latest = services.catalog(&present, database).await?;
+    // A slot starts only after the loads that are older than it.
+    let load_began = oldest_own_load(context, &present).await?;
+    slots.retain(|slot| {
+        let starts_later = slot.confirmed().is_none() && load_began.is_some_and(|it| it < slot.kept_after);
+        slot.state.database == database && !starts_later
+    });
+    let require_no_new_slot = |wants_all_tables| {
+        if load_began.is_none() {
+            transaction.require_no_slot_of(Audience { database, wants_all_tables });
+        }
+    };
+    for table in transaction.given_up_tables() {
+        let publishing = Publishing::of(transaction, [before, &context.catalog(), &latest], table.0);
+        if slots.iter().any(|slot| slot.state.plugin == TEST_DECODING) {
+            return Err(transaction::Error::SchemaChanged.into());
+        }
+        require_no_new_slot(true);
+        match publishing {
+            Publishing::NotYet(members) => require_unpublished(transaction, members),
+            Publishing::Withheld => {}
+            _ if slots.is_empty() => require_no_new_slot(false),
+            Publishing::ByAnother => return Err(transaction::Error::SchemaChanged.into()),
+            Publishing::BeforeOwnChange => {
+                let message =
+                    "a transaction cannot change a table that it has published after a very large write";
+                let error = Error::new(code::PROGRAM_LIMIT_EXCEEDED, message);
+                return Err(error.with_hint("Publish the table first, or last.").into());
+            }
+        }
+    }
+    Ok(())
+}
+
+/// When the first load of the transaction began that slots know of.
+async fn oldest_own_load(context: &Context, present: &Transaction) -> Outcome<Option<Epoch>> {
+    let leases = context.state.borrow().staged.leases.clone();
+    if leases.is_empty() {
+        return Ok(None);
+    }
+    let loads = past::open_loads(present, context.database).await?.into_iter();
+    Ok(loads.filter(|load| leases.iter().any(|it| it.storages == load.storages)).map(|load| load.began).min())
+}
+
+/// Whether a table that has been given up is published by the time of the commit.
+enum Publishing {
+    /// It would be if a publication gained one of these tables, schemas or databases.
+    NotYet(Vec<Oid>),
+    /// The transaction itself kept it out of its publications for all its changes.
+    Withheld,
+    /// The transaction itself has published it, and then changed it again.
+    BeforeOwnChange,
+    ByAnother,
+}
+
+impl Publishing {
+    /// The catalogs are the one that the transaction has worked from, its own, and the newest that is committed.
+    fn of(transaction: &Transaction, [before, own, latest]: [&Catalog; 3], table: Oid) -> Publishing {
+        // The transaction may have created, moved or dropped it.
+        let forms = [before, own].into_iter().filter_map(|catalog| match catalog.get(table)? {
+            Object::Table(table) => Some(table),
+            _ => None,
+        });
+        let includes = |catalog: &Catalog| forms.clone().any(|form| catalog.is_published(form));
+        let was_taken_out = includes(before) && (transaction.has_changed_publications() || !includes(own));
+        if includes(latest) && !was_taken_out {
+            Publishing::ByAnother
+        } else if is_published(own, table)
+            && transaction.following(TableId(table)) != Some(Following::Withheld)
+        {
+            Publishing::BeforeOwnChange
+        } else if includes(latest) {
+            Publishing::Withheld
+        } else {
+            Publishing::NotYet(forms.map(|form| form.schema).chain([table, own.database]).collect())
+        }
+    }
+}
+
+fn remark(transaction: &Transaction, table: Oid, remark: &Remark) {
+    transaction
+        .add_step_after_write(TableId(table), &Step::Remark(TableId(table), codec::encode(remark).into()));
+}
+
+/// Each table that has other storage in `after`, as it was and as it is.
+fn replaced<'a>(before: &'a Catalog, after: &'a Catalog) -> impl Iterator<Item = (&'a Table, &'a Table)> {
+    after.tables().filter_map(|new| match before.get(new.oid)? {
+        Object::Table(old) if old.indexes[0].storage != new.indexes[0].storage => Some((&**old, &**new)),
+        _ => None,
+    })
+}
+
+/// For a change of schema that has just been written. Whatever gives a table new storage and does not truncate it is a
+/// rewrite, of which a consumer is told nothing.
+pub fn note_schema_change(
+    context: &Context,
+    transaction: &Transaction,
+    [before, after]: [&Catalog; 2],
+    truncated: &BTreeMap<Oid, Truncation>,
+) {
+    let replaced: Vec<_> = replaced(before, after).filter(|it| follows(context, transaction, it.0)).collect();
+    let is_around = |it: &&Object| matches!(it, Object::Schema(_) | Object::Type(_) | Object::Publication(_));
+    let reaches_all = !before.objects().filter(is_around).eq(after.objects().filter(is_around));
+    for TableId(table) in transaction.followed_tables() {
+        if reaches_all || before.get(table) != after.get(table) {
+            note_redefinition(transaction, [before, after], table);
+        }
+    }
+    for (old, _) in replaced {
+        match truncated.get(&old.oid) {
+            None => {}
+            Some(&how) if how == Truncation::default() => remark(transaction, old.oid, &Remark::Truncated),
+            Some(&how) => remark(transaction, old.oid, &Remark::TruncatedWith(how)),
+        }
+    }
+    let [was, is] = [before, after].map(published);
+    if was.0.symmetric_difference(&is.0).any(|&table| before.get(table).and(after.get(table)).is_some()) {
+        transaction.note_change_of_publications(|TableId(it)| is.0.contains(&it) && !was.0.contains(&it));
+    }
+}
+
+fn note_redefinition(transaction: &Transaction, [before, after]: [&Catalog; 2], table: Oid) {
+    let [old, new] = [before, after].map(|catalog| Definition::of([catalog, after], table));
+    if let Some(old) = old.filter(|old| Some(old) != new.as_ref()) {
+        remark(transaction, table, &Remark::Redefined(Box::new(old)));
+    }
+}
+
+/// For a huge write whose new storage has just been written. Its table is given up if nothing tells the new rows there from
+/// copies of the old.
+pub fn note_new_storage(
+    context: &Context,
+    transaction: &Transaction,
+    after: &Catalog,
+    are_new_rows_known: bool,
+) {
+    for (old, _) in replaced(&context.catalog(), after) {
+        let is_followed = follows(context, transaction, old);
+        if !are_new_rows_known {
+            transaction.stop_following(TableId(old.oid));
+        } else if is_followed {
+            note_redefinition(transaction, [&context.catalog(), after], old.oid);
+        }
+    }
+}
+
+/// For a statement that has given a table empty storage, and has now filled that with new rows.
+pub fn note_load(
+    context: &Context,
+    transaction: &Transaction,
+    table: Oid,
+    rows: u64,
+    copied_after: Option<Epoch>,
+) {
+    let table = context.catalog().table(table).clone();
+    if follows(context, transaction, &table) {
+        let storage = table.indexes[0].storage;
+        let load = match copied_after.or(transaction.adopted_at(TableId(storage))) {
+            Some(copied_after) => Remark::Appended { storage, rows, copied_after },
+            None => Remark::Loaded { storage, rows },
+        };
+        remark(transaction, table.oid, &load);
+    }
+}
+
+/// For the rows of a load that is too small to be staged, which are about to be written.
+pub fn note_inserts(context: &Context, transaction: &Transaction, table: &Table, keys: Vec<Key>) {
+    if follows(context, transaction, table) {
+        for key in governor::paced(keys) {
+            transaction.add_step(TableId(table.oid), [None, Some(key)], None, governor::memory_left);
+        }
+    }
+}
+
+/// For changes that are about to be written.
+#[inline]
+pub(crate) fn note_changes(context: &Context, transaction: &Transaction, changes: &Changes) -> Result<()> {
+    if follows(context, transaction, &changes.layout.table) {
+        add_steps(context, transaction, changes)
+    } else {
+        Ok(())
+    }
+}
+
+fn add_steps(context: &Context, transaction: &Transaction, Changes { layout, rows }: &Changes) -> Result<()> {
+    let is_successor = |table: &Table| {
+        table.successor.as_ref().is_some_and(|it| it.table.indexes[0].storage == layout.indexes[0].storage.0)
+    };
+    if matches!(context.catalog().get(layout.table.oid), Some(Object::Table(table)) if is_successor(table)) {
+        return Ok(());
+    }
+    let is_worth_it = || match transaction.following(TableId(layout.table.oid)) {
+        Some(Following::WhileItFits) if rows.len() * ORDERING_BYTES < governor::memory_left() => true,
+        _ => is_watched(context, transaction, &layout.table),
+    };
+    if rows.len() > MOST_UNWATCHED_ROWS && !is_worth_it() {
+        transaction.stop_following(TableId(layout.table.oid));
+        return Ok(());
+    }
+    let mut steps = Steps {
+        context,
+        transaction,
+        layout,
+        rows,
+        parked: HashMap::default(),
+        has_split: false,
+        scratch: Vec::new(),
+    };
+    let has = |is_new| rows.iter().any(|change| sides(change)[usize::from(is_new)].is_some());
+    if rows.len() > 1
+        && has(false)
+        && has(true)
+        && !rows.iter().all(|change| keeps_unique_keys(layout, change))
+    {
+        return steps.add_in_order();
+    }
+    governor::paced(0..rows.len()).for_each(|place| steps.add(place));
+    Ok(())
+}
+
+/// Most updates do, and that is quickly seen.
+fn keeps_unique_keys(layout: &Layout, change: &Change) -> bool {
+    let [Some(old), Some(new)] = sides(change) else { return matches!(change, Change::Add { .. }) };
+    let mut unique = layout.indexes.iter().zip(&layout.table.indexes).filter(|it| it.1.is_unique());
+    unique.all(|(index, _)| {
+        index.predicate.is_empty()
+            && index.keys.iter().all(|key| key.as_slot().is_some_and(|it| old[it] == new[it]))
+    })
+}
+
+/// The row before and after. A delta has neither, and changes no key.
+fn sides(change: &Change) -> [Option<&[Value]>; 2] {
+    match change {
+        Change::Row { old, new } => [old.as_deref(), new.as_deref()],
+        Change::Add { .. } => [None, None],
+    }
+}
+
+/// The keys that `row` has in the unique indexes of its table.
+pub fn unique_keys(
+    context: &Context,
+    layout: &Layout,
+    row: &[Value],
+    scratch: &mut Vec<u8>,
+) -> Result<Vec<Key>> {
+    let mut keys = Vec::new();
+    for (index, _) in layout.table.indexes.iter().enumerate().filter(|it| it.1.is_unique() && it.1.ready) {
+        let entry = layout.entry(index, row, context, scratch)?;
+        keys.extend(entry.filter(|entry| entry.unique).map(|entry| entry.key));
+    }
+    Ok(keys)
+}
+
+/// One statement's changes to one table, on their way into the trail.
+struct Steps<'a> {
+    context: &'a Context,
+    transaction: &'a Transaction,
+    layout: &'a Layout,
+    rows: &'a [Change],
+    /// What has become of some of the rows ahead of their own steps, by their places. `None` if they are gone.
+    parked: HashMap<usize, Option<Vec<Value>>>,
+    has_split: bool,
+    scratch: Vec<u8>,
+}
+
+impl Steps<'_> {
+    fn add(&mut self, place: usize) {
+        let rows = self.rows;
+        match &rows[place] {
+            Change::Row { new, .. } => self.add_change(place, new.as_deref()),
+            Change::Add { key, .. } => self.transaction.add_step(
+                TableId(self.layout.table.oid),
+                [Some(key.clone()), Some(key.clone())],
+                None,
+                governor::memory_left,
+            ),
+        }
+    }
+
+    fn add_change(&mut self, place: usize, new: Option<&[Value]>) {
+        let (layout, scratch, parked) = (self.layout, &mut self.scratch, self.parked.remove(&place));
+        let found = parked.as_ref().and_then(|row| Some(layout.encode(row.as_ref()?, scratch)));
+        let old = parked.as_ref().map_or(sides(&self.rows[place])[0], Option::as_deref);
+        let [old, new] = [old, new].map(|row| row.map(|row| layout.row_key(row, scratch)));
+        if old.is_some() || new.is_some() {
+            self.transaction.add_step(TableId(layout.table.oid), [old, new], found, governor::memory_left);
+        }
+    }
+
+    fn unique_keys(&mut self, row: Option<&[Value]>) -> Result<Vec<Key>> {
+        row.map_or(Ok(Vec::new()), |row| unique_keys(self.context, self.layout, row, &mut self.scratch))
+    }
+
+    /// A row that takes a unique value comes after the one that gives it up.
+    fn add_in_order(&mut self) -> Result<()> {
+        let (rows, mut givers, mut taken) = (self.rows, HashMap::default(), HashMap::default());
+        for (place, change) in rows.iter().enumerate() {
+            pace(1);
+            let [old, new] = sides(change);
+            let (old, mut new) = (self.unique_keys(old)?, self.unique_keys(new)?);
+            givers.extend(old.iter().filter(|key| !new.contains(key)).map(|key| (key.clone(), place)));
+            new.retain(|key| !old.contains(key));
+            taken.extend(Some((place, new)).filter(|it| !it.1.is_empty()));
+        }
+        let (mut is_begun, mut is_done, mut waiting) =
+            (vec![false; rows.len()], vec![false; rows.len()], Vec::new());
+        for first in 0..rows.len() {
+            waiting.extend(Some(first).filter(|_| !is_begun[first]));
+            while let Some(&place) = waiting.last() {
+                pace(1);
+                is_begun[place] = true;
+                let Some(key) = taken.get_mut(&place).and_then(Vec::pop) else {
+                    self.add(place);
+                    is_done[place] = true;
+                    waiting.pop();
+                    continue;
+                };
+                match givers.get(&key) {
+                    Some(&giver) if !is_begun[giver] => waiting.push(giver),
+                    Some(&giver) if !is_done[giver] => self.park(giver, &key)?,
+                    _ => {}
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Rows have swapped unique values, so no order will do. The one at `place` first gives `key` up for a NULL.
+    fn park(&mut self, place: usize, key: &Key) -> Result<()> {
+        let (layout, context) = (self.layout, self.context);
+        let unparked = || sides(&self.rows[place])[0].map(<[Value]>::to_vec);
+        let Some(row) = self.parked.get(&place).cloned().unwrap_or_else(unparked) else { return Ok(()) };
+        let held = self.unique_keys(Some(&row))?;
+        if !held.contains(key) {
+            return Ok(());
+        }
+        for (column, _) in layout.table.visible().filter(|(_, column)| column.generated != Generated::Stored)
+        {
+            let mut parked = row.clone();
+            parked[column] = Value::Null;
+            if complete_row(layout, &mut parked, context).is_ok()
+                && let Ok(keys) = self.unique_keys(Some(&parked))
+                && keys.iter().all(|kept| kept != key && held.contains(kept))
+            {
+                self.add_change(place, Some(&parked));
+                self.parked.insert(place, Some(parked));
+                return Ok(());
+            }
+        }
+        // To delete the row and insert it again would wipe a subscriber's own columns, or stop one that gets no deletes.
+        if !std::mem::replace(&mut self.has_split, true) {
+            let remark = split_updates(context, self.transaction, &layout.table)
+                .ok_or_else(|| refuse_swap(layout, key, &row, context))?;
+            self.transaction.add_step_before_write(TableId(layout.table.oid), &remark);
+        }
+        self.add_change(place, None);
+        self.parked.insert(place, None);
+        Ok(())
+    }
+}
+
+/// PostgreSQL refuses every such statement.
+fn refuse_swap(layout: &Layout, key: &Key, row: &[Value], context: &Context) -> Error {
+    let index = layout.indexes.iter().position(|index| key.table() == Some(index.storage));
+    unique_violation(layout, index.expect("the key is of one of the indexes"), row, context).with_hint(
+        "A subscriber cannot swap unique values in one step. Give one of the rows an unused value first.",
+    )
+}

@@ -1,0 +1,118 @@
+//! When the writes of a WITH run.
+//!
+//! As in PostgreSQL, one that is read changes each row as it is asked for, and those that nobody has read come at the
+//! end, last first. But one is run whole unless its reader is sure to ask for every row.
+//!
+//! Invariant: each runs once, and to its end.
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+
+use catalog::Oid;
+use context::failure::Outcome;
+use planner::expression::Slot;
+use planner::plan::{Action, Node, Plan};
+use transaction::Wait;
+
+use super::apply::{Change, Changes, write};
+use crate::Execution;
+
+#[derive(Default)]
+pub(crate) struct Progress {
+    /// The WITH queries that have begun to take turns with their readers, and have not ended.
+    under_way: RefCell<BTreeSet<usize>>,
+    /// How many rows of a table had been changed when a write began that PostgreSQL too makes after all of those.
+    borders: RefCell<Vec<(Oid, usize)>>,
+}
+
+/// Whether `plan`, if it is run to its end, opens `scan` once and takes its rows one by one, all of them.
+fn drains(plan: &Plan, scan: &Plan) -> bool {
+    governor::work(1);
+    let passes_all = match &plan.node {
+        Node::With { .. } | Node::Project(_) | Node::Filter(_) => true,
+        Node::Write(write) => matches!(write.action, Action::Insert { on_conflict: None, .. }),
+        _ => false,
+    };
+    std::ptr::eq(plan, scan) || passes_all && drains(&plan.inputs[0], scan)
+}
+
+fn count_rows(all: &[Changes], table: Oid) -> usize {
+    all.iter().filter(|changes| changes.layout.table.oid == table).map(|changes| changes.rows.len()).sum()
+}
+
+impl Execution<'_> {
+    /// Whether `cte` is a write that takes turns with its reader, `scan`. It does only where that could show.
+    pub(crate) fn writes_in_turns(&self, cte: usize, scan: &Plan) -> bool {
+        let (program, nesting) = (self.program, &self.program.nesting);
+        let mut writes = program.ctes.iter().filter(|cte| cte.writes);
+        // A routine may want only the first row of a query.
+        let runs_to_its_end = program.tag != "SELECT" || self.caller.is_none();
+        program.ctes[cte].writes
+            && program.ctes[cte].references == 1
+            && (nesting.has_effects || nesting.is_interleaved || self.agenda.has_steps())
+            && (runs_to_its_end && drains(&program.plan, scan) || writes.any(|it| drains(&it.plan, scan)))
+    }
+
+    pub(crate) async fn write_in_turns(&self, cte: usize, slots: &[Slot]) -> Outcome<()> {
+        let is_first_run =
+            !self.ctes.borrow().contains_key(&cte) && self.with_writes.under_way.borrow_mut().insert(cte);
+        assert!(is_first_run, "a write runs once");
+        let body = &self.program.ctes[cte];
+        let (mut cursor, mut row) = (self.open(&body.plan), Vec::new());
+        while cursor.next().await? {
+            self.evaluate_all(&body.outputs, &mut row).await?;
+            self.emit_row(slots, &row).await;
+        }
+        self.with_writes.under_way.borrow_mut().remove(&cte);
+        // Nobody else wants its rows.
+        self.ctes.borrow_mut().insert(cte, Default::default());
+        Ok(())
+    }
+
+    pub(crate) async fn run_unread_writes(&self) -> Outcome<()> {
+        assert!(self.with_writes.under_way.borrow().is_empty(), "a write runs to its end");
+        let ctes = &self.program.ctes;
+        // When PostgreSQL runs a write that has a reader depends on its plan.
+        let first_with_reader = ctes.iter().position(|cte| cte.writes && cte.references > 0);
+        for cte in (0..ctes.len()).rev().filter(|&cte| ctes[cte].writes) {
+            if first_with_reader.is_none_or(|first| cte < first) {
+                let (written, gathered) = (self.interference.unchecked.borrow(), self.changes.borrow());
+                self.with_writes.borders.borrow_mut().extend(gathered.iter().map(|changes| {
+                    let table = changes.layout.table.oid;
+                    (table, count_rows(&written, table) + changes.rows.len())
+                }));
+            }
+            self.cte_rows(cte).await?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn has_borders(&self) -> bool {
+        !self.with_writes.borders.borrow().is_empty()
+    }
+
+    /// Writes `changes`, which follow those that were `written` early. No row gets a key that only a later write frees.
+    pub(super) async fn write_in_order(
+        &self,
+        changes: &mut Changes,
+        written: &[Changes],
+        wait: Option<Wait>,
+    ) -> Outcome<()> {
+        let (layout, mut rest) = (changes.layout.clone(), std::mem::take(&mut changes.rows));
+        let skipped = count_rows(written, layout.table.oid);
+        let last_to_free = rest.iter().rposition(|change| matches!(change, Change::Row { old: Some(_), .. }));
+        let ends: BTreeSet<usize> = (self.with_writes.borders.borrow().iter())
+            .filter(|&&(table, border)| table == layout.table.oid && border > skipped)
+            .map(|&(_, border)| border - skipped)
+            .filter(|&end| last_to_free.is_some_and(|last| end <= last))
+            .chain([rest.len()])
+            .collect();
+        for end in ends {
+            let later = rest.split_off(end - changes.rows.len());
+            let part = Changes { layout: layout.clone(), rows: std::mem::replace(&mut rest, later) };
+            write(self.context, self.transaction, &part, wait).await?;
+            changes.rows.extend(part.rows);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,141 @@
+//! `pg_catalog` and `information_schema`: tables computed from the catalog, and the functions that
+//! describe it. They have the columns of PostgreSQL 15.
+//!
+//! Invariant: a statement sees them as of its own catalog, so they always agree with what it can query.
+
+mod activity;
+mod definitions;
+mod dependencies;
+mod information_schema;
+mod inquiries;
+mod names;
+mod outline;
+mod pg_catalog;
+mod privileges;
+mod replication;
+mod roles;
+mod routines;
+
+use std::rc::Rc;
+
+use catalog::system::{INFORMATION_SCHEMA, PG_CATALOG, SYSTEM_SCHEMAS, SystemTable, TABLES, relation_oid};
+use catalog::{Catalog, Oid};
+use context::{Context, Introspection};
+use types::{Result, Type, Value};
+
+pub use self::definitions::mentions;
+pub use self::outline::{distinct_labels, expression_label};
+
+/// The oid and the name of the only one.
+pub const TABLESPACE: (Oid, &str) = (1663, "pg_default");
+
+/// The rows of `table` as this session sees them under `catalog`.
+pub async fn rows(table: &SystemTable, context: &Context, catalog: Rc<Catalog>) -> Result<Vec<Vec<Value>>> {
+    // Unlike the catalog's, these tables' numbers may be NULL.
+    let is_about_sessions = matches!(
+        table.name,
+        "pg_stat_activity"
+            | "pg_locks"
+            | "pg_replication_slots"
+            | "pg_stat_replication"
+            | "pg_stat_progress_copy"
+            | "pg_stat_progress_create_index"
+    );
+    let blank = if is_about_sessions { vec![Value::Null; table.columns.len()] } else { table.blank_row()? };
+    let mut rows = Rows { table, blank, rows: Vec::new() };
+    let sight = Sight { catalog: context.without_discarded_schemas(catalog), ..Sight::of(context) };
+    if let ("pg_class", Err(gap)) = (table.name, sight.catalog.check_whole()) {
+        context.report("WARNING", gap);
+    }
+    match table.name {
+        "pg_stat_activity" => context
+            .sessions(None)
+            .await
+            .into_iter()
+            .try_for_each(|it| sight.pg_stat_activity(it, &mut rows))?,
+        "pg_stat_progress_copy" | "pg_stat_progress_create_index" => {
+            context.sessions(None).await.into_iter().for_each(|it| sight.pg_stat_progress(it, &mut rows));
+        }
+        // They count work that is never done here.
+        "pg_stat_archiver" | "pg_stat_bgwriter" => rows.start(),
+        "pg_stat_database_conflicts" => sight.pg_stat_database(None, &mut rows),
+        "pg_stat_database" => sight.pg_stat_database(Some(&context.sessions(None).await), &mut rows),
+        "pg_stat_statements" => {
+            for ((runner, query), costs) in context.statement_costs().await {
+                sight.pg_stat_statements(runner, query, costs, &mut rows);
+            }
+        }
+        "pg_replication_slots" => {
+            sight.pg_replication_slots(&mut rows).await.map_err(|failure| failure.into_error(context))?
+        }
+        "pg_sequences" => {
+            sight.pg_sequences(&mut rows).await.map_err(|failure| failure.into_error(context))?
+        }
+        "pg_stat_replication" => sight.pg_stat_replication(&mut rows).await,
+        "pg_locks" => context.all_locks().await.iter().for_each(|lock| activity::pg_locks(lock, &mut rows)),
+        _ if table.schema() == PG_CATALOG => sight.pg_catalog(&mut rows),
+        _ => sight.information_schema(&mut rows),
+    }
+    Ok(rows.rows)
+}
+
+/// A system table being filled.
+struct Rows<'a> {
+    table: &'a SystemTable,
+    blank: Vec<Value>,
+    rows: Vec<Vec<Value>>,
+}
+
+impl Rows<'_> {
+    fn start(&mut self) {
+        self.rows.push(self.blank.clone());
+    }
+
+    fn set(&mut self, column: &str, value: Value) {
+        let place = self.table.columns.iter().position(|known| known.0 == column);
+        let place = place.unwrap_or_else(|| panic!("{} has no column {column}", self.table.name));
+        self.rows.last_mut().expect("a row has been started")[place] = value;
+    }
+}
+
+/// `row!(rows; a: 1, b: "x")` adds a row, and `row!(rows + c: 2)` sets more of its columns.
+macro_rules! row {
+    ($rows:ident; $($column:ident: $value:expr),* $(,)?) => {{
+        $rows.start();
+        row!($rows + $($column: $value),*);
+    }};
+    ($rows:ident + $($column:ident: $value:expr),* $(,)?) => {{
+        $($rows.set(stringify!($column), $value.into());)*
+    }};
+}
+use row;
+
+/// The catalog as one session sees it.
+pub struct Sight<'a> {
+    context: &'a Context,
+    catalog: Rc<Catalog>,
+    path: Rc<[String]>,
+}
+
+impl Sight<'_> {
+    pub fn of(context: &Context) -> Sight<'_> {
+        Sight { context, catalog: context.catalog(), path: context.search_path() }
+    }
+}
+
+/// Answers the casts and functions that ask about the catalog.
+pub struct CatalogFunctions;
+
+impl Introspection for CatalogFunctions {
+    fn object_name(&self, context: &Context, ty: Type, oid: u32) -> Option<String> {
+        Sight::of(context).object_name(ty, oid)
+    }
+
+    fn object_oid(&self, context: &Context, ty: Type, name: &str) -> Result<u32> {
+        Sight::of(context).object_oid(ty, name)
+    }
+
+    fn inquire(&self, context: &Context, function: &str, arguments: &[Value]) -> Result<Value> {
+        Sight::of(context).inquire(function, arguments)
+    }
+}

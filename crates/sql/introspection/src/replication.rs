@@ -1,0 +1,105 @@
+//! The system tables and functions about publications, slots and their consumers.
+
+use catalog::{Generated, IndexKind, Object, Oid, Publication, PublishedAction, Table};
+use context::failure::Outcome;
+use context::replication::{LogicalSlot, epoch_before, lsn_after};
+use types::{Lsn, Result, Value};
+
+use super::{Rows, Sight, row};
+
+/// A publication's members have no oids of their own, so they are counted from here.
+const FIRST_MEMBER: Oid = 7 << 29;
+
+impl Sight<'_> {
+    pub(super) fn publications(&self, rows: &mut Rows) {
+        let mut counted = FIRST_MEMBER..;
+        for publication in self.catalog.publications() {
+            let Publication { oid, ref name, ref actions, .. } = *publication;
+            let exists = |member: &&Oid| self.catalog.get(**member).is_some();
+            match rows.table.name {
+                "pg_publication" => {
+                    row!(rows; oid: oid, pubname: name.as_str(), pubowner: self.catalog.owner(oid),
+                        puballtables: publication.has_all_tables, pubviaroot: publication.is_via_root);
+                    for (action, name) in PublishedAction::ALL {
+                        rows.set(&format!("pub{name}"), actions.contains(&action).into());
+                    }
+                }
+                "pg_publication_rel" => {
+                    for &table in publication.tables.iter().filter(exists) {
+                        row!(rows; oid: counted.next(), prpubid: oid, prrelid: table);
+                    }
+                }
+                "pg_publication_namespace" => {
+                    for &schema in publication.schemas.iter().filter(exists) {
+                        row!(rows; oid: counted.next(), pnpubid: oid, pnnspid: schema);
+                    }
+                }
+                _ => self.tables_in(publication).for_each(|table| {
+                    let sent = table.visible().filter(|(_, column)| column.generated != Generated::Stored);
+                    row!(rows; pubname: name.as_str(), schemaname: self.schema_name(table.schema),
+                        tablename: table.name.as_str(), attnames: Value::from_iter(sent.map(|it| it.1.name.as_str())));
+                }),
+            }
+        }
+    }
+
+    fn tables_in<'a>(&'a self, publication: &'a Publication) -> impl Iterator<Item = &'a Table> {
+        self.catalog
+            .tables()
+            .map(|table| &**table)
+            .filter(|table| publication.sends(table) && !self.catalog.is_temporary(table.schema))
+    }
+
+    pub(super) fn inquire_about_replication(&self, function: &str, argument: &Value) -> Result<Value> {
+        if function == "pg_get_publication_tables" {
+            return Ok(self
+                .tables_in(self.catalog.publication(argument.text())?)
+                .map(|table| table.oid)
+                .collect());
+        }
+        let table = match self.catalog.get(argument.int() as Oid) {
+            Some(Object::Table(table)) => Some(table),
+            _ => None,
+        };
+        if function == "pg_relation_is_publishable" {
+            return Ok(table.is_some_and(|table| !table.options.is_unlogged).into());
+        }
+        let index = table.filter(|table| !table.has_full_identity).map(|table| &table.indexes[0]);
+        Ok(index.filter(|index| index.kind == IndexKind::PrimaryKey).map(|index| index.oid).into())
+    }
+
+    /// A slot that is not logical, such as a continuous backup's, is shown as a physical one.
+    pub(super) async fn pg_replication_slots(&self, rows: &mut Rows<'_>) -> Outcome<()> {
+        let services = &self.context.services;
+        let (slots, (uses, _)) = (services.database.slots().await?, services.slots_in_use().await);
+        for (name, slot) in slots {
+            let logical = LogicalSlot::from_topology(&name, &slot);
+            let name = logical.as_ref().map_or(name, |logical| logical.name.clone());
+            let used = uses.iter().find(|used| logical.is_some() && used.slot == name);
+            let flushed = used.and_then(|used| used.progress).map(|(_, flushed)| Lsn(flushed));
+            let confirmed = logical.as_ref().and_then(LogicalSlot::confirmed).max(flushed);
+            let is_lost = services.has_lost_log_after(confirmed.map_or(slot.after, epoch_before)).await;
+            row!(rows; slot_name: name, slot_type: "physical", temporary: false, two_phase: false,
+                active: used.is_some(), active_pid: used.map(|used| used.process_id), confirmed_flush_lsn: confirmed,
+                restart_lsn: (!is_lost).then(|| lsn_after(slot.after)), wal_status: if is_lost { "lost" } else { "reserved" });
+            if let Some(LogicalSlot { state, .. }) = logical {
+                row!(rows + slot_type: "logical", plugin: state.plugin, temporary: state.is_temporary,
+                    datoid: state.database, database: self.database_name(state.database));
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) async fn pg_stat_replication(&self, rows: &mut Rows<'_>) {
+        for used in self.context.services.slots_in_use().await.0 {
+            let Some((sent, flushed)) = used.progress else { continue };
+            let Some(session) = self.context.sessions(Some(used.process_id)).await.pop() else { continue };
+            row!(rows; pid: used.process_id, usesysid: session.role, usename: session.user,
+                application_name: session.application);
+            if self.may_watch(session.role) {
+                row!(rows + state: "streaming", sent_lsn: Lsn(sent), write_lsn: Lsn(flushed), flush_lsn: Lsn(flushed),
+                    replay_lsn: Lsn(flushed), sync_priority: 0, sync_state: "async");
+            }
+        }
+    }
+}
