@@ -35,6 +35,7 @@ lint:
 	@scripts/install-packages test
 	scripts/list-known-issues --check
 	scripts/lint-python
+	scripts/check-layers
 	cargo fmt --all --check
 	cargo clippy --release --locked --workspace --all-targets -- --deny warnings
 
