@@ -4,7 +4,7 @@ mod file;
 mod memory;
 
 pub use file::FileDisk;
-pub use memory::MemoryDisk;
+pub use memory::{Bit, MemoryDisk};
 
 use protocol::NodeId;
 use std::io;
@@ -19,6 +19,8 @@ pub enum Operation {
     Write { file: FileId, offset: u64, bytes: Vec<u8> },
     /// Durable before the next operation starts.
     Remove { file: FileId },
+    /// Like `Remove`, but the bytes stay on the disk under another name, for an operator.
+    SetAside { file: FileId },
 }
 
 /// What a process leaves to the next.
@@ -62,7 +64,12 @@ pub trait Disk: Send {
     /// Every file, with its length.
     fn files(&self) -> io::Result<Vec<(FileId, u64)>>;
 
+    /// Reads through the page cache. Only for bytes that are known to be durable.
     fn read(&self, file: FileId, offset: u64, length: usize) -> io::Result<Vec<u8>>;
+
+    /// The first `length` bytes of a file, as a reboot would find them. After a failed sync Linux keeps the pages that
+    /// it could not write and marks them clean, so the cache shows bytes that no later sync will ever write.
+    fn read_durable(&self, file: FileId, length: usize) -> io::Result<Vec<u8>>;
 
     /// Returns once the batch is durable.
     fn execute(&mut self, batch: Vec<Operation>) -> io::Result<()>;

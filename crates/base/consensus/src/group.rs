@@ -15,6 +15,7 @@ mod rollback_counter;
 mod tally;
 
 pub use incarnation::{PUT_BACK, REPLACED, SUPERSEDED};
+pub(crate) use recovery::recency;
 
 use crate::log::{Ballot, Log};
 use crate::{Config, Disk};
@@ -269,6 +270,9 @@ impl Group {
         let is_sound = outcome.is_ok() && self.recovery.is_none() && self.log().synced() >= self.rejoined_at;
         self.raft.mut_store().bear_witness(self.config.me, is_sound)?;
         outcome?;
+        if is_sound {
+            self.raft.mut_store().dispose_of_stranded_files();
+        }
         self.syncing_since =
             self.syncing_since.or(Some(context.now)).filter(|_| self.log().unsynced_bytes() > 0);
         self.disk_hangs = self.syncing_since.is_some_and(|since| context.now - since > LONGEST_SYNC);

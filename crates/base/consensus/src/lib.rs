@@ -15,7 +15,7 @@ mod disk;
 mod group;
 mod log;
 
-pub use disk::{Disk, FileDisk, FileId, MemoryDisk, Operation, Witness};
+pub use disk::{Bit, Disk, FileDisk, FileId, MemoryDisk, Operation, Witness};
 pub use group::{Event, Group, PUT_BACK, REPLACED, SUPERSEDED};
 
 use bytes::Bytes;

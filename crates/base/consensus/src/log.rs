@@ -150,6 +150,14 @@ impl Log {
         Ok(())
     }
 
+    /// To be called while the replica has caught up with its peers, and all that it copied from them is durable.
+    pub fn dispose_of_stranded_files(&mut self) {
+        if self.segments.has_stranded() {
+            let index = self.synced_index();
+            self.segments.dispose_of_stranded(Position { index, term: self.term_at(index).unwrap_or(0) });
+        }
+    }
+
     fn has_unsynced_incarnations(&self) -> bool {
         self.synced_incarnations != self.index.incarnations
     }

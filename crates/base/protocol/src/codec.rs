@@ -26,6 +26,10 @@ pub const MAX_ROW_BYTES: usize = 64 << 20;
 #[error("malformed bytes")]
 pub struct Malformed;
 
+/// Ends the message about stored bytes that pass their checksum and cannot be decoded. They are not damaged.
+pub const TOO_NEW: &str =
+    "this release cannot read; a later one wrote it, so run that one. The files are left as they are";
+
 pub fn encode_into<T: Serialize>(value: &T, out: &mut Vec<u8>) {
     postcard::to_io(value, out).expect("writing to memory cannot fail");
 }

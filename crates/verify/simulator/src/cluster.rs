@@ -340,10 +340,10 @@ impl Cluster {
             self.world.kill(feeder_of(id), machine_lives);
         }
         self.planners.remove(&id).into_iter().for_each(|planner| self.world.kill(planner, machine_lives));
-        if let Some(disk) = self.disks.get(&id) {
-            let witness = disk.witness().filter(|_| machine_lives);
-            disk.lose_power(&mut self.dice);
-            disk.set_witness(witness);
+        match self.disks.get(&id) {
+            Some(disk) if machine_lives => disk.lose_process(&mut self.dice),
+            Some(disk) => disk.lose_power(&mut self.dice),
+            None => {}
         }
     }
 

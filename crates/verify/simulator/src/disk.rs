@@ -52,6 +52,14 @@ impl Disk {
         }
     }
 
+    /// The same, but the machine keeps its page cache and the witness.
+    pub fn lose_process(&self, dice: &mut Dice) {
+        match self {
+            Disk::Log(disk) => disk.lose_process(&mut dice.0),
+            Disk::Rows(disk) => disk.crash(&mut dice.0),
+        }
+    }
+
     /// What the machine remembers of a log, for as long as it has power.
     pub fn witness(&self) -> Option<Witness> {
         self.log()?.witness()
@@ -73,7 +81,7 @@ impl Disk {
 
     pub fn corrupt(&self, dice: &mut Dice) {
         match self {
-            Disk::Log(disk) => disk.corrupt(&mut dice.0),
+            Disk::Log(disk) => _ = disk.corrupt(&mut dice.0),
             Disk::Rows(disk) => disk.corrupt(&mut dice.0),
         }
     }

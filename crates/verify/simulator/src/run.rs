@@ -330,7 +330,7 @@ impl Run {
                 *replica,
                 consensus::Timing::RELAXED,
             );
-            let log = consensus::Group::open(config, Box::new(disk.clone()));
+            let log = consensus::Group::open(config, Box::new(disk.copy()));
             log.is_ok_and(|log| {
                 position.index <= log.base().index || log.term_at(position.index) == Some(position.term)
             })

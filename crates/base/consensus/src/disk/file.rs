@@ -1,6 +1,7 @@
 //! A real directory, written and synced by a thread of its own.
 
 use super::{Disk, FileId, Operation, Witness};
+use rustix::fs::{Advice, OFlags, fadvise, fcntl_setfl};
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::FileExt;
@@ -10,6 +11,8 @@ use std::task::Waker;
 use std::thread::{self, JoinHandle};
 
 const EXTENSION: &str = ".log";
+/// A direct read's buffer, offset and length must be multiples of the device's block size, which divides this.
+const DIRECT_ALIGNMENT: usize = 4096;
 
 pub struct FileDisk {
     directory: PathBuf,
@@ -54,6 +57,15 @@ impl Disk for FileDisk {
         let mut bytes = vec![0; length];
         let result = File::open(&path).and_then(|file| file.read_exact_at(&mut bytes, offset));
         result.map(|()| bytes).map_err(|error| naming(&path, error))
+    }
+
+    fn read_durable(&self, file: FileId, length: usize) -> io::Result<Vec<u8>> {
+        let path = path_of(&self.directory, file);
+        match read_directly(&path, length) {
+            // The file system has no direct reads. `Writer::open` has asked it to drop the file's cached pages.
+            Err(error) if error.kind() == io::ErrorKind::InvalidInput => self.read(file, 0, length),
+            read => read.map_err(|error| naming(&path, error)),
+        }
     }
 
     fn execute(&mut self, batch: Vec<Operation>) -> io::Result<()> {
@@ -117,7 +129,9 @@ impl Writer {
         }
         // A killed process leaves writes in the page cache, and we are about to count on them.
         for (file, _) in list(path)? {
-            File::open(path_of(path, file))?.sync_data()?;
+            let file = File::open(path_of(path, file))?;
+            file.sync_data()?;
+            fadvise(&file, 0, None, Advice::DontNeed)?;
         }
         Ok(Writer { path: path.to_owned(), directory, current: None })
     }
@@ -131,6 +145,13 @@ impl Writer {
                 Operation::Remove { file } => {
                     self.current.take_if(|(current, _)| *current == file);
                     fs::remove_file(path_of(&self.path, file))?;
+                    self.directory.sync_all()?;
+                }
+                Operation::SetAside { file } => {
+                    // A log that starts again from nothing uses the same numbers again.
+                    let path = path_of(&self.path, file);
+                    let mut names = (1..).map(|count| path.with_extension(format!("damaged-{count}")));
+                    fs::rename(&path, names.find(|name| !name.exists()).expect("the names never end"))?;
                     self.directory.sync_all()?;
                 }
             }
@@ -158,6 +179,23 @@ impl Writer {
     fn sync(&self) -> io::Result<()> {
         self.current.as_ref().map_or(Ok(()), |(_, file)| file.sync_data())
     }
+}
+
+/// Reads past the page cache. To drop the cached pages is not enough, since Linux keeps those that any process has mapped.
+fn read_directly(path: &Path, length: usize) -> io::Result<Vec<u8>> {
+    let file = File::open(path)?;
+    fcntl_setfl(&file, OFlags::DIRECT)?;
+    let blocks_length = length.next_multiple_of(DIRECT_ALIGNMENT);
+    let mut buffer = vec![0; blocks_length + DIRECT_ALIGNMENT];
+    let start = buffer.as_ptr().align_offset(DIRECT_ALIGNMENT);
+    let (blocks, mut filled) = (&mut buffer[start..start + blocks_length], 0);
+    while filled < length {
+        match file.read_at(&mut blocks[filled..], filled as u64)? {
+            0 => return Err(io::ErrorKind::UnexpectedEof.into()),
+            count => filled += count,
+        }
+    }
+    Ok(blocks[..length].to_vec())
 }
 
 fn path_of(directory: &Path, file: FileId) -> PathBuf {

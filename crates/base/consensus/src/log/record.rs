@@ -4,7 +4,7 @@
 //! in a recycled file from its earlier use never passes for a record.
 
 use protocol::NodeId;
-use protocol::codec;
+use protocol::codec::{self, Malformed};
 use protocol::message::replication::{Base, Incarnation, LogEntry, Override};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -84,14 +84,21 @@ impl Salt {
         frame[4..].copy_from_slice(&crc32c::crc32c_append(self.0, payload).to_le_bytes());
     }
 
-    /// The value at the start of `bytes` and its framed length, unless it is torn, corrupt or stale.
-    pub fn unframe<T: DeserializeOwned>(self, bytes: &[u8]) -> Option<(T, usize)> {
+    /// The value at the start of `bytes` and its framed length. `None` if it is torn, corrupt or stale.
+    /// It fails if the checksum is right and the value cannot be decoded, which means that a later release wrote it.
+    pub fn unframe<T: DeserializeOwned>(self, bytes: &[u8]) -> Result<Option<(T, usize)>, Malformed> {
+        let Some(payload) = self.sound_payload(bytes) else { return Ok(None) };
+        Ok(Some((codec::decode(payload)?, FRAME_BYTES + payload.len())))
+    }
+
+    fn sound_payload(self, bytes: &[u8]) -> Option<&[u8]> {
         let (length, rest) = bytes.split_first_chunk()?;
         let (checksum, rest) = rest.split_first_chunk()?;
         let payload = rest.get(..u32::from_le_bytes(*length) as usize)?;
         if crc32c::crc32c_append(self.0, payload) != u32::from_le_bytes(*checksum) {
             return None;
         }
-        Some((codec::decode(payload).ok()?, FRAME_BYTES + payload.len()))
+        // With a salt of zero, the zeros after the last record would pass for an empty one.
+        (!payload.is_empty()).then_some(payload)
     }
 }

@@ -4,14 +4,18 @@
 //! earlier than the last completed sync. After corruption it may be any, which makes a corrupt disk
 //! just an old one, and the group's rule for old disks repairs it.
 //!
+//! The files beyond a damaged record are *stranded*. They may have the last copy of their entries, so they stay until the
+//! replica has caught up with its peers. They are removed if that has brought the entries back, and otherwise set aside.
+//!
 //! A sync that need not touch a file's length is several times faster, so files are filled with
 //! zeros a little ahead of the records, and reused when the log is trimmed.
 
 use super::index::{Index, Location};
 use super::record::{HEADER_BYTES, Header, Record, Salt, Versioned};
+use crate::group::recency;
 use crate::{Config, Disk, FileId, Operation};
 use protocol::codec::{self, FORMAT_VERSION};
-use protocol::{Fatal, NodeId};
+use protocol::{Fatal, NodeId, Position};
 use std::collections::VecDeque;
 
 /// Trimmed files that are kept for reuse. Any more are removed.
@@ -42,6 +46,8 @@ pub struct Segments {
     /// where an intact record beyond a torn one could come back to life behind a new one.
     writable: bool,
     spare: VecDeque<File>,
+    /// Each stranded file, with the last entry of the run that it is part of. `None` if its header is unreadable.
+    stranded: Vec<(FileId, Option<Position>)>,
     /// Above every sequence number and file id on the disk.
     next_number: u64,
     batch: Vec<Operation>,
@@ -56,18 +62,25 @@ impl Segments {
             chain: VecDeque::new(),
             writable: false,
             spare: VecDeque::new(),
+            stranded: Vec::new(),
             next_number: 1,
             batch: Vec::new(),
         }
     }
 
-    /// Finds the newest whole log on `disk`. The first batch removes every other file.
+    /// Finds the newest whole log on `disk`. The first batch removes every other file that is not stranded.
     pub fn replay(config: &Config, disk: &dyn Disk) -> Result<(Segments, Index), Fatal> {
         let mut segments = Segments::new(config);
         let files = disk.files()?;
         let mut found = Vec::new();
         for &(id, length) in &files {
-            found.extend(segments.read_header(disk, File { id, length })?);
+            match segments.read_header(disk, File { id, length })? {
+                Some(segment) => found.push(segment),
+                None if disk.read_durable(id, length as usize)?.iter().all(|byte| *byte == 0) => {
+                    segments.batch.push(Operation::Remove { file: id });
+                }
+                None => segments.stranded.push((id, None)),
+            }
         }
         found.sort_by_key(|segment| segment.header.sequence);
         let numbers = files.iter().map(|(id, _)| id.0).chain(found.last().map(|last| last.header.sequence));
@@ -75,13 +88,17 @@ impl Segments {
 
         let mut runs: Vec<(VecDeque<Segment>, Index)> = Vec::new();
         for mut segment in found {
-            let previous = runs.last().and_then(|(chain, _)| chain.back());
-            if previous.map(|last| (last.header.sequence, last.end)) != Some(segment.header.previous) {
-                runs.push((VecDeque::new(), Index::starting_at(&segment.header)));
-            }
-            let (chain, index) = runs.last_mut().expect("a run was begun");
-            segment.replay(disk, index)?;
+            // A segment that was begun after damage continues a run from before the stranded ones.
+            let continued = runs.iter().rposition(|(chain, _)| {
+                chain.back().map(|last| (last.header.sequence, last.end)) == Some(segment.header.previous)
+            });
+            let (mut chain, mut index) = match continued {
+                Some(run) => runs.remove(run),
+                None => (VecDeque::new(), Index::starting_at(&segment.header)),
+            };
+            segment.replay(disk, &mut index)?;
             chain.push_back(segment);
+            runs.push((chain, index));
         }
         // Earlier runs are as a rule just spare files, and a run is seldom whole before its last trim.
         if runs.last().is_some_and(|(_, index)| !index.is_whole()) {
@@ -89,16 +106,45 @@ impl Segments {
                 "the log has a gap, from a crash or from corruption; the peers will make up for it"
             );
         }
-        let (chain, index) = runs.into_iter().rfind(|(_, index)| index.is_whole()).unwrap_or_default();
-        let strays = files.iter().filter(|(id, _)| chain.iter().all(|segment| segment.file.id != *id));
-        segments.batch = strays.map(|&(file, _)| Operation::Remove { file }).collect();
+        let newest_whole = runs.iter().rposition(|(_, index)| index.is_whole());
+        let (chain, index) = newest_whole.map(|run| runs.remove(run)).unwrap_or_default();
+        for (run, run_index) in runs {
+            segments.stranded.extend(run.iter().map(|segment| (segment.file.id, Some(run_index.last()))));
+        }
+        segments.remove_stranded_through(index.last());
         segments.chain = chain;
         Ok((segments, index))
     }
 
+    /// Removes the stranded files that have nothing more recent than `last`, the end of a durable log.
+    fn remove_stranded_through(&mut self, last: Position) {
+        let is_covered = |end: Position| recency(end) <= recency(last);
+        let covered = self.stranded.extract_if(.., |(_, end)| end.is_some_and(is_covered));
+        self.batch.extend(covered.map(|(file, _)| Operation::Remove { file }));
+    }
+
+    /// To be called once the log has all that its peers could give, and is durable up to `last`.
+    pub fn dispose_of_stranded(&mut self, last: Position) {
+        self.remove_stranded_through(last);
+        for (file, end) in self.stranded.drain(..) {
+            tracing::error!(
+                file = file.0,
+                ?end,
+                ?last,
+                "setting aside a log file that may have entries which no peer has"
+            );
+            self.batch.push(Operation::SetAside { file });
+        }
+    }
+
+    pub fn has_stranded(&self) -> bool {
+        !self.stranded.is_empty()
+    }
+
     fn read_header(&self, disk: &dyn Disk, file: File) -> Result<Option<Segment>, Fatal> {
-        let bytes = disk.read(file.id, 0, file.length.min(HEADER_BYTES) as usize)?;
-        let Some(((version, header), end)) = Salt::HEADER.unframe::<Versioned>(&bytes) else {
+        let bytes = disk.read_durable(file.id, file.length.min(HEADER_BYTES) as usize)?;
+        let versioned = Salt::HEADER.unframe::<Versioned>(&bytes).map_err(|_| too_new(file.id, 0))?;
+        let Some(((version, header), end)) = versioned else {
             return Ok(None);
         };
         let header = codec::decode::<Header>(&header).ok().filter(|_| version == FORMAT_VERSION);
@@ -202,6 +248,7 @@ impl Segments {
         let bytes = disk.read(segment.file.id, first.offset, length)?;
         let unframe = |location: &Location| {
             let record = segment.salt().unframe(&bytes[(location.offset - first.offset) as usize..]);
+            let record = record.map_err(|_| too_new(segment.file.id, location.offset))?;
             record.map(|(record, _)| record).ok_or_else(|| {
                 let (file, offset) = (segment.file.id.0, location.offset);
                 Fatal(format!(
@@ -217,14 +264,20 @@ impl Segments {
     }
 }
 
+fn too_new(FileId(file): FileId, offset: u64) -> Fatal {
+    Fatal(format!("log file {file} has a record at byte {offset} that {}", codec::TOO_NEW))
+}
+
 impl Segment {
     fn salt(&self) -> Salt {
         Salt::new(self.header.cluster, self.header.sequence)
     }
 
     fn replay(&mut self, disk: &dyn Disk, index: &mut Index) -> Result<(), Fatal> {
-        let (bytes, salt) = (disk.read(self.file.id, 0, self.file.length as usize)?, self.salt());
-        while let Some((record, length)) = salt.unframe(&bytes[self.end as usize..]) {
+        let (bytes, salt) = (disk.read_durable(self.file.id, self.file.length as usize)?, self.salt());
+        while let Some((record, length)) =
+            salt.unframe(&bytes[self.end as usize..]).map_err(|_| too_new(self.file.id, self.end))?
+        {
             index.apply(
                 &record,
                 Location { sequence: self.header.sequence, offset: self.end, length: length as u32 },

@@ -1,5 +1,6 @@
 //! Stories of one group, told in simulated time.
 
+mod disks;
 mod duplicates;
 mod reader;
 mod storm;

@@ -1,0 +1,100 @@
+//! Failed syncs, damaged files, and files of a later release.
+
+use crate::running;
+use crate::world::{CLUSTER, World, tiny};
+use consensus::{Bit, Disk, FileId, Group, MemoryDisk, Operation};
+
+/// Where the records of a file end, and its padding begins.
+fn end_of_records(contents: &[u8]) -> usize {
+    let mut end = 0;
+    while let Some(length @ 1..) = contents[end..].first_chunk().map(|it| u32::from_le_bytes(*it)) {
+        end += 8 + length as usize;
+    }
+    end
+}
+
+fn contents(disk: &MemoryDisk) -> Vec<Vec<u8>> {
+    let read = |(file, length)| disk.read_durable(file, length as usize).unwrap();
+    disk.files().unwrap().into_iter().map(read).collect()
+}
+
+fn has(files: Vec<Vec<u8>>, text: &str) -> bool {
+    files.iter().any(|file| file.windows(text.len()).any(|window| window == text.as_bytes()))
+}
+
+/// Its logs take several files each, and end with "precious".
+fn with_long_logs() -> World {
+    let mut world = running();
+    (0..40).for_each(|number| _ = world.commit(&format!("{number:50}")));
+    world.commit("precious");
+    world.run(50);
+    (0..3).for_each(|node| world.crash(node));
+    world
+}
+
+const IN_THE_FIRST_FILE: Bit = Bit { file: FileId(1), offset: 40, mask: 1 };
+
+#[test]
+fn commits_after_a_failed_sync_outlast_a_loss_of_power() {
+    let mut world = running();
+    world.disks.iter().for_each(MemoryDisk::fail_next_sync);
+    world.disk_speed = 0.0;
+    world.group(0).propose("never synced".into());
+    world.run(10);
+    world.disk_speed = 1.0;
+    for node in 0..3 {
+        assert!(world.disks[node].has_pending_sync());
+        world.disks[node].complete_sync();
+        world.disks[node].lose_process(&mut world.random);
+        world.start(node);
+    }
+    let position = world.commit("acknowledged");
+    world.run(50);
+    for node in 0..3 {
+        world.crash(node);
+        world.start(node);
+        assert_eq!(world.group(node).term_at(position.index), Some(position.term), "on replica {node}");
+    }
+}
+
+#[test]
+fn the_files_beyond_damage_stay_until_the_peers_have_given_their_entries_back() {
+    let mut world = with_long_logs();
+    let (last_file, _) = *world.disks[0].files().unwrap().last().unwrap();
+    world.disks[0].flip(IN_THE_FIRST_FILE);
+    world.start(0);
+    world.run(500);
+    assert!(has(contents(&world.disks[0]), "precious"));
+
+    (1..3).for_each(|node| world.start(node));
+    world.run_until(|world| world.is_ready(0));
+    world.run(50);
+    assert!(world.disks[0].files().unwrap().iter().all(|(file, _)| *file != last_file));
+    assert!(world.disks[0].files_set_aside().is_empty() && has(contents(&world.disks[0]), "precious"));
+}
+
+#[test]
+fn entries_that_no_peer_has_are_set_aside_for_an_operator() {
+    let mut world = with_long_logs();
+    world.forget_commits();
+    for node in 0..3 {
+        world.disks[node].flip(Bit { file: FileId(3), offset: 300, mask: 1 });
+        world.start(node);
+    }
+    world.run(1000);
+    assert!(world.disks.iter().all(|disk| has(disk.files_set_aside(), "precious")));
+}
+
+#[test]
+fn a_sound_record_of_an_unknown_kind_is_refused() {
+    let mut disk = running().disks[0].copy();
+    let (file, payload) = (FileId(1), [100, 0]);
+    let salt = crc32c::crc32c(&(CLUSTER + file.0).to_le_bytes());
+    let bytes = [&2u32.to_le_bytes()[..], &crc32c::crc32c_append(salt, &payload).to_le_bytes(), &payload];
+    let offset = end_of_records(&contents(&disk)[0]) as u64;
+    disk.execute(vec![Operation::Write { file, offset, bytes: bytes.concat() }]).unwrap();
+    let before = contents(&disk);
+    let refusal = Group::open(tiny(0), Box::new(disk.clone())).err().unwrap();
+    assert!(refusal.0.contains("a later one wrote it"), "{refusal}");
+    assert!(contents(&disk) == before);
+}
