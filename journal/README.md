@@ -134,3 +134,34 @@ A page tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITEC
 - [An ORM's statement](an-orms-statement.md): comments that defeated the plan cache, tables too quiet to be cached, and the snapshot that remains
 - [Real applications](real-applications.md): seven of them, the bugs that they found, and the rate that we missed
 - [Repeating the tests](repeating-the-tests.md): what a clean clone and a crowded machine found
+
+## Old words
+
+The earlier pages, and the reproductions in `tests/bugs`, use words of our own that the code has since given up for the field's.
+A newcomer had to learn each, and some meant several things: a seat was a ticket too. [The glossary](../docs/glossary.md) defines the new ones.
+
+| On those pages | Now | Files that were renamed |
+|---|---|---|
+| seat, seating | checker partition, its owner, assignment | `seats.rs` → `partitions.rs`, `seating.rs` → `assignment.rs` |
+| legacy (of a checker) | inherited history | `legacy.rs` → `inherited.rs` |
+| footprint | read and write set | `footprint.rs` → `read_write_set.rs` |
+| life | process, process nonce | |
+| tenure (in Raft) | incarnation | `group/tenure.rs` → `group/incarnation.rs` |
+| pulse | rollback counter; of an advisory lock, heartbeat | `pulse.rs` → `rollback_counter.rs` |
+| twin, sister, keeper | replica, peer; in Raft's tests, duplicate | `group/twins.rs` → `group/duplicates.rs` |
+| patience | timeout; of a lock request, wait limit | `patience.rs` → `timeouts.rs` |
+| barren | empty-range cache | `barren.rs` → `empty_ranges.rs` |
+| claim, claimant | lock request, requester | `claims.rs` → `lock_table.rs`, and in the simulator `lock_requests.rs` |
+| place (in a lock's queue) | queue entry | `locks/positions.rs` → `locks/queue_entries.rs` |
+| turn (at a lock) | lock grant | `locks/turns.rs` → `locks/advisory.rs` |
+| tenure (of locks) | lock lease id | `claims/tenure.rs` → `lock_table/lease_id.rs` |
+| vigil, inquiry | lock wait, pending request | |
+| shyness | lock back-off | `shyness.rs` → `backoff.rs` |
+| errand | internal transaction | |
+| deed | non-transactional effect | |
+| trail | logical change list | `trail.rs` → `change_list.rs` |
+| remark | table event | |
+| audience | slot scope | |
+| lap | oid wraparound | |
+| sight | catalog view | |
+| circumstances | plan cache key | `circumstances.rs` → `plan_cache_key.rs` |

@@ -203,7 +203,7 @@ impl Group {
         }
     }
 
-    /// Drops all that rests on what `peer` held in another process.
+    /// Drops all that rests on what an earlier process of `peer` held.
     fn forget(&mut self, peer: NodeId, context: &mut Context) {
         self.disconnected(peer, context);
         self.peer(peer).synced = Position::default();

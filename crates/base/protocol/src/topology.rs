@@ -36,7 +36,7 @@ pub struct Topology {
     pub journals: BTreeMap<JournalId, JournalSpec>,
     /// The routers of each shard. Each router serves one shard.
     pub shards: RangeMap<Vec<NodeId>>,
-    /// Unassigned partitions are assigned by the sequencer as checkers offer themselves. A checker may have
+    /// The sequencer gives each partition an owner as checkers offer themselves. A checker may have
     /// several partitions, or none.
     pub checkers: RangeMap<Option<PartitionOwner>>,
     /// A storage node may keep any number of ranges.

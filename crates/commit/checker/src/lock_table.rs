@@ -418,7 +418,7 @@ impl Requester {
         }
     }
 
-    /// Drops the lock that is held back if it is for any such key. Otherwise it would join that key's queue again.
+    /// Drops the request that is held back if it is for any such key. Otherwise it would join that key's queue again.
     fn stop_waiting_for(
         &mut self,
         is_key: impl Fn(&Key) -> bool,
@@ -445,7 +445,7 @@ impl Requester {
         taken
     }
 
-    /// Joins each queue only on having its turn in the one before, as PostgreSQL locks rows. A queue entry
+    /// Joins each queue only once it is granted the one before, as PostgreSQL locks rows. A queue entry
     /// taken sooner would deadlock with a holder of the first row who goes on to the second.
     /// Returns the key for which it has to wait.
     fn advance<'a>(&mut self, request: &'a LockRequest) -> Option<&'a Rc<Slot>> {
@@ -737,7 +737,7 @@ impl LockTable {
         let Some(mut waiting) = waiting else { return };
         let (id, request, wait) = &mut *waiting;
         self.enqueue_holders_of_tables(request);
-        let requester = self.requesters.get_mut(&transaction).expect("its claim was held back");
+        let requester = self.requesters.get_mut(&transaction).expect("its request was held back");
         let obstacle = requester.advance(request).cloned();
         if obstacle.is_none() {
             self.due_checks.extend(request.take_check(history));

@@ -207,7 +207,7 @@ impl Sequencer {
             leader.note_commit(&cut);
             self.cuts += 1;
             if cut.generation != history.newest.cut.generation {
-                tracing::info!(generation = %cut.generation, "the checkers' seats have changed");
+                tracing::info!(generation = %cut.generation, "the checkers' partitions have changed");
                 self.generations += 1;
             }
         }

@@ -459,7 +459,7 @@ impl Database {
     }
 
     pub(crate) async fn checker_of(&self, key: &Key) -> Result<NodeId> {
-        Ok(self.assigned_topology().await?.checkers.get(key).1.expect("every seat is filled").node)
+        Ok(self.assigned_topology().await?.checkers.get(key).1.expect("every partition has a checker").node)
     }
 
     pub(crate) fn transaction_id(&self, began: Epoch) -> TransactionId {

@@ -86,7 +86,7 @@ impl Transaction {
         Ok(())
     }
 
-    /// Gets grants of `keys` as [`Self::lock`] would. Until it locks them, which then costs nothing, it may give them back.
+    /// Queues for `keys` until they are granted, as [`Self::lock`] would. Until it locks them, which then costs nothing, it may give them back.
     pub async fn acquire_grants(&self, keys: &[Key], mode: LockMode, wait: Wait) -> Result<()> {
         let originals = self.state().staged.originals_of(keys);
         let keys = originals.as_deref().unwrap_or(keys);

@@ -18,7 +18,7 @@ const STAGES = [
   ["sequencer", "Sequencer"], ["router", "Routers"], ["storage", "Subscribers"],
 ];
 const WAITS = [
-  ["snapshot", "a snapshot"], ["lookup", "storage"], ["claim", "a row's claim"],
+  ["snapshot", "a snapshot"], ["lookup", "storage"], ["claim", "a row's lock"],
   ["check", "the checkers"], ["journal", "the journal"], ["receipt", "the receipt, journal included"],
 ];
 

@@ -164,7 +164,9 @@ fn unfinished(topology: &Topology, is_up: impl Fn(NodeId) -> bool) -> Option<Str
         let others = if nodes.len() > 1 { format!(" and {} more", nodes.len() - 1) } else { String::new() };
         Some(format!("{what}: {}{others}", name(topology, *nodes.first()?)))
     });
-    waits.reduce(|all, wait| format!("{all}; {wait}")).or(Some("the checkers are being reseated".to_owned()))
+    waits
+        .reduce(|all, wait| format!("{all}; {wait}"))
+        .or(Some("the checkers' partitions are moving".to_owned()))
 }
 
 fn name(topology: &Topology, node: NodeId) -> String {

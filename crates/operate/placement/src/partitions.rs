@@ -113,7 +113,7 @@ impl Partitions {
     ) {
         let is_over = |it: &mut Handover| it.generation != topology.generation || context.now >= it.deadline;
         if let Some(handover) = self.handover.take_if(is_over).filter(|it| !it.is_proposed) {
-            tracing::info!(handover.step, unprepared = ?handover.unprepared, "giving up a hand-over of seats");
+            tracing::info!(handover.step, unprepared = ?handover.unprepared, "giving up a hand-over of partitions");
         }
         let ready = std::mem::take(&mut self.ready);
         self.starvation.observe(config, context.now);

@@ -78,7 +78,7 @@ pub struct Execution<'a> {
     /// Keeps that snapshot readable until the statement ends.
     pub(crate) first_look: Cell<Option<transaction::FirstRun>>,
     pub(crate) runs: first_run::Runs,
-    /// The rows that it reads now may never be locked, so they are not to be requested ahead.
+    /// The rows that it reads now may never be locked, so their locks are not to be requested ahead.
     pub(crate) makes_candidates: Cell<bool>,
     /// Is shown the first row that any scan finds.
     pub lookout: Option<Lookout<'a>>,

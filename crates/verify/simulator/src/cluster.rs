@@ -358,7 +358,7 @@ impl Cluster {
     }
 }
 
-/// The same in every process, so that a partition of the host outlasts a restart.
+/// The same after each restart, so that a network partition of the host outlasts that.
 pub fn planner_of(host: NodeId) -> NodeId {
     NodeId::visitor(1 << 32 | host.0)
 }

@@ -412,7 +412,7 @@ pub enum Precedence {
     None,
     /// Those who wait for holders with which it could share the key. It seems to be in a cycle of waits.
     OverWaiters,
-    /// Everybody. Its session has the lock in a durable form, so whoever has the lock grant is waiting for that,
+    /// Everybody. Its session has the lock in a durable form, so whoever was granted the key is waiting for that,
     /// and will ask again.
     OverAll,
 }

@@ -107,7 +107,7 @@ pub struct RangeReport {
 /// What a subscriber has to tell the sequencer. Routers gather these and pass them on.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Progress {
-    /// Offers this process of a checker for a partition. `epoch` is how far its slowest stream has got.
+    /// Offers this checker's process as the owner of a partition. `epoch` is how far its slowest stream has got.
     Checker {
         incarnation: u64,
         epoch: Option<Epoch>,

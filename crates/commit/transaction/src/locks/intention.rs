@@ -90,7 +90,7 @@ pub(crate) struct Intentions {
     /// Present while the running query may still take one.
     wish: Option<Wish>,
     /// It is queueing for one. No check may travel with that lock request: its intent would keep others from the row after
-    /// the lock had lapsed, and cannot be given back for as long as the checker holds the lock back.
+    /// the lock had lapsed, and cannot be given back for as long as the checker holds the request back.
     pub is_queueing: bool,
     locks: Vec<IntentionLock>,
 }

@@ -342,7 +342,7 @@ impl QueueEntries {
             (self.queued, is_new) = (self.queued + 1, true);
             QueueEntry { checker, hold: None, wanted, changes_seen: 0 }
         });
-        // Somebody may have passed the hint, so all that is left of it is the position in the queue.
+        // Somebody may have passed the hint, so all that is left of it is its queue entry.
         if entry.hold.take_if(|hold| hold.mode == QueueMode::Hint && wanted != QueueMode::Hint).is_some() {
             self.queued += 1;
         }
@@ -421,7 +421,7 @@ impl State {
         self.queue_entries.hold(key, mode, lease_id, self.snapshot.expect("a lock request names a snapshot"));
     }
 
-    /// In order, so that two statements cannot deadlock by claiming the same rows. A row that the transaction has
+    /// In order, so that two statements cannot deadlock by locking the same rows. A row that the transaction has
     /// staged needs no lock, since nobody else can see it. Nor does it need one to write a row that it has put.
     pub(super) fn still_to_request<'a>(
         &self,
@@ -484,7 +484,7 @@ impl Transaction {
         keys.iter().for_each(|key| state.queue_entries.queue(key, checker, mode));
         state.queue_entries.has_lease = true;
         self.database.checkers(|checkers| checkers.lease(state.id, checker));
-        let snapshot = state.snapshot.expect("rows are read before they are claimed");
+        let snapshot = state.snapshot.expect("rows are read before they are locked");
         let (keys, holds_contested_row) =
             (keys.iter().copied().cloned().collect(), state.queue_entries.holds_contested_row);
         LockRequest {

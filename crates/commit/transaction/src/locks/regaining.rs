@@ -1,6 +1,6 @@
 //! Taking back the locks that a fault took from a migration or a large write, which nobody can simply repeat.
 //!
-//! The rows and tables are requested again, so from then on nobody else has them. Then every thread of every gateway
+//! The rows and tables are locked again, so from then on nobody else has them. Then every thread of every gateway
 //! [says](super::lockers) whether another transaction has had a lock in the same tables since this one began.
 //!
 //! Invariant: a loss is forgiven only if, from the transaction's first snapshot until it held all of its rows again, no

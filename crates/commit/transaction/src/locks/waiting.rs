@@ -1,7 +1,7 @@
 //! Waiting in one checker's queues, and noticing a deadlock or a silent checker meanwhile.
 //!
 //! A checker holds back its reply until there is something to tell. Silence is therefore a long queue
-//! or a lost message, and every so often an impatient lock request asks which.
+//! or a lost message, and every so often a lock request that will not wait asks which.
 //!
 //! Invariant: transactions that take their rows in one order never get [`Error::Deadlock`]. We sometimes lock in
 //! another order than the client asked for: see [`Disorder`]. Such a waiter gives way when it finds itself in its

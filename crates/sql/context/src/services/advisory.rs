@@ -251,8 +251,8 @@ async fn acquire(
         free_at => free_at?,
     };
     // The snapshot must show what earlier holders did. A lock grant proves nothing of that, since a new checker
-    // gives turns before it has heard of any change. And a session that has had the row since the snapshot may have
-    // passed the lock grant.
+    // grants locks before it has heard of any change. And a session that has had the row since the snapshot may have
+    // gone ahead of that grant.
     let keys = [row_key(key), key.clone()];
     // To run the statement again for what it has itself done to the row would never end.
     let freed_at = locks.freed.borrow().get(key).copied().unwrap_or_default();

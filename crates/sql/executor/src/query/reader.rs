@@ -37,7 +37,7 @@ const LEAST_PAGE_BYTES: usize = 16 << 10;
 /// The same for a long scan beside traffic. Its answers come at once, and the thread's other sessions wait while they are decoded.
 const GENTLE_WAVE_ROWS: usize = 256;
 const PAGE_ROWS: usize = 4096;
-/// A statement that will lock no more rows than this locks them while it reads them.
+/// A statement that will lock no more rows than this requests their locks while it reads them.
 pub const MOST_REQUESTED_AHEAD: usize = 16;
 /// A scan of this many ranges is as a rule of every bucket.
 pub const WIDE_RANGES: usize = 64;

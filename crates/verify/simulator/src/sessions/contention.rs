@@ -90,7 +90,7 @@ pub struct Contention {
     /// What a checker of the real cluster spends on each message to or from a gateway
     #[arg(long, default_value_t = 0.0)]
     message_micros: f64,
-    /// Lets placement draw the checkers' seats by load
+    /// Lets placement draw the checkers' partitions by load
     #[arg(long)]
     placement: bool,
     /// The connections of the real cluster
