@@ -35,7 +35,7 @@ impl TableId {
     /// Each key is one notification, which its transaction touches. Nothing is stored.
     pub const NOTIFICATIONS: TableId = TableId(12);
     /// What transactions did step by step, which they note under keys of their own. Only the row log keeps it.
-    pub const TRAILS: TableId = TableId(13);
+    pub const CHANGE_LISTS: TableId = TableId(13);
     /// Each batch of a load notes here which places its rows have in the load. Only the row log keeps it.
     pub const PLACES: TableId = TableId(14);
     /// One row in each bucket while a backup is being restored, which says how far that has got.

@@ -34,8 +34,8 @@ pub use node::{Context, FORKED, Fatal, Node, Report, Time};
 pub use range_map::RangeMap;
 pub use throttled::Throttled;
 pub use topology::{
-    Audience, Difference, Join, JournalSpec, Lineage, NodeSpec, PartitionOwner, REPLICAS, ROUTERS_PER_SHARD,
-    RangeSpec, Role, Slot, Succession, Topology, Update as TopologyUpdate,
+    Difference, Join, JournalSpec, Lineage, NodeSpec, PartitionOwner, REPLICAS, ROUTERS_PER_SHARD, RangeSpec,
+    Role, Slot, SlotScope, Succession, Topology, Update as TopologyUpdate,
 };
 
 /// A hash map that iterates in the same order in every run, so that a simulation replays.

@@ -28,7 +28,7 @@ pub struct Topology {
     pub past_eras: BTreeMap<Era, Epoch>,
     /// The epoch whose cut brought in this version.
     pub since: Epoch,
-    /// Changes whenever `checkers` does, and with the first slot of an [`Audience`].
+    /// Changes whenever `checkers` does, and with the first slot of a [`SlotScope`].
     pub generation: Generation,
     pub succession: Succession,
     pub nodes: BTreeMap<NodeId, NodeSpec>,
@@ -131,23 +131,23 @@ pub struct Slot {
     /// The epochs after this one are kept. The sequencer fills it in for a new slot.
     pub after: Epoch,
     /// `None` if it needs nothing of commits but their rows.
-    pub audience: Option<Audience>,
+    pub scope: Option<SlotScope>,
     /// Whatever else its reader has to remember.
     pub state: Bytes,
 }
 
-/// The slots for whose sake commits say what they did, step by step. The first slot of each audience starts a generation,
+/// The slots for whose sake commits say what they did, step by step. The first slot of each slot scope starts a generation,
 /// so no attempt that was made without knowing of it commits after it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Audience {
+pub struct SlotScope {
     pub database: u32,
     /// Otherwise only the published ones.
     pub wants_all_tables: bool,
 }
 
 impl Topology {
-    pub fn audiences(&self) -> impl Iterator<Item = Audience> {
-        self.slots.values().filter_map(|slot| slot.audience)
+    pub fn slot_scopes(&self) -> impl Iterator<Item = SlotScope> {
+        self.slots.values().filter_map(|slot| slot.scope)
     }
 }
 

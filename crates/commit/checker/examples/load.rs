@@ -180,7 +180,7 @@ impl World {
                             keys,
                             holds_contested_row: false,
                             passes_hints: false,
-                            is_errand: false,
+                            is_internal: false,
                             precedence: protocol::message::check::Precedence::None,
                         },
                         WaitLimit::UntilChanged,

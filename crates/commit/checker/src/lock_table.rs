@@ -27,8 +27,8 @@ const LONGEST_EXTENSION: Duration = timing::FAILURE_TIMEOUT;
 
 /// A deadlock of more than half as many transactions goes unnoticed.
 const LONGEST_CHAIN: usize = 128;
-/// Beyond the capacity, which may all be taken by those who wait for the transaction that needs an errand.
-const ROOM_FOR_ERRANDS: usize = limits::BACKLOG;
+/// Beyond the capacity, which may all be taken by those who wait for the transaction that needs an internal transaction.
+const ROOM_FOR_INTERNAL: usize = limits::BACKLOG;
 
 /// The most rows that are sent with the news of a change.
 const MOST_ROWS: usize = 8;
@@ -85,7 +85,7 @@ pub struct LockRequest {
     slots: Slots,
     holds_contested_row: bool,
     passes_hints: bool,
-    is_errand: bool,
+    is_internal: bool,
     precedence: Precedence,
     /// To be judged when the lock is granted.
     pub check: Option<Box<Check>>,
@@ -251,7 +251,7 @@ impl LockRequest {
             mode,
             holds_contested_row,
             passes_hints,
-            is_errand,
+            is_internal,
             precedence,
             ..
         } = *request;
@@ -262,7 +262,7 @@ impl LockRequest {
             slots: request.keys.iter().map(|key| keys.slot(key)).collect(),
             holds_contested_row,
             passes_hints,
-            is_errand,
+            is_internal,
             precedence,
             check: None,
             waits_from: None,
@@ -480,7 +480,7 @@ impl LockTable {
     }
 
     fn has_room_for(&self, request: &LockRequest) -> bool {
-        let capacity = self.capacity + if request.is_errand { ROOM_FOR_ERRANDS } else { 0 };
+        let capacity = self.capacity + if request.is_internal { ROOM_FOR_INTERNAL } else { 0 };
         self.requesters.len() < capacity || self.requesters.contains_key(&request.transaction)
     }
 

@@ -888,7 +888,7 @@ impl World {
                 keys: words[2..].iter().map(|name| key(name)).collect(),
                 holds_contested_row: words[0] == "hurry",
                 passes_hints: ["try", "pick"].contains(&words[0]),
-                is_errand: false,
+                is_internal: false,
                 precedence: match words[0] {
                     "pass" => Precedence::OverWaiters,
                     "barge" => Precedence::OverAll,

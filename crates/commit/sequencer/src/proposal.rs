@@ -91,8 +91,8 @@ pub fn check(
 }
 
 pub fn begins_generation(next: &Topology, current: &Topology) -> bool {
-    let has_new_audience = next.audiences().any(|new| current.audiences().all(|old| old != new));
-    next.checkers != current.checkers || has_new_audience
+    let has_new_slot_scope = next.slot_scopes().any(|new| current.slot_scopes().all(|old| old != new));
+    next.checkers != current.checkers || has_new_slot_scope
 }
 
 /// Makes `next` the version that follows `current` from `epoch` on.
@@ -127,7 +127,7 @@ mod tests {
             let slot = Slot {
                 id: Default::default(),
                 after: Epoch(version),
-                audience: None,
+                scope: None,
                 state: Default::default(),
             };
             Topology { version, slots: [("feed".to_owned(), slot)].into(), ..Topology::empty(1) }

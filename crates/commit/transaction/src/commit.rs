@@ -56,9 +56,9 @@ impl Transaction {
 
     /// As [`Self::commit`]. Between attempts nothing is in doubt, so there it heeds `stop`, and `wait` for each lock.
     ///
-    /// `lock_holder` is an errand whose locks are to outlast the attempts. A row's holder may be waiting for those,
-    /// so it is dropped before any wait for a row. The commit is then [`Error::Interrupted`] once it has the row,
-    /// and may be made again.
+    /// `lock_holder` is an internal transaction whose locks are to outlast the attempts. A row's holder may be
+    /// waiting for those, so it is dropped before any wait for a row. The commit is then [`Error::Interrupted`]
+    /// once it has the row, and may be made again.
     pub async fn commit_unless(
         &self,
         lock_holder: &mut Option<Transaction>,
@@ -196,7 +196,7 @@ impl Transaction {
         self.check_locks_are_known()?;
         let (fate, asked, transaction) = {
             let mut state = self.state();
-            state.writes.trail.check_audiences(&topology)?;
+            state.writes.change_list.check_slot_scopes(&topology)?;
             let id = state.early_attempt.take().unwrap_or_else(|| self.database.attempt_id());
             let mut read_write_sets = state.read_write_sets(&topology, validated, self.database.config());
             self.database
@@ -208,7 +208,12 @@ impl Transaction {
                 &holdings,
                 self.database.receipt_key(),
                 self.database.config().row_piece_bytes,
-                &state.trail(id, &topology, self.database.now(), self.database.config().row_piece_bytes),
+                &state.change_list(
+                    id,
+                    &topology,
+                    self.database.now(),
+                    self.database.config().row_piece_bytes,
+                ),
             );
             state.ask_lock_checkers(&holdings, &topology, &mut read_write_sets);
             state.queue_entries.set_committing(true);

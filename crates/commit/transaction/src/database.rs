@@ -220,10 +220,10 @@ impl Database {
     }
 
     /// For work that other transactions are waiting on, such as reserving ids. It skips admission.
-    pub fn begin_errand(&self) -> Transaction {
+    pub fn begin_internal(&self) -> Transaction {
         let transaction = self.begin(Isolation::Snapshot);
         transaction.state().permit = Some(Permit::default());
-        transaction.state().is_errand = true;
+        transaction.state().is_internal = true;
         transaction
     }
 

@@ -33,12 +33,14 @@ pub use protocol::{LockMode, Reading};
 pub use read::lookups::STORAGE_IS_SLOW;
 pub use slots::{Arrival, Gather, LogBatch, LogQuery, LogReader, RowChange};
 pub use state::buffer::Addition;
+pub use state::change_list::{
+    ChangeList, ChangeListReader, Following, Found, MOST_OPTIONAL_STEP_BYTES, Step,
+};
 pub use state::found_rows::{FirstRun, FoundRows};
 pub use state::moves::Departures;
 pub use state::nesting::Outer;
 pub use state::past::Past;
 pub use state::staged::KnownChanges;
-pub use state::trail::{Following, Found, MOST_OPTIONAL_STEP_BYTES, Step, Trail, TrailReader};
 pub use state::versions::RowVersion;
 pub use state::{Isolation, Savepoint, Transaction, existence_key};
 pub use stream::notifications::{Listener, Notification, Room};

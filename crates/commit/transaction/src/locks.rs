@@ -139,8 +139,8 @@ impl Transaction {
     /// has lasted. To lock the same keys afterwards costs nothing.
     pub async fn hint(&self, keys: &[Key], mode: LockMode, wait: Wait) -> Result<()> {
         match self.await_keys(keys, mode.queue_mode(), mode == LockMode::Write, wait).await {
-            // The checker may be full of those who wait for the transaction whose errand this is.
-            Err(Error::Unavailable("a checker")) if self.state().is_errand => return Ok(()),
+            // The checker may be full of those who wait for the client's transaction that this one serves.
+            Err(Error::Unavailable("a checker")) if self.state().is_internal => return Ok(()),
             awaited => awaited?,
         }
         keys.iter().for_each(|key| self.note_locked(key, mode, Standing::Hint));

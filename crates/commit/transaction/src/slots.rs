@@ -12,7 +12,7 @@ pub use reader::{Arrival, Gather, LogBatch, LogQuery, LogReader, RowChange};
 use crate::{Database, Error, Result};
 use bytes::Bytes;
 use protocol::message::stream::ToRouter;
-use protocol::{Audience, Epoch, Node, Role, Slot, Topology, timing};
+use protocol::{Epoch, Node, Role, Slot, SlotScope, Topology, timing};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -32,14 +32,14 @@ impl Database {
         self.create_slot_for(None, name, state).await
     }
 
-    /// Likewise, for a reader that wants the [trails](crate::Trail) of its `audience`.
+    /// Likewise, for a reader that wants the [change lists](crate::ChangeList) of its `scope`.
     pub async fn create_slot_for(
         &self,
-        audience: Option<Audience>,
+        scope: Option<SlotScope>,
         name: &str,
         state: Bytes,
     ) -> Result<Option<Epoch>> {
-        let new = Slot { id: self.attempt_id(), after: Epoch(0), audience, state };
+        let new = Slot { id: self.attempt_id(), after: Epoch(0), scope, state };
         let slots = self.change_slots(|slots| _ = slots.entry(name.into()).or_insert(new.clone())).await?;
         Ok(Some(&slots[name]).filter(|slot| slot.id == new.id).map(|slot| slot.after))
     }

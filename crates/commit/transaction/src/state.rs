@@ -5,6 +5,7 @@
 //! after checkers confirm that. READ COMMITTED gives this up: see [`read_committed`].
 
 pub(crate) mod buffer;
+pub(crate) mod change_list;
 pub(crate) mod found_rows;
 mod long_holders;
 pub(crate) mod moves;
@@ -21,7 +22,6 @@ mod short_read;
 pub(crate) mod staged;
 mod summary;
 mod tentative;
-pub(crate) mod trail;
 pub(crate) mod versions;
 mod vouching;
 
@@ -99,7 +99,7 @@ pub(crate) struct State {
     /// Where it waits for that.
     class: Class,
     /// It is the gateway's own, and a client's transaction may be waiting for it.
-    pub is_errand: bool,
+    pub is_internal: bool,
     pub snapshot: Option<Epoch>,
     pub tentative: Option<Tentative>,
     /// The attempt about which checkers have been asked before COMMIT.
@@ -480,7 +480,7 @@ impl Transaction {
     #[inline]
     pub fn written_bytes(&self) -> usize {
         let writes = &self.state().writes;
-        writes.bytes() - writes.trail.bytes()
+        writes.bytes() - writes.change_list.bytes()
     }
 
     /// How much more would fit in one entry of a journal.

@@ -90,7 +90,7 @@ impl Gather for Gathered<'_> {
     }
 
     fn add(&mut self, RowChange { key, after, .. }: RowChange) {
-        if matches!(key.table(), Some(TableId::TRAILS | TableId::PLACES)) {
+        if matches!(key.table(), Some(TableId::CHANGE_LISTS | TableId::PLACES)) {
             return;
         }
         let change = (self.epoch, key, after);

@@ -17,7 +17,7 @@ use catalog::{Catalog, Oid, Table, Validity};
 use context::failure::Outcome;
 use context::{Context, table_locks};
 use ddl::stage::Stage;
-use executor::{Change, Changes, Execution, Reservation, TableReader, apply, first_key, trail};
+use executor::{Change, Changes, Execution, Reservation, TableReader, apply, change_list, first_key};
 use planner::bind::Binder;
 use planner::plan::{Action, Layout, Node, Program};
 use protocol::TableId;
@@ -186,7 +186,7 @@ impl<'a> Load<'a> {
         }
         // The foreign keys are checked for all rows of the new storage, which old rows need not pass.
         let may_copy = table.foreign_keys.iter().all(|key| key.validity == Validity::Valid)
-            && !trail::is_published(&self.context.catalog(), table.oid)
+            && !change_list::is_published(&self.context.catalog(), table.oid)
             && rewrite::is_worth_copying(self.transaction, storage).await?;
         Ok(if may_copy { OldRows::ToBeCopied } else { OldRows::NotToBeCopied })
     }
@@ -221,7 +221,7 @@ impl<'a> Load<'a> {
         table.foreign_keys.is_empty()
             && table.successor.is_none()
             && (matches!(self.writing, Writing::InBatches) || !self.context.locks_keys())
-            && trail::is_cheap(self.context, self.transaction, table)
+            && change_list::is_cheap(self.context, self.transaction, table)
     }
 
     /// Whether it is large, and locks no key but those of its own rows.
@@ -289,7 +289,7 @@ impl<'a> Load<'a> {
         let mut copied_after = None;
         if old_rows == Some(OldRows::ToBeCopied) {
             // A consumer is sent only the new rows, and tells them from the copies by when they were staged.
-            if trail::is_watched(context, transaction, &layout.table) {
+            if change_list::is_watched(context, transaction, &layout.table) {
                 copied_after = Some(stage.settle().await?);
             }
             stage.are_rows_new = false;
@@ -302,7 +302,7 @@ impl<'a> Load<'a> {
         stage.finish().await?;
         let are_new_rows_known = copied_after.is_some() || old_rows == Some(OldRows::None);
         ddl::adopt_new_storage(context, transaction, catalog, are_new_rows_known)?;
-        trail::note_load(context, transaction, layout.table.oid, self.count, copied_after);
+        change_list::note_load(context, transaction, layout.table.oid, self.count, copied_after);
         ddl::check_loaded_rows(context, transaction, layout.table.oid).await
     }
 }
@@ -339,7 +339,7 @@ async fn is_empty(transaction: &Transaction, storage: TableId) -> Outcome<bool> 
 /// A copy of the catalog in which a table and its indexes have new, empty storage, and the table's layout there.
 async fn with_new_storage(context: &Context, oid: Oid) -> Outcome<(Catalog, Rc<Layout>)> {
     let mut table = Table::clone(context.catalog().table(oid));
-    let storages = context.services.draw_oids(table.indexes.len(), context.catalog().lap).await?;
+    let storages = context.services.draw_oids(table.indexes.len(), context.catalog().wraparound).await?;
     table.indexes.iter_mut().zip(storages).for_each(|(index, storage)| index.storage = storage);
     let mut catalog = Catalog::clone(&context.catalog());
     catalog.put(table);

@@ -35,7 +35,7 @@ pub const SEQUENCES: TableId = TableId(CATALOG.0 + 1);
 /// The storage of dropped tables and indexes that has yet to be emptied, and the positions and rights that have yet to be deleted.
 pub const RETIRED: TableId = TableId(CATALOG.0 + 2);
 pub const ADVISORY_LOCKS: TableId = TableId(CATALOG.0 + 3);
-/// The first oid that nobody has reserved in the present [`Lap`], and the first of the [`LATE_SHARED_OIDS`].
+/// The first oid that nobody has reserved in the present [`OidWraparound`], and the first of the [`LATE_SHARED_OIDS`].
 pub const OID_COUNTER: TableId = TableId(CATALOG.0 + 4);
 /// Keys that stand for the names of objects. Nothing is stored under them.
 pub const NAMES: TableId = TableId(CATALOG.0 + 5);
@@ -73,7 +73,7 @@ pub struct Catalog {
     /// Empty, except in the copy that DDL edits.
     pub oids: Oids,
     /// Its edits may use only oids that were reserved in this.
-    pub lap: Lap,
+    pub wraparound: OidWraparound,
     /// One of the objects, in any database, that have been left out because their rows cannot be read.
     pub unreadable: Option<Oid>,
     /// It shows changes that its transaction has yet to commit.
@@ -149,7 +149,7 @@ impl Catalog {
             unstored_owners: Rc::default(),
             converted: Rc::new([]),
             oids,
-            lap: 0,
+            wraparound: 0,
             unreadable: None,
             is_private: false,
             temporary_schema: None,
@@ -339,7 +339,7 @@ impl Catalog {
 
     pub fn allocate_oid(&mut self) -> Oid {
         let oid = self.oids.draw();
-        if self.lap > 0 {
+        if self.wraparound > 0 {
             // The rights to a former object with this oid may have been deleted only since this catalog was read.
             self.forget_rights(oid);
         }

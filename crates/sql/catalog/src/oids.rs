@@ -9,11 +9,12 @@ pub const FIRST_OID: Oid = protocol::TableId::FIRST_FOR_USERS.0;
 /// Each object may define types, whose oids are derived from its own. Those of larger oids would not fit.
 pub const END_OF_OIDS: Oid = 1 << 29;
 /// Sessions and slots outlast their roles and databases, and must not come to name others. After the first
-/// [`Lap`] those take these oids, each only once. Databases get no more than half, and then ordinary ones that nobody names.
+/// [`OidWraparound`] those take these oids, each only once. Databases get no more than half, and then ordinary ones
+/// that nobody names.
 pub const LATE_SHARED_OIDS: Range<Oid> = 3 << 28..1 << 30;
 
 /// How often the counter of oids has reached the end, and begun again with those that are free.
-pub type Lap = u32;
+pub type OidWraparound = u32;
 
 /// The oids that an edit of the catalog may give out.
 ///
@@ -22,15 +23,15 @@ pub type Lap = u32;
 /// therefore reserves nothing.
 #[derive(Clone, Debug, Default)]
 pub struct Oids {
-    pub lap: Lap,
+    pub wraparound: OidWraparound,
     pub unused: Range<Oid>,
     drawn: Oid,
     is_overdrawn: bool,
 }
 
 impl Oids {
-    pub fn new(lap: Lap, unused: Range<Oid>) -> Oids {
-        Oids { lap, unused, ..Oids::default() }
+    pub fn new(wraparound: OidWraparound, unused: Range<Oid>) -> Oids {
+        Oids { wraparound, unused, ..Oids::default() }
     }
 
     pub(super) fn draw(&mut self) -> Oid {

@@ -114,13 +114,13 @@ impl Sessions {
         if database == FIRST_DATABASE || self.open_databases.borrow().contains(&database) {
             return Ok(self.list(context, canceller, client));
         }
-        let holder = services.database.begin_errand();
+        let holder = services.database.begin_internal();
         // No commit would make up for a hint that was skipped.
         holder
             .acquire_grant(&[crate::catalog_store::door_key(database)], LockMode::SharedWrite, Wait::Forever)
             .await?;
         // This fails if the database is gone.
-        services.aside(async |errand| services.catalog(errand, database).await).await?;
+        services.aside(async |internal| services.catalog(internal, database).await).await?;
         let open = &mut *self.open_databases.borrow_mut();
         if open.len() == MOST_OPEN_DATABASES {
             open.pop_first();

@@ -95,7 +95,7 @@ pub fn from_rows(stored: impl IntoIterator<Item = (Key, Bytes)>, database: Oid) 
     if rows.contains_key(&Key::unfinished_restore()) {
         return Err(being_restored());
     }
-    let lap = rows.remove(&lap_key()).map_or(Ok(0), |row| counter_in(&row))?;
+    let wraparound = rows.remove(&wraparound_key()).map_or(Ok(0), |row| counter_in(&row))?;
     let (mut objects, mut rights, mut unreadable) = (Vec::new(), Vec::new(), BTreeSet::new());
     for (key, row) in rows {
         let (oid, suffix) =
@@ -114,7 +114,7 @@ pub fn from_rows(stored: impl IntoIterator<Item = (Key, Bytes)>, database: Oid) 
     let mut catalog = Catalog::from_stored(database, objects, rights)?;
     inherited.retain(|oid| !has_owner.contains(oid));
     catalog.adopt_from_0_3(inherited);
-    (catalog.lap, catalog.unreadable) = (lap, unreadable.first().copied());
+    (catalog.wraparound, catalog.unreadable) = (wraparound, unreadable.first().copied());
     planner::bind::resolve_former_sql(&mut catalog).map(|()| catalog)
 }
 
@@ -154,7 +154,7 @@ pub(crate) fn being_restored() -> Error {
 
 /// Puts rows of the catalog, and deletes those that are `None`.
 pub fn write(transaction: &Transaction, rows: BTreeMap<Key, Option<Bytes>>) -> Outcome<()> {
-    // Only a restore, or a new lap of oids, changes the catalog as a whole.
+    // Only a restore, or a wraparound of oids, changes the catalog as a whole.
     transaction.guard_schema(CATALOG);
     let implied = implied_rows();
     for (key, row) in rows {
@@ -190,8 +190,8 @@ pub fn object_key(oid: Oid) -> Key {
     Key::new(0, CATALOG, &oid.to_be_bytes())
 }
 
-/// The row that says which [`catalog::Lap`] it is, unless that is the first.
-pub(crate) fn lap_key() -> Key {
+/// The row that says which [`catalog::OidWraparound`] it is, unless that is the first.
+pub(crate) fn wraparound_key() -> Key {
     Key::new(0, CATALOG, b"lap")
 }
 

@@ -1,9 +1,9 @@
 //! The part of a session that a running statement can see and change.
 
 mod activity;
-mod circumstances;
 mod exports;
 mod packed_keys;
+mod plan_cache_key;
 mod rerun;
 mod rights;
 mod temporary;
@@ -20,9 +20,9 @@ use transaction::{Isolation, Transaction, Wait};
 use types::{Error, Result, Value, code};
 
 pub use self::activity::{Activity, ShownProgress, Termination, Uninterruptible};
-pub use self::circumstances::Circumstances;
 pub use self::exports::{Exporter, Exports};
 pub use self::packed_keys::PackedKeys;
+pub use self::plan_cache_key::PlanCacheKey;
 pub use self::rerun::Mark;
 pub(crate) use self::rerun::SetToDo;
 pub use self::rights::Borrowed;
@@ -80,7 +80,7 @@ pub struct Context {
     pub sequence_values: RefCell<Rc<Vec<(Oid, i64)>>>,
     /// The incarnations of sequences that the transaction has made and used. No rollback undoes their positions.
     pub own_positions: RefCell<BTreeSet<u64>>,
-    pub deeds: RefCell<rerun::Deeds>,
+    pub effects: RefCell<rerun::NonTransactionalEffects>,
     pub(crate) serials: RefCell<crate::services::serials::Serials>,
     pub locks: Rc<Locks>,
     pub notices: RefCell<Vec<(&'static str, Error)>>,
@@ -245,7 +245,7 @@ impl Context {
             volatile_reads: Cell::new(0),
             sequence_values,
             own_positions: RefCell::default(),
-            deeds: RefCell::default(),
+            effects: RefCell::default(),
             serials: RefCell::default(),
             notices,
             committed_channels: RefCell::default(),

@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use catalog::{Oid, corrupt, denied};
 use futures_util::future::select;
-use protocol::{AttemptId, Audience, Epoch, KeyRange, Node, Slot};
+use protocol::{AttemptId, Epoch, KeyRange, Node, Slot, SlotScope};
 use serde::{Deserialize, Serialize};
 use transaction::{LogQuery, Tables, Transaction};
 use types::{Error, Lsn, Result, code};
@@ -256,9 +256,9 @@ impl Context {
 
     /// Whether the database has such a logical slot, as far as this gateway has heard. Every transaction that writes
     /// asks this, so it copies nothing.
-    pub fn has_slot(&self, is_such: impl Fn(&Slot, Audience) -> bool) -> bool {
+    pub fn has_slot(&self, is_such: impl Fn(&Slot, SlotScope) -> bool) -> bool {
         let is_own =
-            |slot: &Slot| slot.audience.is_some_and(|it| it.database == self.database && is_such(slot, it));
+            |slot: &Slot| slot.scope.is_some_and(|it| it.database == self.database && is_such(slot, it));
         self.services.database.topology().slots.values().any(is_own)
     }
 
@@ -299,14 +299,14 @@ impl Context {
         }
         let mut mark = self.mark_slot(name);
         let (database, catalog) =
-            (self.database, services.catalog(&services.database.begin_errand(), self.database).await?);
+            (self.database, services.catalog(&services.database.begin_internal(), self.database).await?);
         let publications = join_names(catalog.publications().map(|it| &it.name));
         let state =
             SlotState { publications, database, plugin: plugin.into(), is_temporary: true, confirmed: None };
-        let audience = Audience { database, wants_all_tables: plugin == TEST_DECODING };
+        let scope = SlotScope { database, wants_all_tables: plugin == TEST_DECODING };
         services
             .database
-            .create_slot_for(Some(audience), &format!("{PREFIX}{name}"), encode(&state))
+            .create_slot_for(Some(scope), &format!("{PREFIX}{name}"), encode(&state))
             .await?
             .ok_or_else(exists)?;
         let slot = services.find_slot(name).await?;
@@ -389,14 +389,14 @@ impl Context {
 impl Services {
     /// A position after every commit that has been acknowledged.
     pub async fn current_lsn(&self) -> Outcome<Lsn> {
-        Ok(lsn_after(self.database.begin_errand().snapshot().await?))
+        Ok(lsn_after(self.database.begin_internal().snapshot().await?))
     }
 
     /// The log lacks the first rows of a load that began before it did. So a slot starts once those have ended, as in
     /// PostgreSQL it waits for the transactions that are open.
     async fn snapshot_after_older_loads(&self, database: Oid, logged_after: Epoch) -> Outcome<Transaction> {
         loop {
-            let transaction = self.database.begin_errand();
+            let transaction = self.database.begin_internal();
             if past::open_loads(&transaction, database).await?.iter().all(|load| load.began >= logged_after) {
                 return Ok(transaction);
             }

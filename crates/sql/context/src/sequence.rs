@@ -73,8 +73,8 @@ pub async fn call(
         Effect::NextValue => {
             context.check_writable("nextval()")?;
             let version = transaction.schema_version().await?;
-            let earlier = context.deeds.borrow_mut().earlier_draw(&sequence);
-            if earlier.is_none() && context.deeds.borrow().is_set_back_too_soon(&sequence) {
+            let earlier = context.effects.borrow_mut().earlier_draw(&sequence);
+            if earlier.is_none() && context.effects.borrow().is_set_back_too_soon(&sequence) {
                 let message = format!(
                     "could not serialize access, since sequence \"{}\" has been set back",
                     sequence.name
@@ -104,14 +104,14 @@ pub async fn call(
                     Box::pin(visit_present(context, transaction, &sequence, visit)).await?
                 }
             };
-            context.deeds.borrow_mut().note_draw(&sequence, value);
+            context.effects.borrow_mut().note_draw(&sequence, value);
             remember(value);
             Ok(value.into())
         }
         Effect::SetValue => {
             context.check_writable("setval()")?;
             let (last, called) = (arguments[1].int(), arguments.get(2).is_none_or(Value::bool));
-            let to_do = context.deeds.borrow_mut().set_to_do(&sequence, (last, called));
+            let to_do = context.effects.borrow_mut().set_to_do(&sequence, (last, called));
             let went_back = match to_do {
                 SetToDo::Nothing { went_back } => went_back,
                 SetToDo::Set { may_go_back } => {
@@ -119,11 +119,11 @@ pub async fn call(
                         set(context, present, (last, called), may_go_back).await
                     };
                     let went_back = Box::pin(visit_present(context, transaction, &sequence, visit)).await?;
-                    context.deeds.borrow_mut().drop_draws(&sequence);
+                    context.effects.borrow_mut().drop_draws(&sequence);
                     went_back
                 }
             };
-            context.deeds.borrow_mut().note_set(&sequence, (last, called), went_back);
+            context.effects.borrow_mut().note_set(&sequence, (last, called), went_back);
             called.then(|| remember(last));
             Ok(last.into())
         }
@@ -148,11 +148,11 @@ pub async fn call(
     }
 }
 
-/// The `position` that an errand has read, if values may still be taken from it. That of an incarnation which has ended
-/// is deleted, and then looks like one that has never been used.
+/// The `position` that an internal transaction has read, if values may still be taken from it. That of an
+/// incarnation which has ended is deleted, and then looks like one that has never been used.
 async fn if_open(
     context: &Context,
-    errand: &Transaction,
+    internal: &Transaction,
     sequence: &Sequence,
     position: Position,
 ) -> Outcome<Visit<Position>> {
@@ -166,7 +166,7 @@ async fn if_open(
     if position.turn > 0 {
         return Ok(Visit::Done(position));
     }
-    Ok(match context.services.catalog(errand, context.database).await?.get(sequence.oid) {
+    Ok(match context.services.catalog(internal, context.database).await?.get(sequence.oid) {
         Some(Object::Sequence(present)) if present.incarnation == sequence.incarnation => {
             Visit::Done(position)
         }
@@ -178,13 +178,13 @@ async fn if_open(
 /// `None` if the sequence has been dropped.
 async fn present_position(
     context: &Context,
-    errand: &Transaction,
+    internal: &Transaction,
     sequence: &Sequence,
 ) -> Outcome<Option<Position>> {
-    Ok(match if_open(context, errand, sequence, Position::read(errand, sequence).await?).await? {
+    Ok(match if_open(context, internal, sequence, Position::read(internal, sequence).await?).await? {
         Visit::Done(position) => Some(position),
         Visit::Closed(_) => {
-            Some(Position::read(errand, &*succession::present(context, errand, sequence).await?).await?)
+            Some(Position::read(internal, &*succession::present(context, internal, sequence).await?).await?)
         }
         Visit::Dropped => None,
     })
@@ -194,8 +194,8 @@ async fn present_position(
 pub async fn last_values(context: &Context, sequences: &[&Sequence]) -> Outcome<HashMap<Oid, i64>> {
     let mut values = HashMap::default();
     for some in sequences.chunks(POSITIONS_READ_AT_ONCE) {
-        let read = context.services.aside(async |errand| {
-            try_join_all(some.iter().map(|sequence| present_position(context, errand, sequence))).await
+        let read = context.services.aside(async |internal| {
+            try_join_all(some.iter().map(|sequence| present_position(context, internal, sequence))).await
         });
         for (sequence, position) in some.iter().zip(read.await?) {
             values.extend(position.filter(|it| it.called).map(|it| (sequence.oid, it.last)));
@@ -210,7 +210,7 @@ async fn shown_position(
     transaction: &Transaction,
     sequence: &Sequence,
 ) -> Outcome<Position> {
-    let read = context.services.aside(async |errand| present_position(context, errand, sequence).await);
+    let read = context.services.aside(async |internal| present_position(context, internal, sequence).await);
     match read.await? {
         Some(position) => Ok(position),
         None => Position::read(transaction, sequence).await,

@@ -200,7 +200,7 @@ impl Services {
     ) -> Outcome<(T, Option<Epoch>)> {
         let mut attempt = 0;
         loop {
-            let transaction = self.database.begin_errand();
+            let transaction = self.database.begin_internal();
             let done = loop {
                 match work(&transaction).await {
                     Err(failure) if failure.is_rerun() => {}

@@ -156,11 +156,11 @@ pub async fn leave_trace(context: &Context, table: Oid, mode: Mode) -> Outcome<(
         return Ok(());
     }
     let mut first_try = None;
-    let leave = async |errand: &Transaction| {
-        let now = errand.snapshot().await?;
+    let leave = async |internal: &Transaction| {
+        let now = internal.snapshot().await?;
         // Another holder's trace serves too, if it is no older than this lock.
-        if !has_trace(errand, &[TableId(table)], *first_try.get_or_insert(now)).await? {
-            errand.put(trace_key(table), row::from_cells([Cell::integer(now.0 as i64)]))?;
+        if !has_trace(internal, &[TableId(table)], *first_try.get_or_insert(now)).await? {
+            internal.put(trace_key(table), row::from_cells([Cell::integer(now.0 as i64)]))?;
         }
         Ok(())
     };
@@ -169,15 +169,15 @@ pub async fn leave_trace(context: &Context, table: Oid, mode: Mode) -> Outcome<(
 
 /// False only if no client has been told, since that snapshot, that it keeps the writers out of one of these tables.
 pub async fn may_have_been_locked(services: &Services, tables: &[TableId], since: Epoch) -> Outcome<bool> {
-    services.aside(async |errand| has_trace(errand, tables, since).await).await
+    services.aside(async |internal| has_trace(internal, tables, since).await).await
 }
 
-async fn has_trace(errand: &Transaction, tables: &[TableId], since: Epoch) -> Outcome<bool> {
+async fn has_trace(internal: &Transaction, tables: &[TableId], since: Epoch) -> Outcome<bool> {
     // One from the future has come with the backup of another cluster.
-    let epochs = i128::from(since.0)..=i128::from(errand.snapshot().await?.0);
+    let epochs = i128::from(since.0)..=i128::from(internal.snapshot().await?.0);
     let keys = Vec::from_iter(tables.iter().map(|table| trace_key(table.0)));
     let is_within = |mut row: &[u8]| matches!(Cell::take(&mut row), Ok(Cell::Number { mantissa, .. }) if epochs.contains(&mantissa));
-    Ok(errand.get(&keys, Reading::Untracked).await?.iter().flatten().any(|row| is_within(row)))
+    Ok(internal.get(&keys, Reading::Untracked).await?.iter().flatten().any(|row| is_within(row)))
 }
 
 fn trace_key(table: Oid) -> Key {

@@ -45,7 +45,7 @@ pub async fn await_namesake(context: &Context, create: &ast::IndexStmt) -> Outco
     let (table, services) = (Name::of(required(&create.relation)?), &context.services);
     let mut last_sign_of_life = services.database.now();
     loop {
-        let catalog = services.aside(async |errand| own_catalog(context, errand).await).await?;
+        let catalog = services.aside(async |internal| own_catalog(context, internal).await).await?;
         let schema = catalog
             .find(catalog::Among::Relations, table, &context.search_path())
             .map(|table| table.identity().1);

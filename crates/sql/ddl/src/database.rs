@@ -69,7 +69,7 @@ impl Editor<'_> {
 
     /// One that no session or slot of a dropped database names.
     async fn allocate_database_oid(&mut self) -> Outcome<Oid> {
-        if self.catalog.lap == 0 {
+        if self.catalog.wraparound == 0 {
             return Ok(self.catalog.allocate_oid());
         }
         if let Some(oid) = self.context.services.draw_late_database_oid().await? {

@@ -6,7 +6,7 @@ use catalog::{
     Column, ColumnState, Definition, ForeignKey, Generated, Holder, KeySource, Object, Oid, Sequence, Sql,
     Table,
 };
-use executor::trail::Truncation;
+use executor::change_list::Truncation;
 use parser::{Name, Syntax, ast, required, strings, unpack, unsupported};
 use types::{Error, Result, Type, code};
 

@@ -48,7 +48,7 @@ use context::table_locks::{self, Mode};
 use context::{Context, OnCommit};
 use executor::catalog_change::difference::{self, Difference};
 use executor::catalog_change::{make_current, write_difference};
-use executor::trail::{self, Truncation};
+use executor::change_list::{self, Truncation};
 use introspection::distinct_labels;
 use parser::{Name, Syntax, ast, refuse, required, unpack, unsupported};
 use planner::bind::Binder;
@@ -221,7 +221,7 @@ pub fn adopt_new_storage(
     are_new_rows_known: bool,
 ) -> Outcome<()> {
     write_difference(context, transaction, &catalog)?;
-    trail::note_new_storage(context, transaction, &catalog, are_new_rows_known);
+    change_list::note_new_storage(context, transaction, &catalog, are_new_rows_known);
     make_current(context, catalog);
     Ok(())
 }
@@ -264,7 +264,7 @@ impl Drop for Editor<'_> {
 impl<'a> Editor<'a> {
     fn new(context: &'a Context, transaction: &'a Transaction) -> Editor<'a> {
         let mut catalog = Catalog::clone(&context.catalog());
-        catalog.oids = context.services.borrow_oids(catalog.lap);
+        catalog.oids = context.services.borrow_oids(catalog.wraparound);
         catalog.is_private = true;
         Editor {
             context,
@@ -286,7 +286,7 @@ impl<'a> Editor<'a> {
 
     /// One that no role has ever had.
     async fn allocate_role_oid(&mut self) -> Outcome<Oid> {
-        match self.catalog.lap {
+        match self.catalog.wraparound {
             0 => Ok(self.catalog.allocate_oid()),
             _ => self.context.services.draw_late_role_oid().await,
         }
@@ -317,7 +317,7 @@ impl<'a> Editor<'a> {
         self.settle_sql(&before)?;
         self.keep_temporary_objects_apart(&before)?;
         if let Some(needed) = self.catalog.oids.shortage() {
-            self.context.services.reserve_oids(needed, self.catalog.lap).await?;
+            self.context.services.reserve_oids(needed, self.catalog.wraparound).await?;
             // To start the whole of a routine again would use the new oids up before it came back to here.
             if self.context.routines_may_change_schema.get() {
                 return Err(Failure::OidsReserved);
@@ -327,7 +327,7 @@ impl<'a> Editor<'a> {
         self.save(&before).await?;
         self.hand_sequences_over(&before).await?;
         let truncated = std::mem::take(&mut self.truncated);
-        trail::note_schema_change(self.context, self.transaction, [&before, &self.catalog], &truncated);
+        change_list::note_schema_change(self.context, self.transaction, [&before, &self.catalog], &truncated);
         self.keep_temporary_schema(&before).await?;
         make_current(self.context, self.catalog.clone());
         for task in std::mem::take(&mut self.tasks) {

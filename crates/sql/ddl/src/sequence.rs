@@ -93,7 +93,7 @@ impl Editor<'_> {
             if old.is_some_and(|old| old.incarnation == new.incarnation) {
                 continue;
             }
-            self.context.deeds.borrow_mut().note_own_incarnation(new);
+            self.context.effects.borrow_mut().note_own_incarnation(new);
             if let Some(old) = old {
                 let goes_on = self.continued_sequences.contains(&new.incarnation);
                 Box::pin(hand_sequence_over(self.context, self.transaction, old, new, goes_on)).await?;

@@ -64,7 +64,7 @@ async fn lock_shares(context: &Context) -> Outcome<Option<Transaction>> {
     if growth.is_empty() {
         return Ok(None);
     }
-    let turn = services.database.begin_errand();
+    let turn = services.database.begin_internal();
     turn.hint(&Vec::from_iter(growth.keys().map(turn_key)), LockMode::Write, Wait::Forever).await?;
     let newest =
         services.patiently(async |present| services.catalog(present, context.database).await).await?;

@@ -23,7 +23,7 @@ use catalog::IndexKind;
 use context::failure::{Failure, Outcome};
 use context::services::leases::{Lease, Purpose};
 use context::{Context, pace};
-use executor::{duplicate_in_new_index, duplicate_key, trail};
+use executor::{change_list, duplicate_in_new_index, duplicate_key};
 use planner::plan::Layout;
 use protocol::{Epoch, Key, TableId, limits};
 use transaction::{Reading, Transaction};
@@ -100,7 +100,7 @@ impl<'a> Stage<'a> {
         self.buffer.memory_as_writes
     }
 
-    /// What the new rows so far would add to a transaction's trail.
+    /// What the new rows so far would add to a transaction's change list.
     pub fn step_bytes(&self) -> usize {
         self.buffer.step_bytes
     }
@@ -164,7 +164,7 @@ impl<'a> Stage<'a> {
         if !self.is_large() {
             let batch = self.buffer.take_batch(usize::MAX).map_err(|key| self.duplicate(&key))?;
             if self.are_rows_new {
-                trail::note_inserts(
+                change_list::note_inserts(
                     self.context,
                     self.transaction,
                     &self.layout.table,
@@ -201,7 +201,8 @@ impl<'a> Stage<'a> {
                 0 if !is_temporary => Purpose::Rows { database: self.context.database },
                 _ => Purpose::Unpublished,
             };
-            let lease = services.lease(storages.collect(), self.context.catalog().lap, purpose).await?;
+            let lease =
+                services.lease(storages.collect(), self.context.catalog().wraparound, purpose).await?;
             self.pipeline = Some(Pipeline::new(services, lease));
         }
         self.unwatched_bytes +=

@@ -268,6 +268,6 @@ pub async fn create_table_as(
     }
     let layout = task::layout_of(context, oid)?;
     let rows = task::copy_rows(context, transaction, query, parameters, layout, None).await?;
-    executor::trail::note_load(context, transaction, oid, rows, None);
+    executor::change_list::note_load(context, transaction, oid, rows, None);
     Ok(Completion { tag: "SELECT", rows: Some(rows) })
 }

@@ -72,7 +72,7 @@ pub(super) fn layout_of(context: &Context, table: Oid) -> types::Result<Rc<Layou
     Binder::new(context, &catalog).layout(catalog.table(table))
 }
 
-/// The catalog at an errand's snapshot, as the session sees it.
+/// The catalog at an internal transaction's snapshot, as the session sees it.
 pub(super) async fn own_catalog(context: &Context, transaction: &Transaction) -> Outcome<Rc<Catalog>> {
     Ok(context.own_view(context.services.catalog(transaction, context.database).await?)?)
 }

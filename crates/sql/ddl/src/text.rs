@@ -14,7 +14,7 @@ use catalog::{Catalog, Conditions, Holder, Index, IndexMethod, Object, Oid, Sql,
 use context::stale::{are_alike, is_broken, layout_as_defined, may_vary};
 use executor::catalog_change::author_settings;
 use executor::{checks_of_copies, is_carried, successor_values};
-use introspection::Sight;
+use introspection::CatalogView;
 use parser::{Syntax, ast, expression_text, parse_expression, refuse};
 use planner::bind::{Binder, Resolver, Subject};
 use planner::expression::Expr;
@@ -54,7 +54,7 @@ impl Editor<'_> {
             && let Some(Syntax::AConst(ast::AConst { val: Some(ast::a_const::Val::Sval(_)), .. })) =
                 parse_expression(&sql.text)?.node
         {
-            let old_type = Sight::of(self.context).name_for_cast(old.columns[place].ty);
+            let old_type = CatalogView::of(self.context).name_for_cast(old.columns[place].ty);
             *sql = Sql::draft(&format!("{}::{old_type}", sql.text));
         }
         Ok(())

@@ -25,9 +25,9 @@ pub use self::write::apply::{
     Change, Changes, apply, complete_copy, complete_row, complete_update, duplicate_in_new_index,
     duplicate_key, unique_violation, write,
 };
+pub use self::write::change_list;
 pub use self::write::foreign::{Parents, Validation, check_deferred, verify};
 pub use self::write::mirror::{
     carried_values, checks_of_copies, copy_old_rows, is_carried, successor_values,
 };
-pub use self::write::trail;
 pub use self::write::unsteady::settle_keys;

@@ -1,10 +1,10 @@
 //! INSERT, UPDATE and DELETE: works out what changes, and leaves it for [`self::apply`].
 
 pub(crate) mod apply;
+pub mod change_list;
 pub(crate) mod foreign;
 mod merge;
 pub(crate) mod mirror;
-pub mod trail;
 pub(crate) mod unsteady;
 pub(crate) mod with_writes;
 
@@ -154,10 +154,10 @@ impl Execution<'_> {
         };
         if !self.may_rewrite || !outgrows(context.services.bulk.changed_bytes) {
             false
-        } else if trail::may_stage_steps(context, transaction, &layout.table) {
+        } else if change_list::may_stage_steps(context, transaction, &layout.table) {
             outgrows(usize::MAX) || !may_change_unique_keys()
         } else {
-            !trail::is_rewritten_reluctantly(context, transaction, &layout.table)
+            !change_list::is_rewritten_reluctantly(context, transaction, &layout.table)
         }
     }
 

@@ -5,7 +5,7 @@ use context::survey::{Costs, LockReport, LockTarget, Progress, Runner, SessionRe
 use protocol::message::check::QueueMode;
 use types::{Fixed, Result, Type, calendar};
 
-use super::{Rows, Sight, row};
+use super::{CatalogView, Rows, row};
 
 fn timestamp(micros: impl Into<Option<i64>>) -> Option<i64> {
     micros.into().map(|micros| micros + calendar::UNIX_EPOCH)
@@ -19,7 +19,7 @@ fn lock_type(target: LockTarget) -> &'static str {
     }
 }
 
-impl Sight<'_> {
+impl CatalogView<'_> {
     /// Anyone sees who is connected. What they do is shown only to their own role and to `pg_read_all_stats`.
     pub(super) fn may_watch(&self, role: catalog::Oid) -> bool {
         let viewer = self.context.role();

@@ -6,7 +6,7 @@ use planner::bind::{Binder, Subject};
 use serde_json::Value as Tree;
 use types::{Category, Type, quote_identifier};
 
-use super::Sight;
+use super::CatalogView;
 use super::outline::{Constraint, Rule, action_names};
 
 /// The names in SQL that has not been bound.
@@ -79,7 +79,7 @@ fn clause(text: &mut String, applies: bool, clause: &str) {
     text.extend(applies.then_some([" ", clause]).into_iter().flatten());
 }
 
-impl Sight<'_> {
+impl CatalogView<'_> {
     /// Stored SQL with the names that this session would use.
     pub fn print(&self, sql: &Sql, subject: Subject) -> String {
         Binder::new(self.context, &self.catalog).print(sql, subject)

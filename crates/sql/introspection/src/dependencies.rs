@@ -7,7 +7,7 @@ use planner::bind::Binder;
 
 use super::pg_catalog::{PG_ATTRDEF, PG_CLASS, PG_CONSTRAINT, PG_EXTENSION, PG_REWRITE, PG_TYPE};
 use super::routines::{PG_PROC, PG_TRIGGER};
-use super::{Rows, Sight, row};
+use super::{CatalogView, Rows, row};
 
 /// A system table, and the oid of a row in it.
 type Address = (Oid, Oid);
@@ -18,7 +18,7 @@ fn depend(rows: &mut Rows, (class, oid): Address, on: BTreeSet<Address>) {
     }
 }
 
-impl Sight<'_> {
+impl CatalogView<'_> {
     /// `None` for what every database has, and for roles.
     fn address(&self, oid: Oid) -> Option<Address> {
         match self.catalog.get(oid) {

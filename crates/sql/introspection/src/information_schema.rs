@@ -4,13 +4,13 @@ use catalog::*;
 use types::{Type, Value};
 
 use super::outline::{Constraint, Relation, Rule, action_names, array_element};
-use super::{INFORMATION_SCHEMA, PG_CATALOG, Rows, Sight, row};
+use super::{CatalogView, INFORMATION_SCHEMA, PG_CATALOG, Rows, row};
 
 fn yes(truth: bool) -> &'static str {
     if truth { "YES" } else { "NO" }
 }
 
-impl Sight<'_> {
+impl CatalogView<'_> {
     pub(super) fn information_schema(&self, rows: &mut Rows) {
         match rows.table.name {
             "schemata" => self.schemas().filter(|(oid, _)| *oid == PG_CATALOG || *oid == INFORMATION_SCHEMA || self.may_use(*oid, Privileges::NONE)).for_each(|(oid, name)| {

@@ -5,9 +5,9 @@ use types::{Error, NO_MODIFIER, Result, Type, Value, code};
 
 use super::outline::Relation;
 use super::pg_catalog::PG_CLASS;
-use super::{Sight, relation_oid};
+use super::{CatalogView, relation_oid};
 
-impl Sight<'_> {
+impl CatalogView<'_> {
     /// A question about an oid that names nothing is answered with NULL.
     pub fn inquire(&self, function: &str, arguments: &[Value]) -> Result<Value> {
         let oid = || arguments[0].int() as Oid;

@@ -43,8 +43,9 @@ pub async fn rows(table: &SystemTable, context: &Context, catalog: Rc<Catalog>) 
     );
     let blank = if is_about_sessions { vec![Value::Null; table.columns.len()] } else { table.blank_row()? };
     let mut rows = Rows { table, blank, rows: Vec::new() };
-    let sight = Sight { catalog: context.without_discarded_schemas(catalog), ..Sight::of(context) };
-    if let ("pg_class", Err(gap)) = (table.name, sight.catalog.check_whole()) {
+    let catalog_view =
+        CatalogView { catalog: context.without_discarded_schemas(catalog), ..CatalogView::of(context) };
+    if let ("pg_class", Err(gap)) = (table.name, catalog_view.catalog.check_whole()) {
         context.report("WARNING", gap);
     }
     match table.name {
@@ -52,29 +53,34 @@ pub async fn rows(table: &SystemTable, context: &Context, catalog: Rc<Catalog>) 
             .sessions(None)
             .await
             .into_iter()
-            .try_for_each(|it| sight.pg_stat_activity(it, &mut rows))?,
+            .try_for_each(|it| catalog_view.pg_stat_activity(it, &mut rows))?,
         "pg_stat_progress_copy" | "pg_stat_progress_create_index" => {
-            context.sessions(None).await.into_iter().for_each(|it| sight.pg_stat_progress(it, &mut rows));
+            context
+                .sessions(None)
+                .await
+                .into_iter()
+                .for_each(|it| catalog_view.pg_stat_progress(it, &mut rows));
         }
         // They count work that is never done here.
         "pg_stat_archiver" | "pg_stat_bgwriter" => rows.start(),
-        "pg_stat_database_conflicts" => sight.pg_stat_database(None, &mut rows),
-        "pg_stat_database" => sight.pg_stat_database(Some(&context.sessions(None).await), &mut rows),
+        "pg_stat_database_conflicts" => catalog_view.pg_stat_database(None, &mut rows),
+        "pg_stat_database" => catalog_view.pg_stat_database(Some(&context.sessions(None).await), &mut rows),
         "pg_stat_statements" => {
             for ((runner, query), costs) in context.statement_costs().await {
-                sight.pg_stat_statements(runner, query, costs, &mut rows);
+                catalog_view.pg_stat_statements(runner, query, costs, &mut rows);
             }
         }
-        "pg_replication_slots" => {
-            sight.pg_replication_slots(&mut rows).await.map_err(|failure| failure.into_error(context))?
-        }
+        "pg_replication_slots" => catalog_view
+            .pg_replication_slots(&mut rows)
+            .await
+            .map_err(|failure| failure.into_error(context))?,
         "pg_sequences" => {
-            sight.pg_sequences(&mut rows).await.map_err(|failure| failure.into_error(context))?
+            catalog_view.pg_sequences(&mut rows).await.map_err(|failure| failure.into_error(context))?
         }
-        "pg_stat_replication" => sight.pg_stat_replication(&mut rows).await,
+        "pg_stat_replication" => catalog_view.pg_stat_replication(&mut rows).await,
         "pg_locks" => context.all_locks().await.iter().for_each(|lock| activity::pg_locks(lock, &mut rows)),
-        _ if table.schema() == PG_CATALOG => sight.pg_catalog(&mut rows),
-        _ => sight.information_schema(&mut rows),
+        _ if table.schema() == PG_CATALOG => catalog_view.pg_catalog(&mut rows),
+        _ => catalog_view.information_schema(&mut rows),
     }
     Ok(rows.rows)
 }
@@ -111,15 +117,15 @@ macro_rules! row {
 use row;
 
 /// The catalog as one session sees it.
-pub struct Sight<'a> {
+pub struct CatalogView<'a> {
     context: &'a Context,
     catalog: Rc<Catalog>,
     path: Rc<[String]>,
 }
 
-impl Sight<'_> {
-    pub fn of(context: &Context) -> Sight<'_> {
-        Sight { context, catalog: context.catalog(), path: context.search_path() }
+impl CatalogView<'_> {
+    pub fn of(context: &Context) -> CatalogView<'_> {
+        CatalogView { context, catalog: context.catalog(), path: context.search_path() }
     }
 }
 
@@ -128,14 +134,14 @@ pub struct CatalogFunctions;
 
 impl Introspection for CatalogFunctions {
     fn object_name(&self, context: &Context, ty: Type, oid: u32) -> Option<String> {
-        Sight::of(context).object_name(ty, oid)
+        CatalogView::of(context).object_name(ty, oid)
     }
 
     fn object_oid(&self, context: &Context, ty: Type, name: &str) -> Result<u32> {
-        Sight::of(context).object_oid(ty, name)
+        CatalogView::of(context).object_oid(ty, name)
     }
 
     fn inquire(&self, context: &Context, function: &str, arguments: &[Value]) -> Result<Value> {
-        Sight::of(context).inquire(function, arguments)
+        CatalogView::of(context).inquire(function, arguments)
     }
 }

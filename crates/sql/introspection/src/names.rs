@@ -6,7 +6,7 @@ use planner::bind::Binder;
 use types::{Error, NO_MODIFIER, Result, Type, code, quote_identifier};
 
 use super::outline::array_element;
-use super::{PG_CATALOG, Sight, relation_oid};
+use super::{CatalogView, PG_CATALOG, relation_oid};
 
 /// The functions that clients look for in `pg_type`, to tell arrays and enums from other types.
 pub const PROCEDURES: [(Oid, &str); 5] = [
@@ -17,7 +17,7 @@ pub const PROCEDURES: [(Oid, &str); 5] = [
     (6179, "array_subscript_handler"),
 ];
 
-impl Sight<'_> {
+impl CatalogView<'_> {
     pub(super) fn is_visible(&self, among: Among, schema: Oid, name: &str) -> bool {
         let found = self.catalog.find(among, Name::bare(name), &self.path);
         schema == PG_CATALOG || found.is_some_and(|object| object.identity().1 == schema)

@@ -7,7 +7,7 @@ use parser::ast;
 use planner::bind::column_name;
 use types::{NO_MODIFIER, Type};
 
-use super::{SYSTEM_SCHEMAS, Sight, SystemTable, TABLES};
+use super::{CatalogView, SYSTEM_SCHEMAS, SystemTable, TABLES};
 
 /// Anything that has a row in `pg_class`.
 #[derive(Clone, Copy)]
@@ -126,7 +126,7 @@ pub fn action_names(action: ReferentialAction) -> (&'static str, &'static str) {
     }
 }
 
-impl Sight<'_> {
+impl CatalogView<'_> {
     pub(super) fn schemas(&self) -> impl Iterator<Item = (Oid, &str)> {
         let ours = self.catalog.objects().filter(|object| matches!(object, Object::Schema(_)));
         SYSTEM_SCHEMAS.into_iter().chain(ours.map(|schema| (schema.oid(), schema.identity().2)))

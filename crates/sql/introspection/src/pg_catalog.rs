@@ -10,7 +10,7 @@ use types::{Category, Collation, Extension, Type, Value};
 use super::names::PROCEDURES;
 use super::outline::{Relation, Rule, action_names, array_element};
 use super::routines::{PG_PROC, PG_TRIGGER, pg_language};
-use super::{PG_CATALOG, Rows, Sight, row};
+use super::{CatalogView, PG_CATALOG, Rows, row};
 
 pub const PG_TYPE: Oid = 1247;
 pub const PG_CLASS: Oid = 1259;
@@ -63,7 +63,7 @@ fn numbers(table: &Table, places: &[usize]) -> Value {
     places.iter().map(|&place| table.attribute_number(place)).collect()
 }
 
-impl Sight<'_> {
+impl CatalogView<'_> {
     pub(super) fn pg_catalog(&self, rows: &mut Rows) {
         match rows.table.name {
             "pg_attribute" => self.relations().for_each(|relation| self.pg_attribute(relation, rows)),
@@ -439,14 +439,14 @@ impl Sight<'_> {
     }
 }
 
-fn pg_index(sight: &Sight, table: &Table, index: &Index, rows: &mut Rows) {
+fn pg_index(catalog_view: &CatalogView, table: &Table, index: &Index, rows: &mut Rows) {
     let (mut attributes, mut expressions) = (Vec::new(), Vec::new());
     for key in &index.keys {
         match &key.source {
             KeySource::Column(place) => attributes.push(table.attribute_number(*place)),
             KeySource::Expression(sql) => {
                 attributes.push(0);
-                expressions.push(sight.print(sql, Subject::Table(table)));
+                expressions.push(catalog_view.print(sql, Subject::Table(table)));
             }
         }
     }
@@ -465,7 +465,7 @@ fn pg_index(sight: &Sight, table: &Table, index: &Index, rows: &mut Rows) {
         indclass: each_key(operator_class),
         indoption: each_key(|key| u32::from(key.descending) | u32::from(key.nulls_first) << 1),
         indexprs: (!expressions.is_empty()).then(|| expressions.join(", ")),
-        indpred: index.predicate.as_ref().map(|sql| sight.condition(table, sql, false)));
+        indpred: index.predicate.as_ref().map(|sql| catalog_view.condition(table, sql, false)));
 }
 
 /// `reloptions`.

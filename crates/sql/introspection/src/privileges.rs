@@ -7,7 +7,7 @@ use catalog::{EVERYONE, Oid, Privileges, undefined_relation};
 use types::{Error, Result, Type, Value, code};
 
 use super::outline::Relation;
-use super::{SYSTEM_SCHEMAS, Sight};
+use super::{CatalogView, SYSTEM_SCHEMAS};
 
 const OF_TABLES: &[&str] = &["SELECT", "INSERT", "UPDATE", "DELETE", "TRUNCATE", "REFERENCES", "TRIGGER"];
 const OF_COLUMNS: &[&str] = &["SELECT", "INSERT", "UPDATE", "REFERENCES"];
@@ -40,7 +40,7 @@ fn wanted(list: &Value, known: &[&'static str]) -> Result<Vec<Wanted>> {
     list.text().split(',').map(read).collect()
 }
 
-impl Sight<'_> {
+impl CatalogView<'_> {
     /// Whether a role, which is the session's unless it is the first argument, has any of the listed privileges.
     pub(super) fn has_privilege(&self, function: &str, arguments: &[Value]) -> Result<Option<bool>> {
         let length = if function == "has_column_privilege" { 3 } else { 2 };

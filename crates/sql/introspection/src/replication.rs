@@ -5,12 +5,12 @@ use context::failure::Outcome;
 use context::replication::{LogicalSlot, epoch_before, lsn_after};
 use types::{Lsn, Result, Value};
 
-use super::{Rows, Sight, row};
+use super::{CatalogView, Rows, row};
 
 /// A publication's members have no oids of their own, so they are counted from here.
 const FIRST_MEMBER: Oid = 7 << 29;
 
-impl Sight<'_> {
+impl CatalogView<'_> {
     pub(super) fn publications(&self, rows: &mut Rows) {
         let mut counted = FIRST_MEMBER..;
         for publication in self.catalog.publications() {

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use catalog::{Class, Database, Defaults, EVERYONE, EVERYWHERE, FOUNDER, Object, Oid, Privileges};
 use types::Value;
 
-use super::{Rows, Sight, row};
+use super::{CatalogView, Rows, row};
 
 /// The rows of `pg_default_acl` have no oids of their own, so they are counted from here.
 const FIRST_DEFAULT_ACL: Oid = 3 << 30;
@@ -18,7 +18,7 @@ pub(super) fn config(defaults: &Defaults) -> Value {
     defaults.iter().map(|(name, value)| format!("{name}={value}")).collect()
 }
 
-impl Sight<'_> {
+impl CatalogView<'_> {
     fn databases(&self) -> impl Iterator<Item = &Database> {
         self.catalog.objects().filter_map(|object| self.catalog.database_by_oid(object.oid()))
     }

@@ -5,7 +5,7 @@ use parser::{Name, split_identifiers};
 use planner::bind::Subject;
 use types::{NO_MODIFIER, Type, Value, Volatility, quote_identifier, quote_literal};
 
-use super::{Rows, Sight, row};
+use super::{CatalogView, Rows, row};
 
 pub const PG_PROC: Oid = 1255;
 pub const PG_TRIGGER: Oid = 2620;
@@ -47,7 +47,7 @@ fn level(trigger: &Trigger) -> &'static str {
     if trigger.for_each_row { "ROW" } else { "STATEMENT" }
 }
 
-impl Sight<'_> {
+impl CatalogView<'_> {
     pub(super) fn triggers(&self) -> impl Iterator<Item = (&Table, &Trigger)> {
         self.catalog.tables().flat_map(|table| table.triggers.iter().map(move |trigger| (&**table, trigger)))
     }

@@ -7,9 +7,9 @@
 //! events there, and sorted once more into the order in which they are sent. Memory holds only a little for each
 //! transaction, and the changes of schema.
 //!
-//! A transaction's [trail](transaction::Trail) says what it did to the tables that it follows. Of any other table only
-//! the net effect is known. That is so if the write was very large, and no consumer was to be sent the table. A stream that wants
-//! it for a publication that was made later stops there.
+//! A transaction's [change list](transaction::ChangeList) says what it did to the tables that it follows. Of any
+//! other table only the net effect is known. That is so if the write was very large, and no consumer was to be sent
+//! the table. A stream that wants it for a publication that was made later stops there.
 //!
 //! A change of schema and a write to the same table by another transaction never share an epoch, since the checkers
 //! grant neither while the other is pending. So an epoch's rows are read under the catalog that it leaves, unless their
@@ -27,7 +27,7 @@ use std::rc::Rc;
 use catalog::{CATALOG, Catalog, LEASES, Object, Oid, Table};
 use context::Context;
 use context::replication::{LSN_BITS_WITHIN_EPOCH, OpenLoad, Past};
-use executor::trail::{Definition, Truncation};
+use executor::change_list::{Definition, Truncation};
 use protocol::{AttemptId, Epoch, HashMap, HashSet, Key, TableId};
 use transaction::RowChange;
 use types::{Lsn, Result};
@@ -54,7 +54,7 @@ pub struct Commit {
     pub epoch: Epoch,
     /// Unique among those of about an hour.
     pub id: u32,
-    /// Microseconds since 1970, unless it has no trail.
+    /// Microseconds since 1970, unless it has no change list.
     pub time: Option<i64>,
     /// That of its beginning. Its events have the numbers that follow.
     pub first_lsn: Lsn,
@@ -117,19 +117,19 @@ pub struct Change {
 
 /// What a transaction did, besides changing rows.
 #[derive(Default)]
-struct Deeds {
+struct TransactionInfo {
     rank: usize,
-    trail: Option<Retracing>,
+    change_list: Option<Retracing>,
     /// The tables that have lost their rows with their storage.
     replaced: Vec<Rc<Table>>,
     /// The storage whose leases it ended, each with an epoch before its first row.
     staged: Vec<(Oid, Epoch)>,
 }
 
-impl Deeds {
-    /// Whether all that is sent of `table` comes from the trail.
-    fn is_told_by_trail(&self, table: &Table) -> bool {
-        self.trail.as_ref().is_some_and(|trail| trail.speaks_for(table))
+impl TransactionInfo {
+    /// Whether all that is sent of `table` comes from the change list.
+    fn is_told_by_change_list(&self, table: &Table) -> bool {
+        self.change_list.as_ref().is_some_and(|change_list| change_list.speaks_for(table))
     }
 }
 
@@ -173,80 +173,82 @@ impl<'a> Decoder<'a> {
 
     /// The transactions of the next epoch that has any changes, in order, and what they did.
     pub fn decode<'b>(&mut self, epoch: Epoch, gathered: Gathered<'b>) -> Result<(Vec<Commit>, Events<'b>)> {
-        let Gathered { overflow, schema, trails, staged, mut facts, order, had_rows, .. } = gathered;
+        let Gathered { overflow, schema, change_lists, staged, mut facts, order, had_rows, .. } = gathered;
         let before = self.context.catalog();
         governor::paced(&schema).for_each(|change| self.past.apply(change));
         if schema.iter().any(|change| change.key.table() == Some(CATALOG)) {
             self.load_catalog()?;
         }
-        let ranked = |(rank, attempt)| (attempt, Deeds { rank, ..Deeds::default() });
-        let mut deeds: BTreeMap<_, _> = order.finish().into_iter().enumerate().map(ranked).collect();
-        for (attempt, pieces) in trails {
-            let trail =
+        let ranked = |(rank, attempt)| (attempt, TransactionInfo { rank, ..TransactionInfo::default() });
+        let mut info: BTreeMap<_, _> = order.finish().into_iter().enumerate().map(ranked).collect();
+        for (attempt, pieces) in change_lists {
+            let change_list =
                 Retracing::new(attempt, pieces, &staged, &self.context.catalog(), &overflow, &mut facts)?;
-            deeds.get_mut(&attempt).expect("each is in the order").trail = Some(trail);
+            info.get_mut(&attempt).expect("each is in the order").change_list = Some(change_list);
         }
         for change in schema.iter().filter(|change| change.key.bucket() == 0) {
-            let own = deeds.get_mut(&change.attempt).expect("each is in the order");
+            let own = info.get_mut(&change.attempt).expect("each is in the order");
             own.replaced.extend(self.replaced_by(change, &before, &had_rows));
             if let Some(OpenLoad { began, storages, .. }) = load_ended_by(change, self.context.database)? {
                 own.staged.extend(storages.into_iter().map(|storage| (storage, began)));
             }
         }
-        let mut events = Arranging::new(&overflow, deeds.len());
-        for own in deeds.values() {
+        let mut events = Arranging::new(&overflow, info.len());
+        for own in info.values() {
             self.add_whole_tables(epoch, own, &mut events)?;
         }
-        self.add_rows(facts, &deeds, &before, &mut events)?;
-        let mut commits: Vec<_> = deeds.into_values().filter_map(|own| commit(own, &events)).collect();
+        self.add_rows(facts, &info, &before, &mut events)?;
+        let mut commits: Vec<_> = info.into_values().filter_map(|own| commit(own, &events)).collect();
         commits.sort_by_key(|commit| commit.rank);
         number(epoch, &mut commits);
         Ok((commits, events.finish()?))
     }
 
     /// Adds a transaction's truncations and loads.
-    fn add_whole_tables(&self, epoch: Epoch, deeds: &Deeds, events: &mut Arranging) -> Result<()> {
-        let replaced = deeds.replaced.iter().filter(|table| !deeds.is_told_by_trail(table));
+    fn add_whole_tables(&self, epoch: Epoch, info: &TransactionInfo, events: &mut Arranging) -> Result<()> {
+        let replaced = info.replaced.iter().filter(|table| !info.is_told_by_change_list(table));
         for table in replaced {
             let place = (Phase::Replaced, table.oid.into());
-            events.add_whole(deeds.rank, place, Event::Truncate(vec![table.clone()], Truncation::default()));
+            events.add_whole(info.rank, place, Event::Truncate(vec![table.clone()], Truncation::default()));
         }
-        for &(storage, began) in &deeds.staged {
+        for &(storage, began) in &info.staged {
             if let Some(Contents::Rows(table)) = self.storages.get(&TableId(storage))
-                && !deeds.is_told_by_trail(table)
+                && !info.is_told_by_change_list(table)
             {
                 let rows = epoch.0.saturating_sub(began.0) * MOST_ROWS_PER_EPOCH;
                 let load = Event::Load { table: table.clone(), began, copied_after: None, rows };
-                events.add_whole(deeds.rank, (Phase::Loaded, table.oid.into()), load);
+                events.add_whole(info.rank, (Phase::Loaded, table.oid.into()), load);
             }
         }
-        deeds.trail.as_ref().map_or(Ok(()), |trail| trail.add_remarks(deeds, events))
+        info.change_list.as_ref().map_or(Ok(()), |change_list| change_list.add_table_events(info, events))
     }
 
     /// Adds what each transaction did to each key. `before` is the catalog that the epoch found.
     fn add_rows(
         &self,
         facts: Facts,
-        deeds: &BTreeMap<AttemptId, Deeds>,
+        info: &BTreeMap<AttemptId, TransactionInfo>,
         before: &Catalog,
         events: &mut Arranging,
     ) -> Result<()> {
         let (mut facts, mut net) = (facts.finish()?, NetEffect::new(events.overflow()));
         while let Some((attempt, key, _)) = facts.peek().cloned() {
-            let own = &deeds[&attempt];
+            let own = &info[&attempt];
             let mut of_key =
                 std::iter::from_fn(|| facts.next_if(|it| it.0 == attempt && it.1 == key).transpose());
-            if let Some(trail) = own.trail.as_ref().filter(|trail| trail.has_row_at(&key)) {
-                trail.add_steps(own, &key, of_key, before, events)?;
+            if let Some(change_list) =
+                own.change_list.as_ref().filter(|change_list| change_list.has_row_at(&key))
+            {
+                change_list.add_steps(own, &key, of_key, before, events)?;
                 continue;
             }
             while let Some((_, fact)) = of_key.next().transpose()? {
                 let Fact::Logged { before, after } = fact else { continue };
                 match self.contents(&key) {
-                    Some(Contents::Rows(table)) if !own.is_told_by_trail(table) => {
+                    Some(Contents::Rows(table)) if !own.is_told_by_change_list(table) => {
                         net.add_row(own.rank, &key, before, after)
                     }
-                    Some(Contents::UniqueIndex(table)) if !own.is_told_by_trail(table) => {
+                    Some(Contents::UniqueIndex(table)) if !own.is_told_by_change_list(table) => {
                         net.add_entry(own.rank, before, after)?
                     }
                     _ => {}
@@ -264,8 +266,9 @@ impl<'a> Decoder<'a> {
         self.storages.get(&key.table()?)
     }
 
-    /// Without a trail, nothing tells the rows that were copied to new storage from any others. So the table counts as
-    /// truncated and filled again. Only a load finds it empty, unless its own transaction has just deleted the rows.
+    /// Without a change list, nothing tells the rows that were copied to new storage from any others. So the table
+    /// counts as truncated and filled again. Only a load finds it empty, unless its own transaction has just
+    /// deleted the rows.
     fn replaced_by(
         &self,
         change: &RowChange,
@@ -292,10 +295,11 @@ fn load_ended_by(change: &RowChange, database: Oid) -> Result<Option<OpenLoad>> 
 }
 
 /// `None` for a transaction without events. It has no numbers yet.
-fn commit(Deeds { rank, trail, .. }: Deeds, events: &Arranging) -> Option<Commit> {
-    let followed = trail.iter().flat_map(Retracing::followed_tables).collect();
-    let split = trail.iter().flat_map(Retracing::split_tables).collect();
-    let (time, former) = trail.map(|trail| (Some(trail.time), trail.former)).unwrap_or_default();
+fn commit(TransactionInfo { rank, change_list, .. }: TransactionInfo, events: &Arranging) -> Option<Commit> {
+    let followed = change_list.iter().flat_map(Retracing::followed_tables).collect();
+    let split = change_list.iter().flat_map(Retracing::split_tables).collect();
+    let (time, former) =
+        change_list.map(|change_list| (Some(change_list.time), change_list.former)).unwrap_or_default();
     let width = events.width_of(rank);
     (width > 0).then(|| Commit { time, former, followed, split, rank, width, ..Commit::default() })
 }

@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use catalog::{Catalog, Table};
 use context::Context;
-use executor::trail::Definition;
+use executor::change_list::Definition;
 use protocol::HashMap;
 
 use crate::decoder::{Commit, Event};

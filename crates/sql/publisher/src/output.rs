@@ -7,7 +7,7 @@ use std::rc::Rc;
 
 use catalog::{Catalog, IndexKind, PublishedAction, Table};
 use context::Context;
-use executor::trail::{Definition, Truncation};
+use executor::change_list::{Definition, Truncation};
 use types::{Error, Lsn, Result, Value, code};
 
 use crate::command::Options;

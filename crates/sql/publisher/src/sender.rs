@@ -42,7 +42,8 @@ pub struct Sender<'a> {
     /// When each bulk load began that may have been under way at an unsaved position, and the last epoch at which it
     /// was. `None` until they are known.
     loads: Option<Vec<(Epoch, Epoch)>>,
-    /// The newest epoch known, and the time then. A commit without a trail has no time, so that is reckoned from this.
+    /// The newest epoch known, and the time then. A commit without a change list has no time, so that is reckoned
+    /// from this.
     present: (Epoch, i64),
 }
 
@@ -107,7 +108,7 @@ impl<'a> Sender<'a> {
         self.adopt_catalog().await?;
         let mut reader = database.read_log(LogQuery { keys: KeyRange::all(), tables: Tables::All }, after);
         loop {
-            let present = self.persist(async || Ok(database.begin_errand().snapshot().await?)).await?;
+            let present = self.persist(async || Ok(database.begin_internal().snapshot().await?)).await?;
             self.present = (present, self.link.clock());
             while reader.position() < present {
                 let begin = |_| Gathered::new(&*context.services.host);
@@ -136,7 +137,7 @@ impl<'a> Sender<'a> {
 
     async fn adopt_catalog(&mut self) -> Result<(), Stop> {
         let Context { services, database, .. } = self.context;
-        let present = async || services.catalog(&services.database.begin_errand(), *database).await;
+        let present = async || services.catalog(&services.database.begin_internal(), *database).await;
         let present = self.persist(present).await?;
         // Roles are part of the catalog, so nothing is sent that was committed after the right was lost.
         self.context.require_standing_in(&present)?;
@@ -229,7 +230,7 @@ impl<'a> Sender<'a> {
     }
 
     async fn fetch_staged_steps(&mut self, epoch: Epoch, gathered: &mut Gathered<'_>) -> Result<(), Stop> {
-        for OpenLoad { began, storages, .. } in gathered.staged_trails(self.context.database)? {
+        for OpenLoad { began, storages, .. } in gathered.staged_change_lists(self.context.database)? {
             let add = |changes: Vec<RowChange>| {
                 for (key, row) in changes.into_iter().filter_map(|it| Some((it.key, it.after?))) {
                     gathered.add_staged(&key, Bytes::copy_from_slice(&row));

@@ -257,7 +257,7 @@ impl Session {
 
     /// The exchange is over, and the session is idle from now on.
     fn await_client(&self) {
-        self.context.forget_deeds();
+        self.context.forget_effects();
         self.context.activity.await_client(self.status, self.context.services.host.now_micros());
     }
 
@@ -319,12 +319,12 @@ impl Session {
             self.check_not_failed(statement)?;
             self.close_portal("");
             if self.is_between_transactions() && restart.as_ref().is_none_or(|(first, ..)| *first != next) {
-                self.context.forget_deeds();
+                self.context.forget_effects();
                 restart =
                     Some((next, client.position(), self.context.mark(), HeldCursors::among(&self.portals)));
                 (had_portals, renamed) = (self.portals.iter().any(|portal| !portal.committed), Vec::new());
             } else if restart.is_none() {
-                self.context.forget_deeds();
+                self.context.forget_effects();
             }
             if run::only_names_statements(&statement.syntax) {
                 renamed.extend(self.names_at_stake(&statement.syntax));

@@ -3,7 +3,7 @@
 use crate::support::story::{tell, tell_at};
 use crate::support::{Connection, World};
 use futures_util::future::{Either, join_all, select, select_all};
-use protocol::{Audience, PartitionOwner, RangeMap, Role, Slot, Topology};
+use protocol::{PartitionOwner, RangeMap, Role, Slot, SlotScope, Topology};
 use simulator::{Disturbance, Effect};
 use std::time::Duration;
 use transaction::Isolation;
@@ -162,9 +162,9 @@ fn locks_outlast_two_moves_of_their_keys_in_quick_succession() {
 fn locks_outlast_the_first_slots_of_two_databases_in_quick_succession() {
     let add_slot = |database: u32| {
         move |topology: &mut Topology| {
-            let (audience, (id, after, state)) =
-                (Some(Audience { database, wants_all_tables: false }), Default::default());
-            topology.slots.insert(database.to_string(), Slot { id, after, audience, state });
+            let (scope, (id, after, state)) =
+                (Some(SlotScope { database, wants_all_tables: false }), Default::default());
+            topology.slots.insert(database.to_string(), Slot { id, after, scope, state });
         }
     };
     assert_eq!(hold_through([Role::Sequencer, Role::Router], [&add_slot(1), &add_slot(2)]), ["0", "COMMIT"]);
@@ -966,7 +966,7 @@ fn a_login_that_cannot_reach_a_checker_does_not_pass_a_drop_of_its_database() {
         outside.wait(100).await;
         session.enter_database(&startup, None).await
     };
-    // More than the checker has room for, even among errands.
+    // More than the checker has room for, even among internal transactions.
     let logins =
         select_all((0..protocol::limits::BACKLOG as i32 + 10).map(|number| Box::pin(login(100 + number))));
     let first = world.cluster.block_on(select(logins, Box::pin(dropper.ask("DROP DATABASE shop"))));

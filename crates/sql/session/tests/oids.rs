@@ -31,13 +31,18 @@ fn tables_can_be_made_for_ever_and_none_gets_the_rows_or_the_place_of_another() 
          CREATE TABLE gone (id int PRIMARY KEY); INSERT INTO gone VALUES (-1); CREATE PUBLICATION shop FOR TABLE gone",
     );
     world.ask(&mut first, "DROP TABLE gone");
-    for lap in 1..4 {
+    for wraparound in 1..4 {
         use_up_oids(&mut world, &first);
         let mut other = world.connect();
-        let script = format!("CREATE TABLE t{lap} (id int PRIMARY KEY); INSERT INTO t{lap} VALUES ({lap})");
+        let script = format!(
+            "CREATE TABLE t{wraparound} (id int PRIMARY KEY); INSERT INTO t{wraparound} VALUES ({wraparound})"
+        );
         assert_eq!(world.ask(&mut other, &script), "CREATE TABLE; INSERT 0 1");
-        // This engine still has a block from the lap before.
-        assert_eq!(world.ask(&mut first, &format!("CREATE TABLE u{lap} (id int UNIQUE)")), "CREATE TABLE");
+        // This engine still has a block from before the wraparound.
+        assert_eq!(
+            world.ask(&mut first, &format!("CREATE TABLE u{wraparound} (id int UNIQUE)")),
+            "CREATE TABLE"
+        );
         world.tidy(&[&first, &other], 2);
     }
     let all = "TABLE t0 UNION ALL TABLE t1 UNION ALL TABLE t2 UNION ALL TABLE t3 UNION ALL TABLE u1 UNION ALL TABLE u3";
@@ -47,7 +52,7 @@ fn tables_can_be_made_for_ever_and_none_gets_the_rows_or_the_place_of_another() 
 }
 
 #[test]
-fn a_table_that_is_uncommitted_when_a_lap_begins_does_not_share_its_oids() {
+fn a_table_that_is_uncommitted_when_a_wraparound_begins_does_not_share_its_oids() {
     let mut world = World::new();
     let (mut slow, mut quick) = (world.connect(), world.connect());
     world.ask(&mut slow, "BEGIN; CREATE TABLE early (id int PRIMARY KEY); INSERT INTO early VALUES (1)");
@@ -71,7 +76,7 @@ fn the_oid_of_a_dropped_role_is_never_given_again() {
 }
 
 #[test]
-fn roles_and_databases_of_later_laps_have_oids_of_their_own() {
+fn roles_and_databases_of_later_wraparounds_have_oids_of_their_own() {
     let mut world = World::new();
     let (mut founder, mut oids) = (world.connect(), std::collections::BTreeSet::new());
     for _ in 0..3 {

@@ -406,7 +406,7 @@ fn world_with_till() -> (World, Connection) {
     (world, admin)
 }
 
-/// It overwrites too much of its own for a trail that nobody needs.
+/// It overwrites too much of its own for a change list that nobody needs.
 const LARGE_WRITE: &str =
     "DO $$ BEGIN FOR i IN 1..20 LOOP UPDATE t SET body = repeat('x', 500000); END LOOP; END $$";
 const MOVE: &str = "UPDATE t SET id = 2, body = ''";

@@ -32,7 +32,7 @@ async fn follow_awhile(database: &Database, stage: &Stage, dice: &mut Dice) -> R
     let Some(slot) = database.slots().await?.remove(SLOT) else { return Ok(()) };
     let mut reader = database.read_log(LogQuery { keys: KeyRange::all(), tables: Tables::All }, slot.after);
     while !stage.closing.get() && dice.percent(97) {
-        let present = database.begin_errand().snapshot().await?;
+        let present = database.begin_internal().snapshot().await?;
         while reader.position() < present {
             let after = reader.position();
             let batch = reader.next(present).await?;

@@ -92,7 +92,7 @@ fn a_crowd_waits_in_its_gateway_for_a_checker_that_is_behind() {
     cluster.world.checker_message_cost = Duration::from_millis(1);
     let buy = async |number: u16| {
         let keys = [Key::new(0, TableId::FIRST_FOR_SQL, &number.to_be_bytes())];
-        let transaction = database.begin_errand();
+        let transaction = database.begin_internal();
         transaction.lock(&keys, LockMode::Write, Wait::Forever).await?;
         transaction.put(keys[0].clone(), Bytes::new())?;
         transaction.commit().await

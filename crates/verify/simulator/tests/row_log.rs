@@ -40,7 +40,7 @@ fn slot_behind(cluster: &mut Cluster, database: &Database, name: &str) -> Epoch 
 fn read(cluster: &mut Cluster, database: &Database, after: Epoch) -> Result<Vec<(Epoch, Vec<RowChange>)>> {
     cluster.block_on(async {
         let mut reader = database.read_log(LogQuery { keys: KeyRange::all(), tables: Tables::All }, after);
-        let (present, mut epochs) = (database.begin_errand().snapshot().await?, Vec::new());
+        let (present, mut epochs) = (database.begin_internal().snapshot().await?, Vec::new());
         while reader.position() < present {
             epochs.extend(reader.next(present).await?.epochs);
         }
@@ -136,7 +136,7 @@ fn a_new_process_reads_a_snapshot_from_before_its_ranges_moved() {
     let (database, ranges) = (cluster.add_gateway(), cluster.topology().ranges.clone());
     slot_behind(&mut cluster, &database, "s");
     move_all_to(&mut cluster, ranges.pieces()[1].1.replicas.clone());
-    let snapshot = cluster.block_on(database.begin_errand().snapshot()).unwrap();
+    let snapshot = cluster.block_on(database.begin_internal().snapshot()).unwrap();
     move_all_to(&mut cluster, ranges.pieces()[2].1.replicas.clone());
     let newcomer = cluster.add_gateway();
     let rows = cluster.block_on(async {

@@ -402,7 +402,7 @@ pub struct LockRequest {
     /// It will not wait, so it goes ahead of every [hint](QueueMode::Hint).
     pub passes_hints: bool,
     /// It is a gateway's own work, for which a client's transaction may be waiting.
-    pub is_errand: bool,
+    pub is_internal: bool,
     pub precedence: Precedence,
 }
 

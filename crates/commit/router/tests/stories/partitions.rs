@@ -45,8 +45,8 @@ fn first_slots_that_keep_coming_do_not_put_off_a_change_of_partitions() {
     for database in 0..10 {
         let mut next = protocol::Topology::clone(&cluster.topology());
         let (id, after, state) = Default::default();
-        let audience = Some(protocol::Audience { database, wants_all_tables: false });
-        next.slots.insert(database.to_string(), protocol::Slot { id, after, audience, state });
+        let scope = Some(protocol::SlotScope { database, wants_all_tables: false });
+        next.slots.insert(database.to_string(), protocol::Slot { id, after, scope, state });
         next.nodes.get_mut(&CHECKERS[0]).unwrap().draining = database >= 5;
         next.version += 1;
         cluster.propose(next);

@@ -204,7 +204,7 @@ impl World {
 
     pub fn add_slot(&mut self) {
         self.epoch.0 += 1;
-        let slot = Slot { id: AttemptId::default(), after: self.epoch, audience: None, state: Bytes::new() };
+        let slot = Slot { id: AttemptId::default(), after: self.epoch, scope: None, state: Bytes::new() };
         let (old, slots) = (&*self.topology, [("feed".into(), slot)].into());
         self.topology =
             Arc::new(Topology { version: old.version + 1, since: self.epoch, slots, ..old.clone() });

@@ -10,22 +10,24 @@ use protocol::{AttemptId, Change, Changes, ChangesBuilder, Key, NodeId, Operatio
 use std::collections::BTreeMap;
 
 impl State {
-    /// The pieces of the trail, if anybody wants it. They are in a bucket whose subscribers get some of the entry anyway.
-    pub(super) fn trail(
+    /// The pieces of the change list, if anybody wants it. They are in a bucket whose subscribers get some of the
+    /// entry anyway.
+    pub(super) fn change_list(
         &self,
         attempt: AttemptId,
         topology: &Topology,
         now: Time,
         piece_bytes: usize,
     ) -> Vec<(Key, Bytes)> {
-        let (trail, spare_bytes) =
-            (&self.writes.trail, MOST_WRITTEN_BYTES.saturating_sub(self.writes.bytes()));
-        let first = self.writes.iter().next().filter(|_| trail.is_wanted(topology));
-        first
-            .map_or(Vec::new(), |(key, _)| trail.pieces(key.bucket(), attempt, now, spare_bytes, piece_bytes))
+        let (change_list, spare_bytes) =
+            (&self.writes.change_list, MOST_WRITTEN_BYTES.saturating_sub(self.writes.bytes()));
+        let first = self.writes.iter().next().filter(|_| change_list.is_wanted(topology));
+        first.map_or(Vec::new(), |(key, _)| {
+            change_list.pieces(key.bucket(), attempt, now, spare_bytes, piece_bytes)
+        })
     }
 
-    /// The write set, the trail, the moves, the receipt, and a mark for each checker that would not otherwise see it.
+    /// The write set, the change list, the moves, the receipt, and a mark for each checker that would not otherwise see it.
     pub(super) fn changes(
         &self,
         attempt: AttemptId,
@@ -33,7 +35,7 @@ impl State {
         holdings: &[Holding],
         receipt: Key,
         row_piece_bytes: usize,
-        trail: &[(Key, Bytes)],
+        change_list: &[(Key, Bytes)],
     ) -> Changes {
         let only_read =
             read_write_sets.values().filter(|part| !part.keys.iter().any(|(_, access)| access.changes()));
@@ -45,7 +47,7 @@ impl State {
             .chain([&receipt])
             .map(|key| Change { key, attempt, operation: Operation::Mark })
             .collect();
-        marks.extend(trail.iter().map(|(key, piece)| Change {
+        marks.extend(change_list.iter().map(|(key, piece)| Change {
             key,
             attempt,
             operation: Operation::Note(piece),

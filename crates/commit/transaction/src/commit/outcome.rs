@@ -150,7 +150,7 @@ impl Database {
     /// Runs a transaction of our own, which is safe to repeat, until it gets past its rivals.
     async fn retry<T>(&self, body: impl AsyncFn(&Transaction) -> Result<T>) -> Result<T> {
         for _ in 1..limits::RETRIES {
-            match body(&self.begin_errand()).await {
+            match body(&self.begin_internal()).await {
                 Err(Error::Rerun | Error::Conflict(_) | Error::SchemaChanged | Error::SnapshotTooOld) => {}
                 // The caller's own transaction has not been sent anywhere.
                 Err(Error::OutcomeUnknown) => break,

@@ -494,7 +494,7 @@ impl Transaction {
             keys,
             holds_contested_row,
             passes_hints: false,
-            is_errand: state.is_errand,
+            is_internal: state.is_internal,
             precedence: Precedence::None,
         }
     }

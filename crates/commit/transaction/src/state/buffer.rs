@@ -1,9 +1,9 @@
 //! What a transaction has read and written, until it commits.
 
+use super::change_list::Recording;
 use super::moves::Moves;
 use super::past::{self, Past, Replaced};
 use super::precision::Selection;
-use super::trail::Recording;
 use bytes::Bytes;
 use protocol::message::check::{Access, Counter};
 use protocol::row::{self, Columns};
@@ -110,7 +110,7 @@ pub struct Writes {
     counters: usize,
     /// Those that have been dropped are removed when the next is added.
     pasts: Vec<Weak<RefCell<Replaced>>>,
-    pub trail: Recording,
+    pub change_list: Recording,
     pub(crate) moves: Moves,
 }
 
@@ -125,7 +125,7 @@ impl Writes {
 
     /// What storage has to write, which is also an upper bound on the size of the entry.
     pub fn bytes(&self) -> usize {
-        self.bytes + self.trail.bytes()
+        self.bytes + self.change_list.bytes()
     }
 
     /// How [`Self::bytes`] are divided among tables.
@@ -232,8 +232,8 @@ impl Writes {
                 replaced.writes.entry(key.clone()).or_insert_with(|| Some(write.clone()));
             }
         }
-        let (mark, Writes { rows, trail, pasts, moves, .. }) = (self.mark(), std::mem::take(self));
-        (self.trail, self.pasts, self.moves) = (trail, pasts, moves);
+        let (mark, Writes { rows, change_list, pasts, moves, .. }) = (self.mark(), std::mem::take(self));
+        (self.change_list, self.pasts, self.moves) = (change_list, pasts, moves);
         rows.into_iter().filter(|(key, _)| !is_forgotten(key)).for_each(|(key, write)| self.set(key, write));
         self.forgotten = mark - self.undo.len();
     }
@@ -255,7 +255,7 @@ impl Writes {
 
     /// Undoes all since `mark`. Returns the keys from which a delta was taken back.
     pub fn undo_to(&mut self, mark: usize) -> Vec<Key> {
-        self.trail.undo_to(mark);
+        self.change_list.undo_to(mark);
         self.moves.undo_to(mark);
         for past in self.pasts.iter().filter_map(Weak::upgrade) {
             let Replaced { until, until_by_table, .. } = &mut *past.borrow_mut();

@@ -114,7 +114,7 @@ pub(super) async fn compare_range(
 impl Database {
     /// A transaction that only reads, at an epoch that this gateway's stream has reached.
     pub fn begin_reading_at(&self, snapshot: Epoch) -> Transaction {
-        let reader = self.begin_errand();
+        let reader = self.begin_internal();
         reader.state().move_snapshot(snapshot);
         reader.stop_tracking();
         reader

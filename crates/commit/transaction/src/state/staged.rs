@@ -197,7 +197,7 @@ impl Transaction {
         let state = &mut *self.state();
         state.statements.forget_marks(state.snapshot);
         state.writes.forget(|key| is_in(key, tables));
-        state.writes.trail.forget(tables);
+        state.writes.change_list.forget(tables);
         state.reads.forget(|key| is_in(key, tables));
         state.nearby.clear();
         // What it has learned so far refers to the old marks.

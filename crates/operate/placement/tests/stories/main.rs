@@ -175,7 +175,7 @@ fn a_node_that_seems_dead_stays_until_every_slot_has_passed_its_row_log() {
     let mut fleet = selling(6, 0, GB);
     let leaver = fleet.topology().nodes_in(Role::Storage).last().unwrap();
     let id = protocol::AttemptId { gateway: leaver, number: 1 };
-    let slot = |after| protocol::Slot { id, after, audience: None, state: Default::default() };
+    let slot = |after| protocol::Slot { id, after, scope: None, state: Default::default() };
     fleet.edit(|topology| _ = topology.slots.insert("feed".into(), slot(Epoch(0))));
     fleet.silent.insert(fleet.topology().nodes[&leaver].machine.clone());
     fleet.edit(|topology| topology.drain(leaver));
@@ -213,7 +213,7 @@ fn a_slot_that_has_outrun_the_row_log_keeps_no_dead_node() {
     let slot = protocol::Slot {
         id: Default::default(),
         after: fleet.epoch(),
-        audience: None,
+        scope: None,
         state: Default::default(),
     };
     fleet.edit(|topology| _ = topology.slots.insert("feed".into(), slot.clone()));
@@ -233,7 +233,7 @@ fn a_slot_keeps_a_drained_node_only_until_every_replica_has_the_row_log() {
     let storage: Vec<_> = fleet.topology().nodes_in(Role::Storage).collect();
     let leaver = storage[storage.len() - 1];
     let (id, state) = Default::default();
-    let slot = protocol::Slot { id, after: fleet.epoch(), audience: None, state };
+    let slot = protocol::Slot { id, after: fleet.epoch(), scope: None, state };
     fleet.edit(|topology| _ = topology.slots.insert("feed".into(), slot.clone()));
     fleet.unlogged = storage.clone();
     fleet.edit(|topology| topology.drain(leaver));

@@ -87,7 +87,8 @@ fn is_passing(failure: &Failure) -> bool {
 }
 
 async fn try_commit(context: &Context, transaction: &Transaction, before: &Catalog) -> Outcome<()> {
-    let (staged, present) = (context.state.borrow().staged.clone(), context.services.database.begin_errand());
+    let (staged, present) =
+        (context.state.borrow().staged.clone(), context.services.database.begin_internal());
     let latest = context.services.catalog(&present, context.database).await?;
     for lease in &staged.leases {
         lease.require(&present).await?;

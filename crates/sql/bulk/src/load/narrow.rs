@@ -1,14 +1,15 @@
 //! An ordinary load of rows that are so many that their keys take most of the statement's memory.
 //!
-//! Any other write keeps several things for each row: a lock on its key, a read of its parent, and room for a trail that
-//! may double. This one locks no row, as a staged load would not, keeps each parent once, and knows its trail's size.
+//! Any other write keeps several things for each row: a lock on its key, a read of its parent, and room for a
+//! change list that may double. This one locks no row, as a staged load would not, keeps each parent once, and
+//! knows its change list's size.
 //!
 //! Invariant: nothing is written or required until all is known to fit. So the load can still be staged instead.
 
 use context::failure::Outcome;
 use context::table_locks;
 use ddl::stage::Stage;
-use executor::{Change, Changes, Parents, trail, write};
+use executor::{Change, Changes, Parents, change_list, write};
 use governor::Earmark;
 use planner::plan::Layout;
 use protocol::TableId;
@@ -35,10 +36,10 @@ pub(super) struct Room {
     memory: usize,
     /// The part of that which one batch takes.
     batch_memory: usize,
-    /// Of the transaction's one commit, if the trail counts against that.
+    /// Of the transaction's one commit, if the change list counts against that.
     entry_bytes: usize,
-    /// A longer trail is given up.
-    trail_bytes: usize,
+    /// A longer change list is given up.
+    change_list_bytes: usize,
 }
 
 impl Room {
@@ -58,11 +59,11 @@ impl Room {
             // Each row is written again for a successor, with a read and an entry that leads there.
             memory: if table.successor.is_some() { 0 } else { memory },
             batch_memory: BATCH_ROWS * (2 * row_bytes + MEMORY_PER_KEY_OF_BATCH * layout.indexes.len()),
-            entry_bytes: match trail::is_watched(context, transaction, table) {
+            entry_bytes: match change_list::is_watched(context, transaction, table) {
                 true => transaction.spare_bytes(),
                 false => usize::MAX,
             },
-            trail_bytes: trail::most_bytes(context, transaction, table),
+            change_list_bytes: change_list::most_bytes(context, transaction, table),
         }
     }
 
@@ -84,8 +85,8 @@ impl Room {
     }
 
     fn memory_for(&self, stage: &Stage) -> usize {
-        let trail_bytes = Some(stage.step_bytes()).filter(|bytes| *bytes <= self.trail_bytes);
-        stage.memory_as_writes() + trail_bytes.unwrap_or(0) + self.batch_memory + SPARE_MEMORY
+        let change_list_bytes = Some(stage.step_bytes()).filter(|bytes| *bytes <= self.change_list_bytes);
+        stage.memory_as_writes() + change_list_bytes.unwrap_or(0) + self.batch_memory + SPARE_MEMORY
     }
 }
 
@@ -124,7 +125,7 @@ impl Load<'_> {
         for (key, parents) in table.foreign_keys.iter().zip(provisions.parents) {
             parents.require(context, transaction, table, key);
         }
-        if trail::follows(context, transaction, table) {
+        if change_list::follows(context, transaction, table) {
             transaction.expect_steps(TableId(table.oid), stage.step_bytes());
         }
         for rows in batches(layout, stage.into_rows()) {

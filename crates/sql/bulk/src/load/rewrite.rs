@@ -10,7 +10,7 @@ use context::Context;
 use context::failure::Outcome;
 use context::table_locks::{self, Mode};
 use ddl::stage::{Stage, StagedSteps};
-use executor::trail::{is_watched, may_stage_steps, split_updates, unique_keys};
+use executor::change_list::{is_watched, may_stage_steps, split_updates, unique_keys};
 use executor::{Execution, complete_update, lock_rows_to_write};
 use parser::Syntax;
 use planner::bind;
@@ -124,7 +124,7 @@ pub async fn rewrite_table(
     Ok(count)
 }
 
-/// The changes of a rewrite, on their way into the trail in the order in which they are made.
+/// The changes of a rewrite, on their way into the change list in the order in which they are made.
 ///
 /// A row that takes over a unique value may come before the one that gives it up, and there may be too many to put in
 /// order. So it is told as a delete in its place, and an insert after all other rows.
@@ -182,8 +182,8 @@ impl<'a> Telling<'a> {
                 let late = match &mut self.late_inserts {
                     Some(late) => late,
                     none => {
-                        let remark = split_updates(self.context, self.transaction, &self.layout.table);
-                        self.steps.push(&remark.ok_or(transaction::Error::TOO_MANY_WRITES)?).await?;
+                        let table_event = split_updates(self.context, self.transaction, &self.layout.table);
+                        self.steps.push(&table_event.ok_or(transaction::Error::TOO_MANY_WRITES)?).await?;
                         none.insert(StagedSteps::begin(self.context).await?)
                     }
                 };

@@ -3,7 +3,7 @@
 //! Between two statements, its write set is moved to [staged](ddl::stage) storage. A table that it has written much is
 //! first *copied*: it gets new storage, with the rows that the transaction sees. From then on the table's writes are just
 //! stored there. So memory is bounded, and no commit is larger than a load's. If a consumer is owed
-//! each of those writes, the [trail](transaction::Trail) is staged first.
+//! each of those writes, the [change list](transaction::ChangeList) is staged first.
 //!
 //! Invariant: a table's reads and writes are forgotten only if nobody else knows its storage, or the commit fails should
 //! anybody else have written that storage.
@@ -17,7 +17,7 @@ use context::failure::Outcome;
 use context::services::leases::Lease;
 use context::table_locks::{self, Mode};
 use ddl::stage::{Stage, StagedSteps, store_writes};
-use executor::trail::{is_rewritten_reluctantly, is_watched, may_stage_steps};
+use executor::change_list::{is_rewritten_reluctantly, is_watched, may_stage_steps};
 use planner::bind::Binder;
 use protocol::TableId;
 use transaction::{Error, Reading, Transaction};
@@ -48,9 +48,9 @@ impl Spill {
     #[inline]
     pub fn due(context: &Context, transaction: &Transaction, is_committing: bool) -> Option<Spill> {
         let (bytes, sizes) = (transaction.written_bytes(), &context.services.bulk);
-        let has_long_trail =
+        let has_long_change_list =
             transaction.check_size().is_err() && !told_storages(context, transaction).is_empty();
-        if has_long_trail || bytes > sizes.changed_bytes.max(sizes.shared_table_bytes) {
+        if has_long_change_list || bytes > sizes.changed_bytes.max(sizes.shared_table_bytes) {
             return Some(Spill::Overflow);
         }
         let worthwhile_bytes = if is_committing { sizes.stride.batch_bytes } else { sizes.buffer_bytes };
@@ -83,7 +83,7 @@ impl Spill {
             spilled.contains(storage) || copies.iter().any(|it| it.table.indexes[0].storage == storage.0)
         };
         let leaving: Vec<_> = told.iter().copied().filter(is_leaving).collect();
-        // The trail alone may be too long, if rows have been changed again and again.
+        // The change list alone may be too long, if rows have been changed again and again.
         let stages_steps = !leaving.is_empty() || !told.is_empty() && self == Spill::Overflow;
         if !leases.is_empty() || !copies.is_empty() || stages_steps {
             for Copied { table, .. } in copies.iter().filter(|_| context.locks_keys()) {
@@ -178,7 +178,7 @@ impl Spill {
 }
 
 impl Copied {
-    /// `is_told` says that the trail has all that was written to the old storage.
+    /// `is_told` says that the change list has all that was written to the old storage.
     async fn copy(&self, context: &Context, transaction: &Transaction, is_told: bool) -> Outcome<()> {
         let old = Binder::new(context, &context.catalog()).unrestricted().layout(&self.table)?;
         let (mut catalog, layout) = with_new_storage(context, self.table.oid).await?;
@@ -220,7 +220,7 @@ fn storages(table: &Table) -> impl Iterator<Item = TableId> {
 }
 
 /// Those of the transaction's leases whose storage has been written since it was staged. Storage is left out if its writes
-/// [must stay](must_stay), or if the trail refers to them and its table has since got other storage.
+/// [must stay](must_stay), or if the change list refers to them and its table has since got other storage.
 fn leases_to_store_under(context: &Context, transaction: &Transaction, told: &[TableId]) -> Vec<Rc<Lease>> {
     let (catalog, written) = (context.catalog(), transaction.written_bytes_by_table());
     let watched = catalog.tables().filter(|table| must_stay(context, transaction, table, told));

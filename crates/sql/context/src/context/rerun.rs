@@ -11,7 +11,7 @@ use types::Value;
 
 use super::{Context, Revocable};
 
-/// Past this many deeds, numbers are no longer remembered, and a second run draws new ones.
+/// Past this many effects, numbers are no longer remembered, and a second run draws new ones.
 const MOST_REMEMBERED_NUMBERS: usize = 65_536;
 /// The same, for a sequence that has not been set so far.
 const MOST_NUMBERS_BEFORE_A_SET: usize = 16;
@@ -22,17 +22,17 @@ pub struct Mark {
     own_settings: Rc<BTreeSet<String>>,
     sequence_values: Rc<Vec<(Oid, i64)>>,
     notices: usize,
-    deeds: usize,
+    effects: usize,
     locks: usize,
 }
 
 /// The effects that no rollback undoes, such as `setval`, for as long as their statement may be run again.
 #[derive(Default)]
-pub struct Deeds {
+pub struct NonTransactionalEffects {
     /// Those of the present run, in order.
-    done: Vec<Deed>,
+    done: Vec<NonTransactionalEffect>,
     /// Those of a discarded run that the present one has not come to.
-    ahead: VecDeque<Deed>,
+    ahead: VecDeque<NonTransactionalEffect>,
     /// The sequences that have been set.
     set_sequences: BTreeSet<Counter>,
     /// The incarnations that these runs have made themselves.
@@ -51,7 +51,7 @@ enum Counter {
 }
 
 #[derive(PartialEq)]
-enum Deed {
+enum NonTransactionalEffect {
     Call {
         effect: Effect,
         arguments: Vec<Value>,
@@ -86,7 +86,7 @@ impl Context {
             own_settings,
             sequence_values,
             notices,
-            deeds,
+            effects,
             locks,
             // No statement changes these.
             services: _,
@@ -130,23 +130,24 @@ impl Context {
             own_settings: own_settings.borrow().clone(),
             sequence_values: sequence_values.borrow().clone(),
             notices: notices.borrow().len(),
-            deeds: deeds.borrow().done.len(),
+            effects: effects.borrow().done.len(),
             locks: locks.mark(),
         }
     }
 
     /// Undoes what has been done to the session since `mark`, so that it can be run again.
     pub fn go_back_to(&self, mark: &Mark) {
-        let Mark { state, own_settings, sequence_values, notices, deeds: deeds_done, locks } = mark;
+        let Mark { state, own_settings, sequence_values, notices, effects: effects_done, locks } = mark;
         self.locks.go_back_to(*locks);
         self.state.replace(state.clone());
         self.own_settings.replace(own_settings.clone());
         self.sequence_values.replace(sequence_values.clone());
         self.notices.borrow_mut().truncate(*notices);
-        let Deeds { done, ahead, set_sequences, .. } = &mut *self.deeds.borrow_mut();
-        for deed in done.drain(done.len().min(*deeds_done)..).rev() {
-            if !matches!(deed, Deed::Draw { counter, .. } if !set_sequences.contains(&counter)) {
-                ahead.push_front(deed);
+        let NonTransactionalEffects { done, ahead, set_sequences, .. } = &mut *self.effects.borrow_mut();
+        for recorded in done.drain(done.len().min(*effects_done)..).rev() {
+            if !matches!(recorded, NonTransactionalEffect::Draw { counter, .. } if !set_sequences.contains(&counter))
+            {
+                ahead.push_front(recorded);
             }
         }
     }
@@ -160,31 +161,35 @@ impl Context {
 
     /// Says whether the statements that follow are ones whose client has been told that they are done.
     pub fn note_replay(&self, is_replay: bool) {
-        self.deeds.borrow_mut().is_reported = is_replay;
+        self.effects.borrow_mut().is_reported = is_replay;
     }
 
     /// To be called once nothing that the session has run so far can be run again.
     #[inline]
-    pub fn forget_deeds(&self) {
-        let mut deeds = self.deeds.borrow_mut();
-        if !deeds.done.is_empty() || !deeds.ahead.is_empty() || !deeds.own_incarnations.is_empty() {
-            *deeds = Deeds::default();
+    pub fn forget_effects(&self) {
+        let mut effects = self.effects.borrow_mut();
+        if !effects.done.is_empty() || !effects.ahead.is_empty() || !effects.own_incarnations.is_empty() {
+            *effects = NonTransactionalEffects::default();
         }
     }
 }
 
-impl Deeds {
+impl NonTransactionalEffects {
     /// The result of a discarded run's call, if it made the same. The caller then only [notes](Self::note_call) it.
     pub fn earlier_call(&mut self, wanted: Effect, given: &[Value]) -> Option<Value> {
-        let is_same = |deed: &Deed| matches!(deed, Deed::Call { effect, arguments, .. } if *effect == wanted && arguments == given);
+        let is_same = |recorded: &NonTransactionalEffect| matches!(recorded, NonTransactionalEffect::Call { effect, arguments, .. } if *effect == wanted && arguments == given);
         match self.ahead.remove(self.ahead.iter().position(is_same)?)? {
-            Deed::Call { result, .. } => Some(result),
+            NonTransactionalEffect::Call { result, .. } => Some(result),
             _ => None,
         }
     }
 
     pub fn note_call(&mut self, effect: Effect, arguments: &[Value], result: &Value) {
-        self.done.push(Deed::Call { effect, arguments: arguments.to_vec(), result: result.clone() });
+        self.done.push(NonTransactionalEffect::Call {
+            effect,
+            arguments: arguments.to_vec(),
+            result: result.clone(),
+        });
     }
 
     pub fn note_own_incarnation(&mut self, sequence: &Sequence) {
@@ -207,13 +212,15 @@ impl Deeds {
     /// Once a sequence has been set otherwise than before, what the discarded run drew from it is of no use.
     pub fn drop_draws(&mut self, sequence: &Sequence) {
         let of = self.counter(sequence);
-        self.ahead.retain(|deed| !matches!(deed, Deed::Draw { counter, .. } if *counter == of));
+        self.ahead.retain(
+            |recorded| !matches!(recorded, NonTransactionalEffect::Draw { counter, .. } if *counter == of),
+        );
     }
 
     pub fn note_set(&mut self, sequence: &Sequence, to: Setting, went_back: bool) {
         let counter = self.counter(sequence);
         self.set_sequences.insert(counter);
-        self.done.push(Deed::Set { counter, to, went_back });
+        self.done.push(NonTransactionalEffect::Set { counter, to, went_back });
     }
 
     /// The number that a discarded run drew at this point, if it had set the sequence.
@@ -221,8 +228,10 @@ impl Deeds {
     pub fn earlier_draw(&mut self, sequence: &Sequence) -> Option<i64> {
         let (next, from) = (self.ahead.front()?, self.counter(sequence));
         match *next {
-            Deed::Draw { counter, value } if counter == from => self.ahead.pop_front().map(|_| value),
-            Deed::Draw { .. } if self.set_sequences.contains(&from) => {
+            NonTransactionalEffect::Draw { counter, value } if counter == from => {
+                self.ahead.pop_front().map(|_| value)
+            }
+            NonTransactionalEffect::Draw { .. } if self.set_sequences.contains(&from) => {
                 // The runs have parted, and a number that was kept for later would then come out of order.
                 self.drop_leading_draws();
                 None
@@ -243,7 +252,7 @@ impl Deeds {
         let counter = self.counter(sequence);
         let has_set = self.set_sequences.contains(&counter);
         if self.done.len() < if has_set { MOST_REMEMBERED_NUMBERS } else { MOST_NUMBERS_BEFORE_A_SET } {
-            self.done.push(Deed::Draw { counter, value });
+            self.done.push(NonTransactionalEffect::Draw { counter, value });
         }
     }
 
@@ -258,14 +267,16 @@ impl Deeds {
     /// Its place, what it set, and whether that went back.
     fn first_set_ahead(&self, of: Counter) -> Option<(usize, Setting, bool)> {
         self.set_sequences.get(&of)?;
-        self.ahead.iter().enumerate().find_map(|(place, deed)| match *deed {
-            Deed::Set { counter, to, went_back } if counter == of => Some((place, to, went_back)),
+        self.ahead.iter().enumerate().find_map(|(place, recorded)| match *recorded {
+            NonTransactionalEffect::Set { counter, to, went_back } if counter == of => {
+                Some((place, to, went_back))
+            }
             _ => None,
         })
     }
 
     fn drop_leading_draws(&mut self) {
-        while let Some(Deed::Draw { .. }) = self.ahead.front() {
+        while let Some(NonTransactionalEffect::Draw { .. }) = self.ahead.front() {
             self.ahead.pop_front();
         }
     }

@@ -129,7 +129,7 @@ impl Context {
             Ok((reader.schema_version().await?, self.services.catalog(reader, self.database).await?))
         };
         self.rights.note_locks_of(transaction);
-        let (version, newest) = transaction.delegate(self.services.database.begin_errand(), load).await?;
+        let (version, newest) = transaction.delegate(self.services.database.begin_internal(), load).await?;
         self.rights.note_look();
         if self.rights.known_until.replace(version) == version {
             return Ok(());

@@ -27,7 +27,7 @@ pub struct OpenLoad {
     pub began: Epoch,
     pub storages: Vec<Oid>,
     /// They are [staged steps](transaction::Step::Staged).
-    pub is_trail: bool,
+    pub is_change_list: bool,
 }
 
 impl OpenLoad {
@@ -36,18 +36,20 @@ impl OpenLoad {
         let Terms { began, storages, purpose, .. } =
             Terms::decode(row).ok_or_else(|| corrupt("a lease cannot be read"))?;
         let storages = match purpose {
-            Purpose::Rows { database: own } | Purpose::Trail { database: own } if own == database => storages,
+            Purpose::Rows { database: own } | Purpose::ChangeList { database: own } if own == database => {
+                storages
+            }
             Purpose::Rewrite { part, rows } if part.database == database => vec![rows],
             _ => return Ok(None),
         };
-        Ok(Some(OpenLoad { began, storages, is_trail: matches!(purpose, Purpose::Trail { .. }) }))
+        Ok(Some(OpenLoad { began, storages, is_change_list: matches!(purpose, Purpose::ChangeList { .. }) }))
     }
 }
 
 impl Past {
     /// Some slot must be keeping the log after `epoch`.
     pub async fn at(services: &Services, epoch: Epoch) -> Outcome<Past> {
-        let transaction = services.database.begin_errand();
+        let transaction = services.database.begin_internal();
         let present = transaction.export_snapshot().await?;
         if epoch > present {
             return Err(transaction::Error::InTheFuture("the position to start from").into());

@@ -45,9 +45,9 @@ pub async fn ask_everyone(services: &Services, sequence: &Sequence, position: Po
 
 /// Voids the blocks of all sequences, for whoever has a later look at the present.
 pub async fn announce(services: &Services) -> Outcome<()> {
-    let announce = services.aside(async |errand| {
-        errand.snapshot().await?;
-        errand.change_schema(SEQUENCES);
+    let announce = services.aside(async |internal| {
+        internal.snapshot().await?;
+        internal.change_schema(SEQUENCES);
         Ok(())
     });
     announce.await
@@ -68,7 +68,7 @@ pub fn is_up_to_date(context: &Context) -> bool {
 /// Learns of every recall that has been announced by now.
 pub async fn look(services: &Services) -> Outcome<()> {
     let asked_at = services.host.now_micros();
-    let version = services.aside(async |errand| Ok(errand.schema_version().await?)).await?;
+    let version = services.aside(async |internal| Ok(internal.schema_version().await?)).await?;
     // Looks may end out of order. An earlier time only brings the next one forward.
     services
         .sequences

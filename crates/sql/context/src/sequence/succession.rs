@@ -31,8 +31,8 @@ fn gate_key(successor: u64) -> Key {
 }
 
 /// Keeps the change that closed a position from ever committing.
-fn overrule(errand: &Transaction, successor: u64) -> Outcome<()> {
-    Ok(errand.put(verdict_key(successor), row::from_cells([Cell::Null]))?)
+fn overrule(internal: &Transaction, successor: u64) -> Outcome<()> {
+    Ok(internal.put(verdict_key(successor), row::from_cells([Cell::Null]))?)
 }
 
 fn find(catalog: &Catalog, sequence: &Sequence) -> Option<Rc<Sequence>> {
@@ -51,9 +51,9 @@ pub async fn hand_over(
     transaction.lock(&gate, LockMode::Write, context.lock_wait()).await?;
     transaction.note_lock_is_asked_for();
     transaction.delete(verdict_key(new.incarnation))?;
-    let close = services.aside(async |errand| {
-        let position = Position::read_for_update(errand, old).await?;
-        let committed = find(&*services.catalog(errand, context.database).await?, old);
+    let close = services.aside(async |internal| {
+        let position = Position::read_for_update(internal, old).await?;
+        let committed = find(&*services.catalog(internal, context.database).await?, old);
         // Nobody else draws from one that this transaction has made, and a savepoint may bring it back.
         let is_shared = committed.is_some_and(|it| it.incarnation == old.incarnation);
         if is_shared {
@@ -61,12 +61,12 @@ pub async fn hand_over(
                 .successor
                 .into_iter()
                 .filter(|&it| it != new.incarnation)
-                .try_for_each(|it| overrule(errand, it))?;
-            Position { successor: Some(new.incarnation), ..position }.write(errand, old)?;
+                .try_for_each(|it| overrule(internal, it))?;
+            Position { successor: Some(new.incarnation), ..position }.write(internal, old)?;
         }
         if goes_on {
             context.note_own_position(new);
-            Position { successor: None, ..position }.write(errand, new)?;
+            Position { successor: None, ..position }.write(internal, new)?;
         }
         Ok((position, is_shared))
     });
@@ -94,12 +94,12 @@ pub async fn await_successor(
 ) -> Outcome<Rc<Sequence>> {
     // In the client's own transaction, so that a deadlock is found.
     transaction.hint(&[gate_key(successor)], LockMode::SharedWrite, context.lock_wait()).await?;
-    let settle = context.services.aside(async |errand| {
-        let position = Position::read_for_update(errand, sequence).await?;
-        let present = present(context, errand, sequence).await?;
+    let settle = context.services.aside(async |internal| {
+        let position = Position::read_for_update(internal, sequence).await?;
+        let present = present(context, internal, sequence).await?;
         if present.incarnation == sequence.incarnation && position.successor == Some(successor) {
-            overrule(errand, successor)?;
-            Position { successor: None, ..position }.write(errand, sequence)?;
+            overrule(internal, successor)?;
+            Position { successor: None, ..position }.write(internal, sequence)?;
         }
         Ok(present)
     });
@@ -107,8 +107,12 @@ pub async fn await_successor(
 }
 
 /// The committed definition of a `sequence`, unless it has been dropped.
-pub async fn present(context: &Context, errand: &Transaction, sequence: &Sequence) -> Outcome<Rc<Sequence>> {
-    let catalog = context.services.catalog(errand, context.database).await?;
+pub async fn present(
+    context: &Context,
+    internal: &Transaction,
+    sequence: &Sequence,
+) -> Outcome<Rc<Sequence>> {
+    let catalog = context.services.catalog(internal, context.database).await?;
     let dropped = || {
         Error::new(code::SERIALIZATION_FAILURE, format!("sequence \"{}\" has been dropped", sequence.name))
     };

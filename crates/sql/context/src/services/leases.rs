@@ -16,7 +16,7 @@ use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
-use catalog::{LEASES, Lap, Oid, corrupt};
+use catalog::{LEASES, Oid, OidWraparound, corrupt};
 use protocol::row::{self, Cell};
 use protocol::{Epoch, Key};
 use serde::{Deserialize, Serialize};
@@ -24,7 +24,7 @@ use transaction::{Reading, Transaction};
 use types::{Error, code};
 
 use super::Services;
-use super::oids::present_lap;
+use super::oids::present_wraparound;
 use crate::client::Signal;
 use crate::failure::{Failure, Outcome};
 
@@ -88,8 +88,8 @@ pub enum Purpose {
         part: Part,
         rows: Oid,
     },
-    /// A part of a transaction's trail, whose log is kept like that of `Rows`.
-    Trail {
+    /// A part of a transaction's change list, whose log is kept like that of `Rows`.
+    ChangeList {
         database: Oid,
     },
 }
@@ -106,7 +106,7 @@ impl Purpose {
     pub fn part(self) -> Option<Part> {
         match self {
             Purpose::Part(part) | Purpose::Rewrite { part, .. } => Some(part),
-            Purpose::Unpublished | Purpose::Rows { .. } | Purpose::Trail { .. } => None,
+            Purpose::Unpublished | Purpose::Rows { .. } | Purpose::ChangeList { .. } => None,
         }
     }
 }
@@ -183,15 +183,20 @@ fn expired() -> Failure {
 }
 
 impl Services {
-    /// Takes a lease on storage that nothing has used yet, whose oids were reserved in `lap`.
-    pub async fn lease(&self, storages: Vec<Oid>, lap: Lap, purpose: Purpose) -> Outcome<Rc<Lease>> {
+    /// Takes a lease on storage that nothing has used yet, whose oids were reserved in `wraparound`.
+    pub async fn lease(
+        &self,
+        storages: Vec<Oid>,
+        wraparound: OidWraparound,
+        purpose: Purpose,
+    ) -> Outcome<Rc<Lease>> {
         let (key, mut first_expiry) = (key_of(storages[0]), None);
         let take = async |transaction: &Transaction| {
             // Exported, so that the commit cannot move it past the test below.
             let now = transaction.export_snapshot().await?;
             let expires = *first_expiry.get_or_insert(now.after(self.bulk.lease));
             // An earlier try may have committed unbeknown to us. What has been reclaimed must not be leased again.
-            if now >= expires || present_lap(transaction).await? != lap {
+            if now >= expires || present_wraparound(transaction).await? != wraparound {
                 return Err(expired());
             }
             let terms = Terms { began: now, expires, storages: storages.clone(), purpose };

@@ -1,15 +1,17 @@
 //! New oids. Each engine reserves a block of them in a transaction of its own, so changes of schema
-//! share no counter. When the counter reaches the end it begins another *lap*, in which it passes over every oid
+//! share no counter. When the counter reaches the end a *wraparound* begins, in which the counter passes over every oid
 //! that is still mentioned. So no amount of creating and dropping uses the oids up.
 //!
-//! Invariant: an oid is stored only after a commit has moved the counter past it, and only in that same lap. The
-//! commit that begins a lap changes the catalog as a whole, which fails every change of schema that is under way, and
-//! a lease names its lap. So nothing can still be about to store an oid that looks free in the new lap.
+//! Invariant: an oid is stored only after a commit has moved the counter past it, and only in that same wraparound.
+//! The commit that begins a wraparound changes the catalog as a whole, which fails every change of schema that is
+//! under way, and a lease names its wraparound. So nothing can still be about to store an oid that looks free in
+//! the new wraparound.
 
 use std::ops::Range;
 
 use catalog::{
-    CATALOG, END_OF_OIDS, FIRST_OID, LATE_SHARED_OIDS, LEASES, Lap, OID_COUNTER, Oid, Oids, RETIRED, corrupt,
+    CATALOG, END_OF_OIDS, FIRST_OID, LATE_SHARED_OIDS, LEASES, OID_COUNTER, Oid, OidWraparound, Oids,
+    RETIRED, corrupt,
 };
 use protocol::row::{self, Cell, Columns};
 use protocol::{Key, codec};
@@ -18,42 +20,42 @@ use types::{Error, code};
 
 use super::Services;
 use super::leases::Terms;
-use crate::catalog_store::{self, lap_key, scan_rows};
+use crate::catalog_store::{self, scan_rows, wraparound_key};
 use crate::failure::Outcome;
 
 const BLOCK_SIZE: Oid = 256;
 
 impl Services {
-    /// Lends all that this engine has of `lap`. An edit that overlaps with the borrower's reserves its own.
-    pub fn borrow_oids(&self, lap: Lap) -> Oids {
+    /// Lends all that this engine has of `wraparound`. An edit that overlaps with the borrower's reserves its own.
+    pub fn borrow_oids(&self, wraparound: OidWraparound) -> Oids {
         let own = self.unused_oids.take();
-        if own.lap == lap {
-            return Oids::new(lap, own.unused);
+        if own.wraparound == wraparound {
+            return Oids::new(wraparound, own.unused);
         }
         self.unused_oids.set(own);
-        Oids::new(lap, 0..0)
+        Oids::new(wraparound, 0..0)
     }
 
     pub fn return_oids(&self, oids: Oids) {
         let others = self.unused_oids.take();
-        self.unused_oids.set(std::cmp::max_by_key(others, oids, |it| (it.lap, it.unused.len())));
+        self.unused_oids.set(std::cmp::max_by_key(others, oids, |it| (it.wraparound, it.unused.len())));
     }
 
-    /// For work that can wait for its oids, and so need not be done twice. `lap` is that of its catalog.
-    pub async fn draw_oids(&self, count: usize, lap: Lap) -> Outcome<Vec<Oid>> {
+    /// For work that can wait for its oids, and so need not be done twice. `wraparound` is that of its catalog.
+    pub async fn draw_oids(&self, count: usize, wraparound: OidWraparound) -> Outcome<Vec<Oid>> {
         loop {
-            let mut oids = self.borrow_oids(lap);
+            let mut oids = self.borrow_oids(wraparound);
             let drawn = (oids.unused.len() >= count).then(|| oids.unused.by_ref().take(count).collect());
             self.return_oids(oids);
             match drawn {
                 Some(drawn) => return Ok(drawn),
-                None => self.reserve_oids(count as Oid, lap).await?,
+                None => self.reserve_oids(count as Oid, wraparound).await?,
             }
         }
     }
 
-    /// Reserves `needed` oids for the next borrower, and a block beyond them. Fails if `lap` is over.
-    pub async fn reserve_oids(&self, needed: Oid, lap: Lap) -> Outcome<()> {
+    /// Reserves `needed` oids for the next borrower, and a block beyond them. Fails if `wraparound` is over.
+    pub async fn reserve_oids(&self, needed: Oid, wraparound: OidWraparound) -> Outcome<()> {
         let (key, count) = ([Key::new(0, OID_COUNTER, &[])], needed.saturating_add(BLOCK_SIZE));
         let reserved = self.patiently(async |transaction| {
             // A restore will replace the counter, so a block taken meanwhile would be the restored tables' oids.
@@ -61,7 +63,7 @@ impl Services {
             if transaction.get(&marker, Reading::Required(Columns::ALL)).await?[0].is_some() {
                 return Err(catalog_store::being_restored().into());
             }
-            if present_lap(transaction).await? != lap {
+            if present_wraparound(transaction).await? != wraparound {
                 return Ok(None);
             }
             let stored = transaction.get(&key, Columns::ALL).await?.remove(0);
@@ -70,13 +72,14 @@ impl Services {
             transaction.advance_schema();
             transaction.catch_up_with_schema().await?;
             let next = stored.map_or(Ok(FIRST_OID), |row| counter_in(&row))?;
-            let taken = if lap == 0 { Vec::new() } else { mentioned_oids(transaction).await? };
+            let taken = if wraparound == 0 { Vec::new() } else { mentioned_oids(transaction).await? };
             let block = free_block(next, count, &taken);
             if block.is_none() {
                 if next == FIRST_OID {
                     return Err(used_up().into());
                 }
-                transaction.put(lap_key(), row::from_cells([Cell::integer((lap + 1).into())]))?;
+                transaction
+                    .put(wraparound_key(), row::from_cells([Cell::integer((wraparound + 1).into())]))?;
                 transaction.change_schema(CATALOG);
             }
             let end = block.as_ref().map_or(FIRST_OID, |block| block.end);
@@ -84,7 +87,7 @@ impl Services {
             Ok(block)
         });
         let block = reserved.await?.ok_or(transaction::Error::SchemaChanged)?;
-        self.return_oids(Oids::new(lap, block));
+        self.return_oids(Oids::new(wraparound, block));
         Ok(())
     }
 
@@ -118,8 +121,8 @@ fn used_up() -> Error {
 }
 
 /// `transaction` cannot commit once the answer has changed.
-pub async fn present_lap(transaction: &Transaction) -> Outcome<Lap> {
-    let stored = transaction.get(&[lap_key()], Reading::Required(Columns::ALL)).await?.remove(0);
+pub async fn present_wraparound(transaction: &Transaction) -> Outcome<OidWraparound> {
+    let stored = transaction.get(&[wraparound_key()], Reading::Required(Columns::ALL)).await?.remove(0);
     Ok(stored.map_or(Ok(0), |row| counter_in(&row))?)
 }
 

@@ -189,7 +189,7 @@ pub struct Buffer {
     bytes: usize,
     /// What all the records so far would take as ordinary writes.
     pub memory_as_writes: usize,
-    /// What the new rows among them would add to a trail.
+    /// What the new rows among them would add to a change list.
     pub step_bytes: usize,
 }
 

@@ -1,4 +1,4 @@
-//! Commits a part of a transaction's [trail](transaction::Trail) ahead of it, as the rows of hidden storage.
+//! Commits a part of a transaction's [change list](transaction::ChangeList) ahead of it, as the rows of hidden storage.
 //!
 //! Only readers of the row log want these rows. No catalog names their storage, so the commit retires it.
 //!
@@ -29,15 +29,16 @@ pub struct StagedSteps<'a> {
 impl<'a> StagedSteps<'a> {
     /// In new storage.
     pub async fn begin(context: &'a Context) -> Outcome<StagedSteps<'a>> {
-        let (services, lap) = (&context.services, context.catalog().lap);
-        let storages = services.draw_oids(1, lap).await?.into_iter().collect();
-        let lease = services.lease(storages, lap, Purpose::Trail { database: context.database }).await?;
+        let (services, wraparound) = (&context.services, context.catalog().wraparound);
+        let storages = services.draw_oids(1, wraparound).await?.into_iter().collect();
+        let lease =
+            services.lease(storages, wraparound, Purpose::ChangeList { database: context.database }).await?;
         context.state.borrow_mut().staged.leases.push(lease.clone());
         Ok(StagedSteps { context, lease, pieces: 0, unsent: Vec::new() })
     }
 
-    /// Stages the trail so far, after which the writes to the `leaving` storages of rows may be forgotten. It must come before
-    /// they are stored. If it fails, the transaction must not commit.
+    /// Stages the change list so far, after which the writes to the `leaving` storages of rows may be forgotten. It
+    /// must come before they are stored. If it fails, the transaction must not commit.
     pub async fn spill(context: &'a Context, transaction: &Transaction, leaving: &[TableId]) -> Outcome<()> {
         let mut steps = match transaction.staged_steps() {
             None => StagedSteps::begin(context).await?,

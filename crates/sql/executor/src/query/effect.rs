@@ -50,12 +50,12 @@ impl Execution<'_> {
         if !is_lasting {
             return self.take_effect(effect, arguments).await;
         }
-        let earlier = context.deeds.borrow_mut().earlier_call(effect, arguments);
+        let earlier = context.effects.borrow_mut().earlier_call(effect, arguments);
         let result = match earlier {
             Some(result) => result,
             None => Box::pin(self.take_effect(effect, arguments)).await?,
         };
-        context.deeds.borrow_mut().note_call(effect, arguments, &result);
+        context.effects.borrow_mut().note_call(effect, arguments, &result);
         Ok(result)
     }
 

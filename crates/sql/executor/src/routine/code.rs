@@ -4,7 +4,7 @@ use std::cell::{OnceCell, RefCell};
 use std::rc::Rc;
 
 use catalog::{Catalog, Language, Oid, Routine};
-use context::{Circumstances, Context};
+use context::{Context, PlanCacheKey};
 use parser::plpgsql::{self, Body, Header, Precedence, Sql};
 use parser::{Syntax, parse};
 use planner::bind::{Binder, Reference, Scope, Variable, compile_in, result_columns};
@@ -35,7 +35,7 @@ pub struct Planned {
     pub program: Program,
     /// What each parameter stands for, and how its variable was declared or shaped at the time.
     pub inputs: Vec<(Reference, Variable)>,
-    circumstances: Circumstances,
+    plan_cache_key: PlanCacheKey,
 }
 
 impl Code {
@@ -61,7 +61,7 @@ impl Code {
         };
         let catalog = context.catalog();
         let fits = |plan: &&Rc<Planned>| {
-            plan.circumstances.hold(&catalog, context) && plan.inputs.iter().all(is_unchanged)
+            plan.plan_cache_key.hold(&catalog, context) && plan.inputs.iter().all(is_unchanged)
         };
         if let Some(plan) = self.plans.borrow().get(&sql.number).and_then(|plans| plans.iter().rfind(fits)) {
             return Ok(plan.clone());
@@ -81,7 +81,7 @@ impl Planned {
     pub fn new(statement: &Syntax, scope: Scope, context: &Context) -> Result<Planned> {
         let (program, references) = compile_in(scope, statement, context)?;
         let inputs = references.into_iter().map(|it| (it, scope.variables[it.variable].clone())).collect();
-        Ok(Planned { program, inputs, circumstances: Circumstances::of(context) })
+        Ok(Planned { program, inputs, plan_cache_key: PlanCacheKey::of(context) })
     }
 }
 

@@ -22,7 +22,7 @@ use super::mirror::mirror;
 use super::unsteady;
 use crate::Execution;
 use crate::locking::lock_rows;
-use crate::write::trail;
+use crate::write::change_list;
 
 /// A statement with more unique keys than this is a bulk load, and meets its rivals at commit.
 const MOST_QUEUED_FOR: usize = 64;
@@ -206,7 +206,7 @@ pub async fn write(
         Box::pin(table_locks::lock_for_writing(context, transaction, layout.table.oid)).await?;
     }
     transaction.guard_schema(TableId(layout.table.oid));
-    trail::note_changes(context, transaction, changes)?;
+    change_list::note_changes(context, transaction, changes)?;
     let mut scratch = context.services.scratch.take();
     let (mut probes, mut probed, mut puts) = (Vec::new(), Vec::new(), Vec::<(Key, Bytes)>::new());
     // The unique keys that rows give up, and the key locks of those rows.
@@ -389,7 +389,7 @@ pub fn duplicate_key(layout: &Layout, index: usize, values: &[Value], context: &
     let name = |source: &KeySource| match source {
         KeySource::Column(place) => types::quote_identifier(&table.columns[*place].name),
         KeySource::Expression(sql) => {
-            introspection::Sight::of(context).print(sql, planner::bind::Subject::Table(table))
+            introspection::CatalogView::of(context).print(sql, planner::bind::Subject::Table(table))
         }
     };
     let names: Vec<_> = definition.keys.iter().map(|key| name(&key.source)).collect();

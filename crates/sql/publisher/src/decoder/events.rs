@@ -12,14 +12,14 @@ use super::{Change, Commit, Event};
 use crate::overflow::{Image, Overflow};
 use crate::sorter::{Sorted, Sorter};
 
-/// The parts of a transaction, in order. All but the two in the middle are for tables that its trail does not follow.
+/// The parts of a transaction, in order. All but the two in the middle are for tables that its change list does not follow.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Phase {
     Replaced,
     Loaded,
     /// Changes that have left no step.
     Unexplained,
-    Trail,
+    ChangeList,
     Deleted,
     Updated,
     Inserted,
@@ -112,12 +112,15 @@ impl<'a> Events<'a> {
     pub fn next_of(&mut self, commit: &Commit) -> Result<Option<Event>> {
         while self.records.next_if(|key| key.0 < commit.rank)?.is_some() {}
         let Some(((phase, first), mut event)) = self.take(commit.rank)? else { return Ok(None) };
-        // Tables that refer to each other can only be truncated together. In a trail, the truncations of one statement
-        // are adjacent, and come after the definitions that it replaced. Without a trail, any may belong together.
+        // Tables that refer to each other can only be truncated together. In a change list, the truncations of one
+        // statement are adjacent, and come after the definitions that it replaced. Without a change list, any may
+        // belong together.
         while let Event::Truncate(tables, _) = &mut event {
             let adjacent = (phase, first + tables.len() as u64);
             match self.take(commit.rank)? {
-                Some((place, Event::Truncate(more, _))) if phase != Phase::Trail || place == adjacent => {
+                Some((place, Event::Truncate(more, _)))
+                    if phase != Phase::ChangeList || place == adjacent =>
+                {
                     tables.extend(more)
                 }
                 other => {

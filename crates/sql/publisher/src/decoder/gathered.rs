@@ -29,7 +29,7 @@ pub enum Fact {
     Settled { before: Option<Image>, after: Option<Image> },
     /// A step that was made in a copy of the table, and so has nothing to do with the others.
     Copied { before: Option<Image>, after: Option<Image>, is_moved: bool },
-    /// A step of its trail `leaves` a row there, or changes the one that it `finds`, or both.
+    /// A step of its change list `leaves` a row there, or changes the one that it `finds`, or both.
     Step { finds: Option<Finds>, leaves: bool },
 }
 
@@ -40,7 +40,7 @@ pub enum Finds {
     Own(Image),
 }
 
-/// By transaction and key, and then by position in the trail, last first.
+/// By transaction and key, and then by position in the change list, last first.
 pub type FactKey = (AttemptId, Key, Reverse<u64>);
 pub type Facts<'a> = Sorter<'a, FactKey, Fact>;
 
@@ -56,7 +56,7 @@ pub struct Gathered<'a> {
     /// The changes of the catalog and of leases, by key.
     pub(super) schema: Vec<RowChange>,
     /// The pieces of each, by their keys.
-    pub(super) trails: BTreeMap<AttemptId, BTreeMap<Key, Image>>,
+    pub(super) change_lists: BTreeMap<AttemptId, BTreeMap<Key, Image>>,
     pub(super) staged: StagedPieces,
     pub(super) facts: Facts<'a>,
     pub(super) order: Order,
@@ -66,17 +66,18 @@ pub struct Gathered<'a> {
 
 impl<'a> Gathered<'a> {
     pub fn new(host: &'a dyn Host) -> Gathered<'a> {
-        let (overflow, (schema, trails, staged, order, had_rows)) =
+        let (overflow, (schema, change_lists, staged, order, had_rows)) =
             (Rc::new(Overflow::new(host)), Default::default());
-        Gathered { facts: Sorter::new(&overflow), overflow, schema, trails, staged, order, had_rows }
+        Gathered { facts: Sorter::new(&overflow), overflow, schema, change_lists, staged, order, had_rows }
     }
 
     /// The storage in which the epoch's transactions in `database` have staged steps. Its rows must be
     /// [added](Self::add_staged) before the epoch is decoded.
-    pub fn staged_trails(&self, database: Oid) -> Result<Vec<OpenLoad>> {
-        let of_trails = self.schema.iter().filter(|change| self.trails.contains_key(&change.attempt));
-        let ended = of_trails.filter_map(|change| super::load_ended_by(change, database).transpose());
-        ended.filter(|load| load.as_ref().map_or(true, |load| load.is_trail)).collect()
+    pub fn staged_change_lists(&self, database: Oid) -> Result<Vec<OpenLoad>> {
+        let of_change_lists =
+            self.schema.iter().filter(|change| self.change_lists.contains_key(&change.attempt));
+        let ended = of_change_lists.filter_map(|change| super::load_ended_by(change, database).transpose());
+        ended.filter(|load| load.as_ref().map_or(true, |load| load.is_change_list)).collect()
     }
 
     pub fn add_staged(&mut self, key: &Key, row: Bytes) {
@@ -109,8 +110,8 @@ impl Gather for Gathered<'_> {
                     after: after.map(read),
                 });
             }
-            Some(TableId::TRAILS) => {
-                self.trails.entry(attempt).or_default().extend(after.map(|it| (key, it)))
+            Some(TableId::CHANGE_LISTS) => {
+                self.change_lists.entry(attempt).or_default().extend(after.map(|it| (key, it)))
             }
             Some(storage) if storage >= TableId::FIRST_FOR_USERS => {
                 self.had_rows.extend(before.as_ref().map(|_| storage));

@@ -1,4 +1,4 @@
-//! Tells the net effect of transactions on the tables that their trails do not follow.
+//! Tells the net effect of transactions on the tables that their change lists do not follow.
 //!
 //! The order of statements is not known. So deletes come first, then updates, then inserts, and an update whose unique
 //! value another row takes over is a delete and an insert. Parents are mostly created before their children, so going

@@ -1,4 +1,4 @@
-//! Tells what a transaction did to the tables that its trail follows.
+//! Tells what a transaction did to the tables that its change list follows.
 //!
 //! A step knows the row that it found, and the log knows what the transaction left. So the steps at each key are walked
 //! backwards.
@@ -8,14 +8,14 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use catalog::{Catalog, Object, Oid, Table, corrupt};
-use executor::trail::{Definition, Remark, Truncation};
+use executor::change_list::{Definition, TableEvent, Truncation};
 use protocol::{AttemptId, HashMap, Key, TableId, codec, row};
-use transaction::{Found, Step, Trail, TrailReader};
+use transaction::{ChangeList, ChangeListReader, Found, Step};
 use types::Result;
 
 use super::events::{Arranging, Phase, Place};
 use super::gathered::{Fact, FactKey, Facts, Finds, StagedPieces, held_bytes};
-use super::{Deeds, Event};
+use super::{Event, TransactionInfo};
 use crate::overflow::{Image, Overflow};
 
 /// The position after every step.
@@ -31,14 +31,14 @@ impl History {
     }
 }
 
-/// One transaction's trail, without the steps that change rows.
+/// One transaction's change list, without the steps that change rows.
 #[derive(Default)]
 pub struct Retracing {
     pub time: i64,
     /// The definitions that the transaction has replaced, in order.
     pub former: Vec<Definition>,
     /// The truncations, loads and splits, each after its position and table.
-    remarks: Vec<(u64, Oid, Remark)>,
+    table_events: Vec<(u64, Oid, TableEvent)>,
     followed: HashMap<Oid, History>,
     withheld: Vec<TableId>,
     /// Each storage that a followed table had at some point, with the definitions by which its rows are read.
@@ -55,14 +55,18 @@ struct Walk<'a, 'b, 'c> {
     staged: &'a StagedPieces,
     overflow: &'a Overflow<'b>,
     facts: &'a mut Facts<'c>,
-    remarks: Vec<(u64, Oid, Remark)>,
+    table_events: Vec<(u64, Oid, TableEvent)>,
     position: u64,
     /// Some that were staged are not at hand.
     lacks_steps: bool,
 }
 
 impl<'a> Walk<'a, '_, '_> {
-    fn read<'p>(&mut self, reader: &mut TrailReader, pieces: impl Iterator<Item = &'p Image>) -> Result<()> {
+    fn read<'p>(
+        &mut self,
+        reader: &mut ChangeListReader,
+        pieces: impl Iterator<Item = &'p Image>,
+    ) -> Result<()> {
         for piece in pieces {
             reader.extend(&self.overflow.read(piece)?);
             while let Some(step) = reader.next_step().map_err(unreadable)? {
@@ -84,14 +88,16 @@ impl<'a> Walk<'a, '_, '_> {
                 self.add_step(old, Some(found), false);
                 self.add_step(new, None, true);
             }
-            Step::Remark(table, remark) => {
-                self.remarks.push((self.position, table.0, codec::decode(&remark).map_err(unreadable)?))
-            }
+            Step::TableEvent(table, table_event) => self.table_events.push((
+                self.position,
+                table.0,
+                codec::decode(&table_event).map_err(unreadable)?,
+            )),
             Step::Staged(storage, count) => {
                 let staged: &'a StagedPieces = self.staged;
                 let pieces = staged.range((storage, 0)..(storage, count)).map(|it| it.1);
                 if pieces.clone().count() == count as usize {
-                    self.read(&mut TrailReader::headless(), pieces)?;
+                    self.read(&mut ChangeListReader::headless(), pieces)?;
                 } else {
                     self.lacks_steps = true;
                 }
@@ -129,26 +135,34 @@ impl Retracing {
         overflow: &Overflow,
         facts: &mut Facts,
     ) -> Result<Retracing> {
-        let (remarks, mut reader) = (Vec::new(), TrailReader::default());
-        let mut walk = Walk { attempt, staged, overflow, facts, remarks, position: 0, lacks_steps: false };
+        let (table_events, mut reader) = (Vec::new(), ChangeListReader::default());
+        let mut walk =
+            Walk { attempt, staged, overflow, facts, table_events, position: 0, lacks_steps: false };
         walk.read(&mut reader, pieces.values())?;
-        let own = Retracing::from_remarks(reader.finish().map_err(unreadable)?, walk.remarks, catalog);
+        let own =
+            Retracing::from_table_events(reader.finish().map_err(unreadable)?, walk.table_events, catalog);
         // The staged steps of another database are not fetched.
         if walk.lacks_steps && !own.followed.is_empty() { Err(unreadable(())) } else { Ok(own) }
     }
 
     /// The tables of other databases are left out.
-    fn from_remarks(trail: Trail, remarks: Vec<(u64, Oid, Remark)>, catalog: &Catalog) -> Retracing {
-        let Trail { time, followed, withheld } = trail;
+    fn from_table_events(
+        change_list: ChangeList,
+        table_events: Vec<(u64, Oid, TableEvent)>,
+        catalog: &Catalog,
+    ) -> Retracing {
+        let ChangeList { time, followed, withheld } = change_list;
         let mut own = Retracing { time, withheld, ..Retracing::default() };
-        for (position, table, remark) in remarks.into_iter().filter(|it| followed.contains(&TableId(it.1))) {
-            match remark {
-                Remark::Redefined(old) if old.database != catalog.database => {}
-                Remark::Redefined(old) => {
+        for (position, table, table_event) in
+            table_events.into_iter().filter(|it| followed.contains(&TableId(it.1)))
+        {
+            match table_event {
+                TableEvent::Redefined(old) if old.database != catalog.database => {}
+                TableEvent::Redefined(old) => {
                     own.define(position, &old.table);
                     own.former.push(*old);
                 }
-                other => own.remarks.push((position, table, other)),
+                other => own.table_events.push((position, table, other)),
             }
         }
         for TableId(table) in followed {
@@ -156,7 +170,7 @@ impl Retracing {
                 own.define(END, table);
             }
         }
-        // A publication is as the next change of it found it, whichever remark tells of that.
+        // A publication is as the next change of it found it, whichever table event tells of that.
         let mut later = HashMap::<Oid, BTreeMap<_, _>>::default();
         for old in own.former.iter_mut().rev() {
             let publications = later.entry(old.table.oid).or_default();
@@ -182,7 +196,7 @@ impl Retracing {
 
     /// The tables of which some updates are told as a delete and an insert, as they were defined then.
     pub fn split_tables(&self) -> impl Iterator<Item = Rc<Table>> {
-        let splits = self.remarks.iter().filter(|it| matches!(it.2, Remark::Split));
+        let splits = self.table_events.iter().filter(|it| matches!(it.2, TableEvent::Split));
         splits.filter_map(|(position, table, _)| Some(self.followed.get(table)?.at(*position).clone()))
     }
 
@@ -191,24 +205,30 @@ impl Retracing {
     }
 
     /// Adds its truncations, and the loads that were staged ahead of its commit.
-    pub fn add_remarks(&self, deeds: &Deeds, events: &mut Arranging) -> Result<()> {
-        for (position, table, remark) in &self.remarks {
+    pub fn add_table_events(&self, info: &TransactionInfo, events: &mut Arranging) -> Result<()> {
+        for (position, table, table_event) in &self.table_events {
             let Some(history) = self.followed.get(table) else { continue };
-            let load = match *remark {
-                Remark::Loaded { storage, rows } => Some((storage, rows, None)),
-                Remark::Appended { storage, rows, copied_after } => Some((storage, rows, Some(copied_after))),
-                Remark::Split => continue,
-                Remark::Truncated | Remark::TruncatedWith(_) | Remark::Redefined(_) => None,
+            let load = match *table_event {
+                TableEvent::Loaded { storage, rows } => Some((storage, rows, None)),
+                TableEvent::Appended { storage, rows, copied_after } => {
+                    Some((storage, rows, Some(copied_after)))
+                }
+                TableEvent::Split => continue,
+                TableEvent::Truncated | TableEvent::TruncatedWith(_) | TableEvent::Redefined(_) => None,
             };
             let event = if let Some((storage, rows, copied_after)) = load {
-                let Some(&(_, began)) = deeds.staged.iter().find(|it| it.0 == storage) else { continue };
+                let Some(&(_, began)) = info.staged.iter().find(|it| it.0 == storage) else { continue };
                 let history = self.storages.get(&TableId(storage)).ok_or_else(|| unreadable(()))?;
                 Event::Load { table: history.at(*position).clone(), began, copied_after, rows }
             } else {
-                let how = if let Remark::TruncatedWith(how) = *remark { how } else { Truncation::default() };
+                let how = if let TableEvent::TruncatedWith(how) = *table_event {
+                    how
+                } else {
+                    Truncation::default()
+                };
                 Event::Truncate(vec![history.at(*position).clone()], how)
             };
-            events.add_whole(deeds.rank, (Phase::Trail, *position), event);
+            events.add_whole(info.rank, (Phase::ChangeList, *position), event);
         }
         Ok(())
     }
@@ -216,7 +236,7 @@ impl Retracing {
     /// Adds the changes at a `key` at which this [has a row](Self::has_row_at). `earlier` is the catalog that it found.
     pub fn add_steps(
         &self,
-        deeds: &Deeds,
+        info: &TransactionInfo,
         key: &Key,
         facts: impl Iterator<Item = Result<(FactKey, Fact)>>,
         earlier: &Catalog,
@@ -232,7 +252,7 @@ impl Retracing {
                     (committed, present) = (before, after)
                 }
                 ((.., Reverse(position)), Fact::Copied { before, mut after, is_moved }) => {
-                    let place = (deeds.rank, (Phase::Trail, position), Key::default());
+                    let place = (info.rank, (Phase::ChangeList, position), Key::default());
                     events.add_row(place.clone(), history.at(position), [None, after.take_if(|_| is_moved)]);
                     events.add_row(place, history.at(position), [before, after]);
                 }
@@ -240,15 +260,15 @@ impl Retracing {
                     let after = present.take_if(|_| leaves);
                     let before = finds.map(|it| found_row(it, &committed, events.overflow())).transpose()?;
                     present = before.clone().or(present);
-                    let place = (deeds.rank, (Phase::Trail, position), Key::default());
+                    let place = (info.rank, (Phase::ChangeList, position), Key::default());
                     events.add_row(place, history.at(position), [before, after]);
                 }
             }
         }
         if present != committed
-            && let Some((place, table)) = self.place_without_step(deeds, storage, earlier)
+            && let Some((place, table)) = self.place_without_step(info, storage, earlier)
         {
-            events.add_row((deeds.rank, place, key.clone()), table, [committed, present]);
+            events.add_row((info.rank, place, key.clone()), table, [committed, present]);
         }
         Ok(())
     }
@@ -257,17 +277,16 @@ impl Retracing {
     /// some other write have left no step, the consumer still gets its effect. Only a rewrite's rows are not news.
     fn place_without_step(
         &self,
-        deeds: &Deeds,
+        info: &TransactionInfo,
         storage: TableId,
         earlier: &Catalog,
     ) -> Option<(Place, &Rc<Table>)> {
         let history = &self.storages[&storage];
-        let is_load =
-            |remark: &Remark| matches!(remark, Remark::Loaded { storage: it, .. } if *it == storage.0);
-        if let Some(&(position, ..)) = self.remarks.iter().find(|it| is_load(&it.2))
-            && deeds.staged.iter().all(|it| it.0 != storage.0)
+        let is_load = |table_event: &TableEvent| matches!(table_event, TableEvent::Loaded { storage: it, .. } if *it == storage.0);
+        if let Some(&(position, ..)) = self.table_events.iter().find(|it| is_load(&it.2))
+            && info.staged.iter().all(|it| it.0 != storage.0)
         {
-            return Some(((Phase::Trail, position), history.at(position)));
+            return Some(((Phase::ChangeList, position), history.at(position)));
         }
         let table = history.at(END);
         matches!(earlier.get(table.oid), Some(Object::Table(it)) if it.indexes[0].storage == storage.0)

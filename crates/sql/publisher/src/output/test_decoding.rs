@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use catalog::{PublishedAction, Table};
 use context::Context;
-use executor::trail::Truncation;
+use executor::change_list::Truncation;
 use types::{Environment, Lsn, Result, Type, Value, quote_identifier, to_text};
 
 use super::{Output, Row, invalid_option, is_identifying};

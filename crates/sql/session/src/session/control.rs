@@ -125,7 +125,7 @@ impl Session {
                 Box::pin(self.interruptible(fence)).await?;
             }
             if !open.transaction.given_up_tables().is_empty() {
-                Box::pin(executor::trail::require_trail(
+                Box::pin(executor::change_list::require_change_list(
                     &self.context,
                     &open.transaction,
                     &open.before.catalog,

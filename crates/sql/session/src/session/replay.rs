@@ -168,7 +168,7 @@ impl Session {
         let (name, is_committed) = (self.portals[place].name.clone(), self.portals[place].committed);
         let is_first = self.is_between_transactions() && !is_committed;
         if is_first || self.history.is_none() {
-            self.context.forget_deeds();
+            self.context.forget_effects();
         }
         if is_first {
             self.history = Some(History::new(self.context.mark(), &self.portals));

@@ -67,7 +67,8 @@ impl Session {
         {
             return Err(failure);
         }
-        executor::trail::require_trail(&self.context, &open.transaction, &open.before.catalog).await?;
+        executor::change_list::require_change_list(&self.context, &open.transaction, &open.before.catalog)
+            .await?;
         load::commit(&self.context, &open.transaction, &open.before.catalog).await
     }
 }

@@ -6,7 +6,7 @@ use std::rc::{Rc, Weak};
 
 use catalog::Catalog;
 use context::failure::stoppable;
-use context::{Circumstances, Context};
+use context::{Context, PlanCacheKey};
 use parser::Syntax;
 use planner::bind;
 use planner::plan::Program;
@@ -34,7 +34,7 @@ pub(crate) struct Statement {
 }
 
 struct CachedPlan {
-    circumstances: Circumstances,
+    plan_cache_key: PlanCacheKey,
     declared: Vec<Type>,
     program: Rc<Program>,
     bytes: usize,
@@ -103,7 +103,7 @@ impl Statement {
         context: &Context,
     ) -> Option<Rc<Program>> {
         let fits = |plan: &&CachedPlan| {
-            plan.circumstances.hold(catalog, context)
+            plan.plan_cache_key.hold(catalog, context)
                 && (plan.program.parameters == parameters || plan.declared == parameters)
                 && context.services.samples.still_hold(&plan.program.assumptions)
         };
@@ -140,7 +140,7 @@ impl Statement {
             plans.remove(0);
         }
         plans.push(CachedPlan {
-            circumstances: Circumstances::of(context),
+            plan_cache_key: PlanCacheKey::of(context),
             declared: parameters.to_vec(),
             program: program.clone(),
             bytes: plan_bytes,

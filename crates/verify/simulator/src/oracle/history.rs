@@ -79,7 +79,7 @@ impl History {
             let key = Key::from(change.key);
             if key.table() < Some(TableId::FIRST_FOR_SQL)
                 && KeyRange::emptied_by(&key).is_none()
-                && !matches!(key.table(), Some(TableId::TRAILS | TableId::PLACES))
+                && !matches!(key.table(), Some(TableId::CHANGE_LISTS | TableId::PLACES))
             {
                 continue;
             }

@@ -1,26 +1,28 @@
 //! What a transaction did to the rows of some tables, step by step, for the readers of the row log.
 //!
 //! The write set has only the last state of each key. It does not say in which order the rows changed, which moved
-//! to another key, or what a row was in between. The *trail* does. It travels in the entry, and only the row log keeps it.
+//! to another key, or what a row was in between. The *logical change list* does. It travels in the entry, and only
+//! the row log keeps it.
 //!
 //! A step carries no row that the log has anyway. It says what it found, and what it left is what the next step
 //! at that key found, or else what the transaction committed.
 //!
-//! A trail that outgrows the entry is [staged](Step::Staged): it is committed ahead, in pieces, as the rows of hidden storage.
+//! A change list that outgrows the entry is [staged](Step::Staged): it is committed ahead, in pieces, as the rows
+//! of hidden storage.
 //!
-//! Invariant: a table is *followed* from the transaction's first change of it, or not at all. So the trail is recorded
-//! even while nobody reads it, since a slot may be made before the commit.
+//! Invariant: a table is *followed* from the transaction's first change of it, or not at all. So the change list is
+//! recorded even while nobody reads it, since a slot may be made before the commit.
 
 use super::MOST_WRITTEN_BYTES;
 use super::buffer::Write;
 use crate::{Error, Transaction};
 use bytes::Bytes;
 use protocol::codec::{self, Malformed};
-use protocol::{AttemptId, Audience, Key, TableId, Time, Topology};
+use protocol::{AttemptId, Key, SlotScope, TableId, Time, Topology};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-/// A table that is followed [if that is cheap](Following::IfCheap) is given up once the trail is this long.
+/// A table that is followed [if that is cheap](Following::IfCheap) is given up once the change list is this long.
 pub const MOST_OPTIONAL_STEP_BYTES: usize = 8 << 20;
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -31,7 +33,7 @@ pub enum Step {
     Move(Key, Key, Found),
     Delete(Key, Found),
     /// Something that the caller has to say about a table.
-    Remark(TableId, Bytes),
+    TableEvent(TableId, Bytes),
     /// Stands for the steps in so many rows of this hidden storage, by their numbers.
     Staged(TableId, u32),
     /// The writes to this key have left the transaction here, so its entry will not tell what the earlier steps found and left.
@@ -50,12 +52,12 @@ pub enum Step {
 }
 
 impl Step {
-    /// What [`Step::Insert`] of `key` takes in a trail: its length, its kind, the key's length, and the key.
+    /// What [`Step::Insert`] of `key` takes in a change list: its length, its kind, the key's length, and the key.
     pub fn bytes_of_insert(key: &[u8]) -> usize {
         size_of::<u32>() + 1 + (key.len().max(1).ilog2() as usize / 7 + 1) + key.len()
     }
 
-    /// Appends it to a trail.
+    /// Appends it to a change list.
     pub fn write(&self, out: &mut Vec<u8>) {
         put_frame(out, self);
     }
@@ -70,9 +72,9 @@ pub enum Found {
     Own(Bytes),
 }
 
-/// What a trail says ahead of its steps.
+/// What a change list says ahead of its steps.
 #[derive(Serialize, Deserialize)]
-pub struct Trail {
+pub struct ChangeList {
     /// Microseconds since 1970, just before the commit.
     pub time: i64,
     /// The steps of any other table are not all there.
@@ -81,20 +83,20 @@ pub struct Trail {
     pub withheld: Vec<TableId>,
 }
 
-/// Reads a trail piece by piece, and holds no more than a piece and a step.
+/// Reads a change list piece by piece, and holds no more than a piece and a step.
 #[derive(Default)]
-pub struct TrailReader {
+pub struct ChangeListReader {
     buffer: Vec<u8>,
     /// How much of the buffer has been read.
     offset: usize,
-    head: Option<Trail>,
+    head: Option<ChangeList>,
     is_headless: bool,
 }
 
-impl TrailReader {
+impl ChangeListReader {
     /// For [staged](Step::Staged) steps.
-    pub fn headless() -> TrailReader {
-        TrailReader { is_headless: true, ..TrailReader::default() }
+    pub fn headless() -> ChangeListReader {
+        ChangeListReader { is_headless: true, ..ChangeListReader::default() }
     }
 
     /// Whether the pieces so far end with a whole step, which has been read.
@@ -102,7 +104,7 @@ impl TrailReader {
         self.offset == self.buffer.len()
     }
 
-    /// Adds the row of the attempt's next key in [`TableId::TRAILS`].
+    /// Adds the row of the attempt's next key in [`TableId::CHANGE_LISTS`].
     pub fn extend(&mut self, piece: &[u8]) {
         self.buffer.drain(..std::mem::take(&mut self.offset));
         self.buffer.extend_from_slice(piece);
@@ -117,7 +119,7 @@ impl TrailReader {
     }
 
     /// To be called after the last step.
-    pub fn finish(self) -> Result<Trail, Malformed> {
+    pub fn finish(self) -> Result<ChangeList, Malformed> {
         if self.is_exhausted() { self.head.ok_or(Malformed) } else { Err(Malformed) }
     }
 
@@ -171,7 +173,7 @@ struct Run {
     bytes: usize,
 }
 
-/// A trail in the making.
+/// A change list in the making.
 #[derive(Default)]
 pub struct Recording {
     /// Each with the bytes of its steps.
@@ -192,7 +194,7 @@ pub struct Recording {
     is_required: bool,
     has_changed_publications: bool,
     /// These would be owed the steps of a table that it has given up.
-    unserved: Vec<Audience>,
+    unserved: Vec<SlotScope>,
 }
 
 impl Recording {
@@ -207,12 +209,12 @@ impl Recording {
 
     /// Whether it goes into an entry.
     pub fn is_wanted(&self, topology: &Topology) -> bool {
-        self.is_required || topology.audiences().next().is_some()
+        self.is_required || topology.slot_scopes().next().is_some()
     }
 
     /// Fails if an attempt under `topology` would lack steps that a slot is owed.
-    pub fn check_audiences(&self, topology: &Topology) -> Result<(), Error> {
-        let has_come = |unserved: &Audience| topology.audiences().any(|it| it == *unserved);
+    pub fn check_slot_scopes(&self, topology: &Topology) -> Result<(), Error> {
+        let has_come = |unserved: &SlotScope| topology.slot_scopes().any(|it| it == *unserved);
         if self.unserved.iter().any(has_come) { Err(Error::SchemaChanged) } else { Ok(()) }
     }
 
@@ -298,7 +300,7 @@ impl Recording {
             return Vec::new();
         };
         let (time, mut whole) = (clock.0 + (now - clock.1).as_micros() as i64, Vec::new());
-        let (head, mut rest) = (Trail { time, followed, withheld }, &self.steps[..]);
+        let (head, mut rest) = (ChangeList { time, followed, withheld }, &self.steps[..]);
         put_frame(&mut whole, &head);
         if let Some((storage, pieces)) = self.staged {
             Step::Staged(storage, pieces).write(&mut whole);
@@ -312,7 +314,7 @@ impl Recording {
         }
         let whole = Bytes::from(whole);
         let piece = |(number, piece): (u32, &[u8])| {
-            let mut key = Key::new(bucket, TableId::TRAILS, &codec::encode(&attempt));
+            let mut key = Key::new(bucket, TableId::CHANGE_LISTS, &codec::encode(&attempt));
             key.extend(&number.to_be_bytes());
             (key, whole.slice_ref(piece))
         };
@@ -329,73 +331,76 @@ impl Transaction {
         decide: impl FnOnce() -> Following,
         time_of_day: impl FnOnce() -> i64,
     ) -> bool {
-        let known = self.state().writes.trail.following(table);
+        let known = self.state().writes.change_list.following(table);
         let following = known.unwrap_or_else(|| {
             let (following, now) = (decide(), self.database.now());
-            let trail = &mut self.state().writes.trail;
-            trail.set(table, following);
-            trail.clock.get_or_insert_with(|| (time_of_day(), now));
+            let change_list = &mut self.state().writes.change_list;
+            change_list.set(table, following);
+            change_list.clock.get_or_insert_with(|| (time_of_day(), now));
             following
         });
         if following == Following::Withheld {
-            self.state().writes.trail.set(table, Following::GivenUp);
+            self.state().writes.change_list.set(table, Following::GivenUp);
         }
         following.is_followed()
     }
 
     /// The tables that have been changed and are followed.
     pub fn followed_tables(&self) -> Vec<TableId> {
-        self.state().writes.trail.tables_where(Following::is_followed)
+        self.state().writes.change_list.tables_where(Following::is_followed)
     }
 
-    /// Has the commit fail if `audience` has a slot by then.
-    pub fn require_no_slot_of(&self, audience: Audience) {
-        self.state().writes.trail.unserved.push(audience);
+    /// Has the commit fail if `scope` has a slot by then.
+    pub fn require_no_slot_of(&self, scope: SlotScope) {
+        self.state().writes.change_list.unserved.push(scope);
     }
 
     /// The tables of which a consumer could be told only the net effect, were the transaction to commit now.
     #[inline]
     pub fn given_up_tables(&self) -> Vec<TableId> {
         let writes = &self.state().writes;
-        let travels = writes.trail.travelling(MOST_WRITTEN_BYTES.saturating_sub(writes.bytes()));
-        writes.trail.tables_where(|it| it != Following::Never && !travels(it))
+        let travels = writes.change_list.travelling(MOST_WRITTEN_BYTES.saturating_sub(writes.bytes()));
+        writes.change_list.tables_where(|it| it != Following::Never && !travels(it))
     }
 
     /// `None` before its first change.
     pub fn following(&self, table: TableId) -> Option<Following> {
-        self.state().writes.trail.following(table)
+        self.state().writes.change_list.following(table)
     }
 
     /// For a change of which tables are published. `is_added` says whether a table was in no publication, and now is.
     pub fn note_change_of_publications(&self, is_added: impl Fn(TableId) -> bool) {
-        let trail = &mut self.state().writes.trail;
-        trail.has_changed_publications = true;
-        for (table, following, _) in trail.tables.clone().into_iter().filter(|it| is_added(it.0)) {
+        let change_list = &mut self.state().writes.change_list;
+        change_list.has_changed_publications = true;
+        for (table, following, _) in change_list.tables.clone().into_iter().filter(|it| is_added(it.0)) {
             match following {
-                Following::IfCheap | Following::WhileItFits => trail.set(table, Following::Always),
-                Following::GivenUp => trail.set(table, Following::Withheld),
+                Following::IfCheap | Following::WhileItFits => change_list.set(table, Following::Always),
+                Following::GivenUp => change_list.set(table, Following::Withheld),
                 _ => {}
             }
         }
     }
 
     pub fn has_changed_publications(&self) -> bool {
-        self.state().writes.trail.has_changed_publications
+        self.state().writes.change_list.has_changed_publications
     }
 
-    /// For a table that [`Self::follows`] has been asked about, and that changes in a way that the trail cannot tell.
+    /// For a table that [`Self::follows`] has been asked about, and that changes in a way that the change list cannot tell.
     pub fn stop_following(&self, table: TableId) {
-        self.state().writes.trail.give_up(table);
+        self.state().writes.change_list.give_up(table);
     }
 
-    /// Whether the writes to `storage` must stay in the write set, since a trail that is needed refers to them.
+    /// Whether the writes to `storage` must stay in the write set, since a change list that is needed refers to them.
     pub fn must_keep_writes_to(&self, storage: TableId) -> bool {
-        let trail = &self.state().writes.trail;
-        trail.storages.iter().any(|it| it.0 == storage && trail.following(it.1) == Some(Following::Always))
+        let change_list = &self.state().writes.change_list;
+        change_list
+            .storages
+            .iter()
+            .any(|it| it.0 == storage && change_list.following(it.1) == Some(Following::Always))
     }
 
     /// Adds the change of a row of `table`, from the key `old` to `new`, which has yet to be written. `found` is the
-    /// row as it was, if an earlier step has left it otherwise than the write set has it. The trail may grow to
+    /// row as it was, if an earlier step has left it otherwise than the write set has it. The change list may grow to
     /// twice its size, which must fit in `memory_left` unless its table is followed always.
     pub fn add_step(
         &self,
@@ -405,19 +410,19 @@ impl Transaction {
         memory_left: fn() -> usize,
     ) {
         let writes = &mut self.state().writes;
-        let bytes = writes.trail.steps.len();
-        if bytes > MOST_OPTIONAL_STEP_BYTES.max(writes.trail.expected_bytes)
-            && writes.trail.following(table) == Some(Following::WhileItFits)
+        let bytes = writes.change_list.steps.len();
+        if bytes > MOST_OPTIONAL_STEP_BYTES.max(writes.change_list.expected_bytes)
+            && writes.change_list.following(table) == Some(Following::WhileItFits)
             && bytes > MOST_WRITTEN_BYTES.min(memory_left() / 2)
         {
-            writes.trail.give_up(table);
+            writes.change_list.give_up(table);
         }
-        if !writes.trail.following(table).is_some_and(Following::is_followed) {
+        if !writes.change_list.following(table).is_some_and(Following::is_followed) {
             return;
         }
         let storage = old.as_ref().or(new.as_ref()).and_then(Key::table).expect("a row has a key");
-        if !writes.trail.storages.contains(&(storage, table)) {
-            writes.trail.storages.push((storage, table));
+        if !writes.change_list.storages.contains(&(storage, table)) {
+            writes.change_list.storages.push((storage, table));
         }
         let found = match (found, old.as_ref().and_then(|key| writes.get(key))) {
             (Some(row), _) => Found::Own(row),
@@ -434,47 +439,47 @@ impl Transaction {
             (None, new) => Step::Insert(new.expect("a row has a key")),
         };
         let mark = writes.mark();
-        writes.trail.push(table, &step, mark);
+        writes.change_list.push(table, &step, mark);
     }
 
     /// Makes just enough room for `bytes` of steps of `table`, or gives it up now if it would be on the way.
     pub fn expect_steps(&self, table: TableId, bytes: usize) {
-        let trail = &mut self.state().writes.trail;
-        let total = trail.steps.len() + bytes;
-        if trail.following(table) == Some(Following::IfCheap) && total > MOST_OPTIONAL_STEP_BYTES {
-            return trail.give_up(table);
+        let change_list = &mut self.state().writes.change_list;
+        let total = change_list.steps.len() + bytes;
+        if change_list.following(table) == Some(Following::IfCheap) && total > MOST_OPTIONAL_STEP_BYTES {
+            return change_list.give_up(table);
         }
-        trail.steps.reserve_exact(bytes);
-        trail.expected_bytes = total;
+        change_list.steps.reserve_exact(bytes);
+        change_list.expected_bytes = total;
     }
 
     /// Adds a step that is undone with the next write. That must be of the same statement.
     pub fn add_step_before_write(&self, table: TableId, step: &Step) {
         let writes = &mut self.state().writes;
         let mark = writes.mark();
-        writes.trail.push(table, step, mark);
+        writes.change_list.push(table, step, mark);
     }
 
     /// Adds a step that is undone with the last write. That must be of the same statement.
     pub fn add_step_after_write(&self, table: TableId, step: &Step) {
         let writes = &mut self.state().writes;
         let mark = writes.mark().checked_sub(1).expect("the step follows a write");
-        writes.trail.push(table, step, mark);
+        writes.change_list.push(table, step, mark);
     }
 
     /// Takes out the steps so far, for the caller to stage them. It must go on to [say where](Self::note_staged_steps), or
     /// else not commit. No earlier savepoint may be rolled back to.
     pub fn take_steps(&self) -> Vec<u8> {
-        let trail = &mut self.state().writes.trail;
-        trail.expected_bytes = 0;
-        let (mut steps, mut read, mut kept) = (std::mem::take(&mut trail.steps), 0, 0);
-        for run in std::mem::take(&mut trail.runs) {
-            if trail.following(run.table).is_some_and(Following::is_followed) {
+        let change_list = &mut self.state().writes.change_list;
+        change_list.expected_bytes = 0;
+        let (mut steps, mut read, mut kept) = (std::mem::take(&mut change_list.steps), 0, 0);
+        for run in std::mem::take(&mut change_list.runs) {
+            if change_list.following(run.table).is_some_and(Following::is_followed) {
                 steps.copy_within(read..read + run.bytes, kept);
                 kept += run.bytes;
             }
             read += run.bytes;
-            *trail.bytes_of(run.table) -= run.bytes;
+            *change_list.bytes_of(run.table) -= run.bytes;
         }
         steps.truncate(kept);
         steps
@@ -482,16 +487,16 @@ impl Transaction {
 
     /// What [`Self::note_staged_steps`] was last told.
     pub fn staged_steps(&self) -> Option<(TableId, u32)> {
-        self.state().writes.trail.staged
+        self.state().writes.change_list.staged
     }
 
     /// All steps so far are in so many rows of `storage`. They [settle](Step::Settled) each changed key of the `settled`
     /// storages, whose writes may therefore be forgotten.
     pub fn note_staged_steps(&self, storage: TableId, pieces: u32, settled: &[TableId]) {
-        let trail = &mut self.state().writes.trail;
-        assert!(trail.steps.is_empty(), "steps were added while the earlier ones were being staged");
-        trail.staged = Some((storage, pieces));
-        trail.storages.retain(|it| !settled.contains(&it.0));
+        let change_list = &mut self.state().writes.change_list;
+        assert!(change_list.steps.is_empty(), "steps were added while the earlier ones were being staged");
+        change_list.staged = Some((storage, pieces));
+        change_list.storages.retain(|it| !settled.contains(&it.0));
     }
 }
 

@@ -1,4 +1,4 @@
-//! Tells the transaction's [trail](transaction::Trail) what statements do, so that a consumer is sent just that.
+//! Tells the transaction's [change list](transaction::ChangeList) what statements do, so that a consumer is sent just that.
 //!
 //! Invariant: after each step, the rows of a published table satisfy its unique indexes. A subscriber checks them
 //! row by row, whereas a statement here is checked at its end.
@@ -11,7 +11,7 @@ use context::failure::Outcome;
 use context::replication::{TEST_DECODING, past};
 use context::{Context, pace};
 use planner::plan::Layout;
-use protocol::{Audience, Epoch, HashMap, Key, KeyRange, TableId, codec};
+use protocol::{Epoch, HashMap, Key, KeyRange, SlotScope, TableId, codec};
 use serde::{Deserialize, Serialize};
 use transaction::{Following, Step, Transaction};
 use types::{Error, Result, Value, code};
@@ -26,7 +26,7 @@ const ORDERING_BYTES: usize = 512;
 
 /// What happened to a table as a whole.
 #[derive(Serialize, Deserialize)]
-pub enum Remark {
+pub enum TableEvent {
     /// It has been changed or dropped, or has new storage. The earlier steps are told by this definition.
     Redefined(Box<Definition>),
     Truncated,
@@ -88,7 +88,7 @@ impl Definition {
         };
         let all = catalog.publications().chain(later.publications());
         let mut publications: BTreeMap<_, _> = all.map(|it| (it.oid, narrowed(catalog, it.oid))).collect();
-        // No later remark tells of a table that is gone.
+        // No later table event tells of a table that is gone.
         publications.retain(|&oid, then| later.get(table.oid).is_none() || *then != narrowed(later, oid));
         let surroundings = found.into_values().collect();
         Some(Definition { database: catalog.database, table: table.clone(), surroundings, publications })
@@ -175,7 +175,7 @@ pub fn split_updates(context: &Context, transaction: &Transaction, table: &Table
         return None;
     }
     require_unpublished(transaction, [table.oid, table.schema, context.catalog().database]);
-    Some(Step::Remark(TableId(table.oid), codec::encode(&Remark::Split).into()))
+    Some(Step::TableEvent(TableId(table.oid), codec::encode(&TableEvent::Split).into()))
 }
 
 /// The commit fails if a publication gains one of these tables, schemas or databases first.
@@ -191,10 +191,14 @@ pub fn follows(context: &Context, transaction: &Transaction, table: &Table) -> b
 
 /// Fails a commit that has given up a table which is watched by now, so that no consumer is sent a net effect. The commit
 /// itself fails if a watcher comes later. `before` is the committed catalog that the transaction has worked from.
-pub async fn require_trail(context: &Context, transaction: &Transaction, before: &Catalog) -> Outcome<()> {
+pub async fn require_change_list(
+    context: &Context,
+    transaction: &Transaction,
+    before: &Catalog,
+) -> Outcome<()> {
     let (services, database) = (&context.services, context.database);
     let mut slots = services.logical_slots().await?;
-    let present = services.database.begin_errand();
+    let present = services.database.begin_internal();
     let latest = services.catalog(&present, database).await?;
     // A slot starts only after the loads that are older than it.
     let load_began = oldest_own_load(context, &present).await?;
@@ -204,7 +208,7 @@ pub async fn require_trail(context: &Context, transaction: &Transaction, before:
     });
     let require_no_new_slot = |wants_all_tables| {
         if load_began.is_none() {
-            transaction.require_no_slot_of(Audience { database, wants_all_tables });
+            transaction.require_no_slot_of(SlotScope { database, wants_all_tables });
         }
     };
     for table in transaction.given_up_tables() {
@@ -274,9 +278,11 @@ impl Publishing {
     }
 }
 
-fn remark(transaction: &Transaction, table: Oid, remark: &Remark) {
-    transaction
-        .add_step_after_write(TableId(table), &Step::Remark(TableId(table), codec::encode(remark).into()));
+fn table_event(transaction: &Transaction, table: Oid, table_event: &TableEvent) {
+    transaction.add_step_after_write(
+        TableId(table),
+        &Step::TableEvent(TableId(table), codec::encode(table_event).into()),
+    );
 }
 
 /// Each table that has other storage in `after`, as it was and as it is.
@@ -306,8 +312,10 @@ pub fn note_schema_change(
     for (old, _) in replaced {
         match truncated.get(&old.oid) {
             None => {}
-            Some(&how) if how == Truncation::default() => remark(transaction, old.oid, &Remark::Truncated),
-            Some(&how) => remark(transaction, old.oid, &Remark::TruncatedWith(how)),
+            Some(&how) if how == Truncation::default() => {
+                table_event(transaction, old.oid, &TableEvent::Truncated)
+            }
+            Some(&how) => table_event(transaction, old.oid, &TableEvent::TruncatedWith(how)),
         }
     }
     let [was, is] = [before, after].map(published);
@@ -319,7 +327,7 @@ pub fn note_schema_change(
 fn note_redefinition(transaction: &Transaction, [before, after]: [&Catalog; 2], table: Oid) {
     let [old, new] = [before, after].map(|catalog| Definition::of([catalog, after], table));
     if let Some(old) = old.filter(|old| Some(old) != new.as_ref()) {
-        remark(transaction, table, &Remark::Redefined(Box::new(old)));
+        table_event(transaction, table, &TableEvent::Redefined(Box::new(old)));
     }
 }
 
@@ -353,10 +361,10 @@ pub fn note_load(
     if follows(context, transaction, &table) {
         let storage = table.indexes[0].storage;
         let load = match copied_after.or(transaction.adopted_at(TableId(storage))) {
-            Some(copied_after) => Remark::Appended { storage, rows, copied_after },
-            None => Remark::Loaded { storage, rows },
+            Some(copied_after) => TableEvent::Appended { storage, rows, copied_after },
+            None => TableEvent::Loaded { storage, rows },
         };
-        remark(transaction, table.oid, &load);
+        table_event(transaction, table.oid, &load);
     }
 }
 
@@ -448,7 +456,7 @@ pub fn unique_keys(
     Ok(keys)
 }
 
-/// One statement's changes to one table, on their way into the trail.
+/// One statement's changes to one table, on their way into the change list.
 struct Steps<'a> {
     context: &'a Context,
     transaction: &'a Transaction,
@@ -546,9 +554,9 @@ impl Steps<'_> {
         }
         // To delete the row and insert it again would wipe a subscriber's own columns, or stop one that gets no deletes.
         if !std::mem::replace(&mut self.has_split, true) {
-            let remark = split_updates(context, self.transaction, &layout.table)
+            let table_event = split_updates(context, self.transaction, &layout.table)
                 .ok_or_else(|| refuse_swap(layout, key, &row, context))?;
-            self.transaction.add_step_before_write(TableId(layout.table.oid), &remark);
+            self.transaction.add_step_before_write(TableId(layout.table.oid), &table_event);
         }
         self.add_change(place, None);
         self.parked.insert(place, None);

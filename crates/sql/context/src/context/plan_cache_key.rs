@@ -6,18 +6,18 @@ use catalog::{Catalog, Oid};
 
 use super::Context;
 
-/// The circumstances in which a plan was made. It may be used by any session that is in the same.
-pub struct Circumstances {
+/// What a plan depends on, besides its text. Any session with the same key may use the plan.
+pub struct PlanCacheKey {
     catalog: Weak<Catalog>,
     settings: Rc<str>,
     /// A plan is also a permission, and a role may be dropped and its name reused.
     role: Oid,
 }
 
-impl Circumstances {
-    pub fn of(context: &Context) -> Circumstances {
+impl PlanCacheKey {
+    pub fn of(context: &Context) -> PlanCacheKey {
         let settings = context.settings().for_plans.clone();
-        Circumstances { catalog: Rc::downgrade(&context.catalog()), settings, role: context.role() }
+        PlanCacheKey { catalog: Rc::downgrade(&context.catalog()), settings, role: context.role() }
     }
 
     /// Whether they are those of this session, under `catalog`.
