@@ -10,12 +10,6 @@ pub use named::is_default;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-/// Of what is stored: logs, the topology, rows and backups. Files of another format are refused.
-pub const FORMAT_VERSION: u16 = 7;
-
-/// Of the messages between nodes. It rises with any change to them, and peers of another are refused.
-pub const PROTOCOL_VERSION: u16 = 13;
-
 /// The most that one transaction may write, as encoded.
 pub const MAX_WRITE_SET_BYTES: usize = 256 << 20;
 

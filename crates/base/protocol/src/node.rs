@@ -141,6 +141,12 @@ impl Report {
     pub const DISK_HANGS: &str = "raft_disk_hangs";
     /// The metric that says how many of a node's processes in a row have ended unasked, each before it had settled.
     pub const CRASHES: &str = "process_recent_crashes";
+    /// The metric that says which [version](crate::ClusterVersion) the cluster has, as far as the process knows.
+    pub const CLUSTER_VERSION: &str = "cluster_version";
+    /// The metric that says up to which version the process can follow.
+    pub const NEWEST_VERSION: &str = "newest_cluster_version";
+    /// The metric that counts the connections from programs that cannot follow that far.
+    pub const OLDER_PEERS: &str = "older_release_connections";
     /// A process that has lived this long has settled, and its crashes are forgotten.
     pub const SETTLING_TIME: Duration = Duration::from_secs(30);
     /// One that has crashed this often is not healthy, although it answers.

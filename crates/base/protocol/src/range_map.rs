@@ -77,6 +77,12 @@ impl<T> RangeMap<T> {
     }
 }
 
+impl<T: Default> Default for RangeMap<T> {
+    fn default() -> RangeMap<T> {
+        RangeMap::even(vec![T::default()])
+    }
+}
+
 impl<T> TryFrom<Vec<(KeyRange, T)>> for RangeMap<T> {
     type Error = &'static str;
 

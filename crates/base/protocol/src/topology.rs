@@ -1,12 +1,15 @@
 //! Who does what. The sequencer's log orders every change to it.
+//!
+//! The topology is encoded [by name](codec::named), so the names of the fields and variants here are permanent.
 
 mod difference;
 
 pub use difference::{Difference, Lineage, Update};
 
-use crate::{AttemptId, Epoch, Era, Generation, JournalId, NodeId, RangeId, RangeMap};
+use crate::codec::{self, is_default};
+use crate::{AttemptId, ClusterVersion, Epoch, Era, Generation, JournalId, NodeId, RangeId, RangeMap};
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
@@ -18,39 +21,69 @@ pub const ROUTERS_PER_SHARD: usize = 2;
 /// A cluster is born with version 0, which every process is given as a seed from which to find the
 /// current one.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Topology {
     /// The upper half is the cluster's name, from its file, and the lower is drawn each time that a cluster is founded
     /// under that name. Nodes and disks of another cluster or another founding are refused.
     pub cluster: u64,
+    /// Which forms may be stored and sent. Only `ledgerline upgrade` changes it, and only upwards.
+    pub cluster_version: ClusterVersion,
     /// Rises by one, except that it leaps to begin an [`Era`]. So it passes all versions that were lost.
     pub version: u64,
     /// The last epoch that was kept of each earlier era.
+    #[serde(default, skip_serializing_if = "is_default")]
     pub past_eras: BTreeMap<Era, Epoch>,
     /// The epoch whose cut brought in this version.
     pub since: Epoch,
     /// Changes whenever `checkers` does, and with the first slot of a [`SlotScope`].
     pub generation: Generation,
+    #[serde(default, skip_serializing_if = "is_default")]
     pub succession: Succession,
+    #[serde(default, skip_serializing_if = "is_default")]
     pub nodes: BTreeMap<NodeId, NodeSpec>,
     pub sequencer: Vec<NodeId>,
+    #[serde(default, skip_serializing_if = "is_default")]
     pub journals: BTreeMap<JournalId, JournalSpec>,
     /// The routers of each shard. Each router serves one shard.
+    #[serde(default, skip_serializing_if = "is_default")]
     pub shards: RangeMap<Vec<NodeId>>,
     /// The sequencer gives each partition an owner as checkers offer themselves. A checker may have
     /// several partitions, or none.
+    #[serde(default, skip_serializing_if = "is_default")]
     pub checkers: RangeMap<Option<PartitionOwner>>,
     /// A storage node may keep any number of ranges.
+    #[serde(default, skip_serializing_if = "is_default")]
     pub ranges: RangeMap<RangeSpec>,
     /// The epoch whose cut last changed `ranges`.
     pub ranges_since: Epoch,
     /// The machines that may be down on purpose, each until some epoch. Their nodes are not replaced meanwhile.
+    #[serde(default, skip_serializing_if = "is_default")]
     pub maintenance: BTreeMap<String, Epoch>,
     /// By name. Storage keeps its row log only while there is one.
+    #[serde(default, skip_serializing_if = "is_default")]
     pub slots: BTreeMap<String, Slot>,
     /// The highest ids of all earlier versions, so that none is used again.
     pub spent: (NodeId, JournalId),
     #[serde(skip)]
     pub lineage: Lineage,
+}
+
+/// A topology is encoded by name wherever it appears, even in a message. `remote` has made the derived code, which
+/// lists its fields, into inherent functions.
+impl Serialize for Topology {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        #[derive(Serialize)]
+        struct Fields<'a>(#[serde(with = "Topology")] &'a Topology);
+        codec::named::serialize(&Fields(self), serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Topology {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Topology, D::Error> {
+        #[derive(Deserialize)]
+        struct Fields(#[serde(with = "Topology")] Topology);
+        codec::named::deserialize(deserializer).map(|Fields(topology)| topology)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -60,8 +93,10 @@ pub struct NodeSpec {
     pub address: String,
     /// Nodes of one machine fail together.
     pub machine: String,
+    #[serde(default, skip_serializing_if = "is_default")]
     pub zone: Option<String>,
     /// It is to be given no new work, and relieved of what it has.
+    #[serde(default, skip_serializing_if = "is_default")]
     pub draining: bool,
 }
 
@@ -83,6 +118,7 @@ pub struct JournalSpec {
     pub open: bool,
     /// It has not been seen to work, so a replica with an empty disk may format it. Only a cluster's first journals
     /// are open meanwhile.
+    #[serde(default, skip_serializing_if = "is_default")]
     pub founding: bool,
 }
 
@@ -99,20 +135,24 @@ pub struct Succession {
     /// The generation before it.
     pub from: Generation,
     /// Those of its checkers that were well when it ended. Their keys have moved by plan, so they hand over their locks.
+    #[serde(default, skip_serializing_if = "is_default")]
     pub well: Vec<PartitionOwner>,
     /// Those that were alive, and yet slow to answer. They hand over their locks too, but are not waited for as long.
+    #[serde(default, skip_serializing_if = "is_default")]
     pub hard_to_reach: Vec<PartitionOwner>,
     /// The longest grace that any of them had asked for. The hand-over may take that much longer than usual.
+    #[serde(default, skip_serializing_if = "is_default")]
     pub grace: std::time::Duration,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RangeSpec {
     pub id: RangeId,
     /// The epoch at which the range got these bounds. Its order digest starts afresh there.
     pub since: Epoch,
     pub replicas: Vec<NodeId>,
     /// Replicas to be, which are still copying the range. Nobody reads from them or counts on them.
+    #[serde(default, skip_serializing_if = "is_default")]
     pub joining: Vec<Join>,
 }
 
@@ -120,6 +160,7 @@ pub struct RangeSpec {
 pub struct Join {
     pub node: NodeId,
     /// The replica whose place it will take, unless it is to be one more.
+    #[serde(default, skip_serializing_if = "is_default")]
     pub replaces: Option<NodeId>,
 }
 
@@ -131,6 +172,7 @@ pub struct Slot {
     /// The epochs after this one are kept. The sequencer fills it in for a new slot.
     pub after: Epoch,
     /// `None` if it needs nothing of commits but their rows.
+    #[serde(default, skip_serializing_if = "is_default")]
     pub scope: Option<SlotScope>,
     /// Whatever else its reader has to remember.
     pub state: Bytes,
@@ -142,6 +184,7 @@ pub struct Slot {
 pub struct SlotScope {
     pub database: u32,
     /// Otherwise only the published ones.
+    #[serde(default, skip_serializing_if = "is_default")]
     pub wants_all_tables: bool,
 }
 
@@ -167,9 +210,9 @@ impl NodeSpec {
 impl Topology {
     /// Version 0 with no nodes: one shard, one partition and one range, all unmanned.
     pub fn empty(cluster: u64) -> Topology {
-        let range = RangeSpec { id: RangeId(0), since: Epoch(0), replicas: Vec::new(), joining: Vec::new() };
         Topology {
             cluster,
+            cluster_version: ClusterVersion::OLDEST,
             version: 0,
             past_eras: BTreeMap::new(),
             since: Epoch(0),
@@ -178,9 +221,9 @@ impl Topology {
             nodes: BTreeMap::new(),
             sequencer: Vec::new(),
             journals: BTreeMap::new(),
-            shards: RangeMap::even(vec![Vec::new()]),
-            checkers: RangeMap::even(vec![None]),
-            ranges: RangeMap::even(vec![range]),
+            shards: RangeMap::default(),
+            checkers: RangeMap::default(),
+            ranges: RangeMap::default(),
             ranges_since: Epoch(0),
             maintenance: BTreeMap::new(),
             slots: BTreeMap::new(),

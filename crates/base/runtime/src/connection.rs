@@ -6,11 +6,11 @@
 use crate::cell::Cell;
 use crate::frame::{self, invalid};
 use crate::metrics::PageRequest;
+use crate::protocols::{OlderPeer, Protocols};
 use crate::transport::Stream;
 use crate::{Access, Security};
 use futures_util::stream::{FuturesUnordered, StreamExt};
-use protocol::codec::PROTOCOL_VERSION;
-use protocol::{Message, NodeId, Topology, limits, timing};
+use protocol::{ClusterVersion, Message, NodeId, Topology, limits, timing};
 use socket2::{SockRef, TcpKeepalive};
 use std::io;
 use std::pin::Pin;
@@ -39,7 +39,7 @@ pub const KEPT_BUFFER_BYTES: usize = limits::FULL_BUFFER_BYTES;
 /// What each end says first. Its layout never changes, so any two versions can refuse each other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Hello {
-    version: u16,
+    protocols: Protocols,
     cluster: u64,
     pub from: NodeId,
     to: NodeId,
@@ -52,12 +52,18 @@ impl Hello {
     /// Whom a switch calls. It gives an id of its own as the caller's.
     pub const SWITCH: NodeId = NodeId(u64::MAX - 1);
 
+    /// From somebody who has no topology, and so offers every protocol that this release speaks.
     pub fn new(cluster: u64, from: NodeId, to: NodeId) -> Hello {
-        Hello { version: PROTOCOL_VERSION, cluster, from, to }
+        Hello { protocols: Protocols::since(ClusterVersion::OLDEST), cluster, from, to }
+    }
+
+    /// It refuses a peer that cannot follow the cluster's version.
+    pub fn within(topology: &Topology, from: NodeId, to: NodeId) -> Hello {
+        Hello { protocols: Protocols::since(topology.cluster_version), cluster: topology.cluster, from, to }
     }
 
     async fn write(self, stream: &mut Stream) -> io::Result<()> {
-        let mut bytes = [&Self::MAGIC[..], &self.version.to_be_bytes()].concat();
+        let mut bytes = [&Self::MAGIC[..], &self.protocols.to_bytes()].concat();
         bytes.extend([self.cluster, self.from.0, self.to.0].iter().flat_map(|field| field.to_be_bytes()));
         stream.write_all(&bytes).await?;
         stream.flush().await
@@ -70,7 +76,7 @@ impl Hello {
             invalid("the peer does not speak Ledgerline's protocol, or only one of us uses TLS")
         })?;
         Ok(Hello {
-            version: fields.read_u16().await?,
+            protocols: Protocols::from_bytes(fields.read_u16().await?.to_be_bytes()),
             cluster: fields.read_u64().await?,
             from: NodeId(fields.read_u64().await?),
             to: NodeId(fields.read_u64().await?),
@@ -85,12 +91,8 @@ impl Hello {
         let name = Topology::name_of(self.cluster);
         let is_namesake = name == Topology::name_of(theirs.cluster);
         let is_stranger = theirs.cluster != self.cluster && !(is_search && is_namesake);
-        if theirs.version != self.version {
-            Err(invalid(format!(
-                "the peer speaks protocol {}, and we speak {}",
-                theirs.version, self.version
-            )))
-        } else if is_stranger && is_namesake && [self.cluster, theirs.cluster].contains(&name) {
+        self.protocols.meet(theirs.protocols)?;
+        if is_stranger && is_namesake && [self.cluster, theirs.cluster].contains(&name) {
             Err(io::Error::other("one of us has yet to join the cluster"))
         } else if is_stranger {
             Err(invalid("the peer belongs to another cluster"))
@@ -110,12 +112,8 @@ pub enum Caller {
 }
 
 impl Caller {
-    pub async fn hear(
-        socket: TcpStream,
-        security: &Security,
-        cluster: u64,
-        me: NodeId,
-    ) -> io::Result<Caller> {
+    /// `answer` is our greeting, to whoever calls.
+    pub async fn hear(socket: TcpStream, security: &Security, answer: Hello) -> io::Result<Caller> {
         tune(&socket)?;
         let mut start = [0; 4];
         socket.peek(&mut start[..1]).await?;
@@ -129,7 +127,7 @@ impl Caller {
         }
         let hello = Hello::read(&mut (&start[..]).chain(&mut stream)).await?;
         assert!(trusted, "no greeting begins with G");
-        Offer::check(stream, hello, cluster, me).await.map(Caller::Node)
+        Offer::check(stream, hello, answer).await.map(Caller::Node)
     }
 }
 
@@ -137,23 +135,24 @@ impl Caller {
 pub struct Offer {
     stream: Stream,
     answer: Hello,
+    theirs: Protocols,
 }
 
 impl Offer {
     /// From a caller that needs no TLS: a switch has let it in, or it is on this machine.
-    pub async fn hear(mut stream: Stream, cluster: u64, me: NodeId) -> io::Result<Offer> {
+    pub async fn hear(mut stream: Stream, answer: Hello) -> io::Result<Offer> {
         let hello = Hello::read(&mut stream).await?;
-        Offer::check(stream, hello, cluster, me).await
+        Offer::check(stream, hello, answer).await
     }
 
-    async fn check(mut stream: Stream, hello: Hello, cluster: u64, me: NodeId) -> io::Result<Offer> {
-        let answer = Hello::new(cluster, me, hello.from);
+    async fn check(mut stream: Stream, hello: Hello, answer: Hello) -> io::Result<Offer> {
+        let answer = Hello { to: hello.from, ..answer };
         if let Err(refusal) = answer.expect(hello) {
             // Our greeting lets the caller tell its operator what is wrong.
             answer.write(&mut stream).await?;
             return Err(refusal);
         }
-        Ok(Offer { stream, answer })
+        Ok(Offer { stream, answer, theirs: hello.protocols })
     }
 
     pub fn caller(&self) -> NodeId {
@@ -162,7 +161,7 @@ impl Offer {
 
     pub async fn accept(mut self) -> io::Result<Connection> {
         self.answer.write(&mut self.stream).await?;
-        Ok(Connection::new(self.stream))
+        Ok(Connection { _older_peer: OlderPeer::count(self.theirs), ..Connection::new(self.stream) })
     }
 }
 
@@ -180,6 +179,7 @@ pub struct Connection {
     only_listening: bool,
     /// How long the greeting took, if we made the call.
     pub round_trip: Option<Duration>,
+    _older_peer: Option<OlderPeer>,
 }
 
 impl Connection {
@@ -193,6 +193,7 @@ impl Connection {
             sent: 0,
             only_listening: false,
             round_trip: None,
+            _older_peer: None,
         }
     }
 

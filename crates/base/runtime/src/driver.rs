@@ -1,7 +1,7 @@
 //! The turn: every event that has gathered, one tick, and the outbox.
 
 use crate::alarm::Alarm;
-use crate::connection::{Caller, GREETING_TIME, Offer};
+use crate::connection::{Caller, GREETING_TIME, Hello, Offer};
 use crate::link::{Event, Network};
 use crate::listener::{listen, register};
 use crate::mailbox::Mailbox;
@@ -328,9 +328,8 @@ fn listen_on_this_machine(network: &Rc<Network>) {
 
 /// Hears out a caller whom a switch or the kernel has vouched for.
 fn greet_trusted(stream: Stream, network: &Rc<Network>) {
-    let cluster = network.topology.borrow().cluster;
-    let (greeting, host) =
-        (timeout(GREETING_TIME, Offer::hear(stream, cluster, network.me)), network.clone());
+    let answer = Hello::within(&network.topology.borrow(), network.me, Hello::ANYONE);
+    let (greeting, host) = (timeout(GREETING_TIME, Offer::hear(stream, answer)), network.clone());
     network.spawn(async move {
         match greeting.await {
             Ok(Ok(offer)) => host.offer(offer),
@@ -342,7 +341,7 @@ fn greet_trusted(stream: Stream, network: &Rc<Network>) {
 
 async fn greet(socket: TcpStream, network: Rc<Network>) -> io::Result<()> {
     let (topology, me) = (network.topology.borrow().clone(), network.me);
-    match Caller::hear(socket, &network.access.security, topology.cluster, me).await? {
+    match Caller::hear(socket, &network.access.security, Hello::within(&topology, me, Hello::ANYONE)).await? {
         Caller::Node(offer) => network.offer(offer),
         Caller::Monitoring(request) => {
             let (sender, report) = oneshot::channel();
@@ -359,5 +358,8 @@ fn report(node: &impl Node, of_visitor: &SharedMetrics) -> Report {
     let mut report = node.report();
     report.metrics.extend_from_slice(&of_visitor.lock().expect("a panic ends the process"));
     report.metrics.extend(metrics::of_process());
+    report
+        .metrics
+        .push((Report::CLUSTER_VERSION.to_owned(), node.topology().cluster_version.format().into()));
     report
 }

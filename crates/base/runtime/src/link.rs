@@ -235,7 +235,7 @@ impl Tender {
     async fn dial(&self) -> io::Result<(Connection, Way)> {
         let topology = self.network.topology.borrow().clone();
         let spec = topology.nodes.get(&self.peer).ok_or_else(|| io::Error::other("not in the topology"))?;
-        let hello = Hello::new(topology.cluster, self.network.me, self.peer);
+        let hello = Hello::within(&topology, self.network.me, self.peer);
         let (Network { access, direct_roles, .. }, mut way) = (&*self.network, Way::Usual);
         if access.has_unix_socket(&spec.address) {
             if let Ok(stream) = machine::dial(&access.route.locate(&spec.address)) {
@@ -261,7 +261,7 @@ impl Tender {
         loop {
             tokio::time::sleep(timing::IDLE_TIMEOUT.mul_f64(rand::random_range(0.5..1.5))).await;
             let topology = self.network.topology.borrow().clone();
-            let hello = Hello::new(topology.cluster, NodeId::visitor(rand::random()), self.peer);
+            let hello = Hello::within(&topology, NodeId::visitor(rand::random()), self.peer);
             if let Some(spec) = topology.nodes.get(&self.peer)
                 && self.dial_by_switches(&spec.address, hello).await.is_ok()
             {

@@ -3,8 +3,10 @@
 use crate::exposition::{Exposition, Labels, METRICS_CONTENT_TYPE};
 use crate::http::{self, Page, StatusCode};
 use crate::lateness::{self, RunQueue};
+use crate::protocols::OlderPeer;
 use crate::transport::Stream;
 use protocol::Report;
+use protocol::format::FORMAT_VERSION;
 use std::io;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -50,6 +52,8 @@ pub(crate) fn of_process() -> impl Iterator<Item = (String, u64)> {
     let cpu_micros = time.tv_sec as u64 * 1_000_000 + time.tv_nsec as u64 / 1000;
     let metrics = [
         (RELEASE, 1),
+        (Report::NEWEST_VERSION, FORMAT_VERSION.into()),
+        (Report::OLDER_PEERS, OlderPeer::connections()),
         ("turns_total", TURNS.load(Relaxed)),
         ("messages_sent_total", MESSAGES_SENT.load(Relaxed)),
         ("process_cpu_microseconds_total", cpu_micros),

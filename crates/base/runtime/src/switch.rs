@@ -328,7 +328,9 @@ impl Board {
     async fn answer(self: Rc<Self>, socket: tokio::net::TcpStream) -> io::Result<()> {
         let Setting { cluster, access, .. } = &self.setting;
         let name = socket.peer_addr()?.to_string();
-        match Caller::hear(socket, &access.security, *cluster, Hello::SWITCH).await? {
+        match Caller::hear(socket, &access.security, Hello::new(*cluster, Hello::SWITCH, Hello::ANYONE))
+            .await?
+        {
             Caller::Node(offer) => self.take_call(name, offer),
             Caller::Monitoring(request) => {
                 let metrics = self.state.borrow_mut().metrics(self.now());

@@ -1,6 +1,7 @@
 //! Real nodes on real sockets.
 
 use futures_util::future::{join_all, select};
+use protocol::format::PROTOCOL_VERSION;
 use protocol::message::admin::Admin;
 use protocol::message::read::{Answer, ReadReply};
 use protocol::*;
@@ -408,7 +409,7 @@ fn a_peer_that_stops_reading_is_dropped() {
     runtime::block_on(async {
         let (topology, [first, _]) = two_nodes();
         let (a, _) = Puppet::start(&topology, A, &first);
-        let mut frozen = greet(&topology, B, codec::PROTOCOL_VERSION).await;
+        let mut frozen = greet(&topology, B, PROTOCOL_VERSION).await;
         frozen.read_exact(&mut [0; 32]).await.unwrap();
         (0..100).for_each(|id| a.send(B, id, 1 << 20));
         a.until(|memory| memory.disconnections == 1).await;
@@ -432,7 +433,7 @@ fn bad_bytes_close_the_connection_and_the_node_carries_on() {
         let (topology, [first, _]) = two_nodes();
         Puppet::start(&topology, A, &first);
         let undecodable = [&1u32.to_le_bytes()[..], &crc32c::crc32c(&[255]).to_le_bytes(), &[255]].concat();
-        let version = codec::PROTOCOL_VERSION;
+        let version = PROTOCOL_VERSION;
         let (too_large, corrupt) = (&[255; 4][..], &[1, 0, 0, 0, 0, 0, 0, 0, 9][..]);
         for (version, bytes) in [(version, too_large), (version, corrupt), (version, &undecodable), (0, &[])]
         {
@@ -486,7 +487,7 @@ fn nonsense_cells(random: &mut SmallRng, names: &[String], number: impl Fn(u64) 
         let body = match (kind, random.random_range(0..4)) {
             (0 | 2, _) => names.choose(random).unwrap().clone().into_bytes(),
             (3, 0) => vec![random.random(); u16::MAX.into()],
-            (3, _) => hello(7, codec::PROTOCOL_VERSION, NodeId::visitor(random.random_range(1..3)), B),
+            (3, _) => hello(7, PROTOCOL_VERSION, NodeId::visitor(random.random_range(1..3)), B),
             _ => Vec::new(),
         };
         let start = bytes.len();
@@ -542,7 +543,7 @@ fn a_switch_survives_garbled_cells() {
             let (mut talks, mut sockets) = (Vec::new(), Vec::new());
             for _ in 0..2 {
                 let cells = nonsense_cells(random, &names, |number| number);
-                talks.push([hello(7, codec::PROTOCOL_VERSION, switch, switch), cells].concat());
+                talks.push([hello(7, PROTOCOL_VERSION, switch, switch), cells].concat());
                 sockets.push(TcpStream::connect((&far.address.host[..], far.address.port)).await.unwrap());
             }
             let line = UnixStream::connect(far.local_address()).await.unwrap();

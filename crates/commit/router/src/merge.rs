@@ -149,8 +149,7 @@ impl Merger {
         }
         if let Some(difference) = &cut.topology {
             let removed = |journal: &JournalId| {
-                !difference.journals().contains_key(journal)
-                    && self.merged.positions.iter().any(|(id, _)| id == journal)
+                difference.removes(*journal) && self.merged.positions.iter().any(|(id, _)| id == journal)
             };
             self.journals.retain(|journal, _| !removed(journal));
         }

@@ -3,9 +3,10 @@
 //! Invariant: every cut from the oldest on can be read, and the oldest is no later than any epoch
 //! that a cut has declared unwanted.
 
+use crate::Stored;
 use consensus::Group;
 use protocol::message::cut::Cut;
-use protocol::{Epoch, Fatal, Topology, codec};
+use protocol::{Epoch, Fatal, Topology};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -125,11 +126,11 @@ impl History {
             cut.epoch
         );
         self.oldest.cut = cut;
-        group.trim(index, codec::encode(&self.oldest).into());
+        group.trim(index, self.oldest.to_stored());
         Ok(())
     }
 }
 
-pub fn decode<T: serde::de::DeserializeOwned>(bytes: &[u8]) -> Result<T, Fatal> {
-    codec::decode(bytes).map_err(|_| Fatal("the sequencer's log is of another format".into()))
+pub fn decode(entry: &[u8]) -> Result<Arc<Cut>, Fatal> {
+    Cut::from_stored(entry).map(Arc::new)
 }

@@ -2,6 +2,7 @@
 //!
 //! Nothing here is replicated, and a new leader learns it all again from their next reports.
 
+use crate::Stored;
 use crate::assignment::{LastLeader, PartitionAssignment};
 use crate::clock::Clock;
 use crate::history::{History, State};
@@ -14,7 +15,7 @@ use protocol::message::stream::Progress;
 use protocol::message::tail::Trim;
 use protocol::{
     Context, Difference, Epoch, Era, Fatal, JournalId, NodeId, PartitionOwner, Position, RangeMap, Role,
-    Time, Topology, codec, timing,
+    Time, Topology, timing,
 };
 use std::sync::Arc;
 use std::time::Duration;
@@ -343,7 +344,7 @@ impl Leader {
             throttled,
             unwanted,
         };
-        if group.propose(codec::encode(&cut).into()).is_some() {
+        if group.propose(cut.to_stored()).is_some() {
             let next = self.proposed.after(Arc::new(cut));
             if next.cut.topology.is_some() {
                 self.slot_changes.note(&self.proposed.topology, &next.topology);

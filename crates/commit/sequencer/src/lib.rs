@@ -19,9 +19,11 @@ mod leader;
 mod paths;
 mod proposal;
 mod retention;
+mod stored;
 mod watermark;
 
 pub use config::Config;
+pub use stored::Stored;
 
 use assignment::LastLeader;
 use audience::Audience;
@@ -35,7 +37,7 @@ use protocol::message::detour::Detour;
 use protocol::message::stream::{FromRouter, ToRouter};
 use protocol::{
     Context, Detours, Difference, Epoch, Fatal, Message, Node, NodeId, NodeSpec, Position, Report, Role,
-    Time, Topology, codec, limits,
+    Time, Topology, limits,
 };
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -56,7 +58,7 @@ pub fn format(disk: &mut dyn Disk, topology: &Topology, me: NodeId) -> Result<()
         throttled: Default::default(),
         unwanted: Epoch(0),
     };
-    consensus::format(disk, topology.cluster, me, &topology.sequencer, codec::encode(&genesis).into())
+    consensus::format(disk, topology.cluster, me, &topology.sequencer, genesis.to_stored())
 }
 
 pub struct Sequencer {
@@ -180,7 +182,9 @@ impl Sequencer {
 
     fn apply(&mut self, event: Event, context: &mut Context) -> Result<(), Fatal> {
         match event {
-            Event::Restore { state, .. } => self.history = Some(History::beginning_with(decode(&state)?)),
+            Event::Restore { state, .. } => {
+                self.history = Some(History::beginning_with(State::from_stored(&state)?))
+            }
             Event::Commit { data, .. } if data.is_empty() => {}
             Event::Commit { position, data } => self.commit(decode(&data)?, position.index, context),
         }

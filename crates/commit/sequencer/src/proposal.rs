@@ -73,6 +73,8 @@ pub fn check(
     let mut removed = current.journals.iter().filter(|(journal, _)| !proposed.journals.contains_key(journal));
     if proposed.cluster != current.cluster || proposed.version != current.version + 1 {
         Err("it does not follow the current version")
+    } else if proposed.cluster_version < current.cluster_version {
+        Err("it undoes an upgrade")
     } else if !all_are(&proposed.sequencer, Role::Sequencer)
         || !proposed.shards.values().all(|routers| all_are(routers, Role::Router))
         || !proposed.journals.values().all(|spec| all_are(&spec.replicas, Role::Journal))

@@ -8,7 +8,7 @@ use crate::load;
 use crate::log_copier::LogCopier;
 use crate::reader::{Asker, Reader, Subject};
 use crate::store::{Ahead, LargeEpoch, Owner, Progress, Store};
-use protocol::codec::FORMAT_VERSION;
+use protocol::format::LAYOUT_VERSION;
 use protocol::message::admin::Admin;
 use protocol::message::load::{GetLoad, KeptRange, Load};
 use protocol::message::read::{Answer, Read, ReadReply};
@@ -82,7 +82,7 @@ impl<E: Engine> Storage<E> {
             store: Store::new(
                 engine,
                 &config,
-                Owner { format: FORMAT_VERSION, cluster: seed.cluster, node: me },
+                Owner { format: LAYOUT_VERSION, cluster: seed.cluster, node: me },
             ),
             subscriber: Subscriber::new(seed, config.subscriber.clone()),
             subscription: None,

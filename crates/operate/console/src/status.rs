@@ -3,7 +3,7 @@
 use crate::Monitor;
 use crate::monitor::{State, Word};
 use crate::warnings::warnings;
-use protocol::{Epoch, NodeId, REPLICAS, Report, Role, Topology};
+use protocol::{ClusterVersion, Epoch, NodeId, REPLICAS, Report, Role, Topology};
 use serde::Serialize;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -26,6 +26,7 @@ pub struct Status {
     /// Disks that are filling up, long snapshots, slots that are behind, maintenance and unfinished upgrades.
     pub warnings: Vec<String>,
     pub console: Option<String>,
+    pub cluster_version: ClusterVersion,
     pub topology_version: u64,
     pub epoch: Option<Epoch>,
     pub processes: Vec<Process>,
@@ -129,6 +130,7 @@ impl Monitor {
             starved: starved(&state),
             warnings: warnings(topology, epoch.unwrap_or_default(), &processes),
             console: None,
+            cluster_version: topology.cluster_version,
             topology_version: topology.version,
             epoch,
             processes,

@@ -1,7 +1,7 @@
 //! What an operator should know about a cluster that may be healthy all the same.
 
 use crate::Process;
-use protocol::{Epoch, Topology};
+use protocol::{Epoch, Report, Topology};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// A disk is warned of once less than this share of it is free.
@@ -23,7 +23,8 @@ pub fn warnings(topology: &Topology, epoch: Epoch, processes: &[Process]) -> Vec
         (minutes >= SLOT_BEHIND_MINUTES)
             .then(|| format!("the slot {name} is {minutes} min behind, and storage keeps changes for it"))
     });
-    let rest = old_snapshot(processes).into_iter().chain(mixed_releases(processes));
+    let upgrade = mixed_releases(processes).or_else(|| unraised_version(topology, processes));
+    let rest = old_snapshot(processes).into_iter().chain(upgrade);
     maintenance.chain(disks.into_values()).chain(slots).chain(rest).collect()
 }
 
@@ -33,6 +34,16 @@ fn mixed_releases(processes: &[Process]) -> Option<String> {
         names.filter_map(|name| name.strip_prefix("release{version=\"")?.strip_suffix("\"}")).collect();
     (releases.len() > 1).then(|| {
         format!("an upgrade is unfinished: processes run {}", Vec::from_iter(releases).join(" and "))
+    })
+}
+
+fn unraised_version(topology: &Topology, processes: &[Process]) -> Option<String> {
+    let newest = *processes.iter().filter_map(|process| process.metrics.get(Report::NEWEST_VERSION)).max()?;
+    let version = topology.cluster_version;
+    (newest > version.format().into()).then(|| {
+        format!(
+            "an upgrade is unfinished: `ledgerline upgrade` has yet to raise version {version} to {newest}"
+        )
     })
 }
 

@@ -5,8 +5,8 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use protocol::{
-    BUCKETS, Epoch, JournalId, JournalSpec, NodeId, NodeSpec, REPLICAS, ROUTERS_PER_SHARD, RangeId, RangeMap,
-    RangeSpec, Role, Topology,
+    BUCKETS, ClusterVersion, Epoch, JournalId, JournalSpec, NodeId, NodeSpec, REPLICAS, ROUTERS_PER_SHARD,
+    RangeId, RangeMap, RangeSpec, Role, Topology,
 };
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
@@ -149,6 +149,7 @@ impl ClusterFile {
             checkers: RangeMap::even(vec![None; placement::partitions_for(self.total(Role::Checker))]),
             ranges: RangeMap::even(ranges.collect()),
             nodes,
+            cluster_version: ClusterVersion::NEWEST,
             ..Topology::empty(self.name()?)
         })
     }

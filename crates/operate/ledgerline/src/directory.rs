@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! lock                 held by the supervisor
-//! topology             the newest that was seen, from which every process starts
+//! topology             the newest that was seen, from which every process starts, and the format of the directory
 //! topology.spare       the same again, in case one is damaged
 //! machine.json         which machine of many this is
 //! founder              only from `init` until the cluster is founded
@@ -18,21 +18,20 @@
 //! directory that has it is never bootstrapped again.
 
 mod ownership;
+mod topology_file;
 
 pub use ownership::{MachineAddress, Mark};
 
 use crate::credentials::Credentials;
 use crate::privacy;
 use anyhow::{Context, Result, bail, ensure};
-use protocol::codec::{self, FORMAT_VERSION};
-use protocol::{NodeId, Role, Topology};
+use protocol::{NodeId, Role};
 use runtime::{Access, Loopback, Route, SwitchAddress};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::Write;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 /// How long a supervisor that was just killed may take to let go of its lock and its ports.
@@ -267,48 +266,6 @@ impl Directory {
             );
         }
         Ok(())
-    }
-
-    pub fn topology(&self) -> Result<Arc<Topology>> {
-        ensure!(self.has_cluster(), "there is no cluster in {}", self.root.display());
-        self.ensure_our_format()?;
-        let [first, spare] = TOPOLOGY_FILES;
-        let read = |name| anyhow::Ok(codec::decode(&self.read_topology(name)?.1)?);
-        let topology = read(first).or_else(|error| read(spare).map_err(|_| error));
-        topology.with_context(|| format!("cannot read {}", self.root.join(first).display()))
-    }
-
-    /// A file that passes its checksum is not damaged, whatever is in it. So it is some other release's.
-    pub fn ensure_our_format(&self) -> Result<()> {
-        for (format, _) in TOPOLOGY_FILES.iter().filter_map(|name| self.read_topology(name).ok()) {
-            let path = self.root.display();
-            ensure!(
-                format == FORMAT_VERSION,
-                "{path} has another format: {format}, and this release has {FORMAT_VERSION}"
-            );
-        }
-        Ok(())
-    }
-
-    /// Whether both files are sound.
-    pub fn has_whole_topology(&self) -> bool {
-        TOPOLOGY_FILES.iter().all(|name| self.read_topology(name).is_ok())
-    }
-
-    /// The format, and the topology in it.
-    fn read_topology(&self, name: &str) -> Result<(u16, Vec<u8>)> {
-        let bytes = fs::read(self.root.join(name))?;
-        let (body, checksum) = bytes.split_last_chunk().context("it is truncated")?;
-        ensure!(crc32c::crc32c(body) == u32::from_le_bytes(*checksum), "it fails its checksum");
-        let (format, body) = body.split_first_chunk().context("it is truncated")?;
-        Ok((u16::from_le_bytes(*format), body.to_vec()))
-    }
-
-    pub fn save_topology(&self, topology: &Topology) -> Result<()> {
-        let mut bytes = FORMAT_VERSION.to_le_bytes().to_vec();
-        codec::encode_into(topology, &mut bytes);
-        bytes.extend(crc32c::crc32c(&bytes).to_le_bytes());
-        TOPOLOGY_FILES.iter().try_for_each(|name| self.replace(name, &bytes, File::sync_all))
     }
 
     pub fn running(&self) -> Result<Running> {

@@ -8,7 +8,7 @@ use crate::console_password::ConsolePassword;
 use crate::credentials::Credentials;
 use crate::directory::{Directory, MachineAddress, Mark, Place, Site, Tuning};
 use crate::supervisor::Supervisor;
-use crate::{joining, node, ports, switch};
+use crate::{joining, node, ports, switch, upgrade};
 use anyhow::{Result, bail, ensure};
 use console::{Monitor, Scope};
 use protocol::{Role, Topology};
@@ -107,6 +107,10 @@ fn take_directory(directory: &Directory, file: &ClusterFile, host: &str, site: &
     }
     let topology = directory.topology()?;
     ensure!(file.describes(&topology)?, "{path} belongs to another cluster than the file's");
+    if directory.is_outdated() {
+        runtime::block_on(upgrade::await_stop_of_old_release(&topology, &site.access()?));
+    }
+    directory.convert_if_outdated()?;
     if directory.has_mark(Mark::Founder) {
         if topology.version == 0 {
             node::format(directory, &topology, |spec| spec.machine == host && spec.role == Role::Sequencer)?;

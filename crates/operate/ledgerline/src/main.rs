@@ -20,6 +20,7 @@ mod status;
 mod supervisor;
 mod switch;
 mod up;
+mod upgrade;
 mod verify;
 
 use clap::Parser;
@@ -49,6 +50,8 @@ enum Command {
     Scale(scale::Arguments),
     /// Restart every process, one at a time, while the cluster goes on serving
     Restart(restart::Restart),
+    /// Finish a rolling upgrade: let the cluster use this release's new forms. The older release cannot come back afterwards
+    Upgrade(directory::Directory),
     /// Say that a machine will be down on purpose, so that nothing of it is rebuilt elsewhere
     Maintenance(maintenance::Arguments),
     /// Let a restarted replica vote although a peer is gone for good. Read docs/runbook.md first
@@ -100,6 +103,7 @@ fn main() -> ExitCode {
         Command::Verify(directory) => verify::run(&directory),
         Command::Scale(arguments) => scale::run(arguments),
         Command::Restart(arguments) => restart::restart(arguments),
+        Command::Upgrade(directory) => upgrade::run(&directory),
         Command::Maintenance(arguments) => maintenance::run(arguments),
         Command::ForceRejoin(arguments) => restart::force_rejoin(arguments),
         Command::Backup(arguments) => backups::backup(arguments),

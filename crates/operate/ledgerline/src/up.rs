@@ -56,6 +56,7 @@ pub fn serve(
         node::format(&directory, &topology, |_| true)?;
         directory.save_topology(&topology)?;
     }
+    directory.convert_if_outdated()?;
     let loopback = ports::free_loopback(&*directory.topology()?, Ports::DEFAULT.first_node)?;
     let site = Site { place: Place::Loopback(loopback), credentials, tuning };
     let usual_console = (port == Ports::DEFAULT.clients)

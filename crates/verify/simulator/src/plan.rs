@@ -203,6 +203,7 @@ impl Plan {
             shards: divide(shards, dice),
             checkers: divide(vec![None; shape.partitions], dice),
             ranges: divide(ranges, dice),
+            cluster_version: protocol::ClusterVersion::NEWEST,
             ..Topology::empty(dice.number())
         };
         Plan { topology: Arc::new(topology), machines, latency_micros, sync_micros, settings }

@@ -14,7 +14,8 @@ use super::index::{Index, Location};
 use super::record::{HEADER_BYTES, Header, Record, Salt, Versioned};
 use crate::group::recency;
 use crate::{Config, Disk, FileId, Operation};
-use protocol::codec::{self, FORMAT_VERSION};
+use protocol::codec;
+use protocol::format::LAYOUT_VERSION;
 use protocol::{Fatal, NodeId, Position};
 use std::collections::VecDeque;
 
@@ -147,9 +148,9 @@ impl Segments {
         let Some(((version, header), end)) = versioned else {
             return Ok(None);
         };
-        let header = codec::decode::<Header>(&header).ok().filter(|_| version == FORMAT_VERSION);
+        let header = codec::decode::<Header>(&header).ok().filter(|_| version == LAYOUT_VERSION);
         let header =
-            header.ok_or_else(|| Fatal(format!("the log has format {version}, not {FORMAT_VERSION}")))?;
+            header.ok_or_else(|| Fatal(format!("the log has format {version}, not {LAYOUT_VERSION}")))?;
         if (header.cluster, header.node) != (self.cluster, self.me) {
             return Err(Fatal(format!(
                 "this disk belongs to {} of cluster {:x}, not to {} of cluster {:x}",
@@ -188,7 +189,7 @@ impl Segments {
             last_index: index.last().index,
             ballot: index.ballot,
         };
-        let versioned: Versioned = (FORMAT_VERSION, codec::encode(&header).into());
+        let versioned: Versioned = (LAYOUT_VERSION, codec::encode(&header).into());
         let file = self.spare.pop_front().unwrap_or(File { id: FileId(self.next_number), length: 0 });
         let mut segment = Segment { file, header, end: 0 };
         segment.write(&mut self.batch, Salt::HEADER, &versioned);

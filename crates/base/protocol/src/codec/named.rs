@@ -25,7 +25,8 @@ pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
 pub fn decode<T: DeserializeOwned>(mut bytes: &[u8]) -> Result<T, Unreadable> {
     let mut unknown = None;
     let value = serde_ignored::deserialize(&mut rmp_serde::Deserializer::new(&mut bytes), |path| {
-        unknown.get_or_insert_with(|| path.to_string());
+        // A question mark stands for a step without a name, such as into an `Option`.
+        unknown.get_or_insert_with(|| path.to_string().replace("?.", ""));
     });
     match (value, unknown) {
         (_, Some(field)) => Err(Unreadable(format!("unknown field `{field}`"))),

@@ -7,10 +7,10 @@
 //! version, so everybody arrives at the same. Only version 0 is each machine's own work, from its copy of the
 //! cluster file, so nothing is built on that.
 
-use super::{JournalSpec, RangeSpec, Topology};
+use super::{RangeSpec, Topology};
 use crate::{JournalId, KeyRange, NodeId};
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::{Arc, LazyLock};
 
 /// Whoever is further behind than this many versions is sent the whole.
@@ -20,12 +20,39 @@ const REMEMBERED: usize = 8;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Difference {
     /// The version that it was taken from.
-    follows: u64,
+    pub(crate) follows: u64,
     /// The new version, but with only the nodes that are new or changed, and none of its ranges.
-    outline: Topology,
-    removed_nodes: Vec<NodeId>,
+    pub(crate) outline: Topology,
+    pub(crate) left_out: LeftOut,
+    pub(crate) removed_nodes: Vec<NodeId>,
     /// Those that are new or changed, in key order. Each takes the place of all that it overlaps.
-    ranges: Vec<(KeyRange, RangeSpec)>,
+    #[serde(with = "crate::codec::named")]
+    pub(crate) ranges: Vec<(KeyRange, RangeSpec)>,
+}
+
+/// Which parts the outline lacks because they have not changed. They grow with the cluster, and a slot may move many
+/// times a second.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct LeftOut {
+    journals: bool,
+    shards: bool,
+    checkers: bool,
+    succession: bool,
+}
+
+/// Empties `part` if it is as it was, and says whether it did.
+fn leave_out<T: Default + PartialEq>(part: &mut T, old: &T) -> bool {
+    let is_same = part == old;
+    if is_same {
+        *part = T::default();
+    }
+    is_same
+}
+
+fn put_back<T: Clone>(was_left_out: bool, part: &mut T, old: &T) {
+    if was_left_out {
+        part.clone_from(old);
+    }
 }
 
 /// What brings somebody's topology up to date.
@@ -73,10 +100,17 @@ impl Difference {
         let (follows, old) = (old.version, base(old));
         let removed_nodes = old.nodes.keys().copied().filter(|node| !new.nodes.contains_key(node)).collect();
         new.nodes.retain(|node, spec| old.nodes.get(node) != Some(spec));
-        let mut ranges = Vec::from(std::mem::replace(&mut new.ranges, Topology::empty(0).ranges));
+        let mut ranges = Vec::from(std::mem::take(&mut new.ranges));
         ranges.retain(|piece| old.ranges.get(&piece.0.start) != piece);
+        let left_out = LeftOut {
+            journals: leave_out(&mut new.journals, &old.journals),
+            shards: leave_out(&mut new.shards, &old.shards),
+            checkers: leave_out(&mut new.checkers, &old.checkers),
+            succession: leave_out(&mut new.succession, &old.succession),
+        };
         Difference {
             follows,
+            left_out,
             outline: Topology { lineage: Lineage::default(), ..new },
             removed_nodes,
             ranges,
@@ -92,9 +126,9 @@ impl Difference {
         self.follows
     }
 
-    /// All the journals of that version.
-    pub fn journals(&self) -> &BTreeMap<JournalId, JournalSpec> {
-        &self.outline.journals
+    /// Whether `journal`, which the version before has, is gone from this one.
+    pub fn removes(&self, journal: JournalId) -> bool {
+        !self.left_out.journals && !self.outline.journals.contains_key(&journal)
     }
 
     /// `old` must be what it was taken from. `None` if the ranges show that it is not.
@@ -103,6 +137,10 @@ impl Difference {
         let changed_nodes = std::mem::replace(&mut new.nodes, old.nodes.clone());
         self.removed_nodes.iter().for_each(|node| _ = new.nodes.remove(node));
         new.nodes.extend(changed_nodes);
+        put_back(self.left_out.journals, &mut new.journals, &old.journals);
+        put_back(self.left_out.shards, &mut new.shards, &old.shards);
+        put_back(self.left_out.checkers, &mut new.checkers, &old.checkers);
+        put_back(self.left_out.succession, &mut new.succession, &old.succession);
 
         let is_kept = |(keys, _): &&(KeyRange, RangeSpec)| {
             let next = self.ranges.partition_point(|(changed, _)| changed.end <= keys.start);
@@ -155,16 +193,27 @@ impl Topology {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Epoch, NodeSpec, RangeId, RangeMap, Role, codec};
+    use crate::{Epoch, NodeSpec, PartitionOwner, RangeId, RangeMap, Role, codec};
     use rand::rngs::SmallRng;
     use rand::{Rng, SeedableRng};
+    use std::collections::BTreeMap;
 
     /// The next version, in which ranges are split, merged and moved, and nodes come, change and go.
+    /// Each of the parts that may be left out changes now and then.
     fn edit(old: &Topology, random: &mut SmallRng) -> Topology {
         let mut new = Topology { version: old.version + 1, ..old.clone() };
         new.add_node(NodeSpec::new(Role::Storage, "", ""));
         new.drain(NodeId(random.random_range(0..=new.version)));
         new.nodes.remove(&NodeId(random.random_range(0..=2 * new.version)));
+        let owner = PartitionOwner { node: NodeId(new.version), incarnation: 1 };
+        match random.random_range(0..8) {
+            0 => _ = new.found_journal(vec![owner.node]),
+            1 => _ = new.journals.pop_first(),
+            2 => new.shards = RangeMap::even(vec![vec![owner.node]]),
+            3 => new.checkers = RangeMap::even(vec![random.random_bool(0.5).then_some(owner)]),
+            4 => new.succession.well = vec![owner],
+            _ => {}
+        }
         let pieces = old.ranges.pieces().iter().map(|(keys, spec)| (keys.start.clone(), spec.clone()));
         let mut starts: BTreeMap<_, _> =
             pieces.filter(|(key, _)| key.is_empty() || random.random_ratio(9, 10)).collect();

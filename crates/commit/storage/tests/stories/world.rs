@@ -110,6 +110,7 @@ impl World {
             draining: false,
         };
         let seed = Arc::new(Topology {
+            cluster_version: protocol::ClusterVersion::NEWEST,
             succession: Default::default(),
             lineage: Default::default(),
             cluster: 1,

@@ -5,7 +5,7 @@
 
 use super::Directory;
 use anyhow::{Context, Result, ensure};
-use protocol::codec::FORMAT_VERSION;
+use protocol::format::LAYOUT_VERSION;
 use protocol::{NodeId, Role};
 use serde::{Deserialize, Serialize};
 use std::fs::{self, File};
@@ -38,7 +38,7 @@ enum Owner {
 }
 
 fn label(cluster: u64) -> String {
-    format!("{LABEL}{cluster:016x}-format-{FORMAT_VERSION}")
+    format!("{LABEL}{cluster:016x}-format-{LAYOUT_VERSION}")
 }
 
 fn names_in(path: &Path) -> Vec<String> {

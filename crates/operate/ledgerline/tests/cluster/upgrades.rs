@@ -1,6 +1,7 @@
-//! The directories that earlier releases wrote, opened in place.
+//! The directories that earlier releases wrote, opened in place, and those that a later one wrote, refused.
 
 use crate::harness::*;
+use protocol::format::FORMAT_VERSION;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -18,6 +19,12 @@ fn unpack(recording: &str) -> TempDir {
     directory
 }
 
+const TOPOLOGY_FILES: [&str; 2] = ["topology", "topology.spare"];
+
+fn formats_of(data: &Path) -> [u16; 2] {
+    TOPOLOGY_FILES.map(|name| u16::from_le_bytes(*fs::read(data.join(name)).unwrap().first_chunk().unwrap()))
+}
+
 /// Each release's directory must answer `tests/directories/check` as that release itself did.
 fn check_directories(ending: &str) {
     let names = fs::read_dir(recorded("")).unwrap().map(|file| file.unwrap().file_name());
@@ -31,9 +38,12 @@ fn check_directories(ending: &str) {
             let directory = unpack(&format!("{release}-{ending}"));
             let data = directory.path().join("data");
             let cluster = Cluster::up(&data, "");
+            assert!(formats_of(&data).iter().all(|format| *format > 7), "format 7's release is not shut out");
             let outcome = Command::new(recorded("check")).args([&cluster.urls[0], &release]).outcome();
             let (Ok(answers) | Err(answers)) = outcome;
             cluster.verify();
+            cluster.command("upgrade").succeeds();
+            assert_eq!(cluster.status()["cluster_version"], FORMAT_VERSION);
 
             // What this release has added to the old files must be readable too.
             let receipts = "SELECT count(*) FROM receipts";
@@ -59,4 +69,44 @@ fn the_stopped_directory_of_every_release_opens_in_place() {
 #[test]
 fn the_killed_directory_of_every_release_opens_in_place() {
     check_directories("killed");
+}
+
+/// Runs a command on the unpacked cluster, which must fail with `words` and change no file.
+#[track_caller]
+fn assert_refused_untouched(directory: &TempDir, line: &str, words: &str) {
+    let list = "find data -type f -exec cksum {} + -o -print | sort";
+    let contents = || Command::new("sh").args(["-c", list]).current_dir(directory).succeeds();
+    let before = contents();
+    ledgerline(&format!("{line} --dir data")).current_dir(directory).fails_with(words);
+    assert_eq!(contents(), before);
+}
+
+#[test]
+fn a_directory_that_this_release_cannot_read_is_refused_untouched() {
+    #[derive(serde::Serialize)]
+    struct WithNewField(#[serde(with = "protocol::codec::named")] serde_json::Value);
+    let body = protocol::codec::named::encode(&WithNewField(serde_json::json!({"regions": 2})));
+    let directory = unpack("0.3-e0bd83f0-stopped");
+    for (format, words) in [
+        (FORMAT_VERSION + 1, "needs the newer release"),
+        (FORMAT_VERSION, "unknown field `regions`"),
+        (6, "take a backup"),
+    ] {
+        // The spare stays readable, as after a crash between the two writes.
+        let mut bytes = [&format.to_le_bytes()[..], &body].concat();
+        bytes.extend(crc32c::crc32c(&bytes).to_le_bytes());
+        fs::write(directory.path().join("data/topology"), bytes).unwrap();
+        for line in ["up --port 0", "status", "upgrade"] {
+            assert_refused_untouched(&directory, line, words);
+        }
+    }
+}
+
+/// Otherwise a supervisor of format 7 whose binary was replaced would start nodes that write what it cannot read.
+#[test]
+fn only_a_supervisor_converts_a_directory_of_format_7() {
+    let directory = unpack("0.3-e0bd83f0-stopped");
+    let node = format!("node storage 12 --supervisor {}", std::process::id());
+    assert_refused_untouched(&directory, &node, "cannot run beside");
+    assert_refused_untouched(&directory, "upgrade", "by stopping it and starting it");
 }

@@ -6,7 +6,8 @@ use bytes::Bytes;
 use protocol::message::append::Entry;
 use protocol::message::cut::{Cut, FromSequencer};
 use protocol::message::replication::{Body, Content, Raft, Replication, Transfer};
-use protocol::{Changes, Epoch, HashMap, JournalId, NodeId, Position, Topology, codec};
+use protocol::{Changes, Epoch, HashMap, JournalId, NodeId, Position, Topology};
+use sequencer::Stored;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -177,7 +178,7 @@ impl Order {
 
 fn cut_in(content: &Content) -> Option<Arc<Cut>> {
     let Content::Command(data) = content else { return None };
-    codec::decode(data).ok()
+    Cut::from_stored(data).ok().map(Arc::new)
 }
 
 fn describe(topology: &Topology) -> String {

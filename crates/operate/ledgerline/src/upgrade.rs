@@ -1,0 +1,151 @@
+//! `ledgerline upgrade`, the last step of a rolling upgrade, and the wait that guards an upgrade that cannot roll.
+//!
+//! Invariant: a rise of the cluster's version is proposed only when every node has said that it can follow, and that
+//! everybody who is connected to it can. An older release that starts in the meantime cannot decode the new topology,
+//! and is refused at its next greeting.
+
+use crate::directory::Directory;
+use crate::{scale, status};
+use anyhow::{Result, bail, ensure};
+use console::{Monitor, Process};
+use futures_util::future::join_all;
+use protocol::{ClusterVersion, Node, Report, Topology};
+use runtime::{Access, Call, NoCommonProtocol};
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+use tokio::time::{sleep, timeout};
+
+const TARGET: ClusterVersion = ClusterVersion::NEWEST;
+/// Long enough for a process that has just been restarted to answer, and for news to reach every node.
+const SETTLING_TIME: Duration = Duration::from_secs(10);
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+const CALL_TIME: Duration = Duration::from_secs(2);
+
+pub fn run(directory: &Directory) -> Result<()> {
+    directory.topology()?;
+    ensure!(
+        !directory.is_outdated(),
+        "this cluster is upgraded by stopping it and starting it with this release; see docs/upgrade.md"
+    );
+    let access = directory.running()?.site.access()?;
+    let before = status::observe(directory, async |monitor| {
+        status::ensure_running(monitor).await?;
+        let before = monitor.topology().cluster_version;
+        raise(monitor, &access).await?;
+        let is_saved = || directory.topology().is_ok_and(|saved| saved.cluster_version == TARGET);
+        let unaware = || {
+            first_process(monitor, has_not_heard)
+                .or_else(|| (!is_saved()).then(|| "this machine's supervisor has not heard of it".to_owned()))
+        };
+        match outlasting(unaware).await {
+            None => Ok(before),
+            Some(who) => bail!("the cluster has version {TARGET}, but {who}; see `ledgerline status`"),
+        }
+    })?;
+    crate::say(match before == TARGET {
+        true => format!("The cluster already has version {TARGET}, the newest that this release knows."),
+        false => format!(
+            "The cluster's version has risen from {before} to {TARGET}. Older releases are now refused."
+        ),
+    })
+}
+
+async fn raise(monitor: &Monitor, access: &Access) -> Result<()> {
+    let started = Instant::now();
+    while monitor.topology().cluster_version < TARGET {
+        if let Some(obstacle) = outlasting(|| first_process(monitor, cannot_follow)).await {
+            bail!("cannot raise the cluster's version to {TARGET}: {obstacle}");
+        }
+        ensure!(
+            started.elapsed() < SETTLING_TIME + scale::PROPOSAL_TIME,
+            "the cluster does not accept the change; see `ledgerline status`"
+        );
+        // The proposal follows the very topology whose nodes have answered, so it fails if one has been added since.
+        let current = monitor.topology();
+        scale::propose(&current, Topology { cluster_version: TARGET, ..Topology::clone(&current) }, access)
+            .await?;
+    }
+    Ok(())
+}
+
+/// A process's metrics. It has none unless it answers.
+type Metrics = BTreeMap<String, u64>;
+
+fn cannot_follow(metrics: &Metrics) -> Option<&'static str> {
+    match metrics.get(Report::NEWEST_VERSION) {
+        None => Some("does not answer; bring it back, or remove its machine with `ledgerline scale`"),
+        Some(newest) if *newest < TARGET.format().into() => Some("runs an older release"),
+        _ if metrics.get(Report::OLDER_PEERS) != Some(&0) => {
+            Some("serves a program of an older release, such as a supervisor or `backup --follow`")
+        }
+        _ => None,
+    }
+}
+
+fn has_not_heard(metrics: &Metrics) -> Option<&'static str> {
+    (metrics.get(Report::CLUSTER_VERSION) != Some(&TARGET.format().into())).then_some("has not confirmed it")
+}
+
+/// Names a process of which `complaint` has something to say. The oldest release comes first, since it is also why its
+/// peers have older callers.
+fn first_process(monitor: &Monitor, complaint: fn(&Metrics) -> Option<&'static str>) -> Option<String> {
+    let mut processes = monitor.status().processes;
+    processes.sort_by_key(|process| process.metrics.get(Report::NEWEST_VERSION).copied());
+    processes.iter().find_map(|Process { role, node, machine, metrics, .. }| {
+        Some(format!("{role} {node} on {machine} {}", complaint(metrics)?))
+    })
+}
+
+/// Waits for `obstacle` to go away, and returns it if it has not after [`SETTLING_TIME`].
+async fn outlasting(obstacle: impl Fn() -> Option<String>) -> Option<String> {
+    let started = Instant::now();
+    while started.elapsed() < SETTLING_TIME {
+        obstacle()?;
+        sleep(POLL_INTERVAL).await;
+    }
+    obstacle()
+}
+
+/// Returns once no replica of the sequencer is seen to run a release that this one cannot run beside. Until then the
+/// directory is not converted, so an operator who has tried a rolling upgrade can put the old binary back.
+pub async fn await_stop_of_old_release(topology: &Topology, access: &Access) {
+    let machine_if_old = async |node| {
+        let refusal = timeout(CALL_TIME, Call::dial(topology, node, access)).await.ok()?.err()?;
+        NoCommonProtocol::is_peer_older(&refusal).then(|| &*topology.nodes[&node].machine)
+    };
+    let mut said = Vec::new();
+    loop {
+        let answers = join_all(topology.sequencer.iter().map(|node| machine_if_old(*node))).await;
+        let machines = Vec::from_iter(answers.into_iter().flatten());
+        if machines.is_empty() {
+            return;
+        }
+        if machines != said {
+            tracing::warn!(
+                "waiting for the older release to stop on {}, since this one cannot run beside it; \
+                 until then this directory stays as it is, and the older one can come back",
+                machines.join(", ")
+            );
+            said = machines;
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_process_that_is_new_and_has_no_older_callers_can_follow() {
+        let target = u64::from(TARGET.format());
+        let verdict = |newest, older_peers| {
+            let metrics = [(Report::NEWEST_VERSION, newest), (Report::OLDER_PEERS, older_peers)];
+            cannot_follow(&metrics.map(|(name, value)| (name.to_owned(), value)).into())
+        };
+        assert_eq!([verdict(target, 0), verdict(target + 1, 0)], [None, None]);
+        assert_eq!(verdict(target - 1, 0), Some("runs an older release"));
+        assert!(verdict(target, 1).unwrap().contains("supervisor"));
+        assert!(cannot_follow(&Metrics::new()).unwrap().contains("does not answer"));
+    }
+}
