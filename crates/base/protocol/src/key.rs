@@ -7,6 +7,7 @@
 //! The table is not hashed. So the rows that one customer or one event has in several tables lie
 //! together, and a transaction that changes them all asks one checker.
 
+use crate::TableId;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use smallvec::SmallVec;
 use std::borrow::Borrow;
@@ -16,37 +17,6 @@ use std::ops::Deref;
 
 /// Shards and partitions start out as whole buckets, so there are no more of them than this.
 pub const BUCKETS: usize = 256;
-
-/// A table or an index.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct TableId(pub u32);
-
-impl TableId {
-    /// One key for each gateway. Entries mark it, and nothing is stored.
-    pub const RECEIPTS: TableId = TableId(1);
-    /// The guards of tables, and the keys that announce other changes of schema. Nothing is stored.
-    pub const SCHEMA: TableId = TableId(2);
-    /// Whether a transaction committed, for those whose id a client asked for.
-    pub const OUTCOMES: TableId = TableId(3);
-    /// Large commits lock these to take turns. Nothing is ever written.
-    pub const LANES: TableId = TableId(4);
-    /// Deleting a key of this table empties another table at once. See [`Key::to_empty`]. Nothing is stored.
-    pub const EMPTIED: TableId = TableId(9);
-    /// Each key is one notification, which its transaction touches. Nothing is stored.
-    pub const NOTIFICATIONS: TableId = TableId(12);
-    /// What transactions did step by step, which they note under keys of their own. Only the row log keeps it.
-    pub const CHANGE_LISTS: TableId = TableId(13);
-    /// Each batch of a load notes here which places its rows have in the load. Only the row log keeps it.
-    pub const PLACES: TableId = TableId(14);
-    /// One row in each bucket while a backup is being restored, which says how far that has got.
-    pub const RESTORE_CURSORS: TableId = TableId(15);
-    /// SQL may use the ids from here up to, but not including, `u32::MAX`.
-    pub const FIRST_FOR_SQL: TableId = TableId(16);
-    /// Keys that stand for locks on whole tables. Each begins with its table's id. Nothing is stored.
-    pub const TABLE_LOCKS: TableId = TableId(Self::FIRST_FOR_SQL.0 + 7);
-    /// Users' tables and indexes begin here. Below are SQL's own: the catalog, sequences and locks.
-    pub const FIRST_FOR_USERS: TableId = TableId(16_384);
-}
 
 /// Most keys are short enough to need no allocation.
 #[derive(Default, PartialEq, Eq, PartialOrd, Ord)]

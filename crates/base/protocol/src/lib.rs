@@ -18,6 +18,7 @@ mod node;
 mod range_map;
 pub mod reduce;
 pub mod row;
+mod table_id;
 pub mod term;
 mod throttled;
 pub mod timing;
@@ -28,12 +29,13 @@ pub use change::{Change, Changes, ChangesBuilder, Operation};
 pub use detours::{Detours, Scout};
 pub use format::ClusterVersion;
 pub use id::{AttemptId, Epoch, Era, Generation, JournalId, NodeId, Position, RangeId, TransactionId};
-pub use key::{BUCKETS, Key, KeyRange, TableId};
+pub use key::{BUCKETS, Key, KeyRange};
 pub use key_set::KeySet;
 pub use message::Message;
 pub use meter::Meter;
 pub use node::{Context, FORKED, Fatal, Node, Report, Time};
 pub use range_map::RangeMap;
+pub use table_id::TableId;
 pub use throttled::Throttled;
 pub use topology::{
     Difference, Join, JournalSpec, Lineage, NodeSpec, PartitionOwner, REPLICAS, ROUTERS_PER_SHARD, RangeSpec,

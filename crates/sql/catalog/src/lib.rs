@@ -28,23 +28,16 @@ pub use object::*;
 pub use oids::*;
 pub use password::Verifier;
 
-/// The objects of the catalog.
-pub const CATALOG: TableId = TableId::FIRST_FOR_SQL;
-/// The positions of sequences.
-pub const SEQUENCES: TableId = TableId(CATALOG.0 + 1);
-/// The storage of dropped tables and indexes that has yet to be emptied, and the positions and rights that have yet to be deleted.
-pub const RETIRED: TableId = TableId(CATALOG.0 + 2);
-pub const ADVISORY_LOCKS: TableId = TableId(CATALOG.0 + 3);
+pub const CATALOG: TableId = TableId::CATALOG;
+pub const SEQUENCES: TableId = TableId::SEQUENCES;
+pub const RETIRED: TableId = TableId::RETIRED;
+pub const ADVISORY_LOCKS: TableId = TableId::ADVISORY_LOCKS;
 /// The first oid that nobody has reserved in the present [`OidWraparound`], and the first of the [`LATE_SHARED_OIDS`].
-pub const OID_COUNTER: TableId = TableId(CATALOG.0 + 4);
-/// Keys that stand for the names of objects. Nothing is stored under them.
-pub const NAMES: TableId = TableId(CATALOG.0 + 5);
-/// The hidden storage that loads are filling.
-pub const LEASES: TableId = TableId(CATALOG.0 + 6);
-/// Keys that stand for locks on whole tables. Nothing is stored under them.
+pub const OID_COUNTER: TableId = TableId::OID_COUNTER;
+pub const NAMES: TableId = TableId::NAMES;
+pub const LEASES: TableId = TableId::LEASES;
 pub const TABLE_LOCKS: TableId = TableId::TABLE_LOCKS;
-/// When `LOCK TABLE` has last kept writers out, in a bounded number of rows that all tables share.
-pub const LOCK_TRACES: TableId = TableId(CATALOG.0 + 8);
+pub const LOCK_TRACES: TableId = TableId::LOCK_TRACES;
 
 /// Stands in for the schema of databases' names.
 pub(crate) const DATABASES: Oid = 2;
