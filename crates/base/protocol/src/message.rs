@@ -10,6 +10,7 @@ pub mod probe;
 pub mod read;
 pub mod replication;
 pub mod row_log;
+pub mod sequence;
 pub mod stream;
 pub mod survey;
 pub mod tail;

@@ -256,6 +256,7 @@ impl World {
             FromChecker::Wanted { .. }
             | FromChecker::Preview { .. }
             | FromChecker::Transferred { .. }
+            | FromChecker::Sequence(_)
             | FromChecker::Recall(_) => {
                 return;
             }

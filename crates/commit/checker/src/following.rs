@@ -38,6 +38,7 @@ impl Checker {
             self.lock_table.keep_only(&[], context);
             self.incoming.give_up();
         }
+        self.sequences.follow_topology(&old, &topology, &ranges);
         if ranges == self.ranges {
             return;
         }

@@ -15,6 +15,7 @@ mod lock_table;
 mod lock_transfer;
 mod moves;
 mod recent;
+mod sequences;
 mod traces;
 
 use backlog::Backlog;
@@ -31,6 +32,7 @@ use protocol::{
     AttemptId, Changes, Context, Detours, Epoch, Fatal, Generation, Key, KeyRange, Message, Meter, Node,
     NodeId, Report, Time, Topology, TransactionId, limits, timing,
 };
+use sequences::Sequences;
 use std::sync::Arc;
 use std::time::Duration;
 use subscriber::{Event, Subscriber, SubscriptionId};
@@ -94,6 +96,7 @@ pub struct Checker {
     lock_table: LockTable,
     /// Attempts that hold intents but are not yet granted, in order of arrival.
     undecided: Vec<AttemptId>,
+    sequences: Sequences,
     huge: Huge,
     backlog: Backlog,
     meter: Meter<Key>,
@@ -132,6 +135,7 @@ impl Checker {
             intents: Intents::default(),
             lock_table: LockTable::new(config.lease, config.max_pending, LockLeaseId(incarnation)),
             undecided: Vec::new(),
+            sequences: Sequences::default(),
             huge: Huge::default(),
             backlog: Backlog::default(),
             meter: Meter::default(),
@@ -532,6 +536,7 @@ impl Node for Checker {
             ToChecker::Downgrade { transaction, keys, .. } => self.lock_table.downgrade(transaction, keys),
             ToChecker::Transfer(transfer) => self.receive_locks(from, transfer, context),
             ToChecker::InheritedHistory(parts) => self.history.inherited.add(parts),
+            ToChecker::Sequence(message) => self.answer_as_owner(from, message, context),
             ToChecker::Renew(leases) => self.lock_table.renew(leases, context.now),
         }
     }
@@ -577,6 +582,7 @@ impl Node for Checker {
             ("checker_grants_total", self.grants),
             ("checker_refusals_total", self.refusals),
             ("checker_claims_waited_total", self.lock_table.waits),
+            ("checker_sequence_draws_total", self.sequences.draws),
             ("checker_seats", self.ranges.len() as u64),
             ("checker_intents", self.intents.len() as u64),
             ("checker_claimants", self.lock_table.len() as u64),

@@ -1079,6 +1079,7 @@ fn describe(message: FromChecker) -> String {
             },
         ),
         FromChecker::Wanted { holder, waiter } => (holder.number, format!("wanted by {}", letter(waiter.id))),
+        FromChecker::Sequence(reply) => (reply.id, format!("{:?}", reply.answer)),
         FromChecker::Recall(attempt) => (attempt.number, "is recalled".into()),
         FromChecker::Transferred { transactions, .. } => (transactions[0].number, "is transferred".into()),
         FromChecker::Preview { id, lock_grant, .. } => {

@@ -18,6 +18,7 @@ use crate::read::cached::Cached;
 use crate::read::holds::{Holds, InUse};
 use crate::read::inflow::SharedInflow;
 use crate::read::lookups::Reads;
+use crate::sequences::Owners;
 use crate::slots::Questions;
 use crate::state::precision::FilteredTables;
 use crate::stream::notifications::Listeners;
@@ -29,6 +30,7 @@ use protocol::message::check::{FromChecker, ToChecker};
 use protocol::message::cut::FromSequencer;
 use protocol::message::probe::{Finding, Question};
 use protocol::message::read::{Answer, Lookup};
+use protocol::message::sequence::{FromOwner, Request};
 use protocol::message::stream::Stride;
 use protocol::{
     AttemptId, Context, Epoch, Fatal, HashMap, Key, Message, Node, NodeId, Report, Scout, Time, Topology,
@@ -134,6 +136,7 @@ struct Parts {
     holds: Holds,
     questions: Questions,
     checkers: Checkers,
+    owners: Owners,
     contested: Contested,
     cycles: Cycles,
     attempts: Attempts,
@@ -197,6 +200,7 @@ impl Database {
             holds: Holds::default(),
             questions: Questions::default(),
             checkers: Checkers::new(&config),
+            owners: Owners::default(),
             contested: Contested::default(),
             cycles: Cycles::default(),
             attempts: Attempts::default(),
@@ -390,6 +394,11 @@ impl Database {
         change(&mut self.parts_to_send().checkers)
     }
 
+    /// Asks the owner of the sequence whose position is stored at `key`. The request leaves even if nobody waits.
+    pub fn ask_owner(&self, key: Key, request: Request) -> impl Future<Output = Result<FromOwner>> + use<> {
+        self.request(|parts, sender| parts.owners.ask(key, request, sender))
+    }
+
     pub(crate) fn backlog<T>(&self, checker: NodeId, with: impl FnOnce(&mut Backlog) -> T) -> T {
         with(self.parts().checkers.backlog(checker))
     }
@@ -516,6 +525,9 @@ impl Node for Database {
             Message::FromChecker(FromChecker::Transferred { to, transactions }) => {
                 parts.checkers.note_transfer(to, transactions)
             }
+            Message::FromChecker(FromChecker::Sequence(reply)) => {
+                parts.owners.receive(reply, parts.stream.newest_generation(), self.config(), context.now)
+            }
             Message::FromChecker(FromChecker::Recall(attempt)) => {
                 if let Some(check) = parts.attempts.take_back_early(attempt, from) {
                     parts.checkers.send(from, ToChecker::Check(check));
@@ -554,6 +566,7 @@ impl Node for Database {
             parts.attempts.tick(&parts.stream, &mut parts.journals, config, context),
             parts.reads.tick(parts.stream.topology(), &parts.holds, config, context),
             parts.questions.tick(context),
+            parts.owners.tick(parts.stream.topology(), config, context),
             parts.cached.as_mut().map_or(Time::NEVER, |cached| cached.tick(config, context)),
             parts.wake_sleepers(),
             parts.stream.tick(&parts.attempts, config, context),
@@ -589,6 +602,7 @@ impl Node for Database {
             ("gateway_tentative_misses_total", parts.counters.tentative_misses),
             ("gateway_intention_locks_total", parts.contested.locks_taken),
             ("gateway_hand_overs_total", parts.checkers.hand_overs),
+            ("gateway_sequence_requests_total", parts.owners.requests),
             ("gateway_rereads_total", parts.counters.rereads),
             ("gateway_checker_window_waits_total", parts.checkers.admission_waits()),
             ("gateway_detours_total", parts.scout.detours_taken),

@@ -12,6 +12,7 @@ mod oneshot;
 mod poison;
 mod predict;
 mod read;
+mod sequences;
 mod slots;
 mod state;
 mod stopwatch;

@@ -164,6 +164,12 @@ impl Stream {
         Some(usable.map_or(position, |(cut, _)| cut.epoch.max(position)))
     }
 
+    /// The newest that any snapshot, cut or topology has named.
+    pub fn newest_generation(&self) -> Generation {
+        let by_cut = self.last_cut.as_ref().map_or(self.generation, |(cut, _)| cut.generation);
+        self.generation.max(by_cut).max(self.topology().generation)
+    }
+
     /// A guess at the epoch that a cut made now would have.
     pub fn present(&self, now: Time) -> Option<Epoch> {
         let by_now = |epoch: Epoch, heard: Time| epoch.after((now - heard).min(Cut::IDLE_INTERVAL));

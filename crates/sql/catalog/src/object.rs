@@ -334,6 +334,13 @@ pub struct Sequence {
     pub options: Options,
 }
 
+impl Sequence {
+    /// Whether each gateway thread takes numbers of its own. Otherwise they rise in real time across the cluster.
+    pub fn takes_blocks(&self) -> bool {
+        self.cache > 1
+    }
+}
+
 impl Object {
     pub fn oid(&self) -> Oid {
         self.identity().0

@@ -82,6 +82,9 @@ pub struct Context {
     pub own_positions: RefCell<BTreeSet<u64>>,
     pub effects: RefCell<rerun::NonTransactionalEffects>,
     pub(crate) serials: RefCell<crate::services::serials::Serials>,
+    pub(crate) draws: RefCell<crate::sequence::Draws>,
+    /// The running statement is all that its transaction has.
+    pub is_alone: Cell<bool>,
     pub locks: Rc<Locks>,
     pub notices: RefCell<Vec<(&'static str, Error)>>,
     /// Those that the session is listening on now.
@@ -247,6 +250,8 @@ impl Context {
             own_positions: RefCell::default(),
             effects: RefCell::default(),
             serials: RefCell::default(),
+            draws: RefCell::default(),
+            is_alone: Cell::new(false),
             notices,
             committed_channels: RefCell::default(),
             run_utility,

@@ -155,10 +155,7 @@ impl Editor<'_> {
                     self.binder().type_name(unpack!(required(&option.arg)?, TypeName)?)?.0,
                 )?,
                 "increment" => sequence.increment = number()?.unwrap_or(1),
-                "cache" => {
-                    sequence.cache = number()?.unwrap_or(1);
-                    sequence.is_ordered = sequence.cache == 1;
-                }
+                "cache" => sequence.cache = number()?.unwrap_or(1),
                 "cycle" => sequence.cycle = boolean_option(option)?,
                 "minvalue" => minimum = Some(number()?),
                 "maxvalue" => maximum = Some(number()?),

@@ -7,7 +7,7 @@ use std::rc::Rc;
 
 use catalog::{Catalog, Column, DefaultGrant, Definition, Object, Oid, Routine, Table, Validity};
 use context::failure::Outcome;
-use context::sequence::key as sequence_key;
+use context::sequence::copy_position;
 use context::{catalog_store, pace};
 use parser::refuse;
 use planner::plan::Layout;
@@ -62,9 +62,7 @@ impl Editor<'_> {
                     copy_table(self.transaction, from, to).await?
                 }
                 (Object::Sequence(from), Some(Object::Sequence(to))) => {
-                    let position =
-                        self.transaction.get(&[sequence_key(from)], Reading::Schema).await?.remove(0);
-                    position.into_iter().try_for_each(|row| self.transaction.put(sequence_key(to), row))?;
+                    Box::pin(copy_position(self.context, self.transaction, from, to)).await?
                 }
                 _ => {}
             }

@@ -23,6 +23,7 @@ mod routines;
 mod schema_changes;
 mod scripts;
 mod sequences;
+mod serials;
 mod session;
 mod shares;
 mod sizes;

@@ -365,6 +365,7 @@ fn no_oid_is_reserved_while_a_backup_is_being_restored() {
 fn only_a_change_of_its_sequence_voids_a_block_of_values() {
     let mut world = crate::support::World::new();
     let (mut busy, mut other) = (world.set_up(SETUP), world.connect());
+    world.ask(&mut busy, "ALTER SEQUENCE numbers CACHE 32");
     let next = "SELECT nextval('numbers')";
     assert_eq!(world.ask(&mut busy, "SELECT max(nextval('numbers')) FROM generate_series(1, 100)"), "100");
     world.ask(&mut other, next);

@@ -11,6 +11,13 @@ use protocol::Role;
 
 const NUMBERS: &str =
     "CREATE SEQUENCE s; CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 0)";
+const BLOCKS: &str =
+    "CREATE SEQUENCE s CACHE 32; CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 0)";
+
+fn tell_of_both_kinds(story: &str) {
+    tell(NUMBERS, story);
+    tell(BLOCKS, story);
+}
 
 fn draw(world: &mut World, connection: &mut Connection, count: usize) -> Vec<i64> {
     let values = world.ask(connection, &format!("SELECT nextval('s') FROM generate_series(1, {count})"));
@@ -20,7 +27,7 @@ fn draw(world: &mut World, connection: &mut Connection, count: usize) -> Vec<i64
 #[test]
 fn an_old_block_is_not_given_back_to_a_sequence_that_was_set() {
     let mut world = World::new();
-    let (mut first, mut second) = (world.set_up(NUMBERS), world.connect());
+    let (mut first, mut second) = (world.set_up(BLOCKS), world.connect());
     draw(&mut world, &mut first, 20);
     let end = world.ask(&mut first, "SELECT last_value FROM s");
     world.ask(&mut second, "SELECT setval('s', 1, false)");
@@ -39,13 +46,13 @@ fn setval_counts_at_once_for_an_open_transaction() {
         b SELECT setval('s', 5000)
         a SELECT nextval('s') => 5001
     ";
-    tell(NUMBERS, story);
+    tell_of_both_kinds(story);
 }
 
 #[test]
 fn setval_outwaits_the_blocks_of_a_silent_gateway() {
     let mut world = World::new();
-    let (mut connection, clock) = (world.set_up(NUMBERS), world.cluster.clock());
+    let (mut connection, clock) = (world.set_up(BLOCKS), world.cluster.clock());
     draw(&mut world, &mut connection, 100);
     world.silent_gateways.borrow_mut().push(protocol::NodeId(99));
     let began = clock.now();
@@ -62,8 +69,7 @@ fn a_gateway_that_hears_of_no_recall_draws_no_more_from_its_block() {
         ("BEGIN; ALTER SEQUENCE s RESTART 5000", "ERROR 55P03"),
     ] {
         let mut world = World::new();
-        let (mut drawer, mut changer, clock) =
-            (world.set_up(NUMBERS), world.connect(), world.cluster.clock());
+        let (mut drawer, mut changer, clock) = (world.set_up(BLOCKS), world.connect(), world.cluster.clock());
         world.ask(&mut drawer, "SET lock_timeout = 100; BEGIN");
         draw(&mut world, &mut drawer, 100);
         world.are_surveys_lost.set(true);
@@ -87,7 +93,7 @@ fn an_older_transaction_draws_from_the_restarted_sequence() {
         a SELECT nextval('s'), (SELECT last_value > 30 FROM s) => 32 | t
         a COMMIT
     ";
-    tell(NUMBERS, story);
+    tell_of_both_kinds(story);
 }
 
 #[test]
@@ -108,7 +114,7 @@ fn nextval_waits_for_a_change_of_its_sequence() {
             a … => {next}
             "
         );
-        tell(NUMBERS, &story);
+        tell_of_both_kinds(&story);
     }
 }
 
@@ -148,7 +154,7 @@ fn a_rollback_undoes_all_that_was_done_to_an_altered_sequence() {
             a SELECT nextval('s') => 21
             "
         );
-        tell(NUMBERS, &story);
+        tell_of_both_kinds(&story);
     }
 }
 
@@ -167,7 +173,7 @@ fn a_sequence_goes_on_through_several_changes_in_one_transaction() {
         a COMMIT
         a SELECT nextval('s') => 50
     ";
-    tell(NUMBERS, story);
+    tell_of_both_kinds(story);
 }
 
 #[test]
@@ -182,7 +188,7 @@ fn a_statement_that_is_run_again_does_not_set_its_sequence_again() {
         c SELECT n, nextval('s') FROM t => 1001 | 1003
         a SELECT setval('s', 1000), nextval('s') => 1000 | 1001
     ";
-    tell(NUMBERS, story);
+    tell_of_both_kinds(story);
 }
 
 #[test]
@@ -196,7 +202,7 @@ fn a_second_run_sets_its_sequence_by_the_number_that_the_first_drew() {
         a … => DO
         a SELECT nextval('s') => 92
     ";
-    tell(NUMBERS, story);
+    tell_of_both_kinds(story);
 }
 
 #[test]
@@ -212,7 +218,7 @@ fn a_second_run_may_move_a_sequence_on_but_not_back() {
             a … => {answer}
             "
         );
-        tell(NUMBERS, &story);
+        tell_of_both_kinds(&story);
     }
 }
 
@@ -234,7 +240,7 @@ fn a_second_run_has_the_currval_of_the_first() {
             a SELECT n FROM t => 1
             "
         );
-        tell(NUMBERS, &story);
+        tell_of_both_kinds(&story);
     }
 }
 
@@ -274,7 +280,7 @@ fn an_older_transaction_does_not_draw_from_a_sequence_that_was_made_anew() {
         b SELECT pg_sleep(0.5)
         a SELECT nextval('s') => ERROR 40001
     ";
-    tell(NUMBERS, story);
+    tell_of_both_kinds(story);
 }
 
 #[test]
@@ -291,7 +297,7 @@ fn a_second_run_does_not_draw_from_where_the_first_went_on_to_set_its_sequence_b
             b SELECT n FROM t => {least}
             "
         );
-        tell(NUMBERS, &story);
+        tell_of_both_kinds(&story);
     }
 }
 
@@ -308,7 +314,7 @@ fn a_second_run_sets_the_incarnation_that_it_has_made_itself() {
             b SELECT nextval('s') => 101
             "
         );
-        tell(NUMBERS, &story);
+        tell_of_both_kinds(&story);
     }
 }
 
@@ -336,14 +342,17 @@ fn an_older_transaction_does_not_start_again_once_a_position_is_deleted() {
 /// Its clock may have stood still meanwhile, so only an answer of the sequencer shows that no block was recalled.
 #[test]
 fn a_statement_that_has_had_news_draws_only_after_a_look_at_the_present() {
-    for (between, waits) in [
+    let cases = [
         ("PERFORM pg_sleep(0.05)", true),
         ("PERFORM FROM t FOR UPDATE", true),
         ("PERFORM pg_advisory_xact_lock(1)", true),
         ("PERFORM FROM t", false),
-    ] {
+    ];
+    for (schema, (between, waits)) in
+        [NUMBERS, BLOCKS].into_iter().flat_map(|it| cases.map(|case| (it, case)))
+    {
         let mut world = World::new();
-        let (mut drawer, mut holder, clock) = (world.set_up(NUMBERS), world.connect(), world.cluster.clock());
+        let (mut drawer, mut holder, clock) = (world.set_up(schema), world.connect(), world.cluster.clock());
         world.ask(&mut holder, "INSERT INTO t VALUES (77)");
         world.ask(&mut holder, "BEGIN; SELECT pg_advisory_xact_lock(1) FROM t FOR UPDATE");
         draw(&mut world, &mut drawer, 100);

@@ -173,7 +173,7 @@ fn gateways_never_draw_the_same_value_from_a_sequence() {
 #[test]
 fn a_sequence_counts_in_order_when_slow_and_is_seldom_visited_when_busy() {
     let mut world = World::new();
-    world.set_up("CREATE SEQUENCE slow; CREATE SEQUENCE busy");
+    world.set_up("CREATE SEQUENCE slow; CREATE SEQUENCE busy CACHE 32");
     let mut connections: Vec<_> = (0..4).map(|_| world.connect()).collect();
     for expected in 1..=80 {
         let connection = &mut connections[expected % 4];

@@ -9,7 +9,7 @@ use std::time::Duration;
 #[test]
 fn a_sequence_that_is_busy_only_across_the_cluster_is_taken_in_blocks() {
     let mut world = World::new();
-    world.set_up("CREATE SEQUENCE s");
+    world.set_up("CREATE SEQUENCE s CACHE 32");
     let mut gateways: Vec<Connection> = (0..8).map(|_| world.connect()).collect();
     let clock = world.cluster.clock();
     let draw = async |(number, gateway): (u64, &mut Connection)| {
@@ -37,7 +37,7 @@ fn a_sequence_that_is_busy_only_across_the_cluster_is_taken_in_blocks() {
 #[test]
 fn a_busy_sequence_is_restocked_before_it_runs_out() {
     let mut world = World::new();
-    let mut gateway = world.set_up("CREATE SEQUENCE s");
+    let mut gateway = world.set_up("CREATE SEQUENCE s CACHE 32");
     let (clock, upkeep) = (world.cluster.clock(), gateway.engine.clone().tidy());
     let draw = async {
         gateway.ask("BEGIN").await;
@@ -116,7 +116,8 @@ fn a_lock_costs_no_round_trip_of_its_own() {
 fn inserts_with_generated_keys_share_the_first_ones_round_trip() {
     let mut world = World::new();
     let mut gateway = world.set_up(
-        "CREATE TABLE carts (id serial PRIMARY KEY); CREATE TABLE lines (id serial PRIMARY KEY, cart int REFERENCES carts)",
+        "CREATE TABLE carts (id serial PRIMARY KEY); CREATE TABLE lines (id serial PRIMARY KEY, cart int REFERENCES carts);
+        ALTER SEQUENCE carts_id_seq CACHE 32; ALTER SEQUENCE lines_id_seq CACHE 32",
     );
     let (clock, mut next_line) = (world.cluster.clock(), 1);
     let (mut first_inserts, mut later_inserts) = (Duration::ZERO, Duration::ZERO);

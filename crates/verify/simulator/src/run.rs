@@ -50,6 +50,8 @@ pub enum Scenario {
     Migrations,
     /// That on-sale, among loads and rewrites that take many commits
     Loads,
+    /// That on-sale, among draws from a sequence whose numbers must rise in real time
+    Serials,
     /// One loss, with the settings as shipped: commits must resume within a second
     Failover,
     /// The same limit when two live machines cannot reach each other
@@ -78,7 +80,11 @@ pub fn simulate(scenario: Scenario, seed: u64, verbosity: Verbosity) -> Result<S
             // After a panic its parts are in no state to be dropped.
             let mut run = ManuallyDrop::new(Run::new(scenario, seed, trace.clone()));
             match scenario {
-                Scenario::Storm | Scenario::OnSale | Scenario::Migrations | Scenario::Loads => run.play(),
+                Scenario::Storm
+                | Scenario::OnSale
+                | Scenario::Migrations
+                | Scenario::Loads
+                | Scenario::Serials => run.play(),
                 Scenario::Failover => run.fail_over(),
                 Scenario::CutLink => run.go_around(),
                 Scenario::LostSwitch => run.do_without_a_switch(),
@@ -131,7 +137,7 @@ impl Run {
                 (plan.settings, mix) = (Plan::ordinary().settings, Mix::steady())
             }
             // A change of schema writes 50 KB, which pieces of 30 bytes would never carry in time.
-            Scenario::OnSale | Scenario::Migrations | Scenario::Loads => {
+            Scenario::OnSale | Scenario::Migrations | Scenario::Loads | Scenario::Serials => {
                 plan.settings.journal.piece_bytes *= 40;
                 // SQL scans all buckets at once. Two such scans still overflow a shrunken queue.
                 plan.settings.storage.most_queued_disk_reads += protocol::BUCKETS;
@@ -162,6 +168,7 @@ impl Run {
                 Scenario::OnSale => Some(Rc::default()),
                 Scenario::Migrations => Some(Rc::new(Sale::among_migrations())),
                 Scenario::Loads => Some(Rc::new(Sale::among_loads())),
+                Scenario::Serials => Some(Rc::new(Sale::among_serials())),
                 _ => None,
             },
             gateways_started: 0,

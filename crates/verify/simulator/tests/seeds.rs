@@ -84,6 +84,11 @@ fn racing_changes_of_schema_leave_the_catalog_whole() {
 }
 
 #[test]
+fn serial_ids_rise_in_real_time() {
+    check(Scenario::Serials, 0..12);
+}
+
+#[test]
 fn loads_are_whole_or_leave_nothing() {
     check(Scenario::Loads, 0..10);
 }

@@ -1,6 +1,7 @@
 //! Between a gateway and a checker.
 
 use crate::message::append::Appended;
+use crate::message::sequence::{FromOwner, ToOwner};
 use crate::row::{Columns, Filter};
 use crate::{AttemptId, Epoch, Generation, HashMap, Key, KeyRange, NodeId, TransactionId};
 use bytes::Bytes;
@@ -43,6 +44,7 @@ pub enum ToChecker {
     Transfer(LockTransfer),
     /// Follows a transfer, for whoever comes to those keys later with an older snapshot. Nobody waits for it.
     InheritedHistory(Vec<LastChanges>),
+    Sequence(ToOwner),
 }
 
 /// A stretch of time in which one checker takes none of a transaction's queue entries away. Every lock grant and
@@ -119,6 +121,7 @@ pub enum FromChecker {
     /// An [early](Check::is_early) check stands in the way of somebody who will not wait for a lock. Unless its
     /// transaction has begun to commit, the gateway is to revise it to nothing.
     Recall(AttemptId),
+    Sequence(FromOwner),
 }
 
 /// A lock request whose reply a checker is holding back.

@@ -104,6 +104,7 @@ impl Context {
             transaction_time: _,
             statement_time: _,
             is_in_block: _,
+            is_alone: _,
             isolation: _,
             has_snapshot: _,
             committed_channels: _,
@@ -123,6 +124,7 @@ impl Context {
             activity: _,
             volatile_reads: _,
             serials: _,
+            draws: _,
             own_positions: _,
         } = self;
         Mark {

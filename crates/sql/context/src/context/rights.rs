@@ -27,6 +27,8 @@ pub struct Rights {
     may_be_behind: Cell<bool>,
     /// So may the running statement, from something that it has heard on its way. Only sequences mind that.
     has_news: Cell<bool>,
+    /// How often either of those has happened.
+    news_count: Cell<u64>,
     /// The committed catalog at the snapshot.
     at_snapshot: RefCell<Option<Rc<Catalog>>>,
     /// Present if some role has lost a right.
@@ -49,16 +51,24 @@ impl Rights {
     /// Notes whether the next statement may have been sent after the rights were last looked at.
     pub fn set_behind(&self, may_be_behind: bool) {
         self.may_be_behind.set(may_be_behind);
+        self.news_count.update(|count| count + 1);
     }
 
     /// The statement has heard from its client or of another session, or has let time pass.
     pub fn note_news(&self) {
         self.has_news.set(true);
+        self.news_count.update(|count| count + 1);
+    }
+
+    pub fn news_count(&self) -> u64 {
+        self.news_count.get()
     }
 
     /// The same, if `transaction` has had an answer about a lock.
     pub fn note_locks_of(&self, transaction: &Transaction) {
-        self.has_news.update(|has_news| has_news | transaction.take_news_of_locks());
+        if transaction.take_news_of_locks() {
+            self.note_news();
+        }
     }
 
     /// The session has asked for the present, and been answered.

@@ -2,13 +2,18 @@
 
 use catalog::{SEQUENCES, Sequence, corrupt};
 use protocol::Key;
+use protocol::message::sequence::Numbers;
 use protocol::row::{self, Cell, Columns};
 use transaction::{LockMode, Transaction, Wait};
+use types::{Error, Result, code};
 
 use crate::failure::Outcome;
 use crate::services::sequence_block::Pace;
 
-/// `last` has been handed out if `called`, and is next if not.
+/// Fewer values are taken at once towards the end of a sequence, so that few are left unused when it is reached.
+const LEAST_TAKINGS_LEFT: i128 = 256;
+
+/// `last` has been taken if `called`, and is next if not.
 #[derive(Clone, Copy, Default)]
 pub struct Position {
     pub last: i64,
@@ -39,6 +44,28 @@ pub fn key_under(incarnation: u64, suffix: &[u8]) -> Key {
 }
 
 impl Position {
+    /// The value that comes next, unless the sequence has reached its end.
+    pub fn next(self, sequence: &Sequence) -> Option<i64> {
+        let next = self.last.checked_add(if self.called { sequence.increment } else { 0 });
+        next.filter(|next| (sequence.minimum..=sequence.maximum).contains(next))
+    }
+
+    /// The values that come next: one at least, and `most` at most.
+    pub fn take(self, sequence: &Sequence, most: i64) -> Result<Numbers> {
+        let Sequence { increment, minimum, maximum, .. } = *sequence;
+        let (origin, limit, word) =
+            if increment > 0 { (minimum, maximum, "maximum") } else { (maximum, minimum, "minimum") };
+        let first = self.next(sequence).or(sequence.cycle.then_some(origin)).ok_or_else(|| {
+            Error::new(
+                code::SEQUENCE_GENERATOR_LIMIT_EXCEEDED,
+                format!("nextval: reached {word} value of sequence \"{}\" ({limit})", sequence.name),
+            )
+        })?;
+        let remaining = (i128::from(limit) - i128::from(first)) / i128::from(increment);
+        let count = (1 + remaining / LEAST_TAKINGS_LEFT).min(most.max(1).into());
+        Ok(Numbers { first, step: increment, count: count as u32 })
+    }
+
     pub async fn read(transaction: &Transaction, sequence: &Sequence) -> Outcome<Position> {
         let Some(stored) = transaction.get(&[key(sequence)], Columns::ALL).await?.remove(0) else {
             return Ok(Position { last: sequence.first, ..Position::default() });

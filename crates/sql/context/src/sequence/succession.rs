@@ -17,7 +17,7 @@ use transaction::{LockMode, Reading, Transaction};
 use types::{Error, code};
 
 use super::position::{Position, key_under};
-use super::recall;
+use super::{owner, recall};
 use crate::context::Context;
 use crate::failure::Outcome;
 
@@ -51,8 +51,13 @@ pub async fn hand_over(
     transaction.lock(&gate, LockMode::Write, context.lock_wait()).await?;
     transaction.note_lock_is_asked_for();
     transaction.delete(verdict_key(new.incarnation))?;
+    context.settle_numbers().await;
     let close = services.aside(async |internal| {
-        let position = Position::read_for_update(internal, old).await?;
+        let stored = Position::read_for_update(internal, old).await?;
+        let mut position = owner::recall(services, old, stored).await?;
+        // The owner's unused numbers are taken back, so that they need not become a gap.
+        let has_moved = (position.last, position.called) != (stored.last, stored.called);
+        position.turn += u64::from(has_moved);
         let committed = find(&*services.catalog(internal, context.database).await?, old);
         // Nobody else draws from one that this transaction has made, and a savepoint may bring it back.
         let is_shared = committed.is_some_and(|it| it.incarnation == old.incarnation);
@@ -63,6 +68,8 @@ pub async fn hand_over(
                 .filter(|&it| it != new.incarnation)
                 .try_for_each(|it| overrule(internal, it))?;
             Position { successor: Some(new.incarnation), ..position }.write(internal, old)?;
+        } else if has_moved {
+            position.write(internal, old)?;
         }
         if goes_on {
             context.note_own_position(new);

@@ -5,7 +5,8 @@ use std::rc::Rc;
 
 use catalog::Sequence;
 use futures_util::lock::Mutex;
-use protocol::{Epoch, HashMap};
+use protocol::message::sequence::Shortage;
+use protocol::{Epoch, Generation, HashMap};
 
 use crate::client::Signal;
 
@@ -49,12 +50,12 @@ pub struct Look {
 #[derive(Default)]
 pub struct Stock {
     pub block: Cell<Block>,
-    /// Held by whoever is replacing the block. Meanwhile what is left of it may still be drawn.
+    /// Held by whoever is supplying the owner or replacing the block. Meanwhile what is left of it may still be drawn.
     pub replacing: Mutex<()>,
-    /// How often a statement has begun to take a block.
-    pub takings: Cell<u64>,
-    /// How many values the calls want that are waiting, if the sequence is ordered.
-    pub wanted: Cell<i64>,
+    /// For a sequence without blocks: how often this thread has supplied its owner.
+    pub supplies: Cell<u64>,
+    /// That owner's call for more numbers, with its generation, until it is answered in the background.
+    pub shortage: Cell<Option<(Generation, Shortage)>>,
     /// Blocks of this turn or an earlier one are void, even if they have yet to arrive.
     recalled_turn: Cell<u64>,
     /// Once this incarnation has been replaced, the newest that is known.
@@ -67,8 +68,6 @@ pub struct Block {
     pub range: Option<(i64, i64)>,
     /// That of the stored position, once the block had been taken.
     pub turn: u64,
-    /// Its place among [`Stock::takings`].
-    pub taking: u64,
     pub taken_at: i64,
     /// The schema version up to which the sequence is known to have been neither altered nor set.
     pub version: Epoch,
@@ -90,6 +89,12 @@ pub struct Pace {
 impl SequenceBlocks {
     pub fn stock(&self, incarnation: u64) -> Rc<Stock> {
         self.stocks.borrow_mut().entry(incarnation).or_default().clone()
+    }
+
+    /// Has more values fetched in the background.
+    pub fn note_low(&self, sequence: &Sequence, stock: &Rc<Stock>) {
+        self.low.borrow_mut().push((sequence.clone(), stock.clone()));
+        self.has_low.raise();
     }
 
     /// Whether blocks may be drawn from without another look. If so, it sees to it that the next comes in time.

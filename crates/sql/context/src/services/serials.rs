@@ -1,7 +1,7 @@
 //! Remembers which inserts with generated keys come together in a transaction, and the values set aside for them.
 //!
 //! An ORM saves an order, each of its lines and a payment in separate statements. Each must see that its new key is
-//! free, which takes a round trip. But those keys come from sequences, so the first insert can set their values
+//! free, which takes a round trip. But those keys come from sequences, so if those take blocks, the first insert can set their values
 //! aside, and have them looked up beside its own.
 //!
 //! Invariant: a value that is set aside is the session's next from that sequence, in this transaction or a later one.
@@ -11,7 +11,6 @@ use catalog::Oid;
 use protocol::{HashMap, TableId};
 
 use super::sequence_block::Block;
-use crate::sequence::Draws;
 
 /// The most inserts that are foreseen after a transaction's first.
 const MOST_FORESEEN: usize = 12;
@@ -38,7 +37,6 @@ pub struct Serials {
     inserted: Vec<Serial>,
     /// Blocks of one value, in the order in which they were drawn, each with its sequence's incarnation.
     pub set_aside: Vec<(u64, Block)>,
-    pub draws: Draws,
 }
 
 impl Serials {

@@ -67,8 +67,9 @@ impl Execution<'_> {
             | Effect::LastValue
             | Effect::SetValue
             | Effect::SequenceState => {
-                context::sequence::call(context, self.transaction, effect, arguments, self.caller.is_some())
-                    .await?
+                let drawer =
+                    context::sequence::Drawer { program: self.program, is_in_routine: self.caller.is_some() };
+                context::sequence::call(context, self.transaction, effect, arguments, drawer).await?
             }
             Effect::QueueUsage => {
                 Box::pin(context.notification_queue_usage(self.transaction.snapshot().await?)).await.into()

@@ -72,6 +72,7 @@ impl Session {
         let (is_first, has_paused) = (std::mem::take(&mut open.is_fresh), open.has_paused);
         let is_alone = is_first && call.is_last && self.status == Status::Idle;
         let context = &self.context;
+        context.is_alone.set(is_alone);
         context.statement_time.set(if is_first && !has_paused {
             context.transaction_time.get()
         } else {
@@ -96,12 +97,17 @@ impl Session {
                 syntax if is_planned_whole(syntax) => self.query(call, is_alone, sink).await?,
                 _ => Box::pin(self.utility(call, is_alone, sink)).await?,
             };
+            // They travel beside the commit.
+            self.context.give_back_numbers();
             if call.is_last && self.status == Status::Idle {
                 self.commit().await?;
             }
             Ok(completion)
         };
         let done = done.await;
+        if self.context.give_back_numbers() {
+            Box::pin(self.context.settle_numbers()).await;
+        }
         if !self.context.locks.are_none() {
             Box::pin(self.end_advisory_statement(done.as_ref().err())).await;
         }

@@ -451,6 +451,7 @@ impl Tally {
                     ToChecker::Ask { question: Question::Lock { .. }, .. } => "claims",
                     ToChecker::Ask { .. } => "other questions",
                     ToChecker::Release { .. } | ToChecker::Downgrade { .. } => "releases",
+                    ToChecker::Sequence(_) => "requests about sequences",
                     ToChecker::Transfer(_) | ToChecker::InheritedHistory(_) => "transfers of locks",
                     ToChecker::Renew(_) => "renewals",
                     ToChecker::Preview { .. } => "previews",
@@ -464,9 +465,10 @@ impl Tally {
                     FromChecker::Checked { .. } => "refusals",
                     FromChecker::Reply { reply: Reply::Granted(_), .. } => "turns",
                     FromChecker::Reply { reply: Reply::Changed(_), .. } => "news",
-                    FromChecker::Reply { .. } | FromChecker::Transferred { .. } | FromChecker::Recall(_) => {
-                        "other replies"
-                    }
+                    FromChecker::Reply { .. }
+                    | FromChecker::Transferred { .. }
+                    | FromChecker::Recall(_)
+                    | FromChecker::Sequence(_) => "other replies",
                     FromChecker::Wanted { .. } => "requests for previews",
                     FromChecker::Preview { .. } => "previews",
                 };

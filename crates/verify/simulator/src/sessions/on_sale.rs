@@ -7,6 +7,7 @@ mod builds;
 mod loads;
 mod migrations;
 mod rewrites;
+mod serials;
 
 use super::{Connection, Rows, engine_with};
 use crate::workload::Client;
@@ -71,6 +72,7 @@ enum Errand {
     Till,
     Migrate,
     Load,
+    NumberStubs,
 }
 
 const ERRANDS: &[Errand] = {
@@ -100,6 +102,7 @@ pub struct Sale {
     speciality: Option<Errand>,
     /// What the buyers have been told about their orders: that it is placed, that it is not, or nothing.
     orders: RefCell<BTreeMap<i64, Option<bool>>>,
+    numbers: serials::Shown,
 }
 
 struct Buyer {
@@ -116,6 +119,10 @@ impl Sale {
 
     pub fn among_loads() -> Sale {
         Sale { speciality: Some(Errand::Load), ..Sale::default() }
+    }
+
+    pub fn among_serials() -> Sale {
+        Sale { speciality: Some(Errand::NumberStubs), ..Sale::default() }
     }
 
     fn has_loads(&self) -> bool {
@@ -214,6 +221,7 @@ impl Buyer {
             Errand::BuildOnline => self.build_online().await,
             Errand::GoOffDuty => self.go_off_duty().await,
             Errand::Till => self.till().await,
+            Errand::NumberStubs => self.number_stubs().await,
             Errand::Migrate => self.migrate().await,
             Errand::Load if self.client.percent(25) => self.rewrite_beside_writers().await,
             Errand::Load => self.load().await,

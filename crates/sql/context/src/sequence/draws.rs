@@ -1,0 +1,235 @@
+//! `nextval` for sequences whose numbers rise in real time, which is all but those with a `CACHE` above 1.
+//!
+//! Invariant: a call's number follows every number that its session or its client could know to have been handed out.
+//! For that, the [owner](super::owner) is asked after the session last had news, and so is a snapshot, which shows that
+//! the owner had not been replaced by then. The two travel side by side, and as a rule the statement has such a snapshot anyway.
+//!
+//! A statement that draws many numbers takes a batch, and uses it until it has news. It gives back what is left, which
+//! becomes a gap only if somebody else has drawn meanwhile.
+
+use std::pin::pin;
+
+use catalog::Sequence;
+use futures_util::FutureExt;
+use futures_util::future::{LocalBoxFuture, join, join_all, select};
+use planner::expression::{Effect, Expr, Op};
+use planner::plan::{Action, Node, Program};
+use protocol::message::sequence::{Answer, FromOwner, Numbers, Request};
+use protocol::{Epoch, TableId, timing};
+use transaction::Transaction;
+
+use super::position::{key, position_key};
+use super::{Visit, newest, owner};
+use crate::context::Context;
+use crate::failure::Outcome;
+
+const LARGEST_BATCH: u32 = 65_536;
+/// A call leaves a reservation to its rivals this often, before it makes one whatever they do.
+const MOST_YIELDS: u32 = 2;
+
+/// What the running statement has drawn.
+#[derive(Default)]
+pub struct Draws {
+    /// One for each sequence.
+    batches: Vec<Batch>,
+    /// The owners' answers about numbers that have been given back.
+    returns: Vec<LocalBoxFuture<'static, ()>>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Batch {
+    incarnation: u64,
+    /// The id of the request that brought it.
+    draw: u64,
+    unused: Numbers,
+    /// The numbers may be used while the session knows no more than this. `None` until their owner is proven current.
+    knowledge: Option<Knowledge>,
+    /// How many numbers have been used with that knowledge, earlier batches included.
+    used: u32,
+}
+
+/// Changes whenever a session may have learned of another session's number.
+#[derive(Clone, Copy, PartialEq)]
+struct Knowledge {
+    news: u64,
+    snapshot: Epoch,
+}
+
+/// The statement that calls `nextval`.
+#[derive(Clone, Copy)]
+pub struct Drawer<'a> {
+    pub program: &'a Program,
+    pub is_in_routine: bool,
+}
+
+async fn knowledge(context: &Context, transaction: &Transaction) -> Outcome<Knowledge> {
+    Ok(Knowledge { news: context.rights.news_count(), snapshot: transaction.working_snapshot().await? })
+}
+
+/// The next number of the statement's batch, if that may still be used.
+pub async fn from_batch(
+    context: &Context,
+    transaction: &Transaction,
+    sequence: &Sequence,
+) -> Outcome<Option<i64>> {
+    let knowledge = Some(knowledge(context, transaction).await?);
+    let batches = &mut context.draws.borrow_mut().batches;
+    let is_usable = |batch: &&mut Batch| {
+        batch.incarnation == sequence.incarnation && batch.knowledge == knowledge && batch.unused.count > 0
+    };
+    Ok(batches.iter_mut().find(is_usable).map(|batch| {
+        batch.used = batch.used.saturating_add(1);
+        batch.unused.take(1).first
+    }))
+}
+
+pub async fn next(
+    context: &Context,
+    transaction: &Transaction,
+    sequence: &Sequence,
+    drawer: Drawer<'_>,
+) -> Outcome<Visit<i64>> {
+    let (services, stock) = (&*context.services, context.services.sequences.stock(sequence.incarnation));
+    if transaction.is_tentative() && !drawer.may_precede_snapshot(context) {
+        transaction.confirm_snapshot().await?;
+    }
+    let mut reservations = 0;
+    loop {
+        if let Some(value) = from_batch(context, transaction, sequence).await? {
+            return Ok(Visit::Done(value));
+        }
+        // Batches double while there is no news. After news, as many are taken as were used before it.
+        let old = context.give_back_batch(sequence.incarnation);
+        let goes_on = old.knowledge == Some(knowledge(context, transaction).await?);
+        let wanted = old.used.saturating_add(goes_on.into()).max(drawer.rows()).min(LARGEST_BATCH);
+        let supplies = stock.supplies.get();
+        let drawn = services.database.ask_owner(key(sequence), Request::Draw(wanted));
+        let (drawn, fenced) = join(drawn, learn_of_later_owners(context, transaction)).await;
+        let FromOwner { id, generation, answer: Answer::Drawn(numbers, shortage) } = drawn? else {
+            return Err(transaction::Error::Unavailable("a checker").into());
+        };
+        let is_proven = fenced.is_ok() && services.database.is_current(generation);
+        let batch = Batch {
+            incarnation: sequence.incarnation,
+            draw: id,
+            unused: numbers,
+            knowledge: Some(knowledge(context, transaction).await?).filter(|_| is_proven),
+            used: if goes_on { old.used } else { 0 },
+        };
+        if is_dropped(context, transaction, sequence).await? {
+            return Ok(Visit::Dropped);
+        }
+        context.draws.borrow_mut().batches.push(batch);
+        fenced?;
+        let Some(shortage) = shortage.filter(|_| is_proven).map(|it| (generation, it)) else { continue };
+        if numbers.count > 0 {
+            if stock.shortage.replace(Some(shortage)).is_none() {
+                services.sequences.note_low(sequence, &stock);
+            }
+            continue;
+        }
+        let _reserving = stock.replacing.lock().await;
+        if stock.supplies.get() == supplies {
+            reservations += 1;
+            match Box::pin(owner::reserve(context, sequence, &stock, shortage, reservations <= MOST_YIELDS))
+                .await?
+            {
+                Visit::Done(()) => {}
+                Visit::Closed(successor) => return Ok(Visit::Closed(successor)),
+                Visit::Dropped => return Ok(Visit::Dropped),
+            }
+        }
+    }
+}
+
+/// Returns once the gateway has had a snapshot that was asked for after the session last had news.
+async fn learn_of_later_owners(context: &Context, transaction: &Transaction) -> Outcome<()> {
+    transaction.confirm_snapshot().await?;
+    if context.rights.may_be_behind() {
+        context.services.database.learn_generation().await?;
+        context.rights.note_look();
+    }
+    Ok(())
+}
+
+/// The owner of a dropped sequence still has numbers, which a new sequence of the same name may hand out too.
+async fn is_dropped(context: &Context, transaction: &Transaction, sequence: &Sequence) -> Outcome<bool> {
+    let (services, known) = (&context.services, transaction.schema_version().await?);
+    if !services.database.may_have_changed(TableId(sequence.oid), known, newest(services, known))
+        || context.state.borrow().staged.own_incarnations.contains(&sequence.incarnation)
+    {
+        return Ok(false);
+    }
+    let is_gone = async |internal: &Transaction| {
+        Ok(!services.catalog(internal, context.database).await?.exists(sequence.oid))
+    };
+    Box::pin(services.aside(is_gone)).await
+}
+
+impl Drawer<'_> {
+    /// How many rows it inserts, if its text says so. Otherwise one.
+    fn rows(self) -> u32 {
+        let plan = &self.program.plan;
+        match (&plan.node, plan.inputs.first().map(|input| &input.node)) {
+            (Node::Write(_), Some(Node::Values { rows, .. })) => rows.len().max(1) as u32,
+            _ => 1,
+        }
+    }
+
+    /// A snapshot that is taken after a number was drawn may show rows with later numbers. So only a transaction that
+    /// will read no rows may draw while its snapshot is on its way: one that is a single `INSERT … VALUES`.
+    fn may_precede_snapshot(self, context: &Context) -> bool {
+        let Program { plan, outputs, ctes, .. } = self.program;
+        let Node::Write(write) = &plan.node else { return false };
+        let Action::Insert { values, on_conflict: None } = &write.action else { return false };
+        let rows = match &plan.inputs[0].node {
+            Node::Unit => &[][..],
+            Node::Values { rows, .. } => rows,
+            _ => return false,
+        };
+        let mut may_read = |expr: &Expr| match expr.op {
+            Op::Effect(effect) => !matches!(effect, Effect::NextValue | Effect::RowId),
+            Op::Subquery(_) | Op::Routine(_) => true,
+            _ => false,
+        };
+        context.is_alone.get()
+            && !self.is_in_routine
+            && ctes.is_empty()
+            && write.layout.table.triggers.is_empty()
+            && values.iter().chain(rows.iter().flatten()).chain(outputs).all(|expr| !expr.any(&mut may_read))
+    }
+}
+
+impl Context {
+    /// Removes the statement's batch of a sequence, and sends its unused numbers back.
+    fn give_back_batch(&self, incarnation: u64) -> Batch {
+        let Draws { batches, returns } = &mut *self.draws.borrow_mut();
+        let batch =
+            batches.extract_if(.., |batch| batch.incarnation == incarnation).next().unwrap_or_default();
+        if batch.unused.count > 0 {
+            returns.retain_mut(|answer| answer.now_or_never().is_none());
+            let request = Request::GiveBack { draw: batch.draw, unused: batch.unused };
+            returns.push(
+                self.services.database.ask_owner(position_key(incarnation), request).map(drop).boxed_local(),
+            );
+        }
+        batch
+    }
+
+    /// Sends back the numbers that the statement has taken and not used. Returns whether any are on their way.
+    #[inline]
+    pub fn give_back_numbers(&self) -> bool {
+        while let Some(incarnation) = { self.draws.borrow().batches.last().map(|batch| batch.incarnation) } {
+            self.give_back_batch(incarnation);
+        }
+        !self.draws.borrow().returns.is_empty()
+    }
+
+    /// Gives them back, and waits until they have arrived, so that the client's next call finds no gap at any gateway.
+    pub async fn settle_numbers(&self) {
+        if self.give_back_numbers() {
+            let returns = join_all(std::mem::take(&mut self.draws.borrow_mut().returns));
+            select(returns, pin!(self.services.database.sleep(timing::FAILURE_TIMEOUT))).await;
+        }
+    }
+}

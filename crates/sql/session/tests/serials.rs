@@ -1,0 +1,150 @@
+//! By default a sequence's numbers rise in real time, at any gateway, and cost few round trips.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use futures_util::future::{join_all, select};
+use protocol::{Node, Role};
+
+use crate::support::story::tell;
+use crate::support::{Connection, World};
+
+const TABLES: &str = "CREATE SEQUENCE s; CREATE TABLE t (id bigint PRIMARY KEY DEFAULT nextval('s'), n int);
+    CREATE TABLE wallets (id int PRIMARY KEY); INSERT INTO wallets VALUES (1)";
+
+fn requests(connection: &Connection) -> u64 {
+    let metrics = connection.database.report().metrics;
+    metrics.into_iter().find(|(name, _)| name == "gateway_sequence_requests_total").unwrap().1
+}
+
+/// A gateway whose sequence has so many numbers at its owner that no test needs a reservation.
+fn well_supplied() -> (World, Connection) {
+    let mut world = World::new();
+    let mut gateway = world.set_up(TABLES);
+    world.ask(&mut gateway, "SELECT count(nextval('s')) FROM generate_series(1, 10000)");
+    (world, gateway)
+}
+
+#[test]
+fn a_lone_client_sees_no_gap_at_any_gateway() {
+    for (options, step) in [("", 1), ("INCREMENT -3", -3)] {
+        let mut world = World::new();
+        let mut pool = [world.set_up(&format!("CREATE SEQUENCE s {options}")), world.connect()];
+        let upkeep = join_all(pool.iter().map(|gateway| gateway.engine.clone().tidy()));
+        let draws = async {
+            let mut expected = (0..).map(|index: i64| (i64::signum(step) + index * step).to_string());
+            for (turn, count) in [1, 2, 1, 5, 40, 1, 700].into_iter().cycle().take(70).enumerate() {
+                let query = format!("SELECT nextval('s') FROM generate_series(1, {count})");
+                let wanted = Vec::from_iter(expected.by_ref().take(count));
+                assert_eq!(pool[turn % 2].ask(&query).await, wanted.join("; "));
+                assert_eq!(pool[0].ask("SELECT last_value FROM pg_sequences").await, wanted[count - 1]);
+            }
+        };
+        world.cluster.block_on(select(pin!(draws), pin!(upkeep)));
+    }
+}
+
+#[test]
+fn unused_numbers_go_back_before_anything_else_looks_at_the_sequence() {
+    let story = "
+        a SELECT nextval('s') / (4 - n) FROM generate_series(1, 9) n => ERROR 22012
+        b SELECT nextval('s') => 5
+        a DO $$ begin PERFORM nextval('s') FROM generate_series(1, 4); INSERT INTO t SELECT last_value FROM s; end $$
+        b SELECT id FROM t => 9
+        a SELECT nextval('s'), nextval('s'), setval('s', 100), nextval('s') => 10 | 11 | 100 | 101
+        a DO $$ begin PERFORM nextval('s'), nextval('s'); ALTER SEQUENCE s INCREMENT 10; end $$
+        b SELECT nextval('s') => 113
+    ";
+    tell(TABLES, story);
+}
+
+#[test]
+fn a_routine_that_has_waited_draws_a_later_number_than_the_one_it_waited_for() {
+    for wait in ["FROM wallets FOR UPDATE", "pg_advisory_xact_lock(1)"] {
+        let story = format!(
+            "
+            b BEGIN; SELECT {wait}
+            a DO $$ begin PERFORM nextval('s'), nextval('s'); PERFORM {wait}; INSERT INTO t (n) VALUES (2); end $$ => …
+            b INSERT INTO t (n) VALUES (1); COMMIT
+            a … => DO
+            b SELECT n FROM t ORDER BY id => 1; 2
+            "
+        );
+        tell(TABLES, &story);
+    }
+}
+
+#[test]
+fn an_older_transaction_follows_a_change_of_cache() {
+    let story = "
+        a BEGIN; SELECT n FROM t
+        b ALTER SEQUENCE s CACHE 32
+        a SELECT count(nextval('s')) FROM generate_series(1, 100)
+        b ALTER SEQUENCE s CACHE 1 RESTART 1000
+        a SELECT nextval('s') => 1000
+        b SELECT nextval('s') => 1001
+        a SELECT nextval('s') => 1002
+    ";
+    tell(TABLES, story);
+}
+
+#[test]
+fn a_new_owner_goes_on_after_a_small_gap() {
+    let mut world = World::new();
+    let mut gateway = world.set_up(TABLES);
+    assert_eq!(world.ask(&mut gateway, "SELECT nextval('s')"), "1");
+    world.cluster.restart(Role::Checker);
+    assert_eq!(world.ask(&mut gateway, "SELECT nextval('s')"), "33");
+}
+
+#[test]
+fn many_numbers_take_few_requests() {
+    let (mut world, mut gateway) = well_supplied();
+    for (statement, expected) in [
+        ("INSERT INTO t (n) VALUES (1)", 1),
+        ("INSERT INTO t (n) VALUES (1), (2), (3), (4), (5)", 1),
+        // Batches of 1, 2, 4 … 512, and the return of the rest.
+        ("INSERT INTO t (n) SELECT generate_series(1, 1000)", 11),
+        ("DO $$ BEGIN FOR i IN 1..1000 LOOP INSERT INTO t (n) VALUES (i); END LOOP; END $$", 11),
+    ] {
+        let before = requests(&gateway);
+        assert!(!world.ask(&mut gateway, statement).contains("ERROR"), "{statement}");
+        assert_eq!(requests(&gateway) - before, expected, "{statement}");
+    }
+}
+
+#[test]
+fn calls_that_wait_together_share_one_request() {
+    let (mut world, gateway) = well_supplied();
+    let (mut clients, before) = (Vec::from_iter((0..20).map(|_| gateway.neighbour())), requests(&gateway));
+    world.cluster.block_on(join_all(clients.iter_mut().map(|client| client.ask("BEGIN; SELECT 1"))));
+    world.cluster.block_on(join_all(clients.iter_mut().map(|client| client.ask("SELECT nextval('s')"))));
+    assert_eq!(requests(&gateway) - before, 1);
+}
+
+#[test]
+fn a_number_costs_one_round_trip_and_none_beside_the_snapshot_of_a_lone_insert() {
+    let (mut world, mut gateway) = well_supplied();
+    // It has no key, so that an insert waits for no lookup.
+    world.ask(&mut gateway, "CREATE TABLE u (id bigint DEFAULT nextval('s'), n int)");
+    let clock = world.cluster.clock();
+    let mut time = |opening: &str, statement: &str| {
+        let mut total = Duration::ZERO;
+        for round in 0..200 {
+            world.ask(&mut gateway, opening);
+            world.cluster.block_on(gateway.wait(3));
+            let began = clock.now();
+            let answer = world.ask(&mut gateway, &statement.replace('#', &round.to_string()));
+            assert!(!answer.contains("ERROR"), "{statement} gave {answer}");
+            total += clock.now() - began;
+            world.ask(&mut gateway, "ROLLBACK");
+        }
+        total.as_secs_f64()
+    };
+    let snapshot = time("BEGIN", "SELECT 1");
+    let in_transaction = time("BEGIN; SELECT 1", "INSERT INTO u (n) VALUES (#)") / snapshot;
+    assert_eq!(in_transaction.round(), 1.0, "{in_transaction}");
+    let alone =
+        (time("", "INSERT INTO u (n) VALUES (#)") - time("", "INSERT INTO u VALUES (#, #)")) / snapshot;
+    assert!(alone < 0.3, "a lone insert waits {alone} round trips longer for its number");
+}
