@@ -6,7 +6,7 @@ from clients import MAIN, Rollback
 from records import Running, grouped, ok
 
 ERA = 10**8  # `forward` is moved to the start of the next, which is further than anybody draws
-SCHEMA = [(MAIN, f"CREATE SEQUENCE {name}") for name in ("forward", "backward", "orderly CACHE 1")]
+SCHEMA = [(MAIN, f"CREATE SEQUENCE {name}") for name in ("forward", "backward CACHE 32", "orderly")]
 FINAL, ERRORS = {}, {}
 
 
@@ -22,7 +22,7 @@ async def draw_from(c, sequence, count, **fields):
 
 
 async def draw(c):
-    await (draw_from(c, "forward", c.random.choice([1, 1, 3, 40])) if c.random.random() < 0.8 else draw_from(c, "orderly", 1))
+    await (draw_from(c, "forward", c.random.choice([1, 1, 3, 40])) if c.random.random() < 0.8 else draw_from(c, "orderly", c.random.choice([1, 1, 1, 5])))
     await c.rest(0.05)
 
 
@@ -37,7 +37,7 @@ async def move_forward(c, eras):
         if style == "setval":
             await c.simple(f"SELECT setval('forward', {era * ERA})", commits=True)
         elif style == "restart":
-            await c.simple(f"ALTER SEQUENCE forward RESTART WITH {era * ERA}", commits=True)
+            await c.simple(f"ALTER SEQUENCE forward RESTART WITH {era * ERA} CACHE {c.random.choice([1, 32])}", commits=True)
         else:
             await c.simple(f"BEGIN; ALTER SEQUENCE forward RESTART WITH {era * ERA}")
             op["numbers"] = [one for one, in await c.run("SELECT nextval('forward') FROM generate_series(1, 3)")]
@@ -51,8 +51,9 @@ async def move_forward(c, eras):
 
 async def go_back(c, rounds):
     """Nothing runs beside anything else. Each gateway may have a block left from the round before."""
+    restart = f"ALTER SEQUENCE backward RESTART CACHE {c.random.choice([1, 32])}"
     async with c.operation("rewind", round=next(rounds)) as op:
-        await c.simple(c.random.choice(["SELECT setval('backward', 1, false)", "ALTER SEQUENCE backward RESTART"]), commits=True)
+        await c.simple(c.random.choice(["SELECT setval('backward', 1, false)", restart]), commits=True)
     for _ in range(6 * (op["outcome"] == "ok")):
         await draw_from(c.helper("drawer", c.random.randrange(3)), "backward", c.random.choice([5, 20, 30]), round=op["round"])
     await outlast_doubt(op)
@@ -78,7 +79,7 @@ def judge(j):
             j.require("D91", move.get("outcome") != "failed" or move["style"] == "setval", "drew from a RESTART that did not commit", op, move)
     highest = Running((op["t1"], number) for op in draws["orderly"] for number in op["numbers"])
     for op in draws["orderly"]:
-        j.require("D50", all(number > highest.before(op["t0"]) for number in op["numbers"]), "with CACHE 1, a later number was smaller", op)
+        j.require("D50", all(number > highest.before(op["t0"]) for number in op["numbers"]), "a later number was smaller", op)
 
 
 def drawn(record, sequence):
@@ -93,4 +94,4 @@ def from_a_failed_restart(record):
 PLANTS = [("D32", "a number repeats after setval", lambda r: drawn(r, "backward")["numbers"].extend([7, 7])),
           ("D91", "a block outlives a move", lambda r: drawn(r, "forward").update(numbers=[ERA - 1])),
           ("D91", "a RESTART outlives its rollback", from_a_failed_restart),
-          ("D50", "CACHE 1 does not rise", lambda r: drawn(r, "orderly").update(numbers=[0]))]
+          ("D50", "numbers do not rise", lambda r: drawn(r, "orderly").update(numbers=[0]))]
