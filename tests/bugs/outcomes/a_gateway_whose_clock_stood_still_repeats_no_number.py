@@ -16,7 +16,7 @@ seconds_lost = 0
 def is_drawn_twice(change):
     global seconds_lost
     setter, drawer = Session(f[0].url), Session(paused.url)
-    setter.must("DROP SEQUENCE IF EXISTS ids", "CREATE SEQUENCE ids")
+    setter.must("DROP SEQUENCE IF EXISTS ids", "CREATE SEQUENCE ids CACHE 32")
     drawer.must("SELECT count(nextval('ids')) FROM generate_series(1, 5000)")
     [gateway] = (it["pid"] for it in f.processes("gateway") if it["machine"] == paused.host)
     drawer.must("BEGIN")

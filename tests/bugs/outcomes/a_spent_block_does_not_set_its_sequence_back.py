@@ -13,7 +13,7 @@ ISSUE, POSITION = "INSERT INTO invoices DEFAULT VALUES", "SELECT last_value FROM
 
 with server() as s:
     first, second = Session(s.urls[0]), Session(s.urls[1])
-    first.must("CREATE TABLE invoices (number serial)")
+    first.must("CREATE TABLE invoices (number serial)", "ALTER SEQUENCE invoices_number_seq CACHE 32")
     # A rush at the first gateway leaves it with a block that is mostly unused.
     for _ in range(20):
         first.must("INSERT INTO invoices SELECT FROM generate_series(1, 50)")

@@ -16,6 +16,7 @@ def is_drawn_twice():
     global seconds_lost
     setter, drawer = Session(f[0].url), Session(paused.url)
     setter.must("DROP TABLE IF EXISTS t", "CREATE TABLE t (id bigserial, n int)")
+    setter.must("ALTER SEQUENCE t_id_seq CACHE 32")
     [gateway] = (it["pid"] for it in f.processes("gateway") if it["machine"] == paused.host)
     last = drawer("SELECT max(nextval('t_id_seq')) FROM generate_series(1, 5000)")
     with drawer.connection.cursor().copy("COPY t (n) FROM STDIN") as copy:

@@ -22,6 +22,7 @@ def is_drawn_twice(opening, draw):
     global seconds_lost
     setter, drawer = Session(f[0].url), Session(paused.url)
     setter.must("DROP TABLE IF EXISTS t", "CREATE TABLE t (id bigserial PRIMARY KEY)", "GRANT ALL ON t, t_id_seq TO clerk")
+    setter.must("ALTER SEQUENCE t_id_seq CACHE 32")
     drawer.must("SELECT count(nextval('t_id_seq')) FROM generate_series(1, 5000)", *opening)
     [gateway] = (it["pid"] for it in f.processes("gateway") if it["machine"] == paused.host)
     last = drawer(draw)

@@ -7,7 +7,7 @@ from rig import *
 
 with cluster() as c:
     drawer, sequencers = Session(c.url), c.pids("sequencer")
-    drawer.must("CREATE SEQUENCE ids", "BEGIN", "SELECT count(nextval('ids')) FROM generate_series(1, 5000)")
+    drawer.must("CREATE SEQUENCE ids CACHE 32", "BEGIN", "SELECT count(nextval('ids')) FROM generate_series(1, 5000)")
     send(signal.SIGSTOP, *sequencers)
     time.sleep(0.5)
     drawn = drawer.waiting("SELECT nextval('ids')", 3)

@@ -9,7 +9,7 @@ from rig import *
 with cluster() as c:
     setter, drawer = Session(c.urls[0]), Session(c.urls[1])
     gateway = next(one["pid"] for one in c.processes("gateway") if one["url"] == c.urls[1])
-    setter.must("CREATE SEQUENCE ids")
+    setter.must("CREATE SEQUENCE ids CACHE 32")
     drawer.must("SELECT count(nextval('ids')) FROM generate_series(1, 5000)")
     send(signal.SIGSTOP, gateway)
     began = time.monotonic()

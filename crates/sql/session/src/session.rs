@@ -621,7 +621,10 @@ impl Session {
     async fn end_implicit_transaction(&mut self, client: &mut dyn Client) -> Outcome<()> {
         if self.status == Status::Idle && self.open.is_some() {
             self.begin_limits();
-            Box::pin(self.commit_pipeline(client)).await?;
+            let done = Box::pin(self.commit_pipeline(client)).await;
+            // Deferred triggers may have drawn some.
+            self.context.settle_numbers().await;
+            done?;
         }
         Ok(())
     }

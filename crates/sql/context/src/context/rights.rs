@@ -84,7 +84,7 @@ impl Rights {
 
     /// The transaction has ended.
     pub fn forget(&self) {
-        self.may_be_behind.set(false);
+        self.set_behind(false);
         self.has_news.set(false);
         self.at_snapshot.take();
         self.reduced.take();

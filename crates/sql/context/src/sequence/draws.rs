@@ -216,20 +216,24 @@ impl Context {
         batch
     }
 
-    /// Sends back the numbers that the statement has taken and not used. Returns whether any are on their way.
+    /// Sends back the numbers that the statement has taken and not used.
     #[inline]
-    pub fn give_back_numbers(&self) -> bool {
+    pub fn give_back_numbers(&self) {
         while let Some(incarnation) = { self.draws.borrow().batches.last().map(|batch| batch.incarnation) } {
             self.give_back_batch(incarnation);
         }
-        !self.draws.borrow().returns.is_empty()
     }
 
     /// Gives them back, and waits until they have arrived, so that the client's next call finds no gap at any gateway.
     pub async fn settle_numbers(&self) {
-        if self.give_back_numbers() {
-            let returns = join_all(std::mem::take(&mut self.draws.borrow_mut().returns));
-            select(returns, pin!(self.services.database.sleep(timing::FAILURE_TIMEOUT))).await;
+        self.give_back_numbers();
+        if !self.draws.borrow().returns.is_empty() {
+            Box::pin(self.await_returns()).await;
         }
+    }
+
+    async fn await_returns(&self) {
+        let returns = join_all(std::mem::take(&mut self.draws.borrow_mut().returns));
+        select(returns, pin!(self.services.database.sleep(timing::FAILURE_TIMEOUT))).await;
     }
 }

@@ -236,9 +236,7 @@ impl Session {
             Ok(Progress::Fetching(rest, completion))
         };
         let done = done.await;
-        if self.context.give_back_numbers() {
-            Box::pin(self.context.settle_numbers()).await;
-        }
+        self.context.settle_numbers().await;
         self.put_back(name, done)
     }
 

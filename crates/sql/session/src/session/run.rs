@@ -97,7 +97,7 @@ impl Session {
                 syntax if is_planned_whole(syntax) => self.query(call, is_alone, sink).await?,
                 _ => Box::pin(self.utility(call, is_alone, sink)).await?,
             };
-            // They travel beside the commit.
+            // Unused numbers of sequences travel back beside the commit.
             self.context.give_back_numbers();
             if call.is_last && self.status == Status::Idle {
                 self.commit().await?;
@@ -105,9 +105,7 @@ impl Session {
             Ok(completion)
         };
         let done = done.await;
-        if self.context.give_back_numbers() {
-            Box::pin(self.context.settle_numbers()).await;
-        }
+        self.context.settle_numbers().await;
         if !self.context.locks.are_none() {
             Box::pin(self.end_advisory_statement(done.as_ref().err())).await;
         }
