@@ -10,6 +10,7 @@
 
 mod object;
 mod oids;
+mod operator_class;
 mod password;
 pub mod release_0_3;
 pub mod system;
@@ -26,6 +27,7 @@ use types::{Collation, Error, Result, code};
 
 pub use object::*;
 pub use oids::*;
+pub use operator_class::OperatorClass;
 pub use password::Verifier;
 
 pub const CATALOG: TableId = TableId::CATALOG;

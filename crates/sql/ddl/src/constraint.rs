@@ -377,14 +377,6 @@ fn index_key(
     method: IndexMethod,
     element: &ast::IndexElem,
 ) -> Result<IndexKey> {
-    let operator_class = strings(&element.opclass)?.pop().map(str::to_owned);
-    let is_known = |class: &str| match method {
-        IndexMethod::Gin => ["jsonb_ops", "jsonb_path_ops", "array_ops"].contains(&class),
-        _ => class.ends_with("_pattern_ops") || is_default_operator_class(class),
-    };
-    if let Some(class) = operator_class.as_ref().filter(|class| !is_known(class)) {
-        return Err(Error::unsupported(format_args!("operator class {class}")));
-    }
     let source = match element.expr.as_deref() {
         None => KeySource::Column(table.place_of(&element.name)?),
         Some(expr @ ast::Node { node: Some(Syntax::ColumnRef(_)) }) => {
@@ -392,17 +384,24 @@ fn index_key(
         }
         Some(expr) => KeySource::Expression(draft(expr)?),
     };
-    if let (IndexMethod::Gin, KeySource::Column(place)) = (method, &source)
-        && let ty = table.columns[*place].ty
-        && ty != types::Type::JSONB
-        && ty.element().is_none()
-        && editor.catalog.extension("btree_gin").is_none()
-    {
-        let message = format!("data type {ty} has no default operator class for access method \"gin\"");
-        return Err(Error::new(code::UNDEFINED_OBJECT, message));
+    let key_type = match &source {
+        KeySource::Column(place) => Some(table.columns[*place].ty),
+        // An error in the expression is reported when its draft is resolved.
+        KeySource::Expression(_) => {
+            let value = editor
+                .binder()
+                .over_table(table)
+                .row_expression("index expression", required(&element.expr)?);
+            value.ok().map(|value| value.ty).filter(|ty| *ty != types::Type::UNKNOWN)
+        }
+    };
+    let mut operator_class = strings(&element.opclass)?.pop();
+    if let Some(ty) = key_type {
+        let class = editor.catalog.operator_class(method, ty, operator_class)?;
+        // Naming the default is the same as naming none.
+        operator_class
+            .take_if(|_| editor.catalog.operator_class(method, ty, None).is_ok_and(|it| it.oid == class.oid));
     }
-    // Naming the default is the same as naming none.
-    let operator_class = operator_class.filter(|class| !is_default_operator_class(class));
     let ty = if let KeySource::Column(place) = source { table.columns[place].ty } else { types::Type::TEXT };
     let collation =
         if element.collation.is_empty() { None } else { collation_named(&element.collation, ty)? };
@@ -411,13 +410,7 @@ fn index_key(
         source,
         descending,
         nulls_first: nulls_first(element.nulls_ordering(), descending),
-        operator_class,
+        operator_class: operator_class.map(str::to_owned),
         collation,
     })
-}
-
-fn is_default_operator_class(class: &str) -> bool {
-    class
-        .strip_suffix("_ops")
-        .is_some_and(|ty| ty == "array" || ty == "enum" || types::Type::from_name(ty).is_some())
 }

@@ -163,10 +163,11 @@ impl CatalogView<'_> {
             text.extend(
                 key.collation.map(|collation| format!(" COLLATE {}", quote_identifier(&collation.name()))),
             );
-            clause(
-                &mut text,
-                key.operator_class.is_some(),
-                key.operator_class.as_deref().unwrap_or_default(),
+            let class = key.operator_class.as_ref().and_then(|_| self.operator_class(table, index, key));
+            text.extend(
+                class
+                    .filter(|class| key.operator_class.as_deref() == Some(class.name))
+                    .map(|class| format!(" {}", class.name)),
             );
             clause(&mut text, key.descending, "DESC");
             clause(

@@ -9,6 +9,7 @@ mod dependencies;
 mod information_schema;
 mod inquiries;
 mod names;
+mod operator_classes;
 mod outline;
 mod pg_catalog;
 mod privileges;

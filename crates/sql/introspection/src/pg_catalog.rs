@@ -22,15 +22,7 @@ pub const PG_REWRITE: Oid = 2618;
 pub const PG_EXTENSION: Oid = 3079;
 const PLPGSQL_EXTENSION: Oid = 13_500;
 const HEAP: Oid = 2;
-const BTREE: Oid = 403;
 const DEFAULT_COLLATION: Oid = 100;
-/// The first stands for every type's default.
-const OPERATOR_CLASSES: [(Oid, &str); 4] = [
-    (1978, "default_ops"),
-    (4217, "text_pattern_ops"),
-    (4218, "varchar_pattern_ops"),
-    (4219, "bpchar_pattern_ops"),
-];
 /// Defaults and enum labels have no oids of their own, so they are counted from here.
 const FIRST_COUNTED: Oid = 1 << 31;
 
@@ -149,7 +141,9 @@ impl CatalogView<'_> {
         match rows.table.name {
             "pg_am" => {
                 row!(rows; oid: HEAP, amname: "heap", amtype: "t");
-                IndexMethod::ALL.into_iter().for_each(|(_, name, oid)| row!(rows; oid: oid, amname: name, amtype: "i"));
+                IndexMethod::ALL
+                    .into_iter()
+                    .for_each(|(_, name, oid)| row!(rows; oid: oid, amname: name, amtype: "i"));
             }
             "pg_collation" => {
                 row!(rows; oid: DEFAULT_COLLATION, collname: "default", collprovider: "d");
@@ -157,18 +151,20 @@ impl CatalogView<'_> {
                     row!(rows; oid: collation_oid(&name), collname: name.as_str());
                     match name.strip_suffix("-x-icu") {
                         Some(locale) => row!(rows + collprovider: "i", colliculocale: locale),
-                        None => row!(rows + collprovider: "c", collcollate: name.as_str(), collctype: name.as_str()),
+                        None => {
+                            row!(rows + collprovider: "c", collcollate: name.as_str(), collctype: name.as_str())
+                        }
                     }
                 }
             }
-            "pg_opclass" => OPERATOR_CLASSES.into_iter().for_each(|(oid, name)| {
-                row!(rows; oid: oid, opcmethod: BTREE, opcname: name, opcnamespace: PG_CATALOG, opcowner: FOUNDER,
-                    opcdefault: oid == OPERATOR_CLASSES[0].0);
-            }),
+            "pg_opclass" => self.pg_opclass(rows),
+            "pg_opfamily" => self.pg_opfamily(rows),
             "pg_proc" => PROCEDURES
                 .into_iter()
                 .for_each(|(oid, name)| row!(rows; oid: oid, proname: name, prokind: "f")),
-            "pg_tablespace" => row!(rows; oid: super::TABLESPACE.0, spcname: super::TABLESPACE.1, spcowner: FOUNDER),
+            "pg_tablespace" => {
+                row!(rows; oid: super::TABLESPACE.0, spcname: super::TABLESPACE.1, spcowner: FOUNDER)
+            }
             _ => {}
         }
     }
@@ -457,12 +453,14 @@ fn pg_index(catalog_view: &CatalogView, table: &Table, index: &Index, rows: &mut
         }
         KeySource::Expression(_) => collation(Type::VOID, key.collation),
     });
+    let classes =
+        index.keys.iter().map(|key| catalog_view.operator_class(table, index, key).map_or(0, |it| it.oid));
     let each_key = |value: fn(&IndexKey) -> Oid| index.keys.iter().map(value).collect::<Value>();
     row!(rows; indexrelid: index.oid, indrelid: table.oid, indnatts: attributes.len() as i64,
         indnkeyatts: index.keys.len() as i64, indisunique: index.is_unique(), indnullsnotdistinct: !index.nulls_distinct,
         indisprimary: index.kind == IndexKind::PrimaryKey, indisvalid: index.ready, indkey: Value::from_iter(attributes),
         indisclustered: index.options.is_clustered, indcollation: Value::from_iter(collations),
-        indclass: each_key(operator_class),
+        indclass: Value::from_iter(classes),
         indoption: each_key(|key| u32::from(key.descending) | u32::from(key.nulls_first) << 1),
         indexprs: (!expressions.is_empty()).then(|| expressions.join(", ")),
         indpred: index.predicate.as_ref().map(|sql| catalog_view.condition(table, sql, false)));
@@ -472,11 +470,6 @@ fn pg_index(catalog_view: &CatalogView, table: &Table, index: &Index, rows: &mut
 fn parameters(options: &Options) -> Value {
     let each = options.parameters.iter().map(|(name, value)| format!("{name}={value}"));
     if options.parameters.is_empty() { Value::Null } else { each.collect() }
-}
-
-fn operator_class(key: &IndexKey) -> Oid {
-    let named = OPERATOR_CLASSES.iter().find(|class| key.operator_class.as_deref() == Some(class.1));
-    named.unwrap_or(&OPERATOR_CLASSES[0]).0
 }
 
 fn pg_sequence(sequence: &Sequence, rows: &mut Rows) {

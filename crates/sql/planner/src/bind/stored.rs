@@ -268,7 +268,7 @@ impl Binder<'_> {
             check_comparable(value.ty)?;
             let collation = match key.collation {
                 // The operator classes for patterns order by bytes.
-                _ if key.operator_class.is_some() => None,
+                _ if key.operator_class.as_ref().is_some_and(|it| it.ends_with("_pattern_ops")) => None,
                 // So it serves equality, but no order other than that of the bytes.
                 _ if super::collation::is_jsonb(value.ty) => None,
                 Some(collation) => collation.if_it_orders(),

@@ -1,0 +1,114 @@
+//! Operator classes, under PostgreSQL's names. Tools read them from the catalog and write them into the schemas that they make.
+//!
+//! Only the classes for patterns change how an index works here. An index key stores a class only if it is not the default.
+
+use std::sync::LazyLock;
+
+use types::{Category, Error, Result, Type, code};
+
+use crate::{Catalog, IndexMethod, Oid};
+
+/// The classes from this oid on exist only where [`GIN_EXTENSION`] is installed.
+const FIRST_OF_EXTENSION: Oid = 12_900;
+const GIN_EXTENSION: &str = "btree_gin";
+
+pub struct OperatorClass {
+    pub method: IndexMethod,
+    pub name: &'static str,
+    pub oid: Oid,
+    pub input: Type,
+    /// `opckeytype`.
+    pub stored_type: Oid,
+    pub family: (Oid, &'static str),
+    pub is_default: bool,
+}
+
+static ALL: LazyLock<Vec<OperatorClass>> = LazyLock::new(|| {
+    let lines = include_str!("operator_classes.txt").lines().filter(|line| !line.starts_with('#'));
+    lines
+        .map(|line| OperatorClass::parse(line).unwrap_or_else(|| panic!("{line:?} is no operator class")))
+        .collect()
+});
+
+impl OperatorClass {
+    fn parse(line: &'static str) -> Option<OperatorClass> {
+        let [method, name, oid, input, stored_type, family, family_name, is_default] =
+            Vec::from_iter(line.split(' ')).try_into().ok()?;
+        Some(OperatorClass {
+            method: IndexMethod::ALL.iter().find(|it| it.1 == method)?.0,
+            name,
+            oid: oid.parse().ok()?,
+            input: Type::from_oid(input.parse().ok()?)?,
+            stored_type: stored_type.parse().ok()?,
+            family: (family.parse().ok()?, family_name),
+            is_default: is_default == "t",
+        })
+    }
+
+    /// A class also takes the types that PostgreSQL casts to its own implicitly and without a change of representation.
+    fn accepts(&self, ty: Type) -> bool {
+        const OIDS: [Type; 6] = [
+            Type::REGPROC,
+            Type::REGPROCEDURE,
+            Type::REGCLASS,
+            Type::REGTYPE,
+            Type::REGNAMESPACE,
+            Type::REGROLE,
+        ];
+        ty == self.input
+            || match self.input {
+                Type::ANYARRAY => ty.category() == Category::Array,
+                Type::ANYENUM => ty.category() == Category::Enumeration,
+                Type::ANYRANGE => Type::RANGES.iter().any(|[_, range, _]| ty == *range),
+                Type::ANYMULTIRANGE => Type::RANGES.iter().any(|[.., multirange]| ty == *multirange),
+                Type::RECORD => ty.is_record(),
+                Type::TEXT | Type::VARCHAR | Type::BPCHAR => matches!(ty, Type::TEXT | Type::VARCHAR),
+                Type::BIT | Type::VARBIT => ty.category() == Category::BitString,
+                Type::OID => ty == Type::INT4 || OIDS.contains(&ty),
+                _ => false,
+            }
+    }
+}
+
+impl Catalog {
+    /// Each with the oid of its schema.
+    pub fn operator_classes(&self) -> impl Iterator<Item = (&'static OperatorClass, Oid)> {
+        let extension =
+            std::cell::LazyCell::new(|| self.extension(GIN_EXTENSION).map(|(schema, _)| schema.oid));
+        ALL.iter().filter_map(move |class| {
+            Some((
+                class,
+                if class.oid < FIRST_OF_EXTENSION { crate::system::PG_CATALOG } else { (*extension)? },
+            ))
+        })
+    }
+
+    /// The class of an index key of the type `ty`: the one that is `declared`, or else the default.
+    pub fn operator_class(
+        &self,
+        method: IndexMethod,
+        ty: Type,
+        declared: Option<&str>,
+    ) -> Result<&'static OperatorClass> {
+        let exists = |class: &&OperatorClass| {
+            class.oid < FIRST_OF_EXTENSION || self.extension(GIN_EXTENSION).is_some()
+        };
+        let (classes, method) = (ALL.iter().filter(move |class| class.method == method), method.name());
+        let undefined = |message: String| {
+            Error::new(code::UNDEFINED_OBJECT, format!("{message} for access method \"{method}\""))
+        };
+        let Some(name) = declared else {
+            let defaults = classes.filter(|class| class.is_default && class.accepts(ty)).filter(exists);
+            let closest = defaults.min_by_key(|class| (class.input != ty, class.input != Type::TEXT));
+            return closest.ok_or_else(|| undefined(format!("data type {ty} has no default operator class")));
+        };
+        match classes.filter(|class| class.name == name).find(exists) {
+            Some(class) if class.accepts(ty) => Ok(class),
+            Some(_) => {
+                let message = format!("operator class \"{name}\" does not accept data type {ty}");
+                Err(Error::new(code::DATATYPE_MISMATCH, message))
+            }
+            None => Err(undefined(format!("operator class \"{name}\" does not exist"))),
+        }
+    }
+}

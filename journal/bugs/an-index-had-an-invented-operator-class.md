@@ -1,0 +1,19 @@
+# An index had an invented operator class
+
+## How it showed
+
+`pg_index.indclass` led to `default_ops`, and tools that read a schema copied that name into statements which no server takes. `jsonb_path_ops` was lost in the same way.
+
+## Cause
+
+`pg_opclass` had one row for all defaults. `CREATE INDEX` judged a class by the ending of its name, so it took `no_pattern_ops` and `int4_ops` on any type, forgot `varchar_ops`, and refused `range_ops`.
+
+## Fix
+
+The catalog has PostgreSQL 15's classes for our types and methods, in `operator_classes.txt`. One function chooses a key's class, for `CREATE INDEX`, `indclass` and the definition.
+A key still stores only a class that is not the default, so no stored form changes, and the default follows a column's type.
+An older index whose method has no class for its type shows that of a B-tree, which is what it is built as.
+
+## Tests
+
+`tests/bugs/queries/an_index_has_its_real_operator_class_in_the_catalog.py`, and the script `operator_classes.sql`, which has PostgreSQL's answers for 34 types under four methods.
