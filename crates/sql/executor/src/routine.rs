@@ -4,7 +4,9 @@
 //! limits, and when the statement is run again, so is the call, from its start.
 
 mod activation;
+mod check_schema;
 mod code;
+mod dry_run;
 mod exception;
 mod fetch;
 mod interpret;
@@ -15,7 +17,7 @@ pub(crate) mod trigger;
 
 use std::rc::Rc;
 
-use catalog::{Object, Timing};
+use catalog::{Event, Object, Table, Timing, Trigger};
 use context::failure::Outcome;
 use planner::bind::row_type;
 use planner::plan::{Callee, OutputColumn};
@@ -79,7 +81,8 @@ impl Execution<'_> {
             code.row_type.get_or_init(|| row_type(&Object::Table(table.clone())).unwrap_or_default());
         let decides = trigger.timing == Timing::Before && trigger.for_each_row;
         let mut activation = Activation::new(self, &code, decides.then(|| fields.clone()));
-        declare_trigger_variables(&mut activation, firing, fields, catalog.schema_name(table.schema));
+        let (event, rows) = (firing.operation.event, [firing.new, firing.old]);
+        declare_trigger_variables(&mut activation, table, trigger, event, rows, fields);
         self.is_in_trigger.set(true);
         let results = self.run_activation(activation).await;
         self.is_in_trigger.set(false);
@@ -122,12 +125,13 @@ const TRIGGER_VARIABLES: [&str; 12] = [
 
 fn declare_trigger_variables(
     activation: &mut Activation,
-    firing: Firing,
+    table: &Table,
+    trigger: &Trigger,
+    event: Event,
+    [new, old]: [Option<&[Value]>; 2],
     fields: &Rc<[OutputColumn]>,
-    schema: &str,
 ) {
-    let Firing { operation, trigger, old, new } = firing;
-    let table = &operation.layout.table;
+    let catalog = activation.caller.context.catalog();
     let (rows, others) = TRIGGER_VARIABLES.split_at(2);
     for (name, row) in rows.iter().zip([new, old]) {
         let row = row.map(|row| record(fields, table.visible().map(|(place, _)| row[place].clone())));
@@ -138,11 +142,11 @@ fn declare_trigger_variables(
         (Type::NAME, trigger.name.as_str().into()),
         (Type::TEXT, trigger.timing.word().into()),
         (Type::TEXT, if trigger.for_each_row { "ROW" } else { "STATEMENT" }.into()),
-        (Type::TEXT, operation.event.word().into()),
+        (Type::TEXT, event.word().into()),
         (Type::OID, table.oid.into()),
         (Type::NAME, table.name.as_str().into()),
         (Type::NAME, table.name.as_str().into()),
-        (Type::NAME, schema.into()),
+        (Type::NAME, catalog.schema_name(table.schema).into()),
         (Type::INT4, (trigger.arguments.len() as i64).into()),
         (
             Type::TEXT.array().unwrap_or(Type::TEXT),

@@ -238,6 +238,22 @@ impl<'a> Tokens<'a> {
         })
     }
 
+    /// The name and the whole text of each call of a function, in text that [`crate::statement_text`] has written.
+    /// That puts a space between a table and its columns, and none between a function and its arguments.
+    pub fn calls(&self) -> impl Iterator<Item = (&'a str, &'a str)> {
+        let is_call = |&at: &usize| {
+            self.is(at + 1, Token::Ascii40)
+                && self.tokens[at].end == self.tokens[at + 1].start
+                // What follows these is an alias, a type, or a function of some schema.
+                && ![Token::Ascii41, Token::As, Token::With, Token::Recursive, Token::Typecast, Token::Ascii46]
+                    .contains(&self.tokens[at - 1].token())
+        };
+        let text = |first: usize, last: usize| {
+            &self.text[self.tokens[first].start as usize..self.tokens[last].end as usize]
+        };
+        (1..self.tokens.len()).filter(is_call).map(move |at| (text(at, at), text(at, self.last_of_list(at))))
+    }
+
     /// Every token that could be an identifier, as one.
     pub fn words(&self) -> BTreeSet<String> {
         let texts = self.tokens.iter().map(|token| &self.text[token.start as usize..token.end as usize]);

@@ -8,6 +8,7 @@ mod counter;
 mod cte;
 mod declared;
 mod domain;
+mod dry_run;
 mod expression;
 mod former;
 mod from;
@@ -48,6 +49,7 @@ use parser::{Syntax, unsupported};
 use types::{Environment, Error, NO_MODIFIER, Result, Text, Type, code};
 
 pub use self::collation::collation_named;
+pub use self::dry_run::DryRun;
 pub use self::former::resolve_former_sql;
 pub use self::print::Subject;
 pub use self::query::{column_name, nulls_first};

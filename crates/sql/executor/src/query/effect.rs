@@ -71,6 +71,7 @@ impl Execution<'_> {
                     context::sequence::Drawer { program: self.program, is_in_routine: self.caller.is_some() };
                 context::sequence::call(context, self.transaction, effect, arguments, drawer).await?
             }
+            Effect::CheckSchema => Box::pin(self.check_schema()).await?,
             Effect::QueueUsage => {
                 Box::pin(context.notification_queue_usage(self.transaction.snapshot().await?)).await.into()
             }

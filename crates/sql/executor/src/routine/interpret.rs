@@ -41,6 +41,10 @@ enum Rounds<'a> {
     },
 }
 
+pub fn check_element_targets(targets: &[Target]) -> Result<()> {
+    refuse([(targets.len() > 1, "FOREACH with several variables")])
+}
+
 impl<'a> Activation<'a> {
     pub async fn run_body(&mut self, body: &'a Body) -> Outcome<()> {
         let routine = &self.code.routine;
@@ -73,7 +77,7 @@ impl<'a> Activation<'a> {
         })
     }
 
-    async fn declare_variable(&mut self, declaration: &Declaration) -> Outcome<()> {
+    pub async fn declare_variable(&mut self, declaration: &Declaration) -> Outcome<()> {
         match declaration {
             Declaration::Alias { name, of } => {
                 let Reference { variable, field } = self.find(of)?;
@@ -141,8 +145,7 @@ impl<'a> Activation<'a> {
                 self.assign(target, given)?;
             }
             Action::Assign { target, subscript: Some(subscript), value } => {
-                let is_json = self.scope().type_of(self.find(target)?).0 == Type::JSONB;
-                refuse([(is_json, "assigning to a subscript of a jsonb variable")])?;
+                self.check_subscripted(target)?;
                 let (index, value) =
                     (self.evaluate_as(subscript, Type::INT4).await?, self.evaluate(value).await?);
                 self.assign_element(self.find(target)?, &index, value)?;
@@ -257,7 +260,7 @@ impl<'a> Activation<'a> {
                         format!("FOREACH expression must yield an array, not {ty}"),
                     )
                 })?;
-                refuse([(targets.len() > 1, "FOREACH with several variables")])?;
+                check_element_targets(targets)?;
                 Rounds::Elements { target: &targets[0], ty: element, values: array.elements().into_iter() }
             }
         })
@@ -330,6 +333,11 @@ impl<'a> Activation<'a> {
         }
         self.note_count(count, true);
         Ok(rows.into_iter().try_for_each(|row| self.give_row(&columns, row))?)
+    }
+
+    pub fn check_subscripted(&self, target: &Target) -> Result<()> {
+        let is_json = self.scope().type_of(self.find(target)?).0 == Type::JSONB;
+        refuse([(is_json, "assigning to a subscript of a jsonb variable")])
     }
 
     fn assign_element(&mut self, reference: Reference, index: &Value, given: Typed) -> Result<()> {

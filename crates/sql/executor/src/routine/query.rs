@@ -58,7 +58,7 @@ impl Dynamic {
 }
 
 /// Our refusal of a statement over whose rows PostgreSQL would loop.
-fn unfit_for_loop(statement: &Syntax) -> Option<Error> {
+pub fn unfit_for_loop(statement: &Syntax) -> Option<Error> {
     use Syntax::*;
     matches!(statement, ExplainStmt(_) | VariableShowStmt(_) | FetchStmt(_) | ExecuteStmt(_))
         .then(|| parser::unsupported(statement))
@@ -396,9 +396,8 @@ impl<'a> Activation<'a> {
         Ok(Answer { columns: program.columns.clone(), rows, count })
     }
 
-    /// A change of schema or of a setting, which is the session's to make.
-    async fn run_utility(&self, statement: &Syntax) -> Outcome<Answer> {
-        let Execution { context, transaction, .. } = *self.caller;
+    /// As [`Self::admit`], for a statement that has no plan.
+    pub fn admit_utility(&self, statement: &Syntax) -> Result<()> {
         self.require_volatile("this statement")?;
         let is_setting = matches!(
             statement,
@@ -408,7 +407,13 @@ impl<'a> Activation<'a> {
                 | Syntax::UnlistenStmt(_)
         );
         let is_in_trigger = self.caller.lineage().any(|execution| execution.is_in_trigger.get());
-        parser::refuse([(is_in_trigger && !is_setting, "a change of schema in a trigger")])?;
+        parser::refuse([(is_in_trigger && !is_setting, "a change of schema in a trigger")])
+    }
+
+    /// A change of schema or of a setting, which is the session's to make.
+    pub async fn run_utility(&self, statement: &Syntax) -> Outcome<Answer> {
+        let Execution { context, transaction, .. } = *self.caller;
+        self.admit_utility(statement)?;
         self.caller.write_early(None).await?;
         let count = (context.run_utility)(context, transaction, statement).await?;
         self.caller.require_same_tables()?;

@@ -50,6 +50,7 @@ const EFFECTS: &[(&str, Effect, &[Type], usize, Type)] = &[
     ("pg_sleep", Effect::Sleep, &[Type::FLOAT8], 1, Type::VOID),
     ("pg_notify", Effect::Notify, &[Type::TEXT, Type::TEXT], 2, Type::VOID),
     ("pg_notification_queue_usage", Effect::QueueUsage, &[], 0, Type::FLOAT8),
+    ("ledgerline_check_schema", Effect::CheckSchema, &[], 0, Type::JSONB),
 ];
 
 /// Each names its lock by one bigint or two integers.
@@ -306,6 +307,11 @@ impl Binder<'_> {
             let result = result.array().filter(|_| effect == Effect::BlockingPids).unwrap_or(result);
             self.has_effects = true;
             self.notifies |= effect == Effect::Notify;
+            if effect == Effect::CheckSchema {
+                // It tries out the routines' changes of schema, so its statement must be run as a `DO` is.
+                let block = catalog::Routine::new(name, catalog::Language::PlPgSql, String::new());
+                self.callees.borrow_mut().push(Rc::new(block));
+            }
             return Ok(Expr::new(Op::Effect(effect), arguments, result));
         }
         if let ("pg_database_size" | "pg_tablespace_size", [given]) = (name, &arguments[..]) {

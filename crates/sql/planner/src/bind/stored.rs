@@ -61,6 +61,12 @@ impl Binder<'_> {
     }
 
     pub(super) fn bind_part(&self, object: &Object, holder: Holder) -> Result<()> {
+        self.expressions_of(object, holder).map(drop)
+    }
+
+    /// Binds a part of an object, and returns its expressions. A view's query is not among those.
+    pub(super) fn expressions_of(&self, object: &Object, holder: Holder) -> Result<Vec<Expr>> {
+        let one = |value: Expr| vec![value];
         // The rights that a default or a view needs are asked for whenever it is used.
         let unrestricted = || Binder { stored_depth: 0, ..self.for_stored().unrestricted() };
         match (object, holder) {
@@ -70,38 +76,40 @@ impl Binder<'_> {
                 let value = self.over_table(table).generation(table, &table.columns[place])?;
                 // Every update computes the column again, perhaps in another time zone.
                 let varies = !self.is_lenient() && value.volatility() != Volatility::Immutable;
-                refuse([(varies, "a generated column whose conversion to its type depends on the session")])
+                refuse([(varies, "a generated column whose conversion to its type depends on the session")])?;
+                Ok(one(value))
             }
             (Object::Table(table), Holder::Default(place)) => {
-                unrestricted().default_value(table, &table.columns[place]).map(drop)
+                unrestricted().default_value(table, &table.columns[place]).map(one)
             }
             (Object::Table(table), Holder::Check(oid)) => {
                 let check = table.checks.iter().find(|check| check.oid == oid).ok_or_else(malformed)?;
-                self.over_table(table).check(&check.expression).map(drop)
+                self.over_table(table).check(&check.expression).map(one)
             }
             (Object::Table(table), Holder::Index(oid)) => {
                 let index = table.indexes.iter().find(|index| index.oid == oid).ok_or_else(malformed)?;
-                self.over_table(table).index_layout(table, index).map(drop)
+                self.over_table(table).index_layout(table, index).map(|it| [it.keys, it.predicate].concat())
             }
             (Object::Table(table), Holder::Trigger(oid)) => {
                 let trigger =
                     table.triggers.iter().find(|trigger| trigger.oid == oid).ok_or_else(malformed)?;
-                self.trigger_condition(table, trigger).map(drop)
+                self.trigger_condition(table, trigger).map(Vec::from_iter)
             }
             (Object::View(view), _) => {
                 let outputs = unrestricted().view(view)?.outputs;
                 let is_alike = outputs.iter().map(|it| it.value.ty).eq(view.columns.iter().map(|it| it.ty));
-                refuse([(!is_alike && !self.is_lenient(), "changing the columns that a view shows")])
+                refuse([(!is_alike && !self.is_lenient(), "changing the columns that a view shows")])?;
+                Ok(Vec::new())
             }
             (Object::Type(ty), _) if let Some(domain) = ty.domain() => {
                 let table = super::domain::as_table(ty, domain);
                 match domain.checks.iter().find(|check| holder == Holder::Check(check.oid)) {
-                    Some(check) => self.over_table(&table).check(&check.expression).map(drop),
-                    None => unrestricted().default_value(&table, &domain.base).map(drop),
+                    Some(check) => self.over_table(&table).check(&check.expression).map(one),
+                    None => unrestricted().default_value(&table, &domain.base).map(one),
                 }
             }
             (Object::Routine(routine), Holder::Default(place)) => {
-                unrestricted().default_argument(&routine.parameters[place]).map(drop)
+                unrestricted().default_argument(&routine.parameters[place]).map(one)
             }
             _ => Err(malformed()),
         }

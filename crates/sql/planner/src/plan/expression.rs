@@ -146,6 +146,7 @@ pub enum Effect {
     DropSlot,
     Notify,
     QueueUsage,
+    CheckSchema,
     /// The hidden key of a table that has no primary key.
     RowId,
 }
