@@ -6,6 +6,7 @@
 //! copies it again, and no further change is applied while that table can be read.
 
 mod batch;
+mod generated;
 mod partitions;
 
 use std::cell::Cell;
@@ -19,12 +20,13 @@ use client::replication::{Action, Field, Lsn, Message, Relation, Stream};
 use tokio::sync::mpsc;
 
 use self::batch::{Batch, Shape, Unfollowable};
+use self::generated::GeneratedColumns;
 use self::partitions::Layout;
 use crate::files::{self, Files, Moment};
-use crate::source::{self, Table};
+use crate::source::Table;
 use crate::sql::{self, literal, qualified};
 use crate::state::{self, State};
-use crate::target;
+use crate::{publication, target};
 
 /// Each confirmation asks for a keepalive, which tells how far a source with nothing to send has got.
 const CONFIRM_EVERY: Duration = Duration::from_millis(100);
@@ -99,6 +101,7 @@ struct Described {
     shape: Option<Rc<Shape>>,
     /// Only a partition has one.
     layout: Option<Layout>,
+    generated: GeneratedColumns,
 }
 
 /// The receiving end of the queue, and what is known of the stream so far.
@@ -289,8 +292,14 @@ impl Follower<'_> {
                 self.unfollowed(table, "it has been rewritten, or has gained or lost a partition's rows")
             );
         }
+        let followed = self.followed().map(|(oid, _)| oid);
+        if let Some(table) = publication::missing_from(source, self.publication, followed).await?.pop() {
+            return Err(
+                self.unfollowed(table, "it or a partition has been without a replica identity to publish")
+            );
+        }
         let added = now.iter().filter(|(oid, file)| file.holds_rows() && !self.files.contains_key(oid));
-        source::keep_logged(source, self.publication, added.map(|(oid, _)| *oid)).await?;
+        publication::keep_logged(source, self.publication, added.map(|(oid, _)| *oid)).await?;
         // What is gone or set aside is remembered, because the stream may yet name it.
         let mut files = self.files.clone();
         files.extend(std::mem::take(&mut self.new_partitions).into_iter().chain(now));
@@ -335,6 +344,7 @@ impl Follower<'_> {
             }
             Message::Row { relation, action, mut old, mut new } => {
                 let Some((described, shape)) = self.begin_change(relation, batch)? else { return Ok(()) };
+                old.iter_mut().chain(&mut new).for_each(|row| described.generated.remove_from(row));
                 if let Some(layout) = &described.layout {
                     if !layout.identifies_rows && !matches!(action, Action::Insert) {
                         return Err(
@@ -364,11 +374,16 @@ impl Follower<'_> {
             return Ok(None);
         };
         let (carried, now) = (self.carried[&table], self.tables.iter().find(|it| it.oid == table));
+        let generated = GeneratedColumns::of(source, &relation).await?;
+        if table == relation.id && generated.are_in_key_of(&relation) {
+            return Err(self.unfollowed(table, "its key has a generated column"));
+        }
+        generated.remove_from(&mut relation.columns);
         if table == relation.id {
             let name = qualified(&relation.schema, &relation.name);
             let shape = Shape::new(carried, now.map_or(&[], |it| &it.primary_key), &relation).named(&name);
             let shape = (!self.is_anothers(&name, table)).then(|| Rc::new(shape));
-            return Ok(Some(Described { table, shape, layout: None }));
+            return Ok(Some(Described { table, shape, layout: None, generated }));
         }
         if partitions::generates_alone(source, relation.id, table).await? {
             return Err(self.unfollowed(table, "only a partition generates one of its columns"));
@@ -381,7 +396,12 @@ impl Follower<'_> {
         }
         let key = now.map_or(&[][..], |it| &it.key);
         let layout = Some(Layout::new(&mut relation, key));
-        Ok(Some(Described { table, shape: Some(Rc::new(Shape::new(carried, key, &relation))), layout }))
+        Ok(Some(Described {
+            table,
+            shape: Some(Rc::new(Shape::new(carried, key, &relation))),
+            layout,
+            generated,
+        }))
     }
 
     /// The oid of the carried table that `relation` is, or is a partition of.

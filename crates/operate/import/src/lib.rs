@@ -10,11 +10,13 @@
 //!
 //! It is a client of both sides, and must never know anything of the cluster but PostgreSQL's protocol.
 
+mod collations;
 mod compare;
 mod copy;
 mod fence;
 mod files;
 mod follow;
+mod publication;
 mod schema;
 mod source;
 mod sql;

@@ -1,9 +1,10 @@
 //! The source's schema, as statements for the target. `pg_dump` writes them, and PostgreSQL's parser sorts them.
 //!
-//! Nothing here knows what the target supports. Each statement is tried there, in a transaction that is rolled back.
+//! Nothing here knows what the target supports. [`trial`] asks it.
 
 pub mod cascades;
 pub mod routines;
+pub mod trial;
 
 use std::collections::BTreeMap;
 
@@ -17,7 +18,7 @@ use self::cascades::Owners;
 use self::routines::Guarded;
 use crate::source::Table;
 use crate::sql::{identifier, qualified};
-use crate::{SETTINGS, fence, target};
+use crate::{SETTINGS, fence, publication};
 
 /// When a statement is run.
 #[derive(Clone, Copy, Debug, PartialEq, PartialOrd, Eq, Ord)]
@@ -36,11 +37,13 @@ pub struct Statement {
     pub text: String,
     /// The text of the statement whose foreign key this one validates.
     validates: Option<String>,
+    /// See [`trial::oid_of`].
+    creates: Option<String>,
 }
 
 impl Statement {
     fn new(stage: Stage, text: impl Into<String>) -> Statement {
-        Statement { stage, text: text.into(), validates: None }
+        Statement { stage, text: text.into(), validates: None, creates: None }
     }
 
     pub fn checksum(&self) -> String {
@@ -98,6 +101,7 @@ pub async fn dump(
     let mut pg_dump = tokio::process::Command::new("pg_dump");
     pg_dump.env("PGOPTIONS", options).env("PGAPPNAME", "ledgerline import");
     pg_dump.args(snapshot.map(|snapshot| format!("--snapshot={snapshot}")));
+    pg_dump.arg(format!("--exclude-schema={}{}", publication::PREFIX, "[0-9a-f]".repeat(8)));
     pg_dump.envs(url.environment()).args([
         "--exclude-schema=ledgerline_import",
         "--schema-only",
@@ -139,7 +143,9 @@ fn translate(dump: &str, guarded: &[Guarded], owners: &Owners) -> Result<Vec<Sta
             text = rest.trim_start();
         }
         let one = |stage| vec![Statement::new(stage, text)];
-        statements.extend(match raw.stmt.and_then(|node| node.node).context("an empty statement")? {
+        let node = raw.stmt.and_then(|node| node.node).context("an empty statement")?;
+        let creates = trial::oid_of(&node);
+        let translated = match node {
             NodeEnum::VariableSetStmt(_) | NodeEnum::SelectStmt(_) | NodeEnum::CreateStatsStmt(_) => {
                 Vec::new()
             }
@@ -163,11 +169,18 @@ fn translate(dump: &str, guarded: &[Guarded], owners: &Owners) -> Result<Vec<Sta
                 }
             },
             NodeEnum::CreateTrigStmt(trigger) if trigger.trigname == fence::TRIGGER => Vec::new(),
-            NodeEnum::CreateEventTrigStmt(trigger) if trigger.trigname == fence::TRIGGER => Vec::new(),
+            // The name of the one that closes the source begins in the same way.
+            NodeEnum::CreateEventTrigStmt(trigger) if trigger.trigname.starts_with(publication::PREFIX) => {
+                Vec::new()
+            }
+            NodeEnum::AlterEventTrigStmt(trigger) if trigger.trigname.starts_with(publication::PREFIX) => {
+                Vec::new()
+            }
             NodeEnum::CreateTrigStmt(_) => one(Stage::AtSwitch),
             NodeEnum::CommentStmt(_) => one(Stage::Afterwards),
             _ => one(Stage::BeforeCopy),
-        });
+        };
+        statements.extend(translated.into_iter().map(|it| Statement { creates: creates.clone(), ..it }));
     }
     statements.sort_by_key(|statement| statement.stage);
     Ok(statements)
@@ -196,7 +209,8 @@ fn translate_alteration(alter: &AlterTableStmt, text: &str, owners: &Owners) -> 
             }
             let key = Statement::new(Stage::AtSwitch, format!("{text} NOT VALID{change_of_owner}"));
             let text = format!("ALTER TABLE {table} VALIDATE CONSTRAINT {name}");
-            let validation = Statement { stage: Stage::Afterwards, text, validates: Some(key.text.clone()) };
+            let validation =
+                Statement { validates: Some(key.text.clone()), ..Statement::new(Stage::Afterwards, text) };
             vec![key, validation]
         }
         (_, Some(NodeEnum::Constraint(constraint))) if constraint.skip_validation => one(Stage::AtSwitch),
@@ -208,37 +222,4 @@ fn translate_alteration(alter: &AlterTableStmt, text: &str, owners: &Owners) -> 
 pub async fn begin(target: &mut Connection) -> Result<()> {
     target.run("BEGIN; SET LOCAL check_function_bodies = off").await?;
     Ok(())
-}
-
-/// Takes out the statements that the target refuses, and returns each with the reason.
-pub async fn try_out(
-    target: &mut Connection,
-    statements: &mut Vec<Statement>,
-) -> Result<Vec<(Statement, String)>> {
-    let mut refused = Vec::new();
-    begin(target).await?;
-    for statement in target::early_objects(target).await? {
-        target.run(&statement).await?;
-    }
-    for statement in std::mem::take(statements) {
-        // To try it would read the rows.
-        if let Some(key) = &statement.validates {
-            if statements.iter().any(|kept| kept.text == *key) {
-                statements.push(statement);
-            }
-            continue;
-        }
-        target.run("SAVEPOINT trial").await?;
-        match target.run(&statement.text).await {
-            Ok(_) => statements.push(statement),
-            Err(error) if error.is_retryable() || error.leaves_doubt() => return Err(error.into()),
-            Err(error) => {
-                refused.push((statement, error.to_string()));
-                target.run("ROLLBACK TO trial").await?;
-            }
-        }
-        target.run("RELEASE trial").await?;
-    }
-    target.roll_back().await?;
-    Ok(refused)
 }

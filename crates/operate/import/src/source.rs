@@ -7,6 +7,7 @@ use client::Connection;
 use client::replication::Lsn;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::publication;
 use crate::sql::{self, IS_USERS, identifier, literal, qualified};
 
 /// The advisory lock that a running importer holds in the source.
@@ -22,7 +23,7 @@ pub struct Table {
     pub oid: u32,
     /// Changes whenever rows may have come, gone or changed without a word in the stream.
     pub fingerprint: u64,
-    /// Those that are not generated. The stream has no others.
+    /// Those that are not generated. No others are copied or taken from the stream.
     pub columns: Vec<String>,
     pub generated_columns: Vec<String>,
     /// Empty unless it tells the stream's rows apart: none of it is generated, and it holds after every row.
@@ -57,6 +58,7 @@ impl Table {
 struct Columns {
     stored: Vec<String>,
     generated: Vec<String>,
+    has_virtual: bool,
     primary_key: Vec<String>,
     /// Those of its replica identity, if that is an index.
     identity: Vec<String>,
@@ -90,6 +92,7 @@ async fn columns(source: &mut Connection) -> Result<BTreeMap<String, Columns>> {
         columns.primary_key.extend((is_key == "t").then(|| name.clone()));
         columns.identity.extend((is_identity == "t").then(|| name.clone()));
         if generated.is_empty() { &mut columns.stored } else { &mut columns.generated }.push(name);
+        columns.has_virtual |= generated == "v";
         columns.definitions += &definition;
     }
     Ok(all)
@@ -152,7 +155,18 @@ pub async fn tables(source: &mut Connection) -> Result<Vec<Table>> {
             table.obstacles.push(format!("{name} is unlogged. Run: ALTER TABLE {name} SET LOGGED"));
         }
         // Publishing such a table would make the application's updates of it fail, or hide which row they changed.
-        if !has_identity && identity != "f" {
+        if own.has_virtual && (!has_identity || identity == "f" && kind == "r") {
+            // A full identity has the virtual column, which PostgreSQL cannot publish.
+            let key = if own.streamed(&own.primary_key).is_empty() {
+                "Give it a primary key that is not deferrable and has no generated column, and then run"
+            } else {
+                "Run"
+            };
+            table.obstacles.push(format!(
+                "{name} has a virtual generated column, so its changes can only be followed by a key. \
+                 {key}: ALTER TABLE {name} REPLICA IDENTITY DEFAULT"
+            ));
+        } else if !has_identity && identity != "f" {
             table.obstacles.push(format!(
                 "{name} has no primary key that its changes can be followed by. Run: ALTER TABLE {name} REPLICA IDENTITY FULL"
             ));
@@ -227,29 +241,15 @@ pub async fn obstacles(source: &mut Connection, tables: &[&Table], follows: bool
 }
 
 /// What is not carried over and is no statement of the schema, each in a sentence.
-pub async fn remarks(source: &mut Connection, target: &mut Connection) -> Result<Vec<String>> {
-    let query = "SELECT datcollate, datctype, (SELECT count(*) FROM pg_largeobject_metadata),
+pub async fn remarks(source: &mut Connection) -> Result<Vec<String>> {
+    let query = "SELECT (SELECT count(*) FROM pg_largeobject_metadata),
                         (SELECT count(*) FROM pg_db_role_setting WHERE setdatabase = d.oid)
                    FROM pg_database d WHERE datname = current_database()";
-    let [collation, letters, large_objects, settings] = sql::row(source, query).await?;
-    let query = "SELECT datcollate, datctype FROM pg_database WHERE datname = current_database()";
-    let [target_collation, target_letters] = sql::row(target, query).await?;
-    let is_ascii = |name: &str| matches!(name, "C" | "POSIX");
-    let is_by_bytes = |name: &str| name == "POSIX" || name.split('.').next() == Some("C");
+    let [large_objects, settings] = sql::row(source, query).await?;
     let remarks = [
         (
             true,
             "Roles, owners and privileges are not carried over. The user of --to will own everything.".into(),
-        ),
-        (
-            collation != target_collation && !(is_by_bytes(&collation) && is_by_bytes(&target_collation)),
-            format!("Text is sorted by {collation} in the source, and by {target_collation} in the target."),
-        ),
-        (
-            is_ascii(&letters) != is_ascii(&target_letters),
-            format!(
-                "lower() and upper() go by {letters} in the source, and by {target_letters} in the target."
-            ),
         ),
         (large_objects != "0", format!("{large_objects} large objects are not carried over.")),
         (settings != "0", "Settings made by ALTER DATABASE or ALTER ROLE are not carried over.".into()),
@@ -304,54 +304,13 @@ pub async fn release_snapshot(source: &mut Connection, name: &str) -> Result<()>
     Ok(())
 }
 
-/// Each partition is published under its own name, also one that is added later.
-pub async fn publish(source: &mut Connection, name: &str, tables: &[&String]) -> Result<()> {
-    let each_alone = sql::list(tables.iter().map(|table| format!("ONLY {table}")));
-    let members = if tables.is_empty() { String::new() } else { format!("FOR TABLE {each_alone}") };
-    source.run(&format!("CREATE PUBLICATION {name} {members}")).await?;
-    Ok(())
-}
-
-/// Lists `partitions` in the publication, so that PostgreSQL refuses to make them unlogged. To have
-/// been so for a while looks just like `VACUUM FULL`. One that is locked is left out, and then trusted in no other file.
-pub async fn keep_logged(
-    source: &mut Connection,
-    publication: &str,
-    partitions: impl Iterator<Item = u32>,
-) -> Result<()> {
-    for oid in partitions {
-        let add = format!(
-            "SET LOCAL synchronous_commit = local; SET LOCAL lock_timeout = '100ms';
-             DO $$ BEGIN EXECUTE 'ALTER PUBLICATION {publication} ADD TABLE ONLY ' || {oid}::oid::regclass;
-             EXCEPTION WHEN OTHERS THEN END $$"
-        );
-        source.run(&add).await?;
-    }
-    Ok(())
-}
-
-/// Whether an earlier release has published partitions under the names of their tables, and so without their truncations.
-pub async fn hides_partitions(source: &mut Connection, publication: &str) -> Result<bool> {
-    let condition = format!(
-        "EXISTS (SELECT FROM pg_publication p JOIN pg_publication_rel ON prpubid = p.oid
-                   JOIN pg_partitioned_table ON partrelid = prrelid WHERE pubname = {} AND pubviaroot)",
-        literal(publication)
-    );
-    sql::is_true(source, &condition).await
-}
-
 /// Removes the import's snapshot, slot and publication, whichever of them exist.
 pub async fn clean_up(source: &mut Connection, name: &str) -> Result<()> {
     release_snapshot(source, name).await?;
     let slot = format!("FROM pg_replication_slots WHERE slot_name = {}", literal(name));
     source.run(&format!("SELECT pg_terminate_backend(active_pid, 5000) {slot} AND active")).await?;
     source.run(&format!("SELECT pg_drop_replication_slot(slot_name) {slot}")).await?;
-    if sql::is_true(source, &format!("EXISTS (SELECT FROM pg_publication WHERE pubname = {})", literal(name)))
-        .await?
-    {
-        source.run(&format!("DROP PUBLICATION {name}")).await?;
-    }
-    Ok(())
+    publication::remove(source, name).await
 }
 
 /// It affects the sessions that are opened from then on, and serves for the target too.

@@ -21,8 +21,7 @@ pub fn list(items: impl IntoIterator<Item = impl AsRef<str>>) -> String {
 }
 
 /// The condition that the schema `n` is none of the system's, nor the importer's.
-pub const IS_USERS: &str =
-    "n.nspname !~ '^pg_' AND n.nspname NOT IN ('information_schema', 'ledgerline_import')";
+pub const IS_USERS: &str = "n.nspname !~ '^(pg_|information_schema$|ledgerline_import(_[0-9a-f]{8})?$)'";
 
 /// Each row's first `N` columns. NULL is the empty string.
 pub async fn rows<const N: usize>(connection: &mut Connection, sql: &str) -> Result<Vec<[String; N]>> {
@@ -43,6 +42,18 @@ pub async fn value(connection: &mut Connection, sql: &str) -> Result<String> {
 
 pub async fn is_true(connection: &mut Connection, condition: &str) -> Result<bool> {
     Ok(value(connection, &format!("SELECT {condition}")).await? == "t")
+}
+
+/// Runs `sql` within a transaction, which outlasts its failure. The inner error is the server's reason for refusing it.
+pub async fn attempt(connection: &mut Connection, sql: &str) -> Result<Result<(), client::Error>> {
+    connection.run("SAVEPOINT trial").await?;
+    let outcome = match connection.run(sql).await {
+        Ok(_) => Ok(()),
+        Err(error) if error.is_retryable() || error.leaves_doubt() => return Err(error.into()),
+        Err(error) => connection.run("ROLLBACK TO trial").await.map(|_| Err(error))?,
+    };
+    connection.run("RELEASE trial").await?;
+    Ok(outcome)
 }
 
 /// Begins a transaction that reads at a snapshot which another session has exported.

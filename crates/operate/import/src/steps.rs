@@ -10,11 +10,15 @@ use client::replication::Lsn;
 use client::{Connection, within};
 
 use crate::follow::TooLarge;
+use crate::schema::trial::Trial;
 use crate::schema::{self, Stage, Statement};
 use crate::source::{self, Table};
 use crate::sql::{self, IS_USERS, literal, qualified};
 use crate::state::{self, Carried, Phase, Request, State, Step};
-use crate::{Arguments, CONNECT_LIMIT, compare, copy, fence, files, is_passing, passing, target};
+use crate::{
+    Arguments, CONNECT_LIMIT, collations, compare, copy, fence, files, is_passing, passing, publication,
+    target,
+};
 
 const POLL: Duration = Duration::from_millis(100);
 /// The sessions of an importer that was killed take a moment to end.
@@ -80,7 +84,12 @@ impl<'a> Import<'a> {
             },
         };
         self.memory.has_seen_import.set(true);
-        if let Err(error) = self.reach_switch(&mut state).await {
+        let (name, follows) = (state.name.clone(), state.follows);
+        let switched = tokio::select! {
+            switched = self.reach_switch(&mut state) => switched,
+            never = publication::keep_updatable(arguments, &name), if follows => match never {},
+        };
+        if let Err(error) = switched {
             if !is_passing(&error) {
                 self.call_off(&state, &error).await?;
             }
@@ -169,7 +178,7 @@ impl<'a> Import<'a> {
             *state = State::reload(&mut self.target).await?;
             let reason = if start > state.position {
                 "the source's slot is ahead of the target, as after a restore".into()
-            } else if source::hides_partitions(&mut self.source, &state.name).await? {
+            } else if publication::hides_partitions(&mut self.source, &state.name).await? {
                 "an earlier release has left the truncations of partitions out of the stream".into()
             } else {
                 match self.follow_and_cut_over(state).await {
@@ -200,7 +209,8 @@ impl<'a> Import<'a> {
         let tables = source::tables(source).await?;
         let mut statements = schema::dump(source, &arguments.from, &tables, None).await?;
         let outline = schema::outline(&statements, &tables);
-        let refused = schema::try_out(target, &mut statements).await?;
+        let Trial { refused, remarks: unchecked } =
+            schema::trial::run(source, target, &mut statements).await?;
 
         schema::begin(target).await?;
         let now = statements.iter().filter(|statement| statement.stage == Stage::BeforeCopy);
@@ -213,9 +223,12 @@ impl<'a> Import<'a> {
         }
         let obstacles = source::obstacles(source, &carried, arguments.follow).await?;
         let remarks = [
-            source::remarks(source, target).await?,
+            source::remarks(source).await?,
+            collations::remarks(source, target).await?,
+            if arguments.follow { publication::remarks(source).await? } else { Vec::new() },
             schema::routines::remarks(source).await?,
             schema::cascades::remarks(source).await?,
+            unchecked,
         ]
         .concat();
         report(&carried, &remarks, &refused, &obstacles);
@@ -228,7 +241,7 @@ impl<'a> Import<'a> {
             return Ok(None);
         }
         let state = State {
-            name: format!("ledgerline_import_{:08x}", rand::random::<u32>()),
+            name: format!("{}{:08x}", publication::PREFIX, rand::random::<u32>()),
             source: identity,
             follows: arguments.follow,
             phase: Phase::Copying,
@@ -287,12 +300,12 @@ impl<'a> Import<'a> {
         source::clean_up(&mut self.source, name).await?;
         let holder = self.arguments.connect_to_source().await?;
         if state.follows {
-            source::publish(&mut self.source, name, &tables).await?;
+            publication::create(&mut self.source, name, &tables).await?;
             let all = source::tables(&mut self.source).await?;
             let partitioned = state.carried(&all).into_iter().filter(|table| table.is_partitioned);
             let parts = files::in_source(&mut self.source, partitioned.map(|table| table.oid)).await?;
             let partitions = parts.iter().filter(|(_, file)| file.holds_rows());
-            source::keep_logged(&mut self.source, name, partitions.map(|(oid, _)| *oid)).await?;
+            publication::keep_logged(&mut self.source, name, partitions.map(|(oid, _)| *oid)).await?;
         }
         let before = source::tables(&mut self.source).await?;
         let files =

@@ -82,8 +82,9 @@ pub async fn strangers_to(
     let query = format!(
         "SELECT attrelid FROM pg_attribute a JOIN pg_partitioned_table ON partrelid = attrelid WHERE attnum > 0 GROUP BY 1
          HAVING bool_and(age(a.xmin) > (SELECT age(xmin) FROM pg_publication WHERE pubname = {}))
-            AND array_agg(attname ORDER BY attname) FILTER (WHERE attgenerated = '' AND NOT attisdropped)
-                <> ARRAY(SELECT unnest(ARRAY[{}]::name[]) ORDER BY 1)",
+            AND ARRAY(SELECT unnest(ARRAY[{}]::name[]) ORDER BY 1) NOT IN (
+                array_agg(attname ORDER BY attname) FILTER (WHERE attgenerated = '' AND NOT attisdropped),
+                array_agg(attname ORDER BY attname) FILTER (WHERE attgenerated <> 'v' AND NOT attisdropped))",
         literal(publication),
         sql::list(relation.columns.iter().map(|(name, _)| literal(name)))
     );

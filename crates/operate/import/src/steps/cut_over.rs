@@ -17,7 +17,7 @@ use crate::schema::{self, Stage};
 use crate::source::{self, Table};
 use crate::sql::{self, literal};
 use crate::state::{self, Carried, Phase, Request, State, Step};
-use crate::{PROGRESS_EVERY, compare, copy, fence, files, is_passing, target};
+use crate::{PROGRESS_EVERY, compare, copy, fence, files, is_passing, publication, target};
 
 /// Writes are stopped only once the importer has caught up with a moment of the source within this time.
 const CAUGHT_UP: Duration = Duration::from_secs(1);
@@ -45,7 +45,7 @@ impl Import<'_> {
         statements.retain(|statement| statement.stage != Stage::BeforeCopy);
         // What was left out at the start stays out.
         let (known, waiting) = (state::load_outline(target).await?, state::statements(target, true).await?);
-        let mut refused = schema::try_out(target, &mut statements).await?;
+        let mut refused = schema::trial::run(source, target, &mut statements).await?.refused;
         refused.retain(|(it, _)| !known.contains_key(&it.checksum()) || waiting.contains(&it.text));
         if let Some((statement, reason)) = refused.first().filter(|_| !arguments.skip_unsupported) {
             bail!(
@@ -118,7 +118,8 @@ impl Import<'_> {
         }
         let files = files::load(&mut self.target).await?;
         let replication = self.arguments.connect_for_replication().await?;
-        let stream = replication.stream(&state.name, &state.name, state.position).await?;
+        let publications = publication::names(&mut self.source, &state.name).await?;
+        let stream = replication.stream(&state.name, &publications, state.position).await?;
         eprintln!("Following the source. To end that, run the same command with --cut-over.");
         let (request, stopped_at) = follow(stream, state, &tables, files, async |follower| {
             let request = self.follow_until_asked(follower).await?;

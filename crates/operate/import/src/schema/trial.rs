@@ -1,0 +1,265 @@
+//! Tries a schema in the target, in a transaction that is rolled back, and takes out what the target refuses.
+//!
+//! That is a statement which fails, and also an object which would fail only when it runs. The target's own
+//! `ledgerline_check_schema()` finds the latter. Leaving one out may break others, so the trial is repeated until it is clean.
+
+use anyhow::Result;
+use client::Connection;
+use pg_query::NodeEnum;
+use pg_query::protobuf::{FunctionParameterMode, Node, RangeVar};
+
+use super::{Stage, Statement, begin};
+use crate::sql::{self, identifier, literal, qualified};
+use crate::target;
+
+#[derive(Default)]
+pub struct Trial {
+    /// Each with the reason.
+    pub refused: Vec<(Statement, String)>,
+    /// What could not be checked, each in a sentence.
+    pub remarks: Vec<String>,
+}
+
+/// An element of `ledgerline_check_schema()`.
+struct Finding {
+    kind: String,
+    object: String,
+    part: String,
+    oid: String,
+    sql_state: String,
+    message: String,
+    context: String,
+}
+
+/// Leaves in `statements` what can be carried over. An object that is in the target already is only reported.
+pub async fn run(
+    source: &mut Connection,
+    target: &mut Connection,
+    statements: &mut Vec<Statement>,
+) -> Result<Trial> {
+    let mut trial = Trial::default();
+    loop {
+        begin(target).await?;
+        trial.create(target, statements).await?;
+        let mut failures = Vec::new();
+        trial.remarks.clear();
+        for finding in findings(target).await? {
+            if finding.is_targets_own(source, target).await? {
+                failures.push(finding);
+            } else if !finding.is_of_another_table()
+                && !trial.remarks.iter().any(|known| known.starts_with(&finding.remark_opening()))
+            {
+                trial.remarks.push(format!("{} {}", finding.remark_opening(), finding.reason()));
+            }
+        }
+        // A routine that inserts a row fails with the row's defaults, and is sound without them.
+        if failures.iter().any(|it| it.kind.ends_with("default")) {
+            failures.retain(|it| it.kind.ends_with("default"));
+        }
+        let has_changed = trial.leave_out(target, statements, &failures).await?;
+        target.roll_back().await?;
+        if !has_changed {
+            return Ok(trial);
+        }
+    }
+}
+
+impl Trial {
+    async fn create(&mut self, target: &mut Connection, statements: &mut Vec<Statement>) -> Result<()> {
+        for statement in target::early_objects(target).await? {
+            target.run(&statement).await?;
+        }
+        for statement in std::mem::take(statements) {
+            // To try it would read the rows.
+            if let Some(key) = &statement.validates {
+                if statements.iter().any(|kept| kept.text == *key) {
+                    statements.push(statement);
+                }
+                continue;
+            }
+            match sql::attempt(target, &statement.text).await? {
+                Ok(()) => statements.push(statement),
+                Err(error) => self.refused.push((statement, error.to_string())),
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns whether it has changed `statements`.
+    async fn leave_out(
+        &mut self,
+        target: &mut Connection,
+        statements: &mut Vec<Statement>,
+        failures: &[Finding],
+    ) -> Result<bool> {
+        let mut oids = Vec::new();
+        for statement in statements.iter().filter(|_| !failures.is_empty()) {
+            oids.push(match &statement.creates {
+                Some(oid) => sql::value(target, &format!("SELECT ({oid})::oid")).await?,
+                None => String::new(),
+            });
+        }
+        let makes_tables = statements.iter().any(|statement| statement.stage == Stage::BeforeCopy);
+        let mut has_changed = false;
+        for alike in failures.chunk_by(|a, b| (&a.oid, &a.part) == (&b.oid, &b.part)) {
+            let (failure, mut reasons) = (&alike[0], Vec::from_iter(alike.iter().map(Finding::reason)));
+            reasons.dedup();
+            let reason = format!("It would fail when it runs: {}", reasons.join("; "));
+            // A default has the oid of its table, which stays.
+            let creator =
+                oids.iter().position(|oid| *oid == failure.oid && !failure.kind.ends_with("default"));
+            if let Some(position) = creator {
+                oids.remove(position);
+                self.refused.push((statements.remove(position), reason));
+                has_changed = true;
+            } else if self.refused.iter().all(|(known, _)| known.text != failure.subject()) {
+                self.refused.push((Statement::new(Stage::BeforeCopy, failure.subject()), reason));
+                if let Some(removal) = failure.removal().filter(|_| makes_tables) {
+                    let end = statements.partition_point(|statement| statement.stage == Stage::BeforeCopy);
+                    statements.insert(end, Statement::new(Stage::BeforeCopy, removal));
+                    oids.insert(end, String::new());
+                    has_changed = true;
+                }
+            }
+        }
+        Ok(has_changed)
+    }
+}
+
+async fn findings(target: &mut Connection) -> Result<Vec<Finding>> {
+    let keys = ["kind", "object", "part", "oid", "sqlstate", "message", "context"];
+    let columns = sql::list(keys.map(|key| format!("value ->> '{key}'")));
+    let query = format!("SELECT {columns} FROM jsonb_array_elements(ledgerline_check_schema())");
+    let finding = |[kind, object, part, oid, sql_state, message, context]: [String; 7]| Finding {
+        kind,
+        object,
+        part,
+        oid,
+        sql_state,
+        message,
+        context,
+    };
+    Ok(sql::rows(target, &query).await?.into_iter().map(finding).collect())
+}
+
+impl Finding {
+    /// Whether it fails in the target and would not in the source. A name that neither side has may be a temporary table's.
+    async fn is_targets_own(&self, source: &mut Connection, target: &mut Connection) -> Result<bool> {
+        let (noun, rest) = self.message.split_once(' ').unwrap_or_default();
+        let names = match (self.sql_state.as_str(), noun) {
+            ("0A000", _) => return Ok(self.message.ends_with("not supported")),
+            ("42P01", "relation") => "SELECT relname FROM pg_class WHERE relpersistence <> 't'",
+            ("42883", "function" | "procedure") => "SELECT proname FROM pg_proc",
+            ("42883", "operator") => {
+                return has_operator(source, rest.trim_start_matches("does not exist: ")).await;
+            }
+            ("42704", "type") => "SELECT typname FROM pg_type",
+            ("42704", "collation") => "SELECT collname FROM pg_collation",
+            ("3F000", "schema") => "SELECT nspname FROM pg_namespace",
+            // A column that a newer PostgreSQL has added to its catalog.
+            ("42703", "column") => "SELECT DISTINCT attname FROM pg_attribute WHERE attrelid < 16384",
+            // Without a context, the body cannot even be parsed, or it is an expression that the source has bound.
+            _ => return Ok(self.context.is_empty()),
+        };
+        let written = rest.split(" does not exist").next().and_then(|it| it.split(" for encoding").next());
+        let written = written.and_then(|it| it.split('(').next()).unwrap_or_default();
+        let name = if noun == "collation" { written } else { written.rsplit('.').next().unwrap_or_default() };
+        let query = format!(
+            "SELECT count(*) FROM ({names}) n (name) WHERE name = {}",
+            literal(name.trim_matches('"'))
+        );
+        Ok(sql::value(source, &query).await?.parse::<u64>()? > sql::value(target, &query).await?.parse()?)
+    }
+
+    /// Several tables may share a trigger's function, which then reads a field only on those that have it.
+    fn is_of_another_table(&self) -> bool {
+        self.kind == "trigger" && self.message.contains(" has no field ")
+    }
+
+    fn subject(&self) -> String {
+        let Finding { kind, object, part, .. } = self;
+        match kind.as_str() {
+            "default" => format!("The default of {object}.{part}"),
+            "domain default" => format!("The default of the domain {object}"),
+            _ if part.is_empty() => format!("The {kind} {object}"),
+            _ => format!("The {kind} {part} of {object}"),
+        }
+    }
+
+    fn remark_opening(&self) -> String {
+        format!("{} is carried over, but only a call can show that all of it works:", self.subject())
+    }
+
+    fn reason(&self) -> String {
+        let Finding { message, context, .. } = self;
+        if context.is_empty() { message.clone() } else { format!("{message} ({context})") }
+    }
+
+    /// For a part that is created with its table or domain, the statement that drops the part alone.
+    fn removal(&self) -> Option<String> {
+        let (object, part) = (&self.object, identifier(&self.part));
+        Some(match self.kind.as_str() {
+            "default" => format!("ALTER TABLE {object} ALTER {part} DROP DEFAULT"),
+            "check" => format!("ALTER TABLE {object} DROP CONSTRAINT {part}"),
+            "domain default" => format!("ALTER DOMAIN {object} DROP DEFAULT"),
+            "domain check" => format!("ALTER DOMAIN {object} DROP CONSTRAINT {part}"),
+            _ => return None,
+        })
+    }
+}
+
+/// Whether the source has an operator for a `call` such as `text % text`. Any of an extension's or a user's is taken to fit.
+async fn has_operator(source: &mut Connection, call: &str) -> Result<bool> {
+    let condition = format!(
+        "EXISTS (SELECT FROM pg_operator, unnest(ARRAY[nullif(oprleft, 0)::regtype::text, 'unknown']) first,
+                                          unnest(ARRAY[oprright::regtype::text, 'unknown']) second
+                  WHERE oprname = ANY (string_to_array({0}, ' ')) AND (oid >= 16384 OR concat_ws(' ', first, oprname, second) = {0}))",
+        literal(call)
+    );
+    sql::is_true(source, &condition).await
+}
+
+/// An expression for the oid of what `statement` creates, if that is something which can fail when it runs.
+pub fn oid_of(statement: &NodeEnum) -> Option<String> {
+    let relation = |schema: &str, name: &str| format!("to_regclass({})", literal(&qualified(schema, name)));
+    let table = |it: &Option<RangeVar>| it.as_ref().map(|it| relation(&it.schemaname, &it.relname));
+    match statement {
+        NodeEnum::CreateStmt(create) => table(&create.relation),
+        NodeEnum::ViewStmt(create) => table(&create.view),
+        NodeEnum::IndexStmt(create) => Some(relation(&create.relation.as_ref()?.schemaname, &create.idxname)),
+        NodeEnum::CreateTrigStmt(create) => {
+            let (table, name) = (table(&create.relation)?, literal(&create.trigname));
+            Some(format!("SELECT oid FROM pg_trigger WHERE tgrelid = {table} AND tgname = {name}"))
+        }
+        NodeEnum::AlterTableStmt(alter) => {
+            let NodeEnum::AlterTableCmd(command) = alter.cmds.first()?.node.as_ref()? else { return None };
+            let NodeEnum::Constraint(added) = command.def.as_ref()?.node.as_ref()? else { return None };
+            let (table, name) = (table(&alter.relation)?, literal(&added.conname));
+            let is_check = added.raw_expr.is_some();
+            is_check.then(|| {
+                format!("SELECT oid FROM pg_constraint WHERE conrelid = {table} AND conname = {name}")
+            })
+        }
+        NodeEnum::CreateFunctionStmt(create) => {
+            let inputs = sql::list(create.parameters.iter().filter_map(input_type));
+            Some(format!("to_regprocedure({})", literal(&format!("{}({inputs})", dotted(&create.funcname)))))
+        }
+        _ => None,
+    }
+}
+
+fn input_type(parameter: &Node) -> Option<String> {
+    use FunctionParameterMode::{FuncParamOut, FuncParamTable};
+    let NodeEnum::FunctionParameter(parameter) = parameter.node.as_ref()? else { return None };
+    let ty =
+        parameter.arg_type.as_ref().filter(|_| !matches!(parameter.mode(), FuncParamOut | FuncParamTable))?;
+    Some(dotted(&ty.names) + &"[]".repeat(ty.array_bounds.len()))
+}
+
+fn dotted(names: &[Node]) -> String {
+    let quoted = |name: &Node| match &name.node {
+        Some(NodeEnum::String(name)) => Some(identifier(&name.sval)),
+        _ => None,
+    };
+    Vec::from_iter(names.iter().filter_map(quoted)).join(".")
+}
