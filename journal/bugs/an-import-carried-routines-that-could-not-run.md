@@ -35,3 +35,10 @@ The check can accuse a trigger's function that several tables share, if a column
 In `tests/bugs/import`: `the_imports_check_names_a_routine_that_will_be_refused.py` and `an_import_leaves_out_all_that_would_fail_when_it_runs.py`.
 
 The second failed on its first run (`tests/bugs/run`, no seed), by its own mistake. Its generated column called `encode(a, 'base32')`, which is an error in PostgreSQL too. It now has a pattern with a lookahead.
+Its second run found a real miss: the check passed over `LOCK TABLE`, on the wrong guess that it is never refused. It is now tried too.
+
+Called after each of 160 `CREATE` statements of seven of the SQL scripts, the check reported no failure.
+
+## Cost
+
+`--check` of 300 tables, each with a trigger and a function, took 30.5 s, against 28.8 s with the former importer, in one run each on a busy machine. Each round of leaving objects out repeats the trial.

@@ -29,6 +29,8 @@ BAD = {
     "to_date": "BEGIN PERFORM to_date(note, 'DD TMMonth YYYY') FROM orders; END",
     "constraints": "BEGIN SET CONSTRAINTS ALL DEFERRED; END",
     "system_column": "BEGIN DELETE FROM orders WHERE ctid IN (SELECT ctid FROM orders LIMIT 1); END",
+    "lock": "BEGIN LOCK orders; END",
+    "truncate": "BEGIN TRUNCATE bad_documents; END",
     "outputs": "BEGIN CALL good_procedure(n); END",
     "operator": "BEGIN PERFORM note % 'a' FROM orders; END",
     "system_view": "BEGIN PERFORM FROM pg_hba_file_rules; END",
@@ -42,7 +44,7 @@ GOOD = {
     "templates": "DECLARE f text := 'YYYY'; e text := 'hex'; BEGIN PERFORM to_char(now(), f), encode('a', e), to_char(n, 'FM990.00'), 1 / n; END",
     "recursion": "BEGIN IF n > 1 THEN PERFORM good_recursion(n - 1); END IF; END",
     "other_schema": "BEGIN PERFORM set_config('search_path', 'app', true); PERFORM FROM hidden; END",
-    "settings": "BEGIN SET LOCAL lock_timeout = '1s'; PERFORM current_setting('app.user', true), nextval('numbers'); NOTIFY a; LOCK orders; END",
+    "settings": "BEGIN SET LOCAL lock_timeout = '1s'; PERFORM current_setting('app.user', true), nextval('numbers'); NOTIFY a; LOCK orders IN ACCESS SHARE MODE; END",
     "destructive": "BEGIN IF n = 0 THEN TRUNCATE orders; DROP TABLE orders CASCADE; END IF; PERFORM FROM orders; END",
 }
 SCHEMA = """

@@ -29,6 +29,7 @@ struct Finding {
     sql_state: String,
     message: String,
     context: String,
+    hint: String,
 }
 
 /// Leaves in `statements` what can be carried over. An object that is in the target already is only reported.
@@ -127,10 +128,10 @@ impl Trial {
 }
 
 async fn findings(target: &mut Connection) -> Result<Vec<Finding>> {
-    let keys = ["kind", "object", "part", "oid", "sqlstate", "message", "context"];
+    let keys = ["kind", "object", "part", "oid", "sqlstate", "message", "context", "hint"];
     let columns = sql::list(keys.map(|key| format!("value ->> '{key}'")));
     let query = format!("SELECT {columns} FROM jsonb_array_elements(ledgerline_check_schema())");
-    let finding = |[kind, object, part, oid, sql_state, message, context]: [String; 7]| Finding {
+    let finding = |[kind, object, part, oid, sql_state, message, context, hint]: [String; 8]| Finding {
         kind,
         object,
         part,
@@ -138,6 +139,7 @@ async fn findings(target: &mut Connection) -> Result<Vec<Finding>> {
         sql_state,
         message,
         context,
+        hint,
     };
     Ok(sql::rows(target, &query).await?.into_iter().map(finding).collect())
 }
@@ -191,8 +193,9 @@ impl Finding {
     }
 
     fn reason(&self) -> String {
-        let Finding { message, context, .. } = self;
-        if context.is_empty() { message.clone() } else { format!("{message} ({context})") }
+        let Finding { message, context, hint, .. } = self;
+        let place = if context.is_empty() { String::new() } else { format!(" ({context})") };
+        format!("{message}{place}{}{hint}", if hint.is_empty() { "" } else { ". " })
     }
 
     /// For a part that is created with its table or domain, the statement that drops the part alone.

@@ -181,6 +181,7 @@ impl<'a> Subject<'a> {
             ("oid", Json::Number(i64::from(self.oid).into())),
             ("sqlstate", text(sql_state)),
             ("message", text(Some(&error.message))),
+            ("hint", text(error.hint.as_deref())),
             ("context", text(error.context.as_deref())),
         ];
         Json::object(members.into_iter().map(|(key, value)| (key.into(), value)).collect())

@@ -264,9 +264,13 @@ impl<'a> BodyCheck<'a> {
             let found = table.as_ref().and_then(|it| catalog.find(Among::Relations, Name::of(it), &path));
             found.is_none_or(|it| context.state.borrow().staged.own_objects.contains(&it.oid()))
         };
+        let is_new_table = |node: &ast::Node| is_new(&parser::unpack!(node, RangeVar).ok().cloned());
         let mut statement = statement.clone();
         match &mut statement {
             CreateTableAsStmt(create) => create.into.as_mut()?.skip_data = true,
+            // What is left of it is its mode, and the tables that are missing or that nobody else can see.
+            LockStmt(lock) => lock.relations.retain(is_new_table),
+            TruncateStmt(truncate) if truncate.relations.iter().all(is_new_table) => {}
             IndexStmt(create) if is_new(&create.relation) => {}
             AlterTableStmt(alter) if is_new(&alter.relation) => {
                 for command in &mut alter.cmds {
@@ -284,7 +288,7 @@ impl<'a> BodyCheck<'a> {
                 }
             }
             IndexStmt(_) | AlterTableStmt(_) | AlterDomainStmt(_) | AlterSeqStmt(_) | TruncateStmt(_)
-            | ReindexStmt(_) | VacuumStmt(_) | LockStmt(_) | NotifyStmt(_) => return None,
+            | ReindexStmt(_) | VacuumStmt(_) | NotifyStmt(_) => return None,
             _ => {}
         }
         Some(statement)

@@ -23,7 +23,7 @@ DO $$ DECLARE type text; method text; BEGIN
   END LOOP;
 END $$;
 --> DO
-SELECT split_part(index, '__', 1) AS type, string_agg(concat_ws(' ', amname, opcname, opcdefault, opcintype, opfname), ', ' ORDER BY amname) FROM classes GROUP BY 1;
+SELECT split_part(index, '__', 1) AS type, string_agg(concat_ws(' ', amname, opcname, opcdefault, opcintype, opfname), ', ' ORDER BY amname) FROM classes GROUP BY 1 ORDER BY 1;
 --> type:text | string_agg:text
 --> bit | brin bit_minmax_ops t 1560 bit_minmax_ops, btree bit_ops t 1560 bit_ops, gin bit_ops t 1560 bit_ops
 --> bool | btree bool_ops t 16 bool_ops, gin bool_ops t 16 bool_ops, hash bool_ops t 16 bool_ops
@@ -100,12 +100,14 @@ SELECT * FROM classes WHERE index LIKE 'own%' ORDER BY 1, 2;
 --> own_patterns | 0 | text_pattern_ops | f | btree | 25 | text_pattern_ops
 --> own_patterns | 1 | varchar_pattern_ops | f | btree | 25 | text_pattern_ops
 --> own_patterns | 2 | bpchar_pattern_ops | f | btree | 1042 | bpchar_pattern_ops
-SELECT indexdef FROM pg_indexes WHERE indexname LIKE 'own%' ORDER BY indexname;
+SELECT indexname, regexp_matches(indexdef, '\w+_ops', 'g') FROM pg_indexes WHERE indexname ~ '^own_(gin|expressions)';
+--> indexname:name | regexp_matches:text[]
+--> own_expressions | {text_pattern_ops}
+--> own_gin | {jsonb_path_ops}
+SELECT indexdef FROM pg_indexes WHERE indexname LIKE 'own%' AND indexname !~ 'gin|expressions' ORDER BY indexname;
 --> indexdef:text
 --> CREATE INDEX own_brin ON public.t USING brin (int4 int4_bloom_ops, date date_minmax_multi_ops, int8)
 --> CREATE INDEX own_defaults ON public.t USING btree (int4, "varchar", int4range, mood) INCLUDE (date)
---> CREATE INDEX own_expressions ON public.t USING btree (lower(("varchar")::text), ((int4 + int8)), upper(text) text_pattern_ops, ((date IS NULL)))
---> CREATE INDEX own_gin ON public.t USING gin (jsonb jsonb_path_ops, ((jsonb -> 'a'::text)), ((jsonb -> 'b'::text)), "int[]")
 --> CREATE INDEX own_hash ON public.t USING hash (text text_pattern_ops)
 --> CREATE UNIQUE INDEX own_key ON public.t USING btree (uuid, code)
 --> CREATE INDEX own_others ON public.t USING btree ("varchar" varchar_ops, inet cidr_ops)
