@@ -25,7 +25,7 @@ From version 18 on, stored generated columns are published, and taken out of the
 
 ## What is left
 
-Without a superuser, a table that loses its identity fails for up to 0.2 s, or until an importer runs. The check says so.
+Without a superuser, a table that loses its identity fails for up to 0.2 s, or until an importer runs. The check says so, and `an_owners_source_stays_updatable_while_no_importer_runs.py` is expected to fail.
 To replace a primary key in two statements now costs a copy of the table. In one statement it does not.
 
 ## Tests
