@@ -27,7 +27,7 @@ use types::{Collation, Error, Result, code};
 
 pub use object::*;
 pub use oids::*;
-pub use operator_class::OperatorClass;
+pub use operator_class::{GIN_EXTENSION, OperatorClass};
 pub use password::Verifier;
 
 pub const CATALOG: TableId = TableId::CATALOG;

@@ -10,7 +10,7 @@ use crate::{Catalog, IndexMethod, Oid};
 
 /// The classes from this oid on exist only where [`GIN_EXTENSION`] is installed.
 const FIRST_OF_EXTENSION: Oid = 12_900;
-const GIN_EXTENSION: &str = "btree_gin";
+pub const GIN_EXTENSION: &str = "btree_gin";
 
 pub struct OperatorClass {
     pub method: IndexMethod,

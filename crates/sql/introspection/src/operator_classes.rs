@@ -2,10 +2,14 @@
 
 use std::collections::BTreeSet;
 
-use catalog::{FOUNDER, Index, IndexKey, IndexMethod, KeySource, OperatorClass, Table};
+use catalog::{FOUNDER, GIN_EXTENSION, Index, IndexKey, IndexMethod, KeySource, OperatorClass, Table};
 use planner::bind::Binder;
 
+use super::pg_catalog::PG_EXTENSION;
 use super::{CatalogView, Rows, row};
+
+const PG_OPCLASS: u32 = 2616;
+const PG_OPFAMILY: u32 = 2753;
 
 impl CatalogView<'_> {
     pub(super) fn pg_opclass(&self, rows: &mut Rows) {
@@ -21,6 +25,16 @@ impl CatalogView<'_> {
             self.catalog.operator_classes().map(|(class, schema)| (class.family, class.method.oid(), schema));
         for ((oid, name), method, schema) in BTreeSet::from_iter(families) {
             row!(rows; oid: oid, opfmethod: method, opfname: name, opfnamespace: schema, opfowner: FOUNDER);
+        }
+    }
+
+    /// Without these rows, pg_dump would take an extension's classes for a user's and try to dump them.
+    pub(super) fn pg_depend_of_operator_classes(&self, rows: &mut Rows) {
+        let Some((home, extension)) = self.catalog.extension(GIN_EXTENSION) else { return };
+        for (class, _) in self.catalog.operator_classes().filter(|(_, schema)| *schema == home.oid) {
+            for (table, oid) in [(PG_OPCLASS, class.oid), (PG_OPFAMILY, class.family.0)] {
+                row!(rows; classid: table, objid: oid, refclassid: PG_EXTENSION, refobjid: extension.oid, deptype: "e");
+            }
         }
     }
 

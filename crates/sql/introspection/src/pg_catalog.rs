@@ -88,6 +88,7 @@ impl CatalogView<'_> {
                 self.pg_depend(rows);
                 self.pg_depend_of_parts(rows);
                 self.pg_depend_on_types(rows);
+                self.pg_depend_of_operator_classes(rows);
                 self.pg_depend_of_sql(rows);
             }
             "pg_enum" => self.pg_enum(rows),
