@@ -136,7 +136,9 @@ impl Leader {
         let (mut topology, State { topology: current, cut: newest }) =
             (Arc::unwrap_or_clone(topology), &self.proposed);
         self.slot_changes.rebase(&mut topology, current);
-        if !proposal::keep_journals(&mut topology, current, oldest, newest) {
+        if !proposal::keep_journals(&mut topology, current, oldest, newest)
+            || !self.retention.keep_needed_replicas(&mut topology, current, self.verdict.unneeded)
+        {
             return;
         }
         match proposal::check(&topology, current, oldest, newest) {
@@ -221,7 +223,11 @@ impl Leader {
         let (now, State { cut, topology }) = (self.clock.now, &self.proposed);
         self.review_at = now + Cut::IDLE_INTERVAL / 4;
         self.tick = self.config.tick.unwrap_or_else(|| topology.tick());
-        let verdict = self.retention.judge(topology, &self.config, cut.epoch);
+        let mut verdict = self.retention.judge(topology, &self.config, cut.epoch);
+        if self.next_topology.as_ref().is_some_and(|next| next.ranges != topology.ranges) {
+            // The next cut may drop the replicas that this verdict counts on.
+            (verdict.unwanted, verdict.unneeded) = (self.verdict.unwanted, self.verdict.unneeded);
+        }
         if verdict.throttled != self.verdict.throttled {
             tracing::info!(keys = ?verdict.throttled.spans(), "holding back writes wherever two replicas are behind");
         }

@@ -55,6 +55,10 @@ pub fn keep_journals(proposed: &mut Topology, current: &Topology, oldest: &Cut, 
         return true;
     }
     proposed.journals.extend(kept);
+    changes_anything(proposed, current)
+}
+
+pub fn changes_anything(proposed: &Topology, current: &Topology) -> bool {
     let Topology { version, since, spent, .. } = *current;
     *current != Topology { version, since, spent, ..proposed.clone() }
 }

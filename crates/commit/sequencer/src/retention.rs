@@ -1,11 +1,12 @@
 //! What storage's progress means for trimming and for throttling.
 //!
 //! Invariant: history is unneeded only once two replicas of every range have made it durable. Both
-//! rules look at a range's second best replica, so no single laggard holds anybody back.
+//! rules look at a range's second best replica, so no single laggard holds anybody back. A range with
+//! extra replicas gives one up only once two of those that stay have made all that history durable.
 
-use crate::Config;
+use crate::{Config, proposal};
 use protocol::message::stream::RangeReport;
-use protocol::{Epoch, KeyRange, NodeId, Throttled, Topology};
+use protocol::{Epoch, KeyRange, NodeId, RangeSpec, Throttled, Topology};
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -78,6 +79,47 @@ impl Retention {
         Verdict { throttled: Throttled::new(lagging), unwanted: wanted.min(unneeded), unneeded }
     }
 
+    /// Puts back the replicas that `proposed` drops too early: the journals may have been trimmed through `unneeded`
+    /// on their word, and those that stay may have that history only in memory. Its proposer will ask again.
+    /// Returns false if they cannot be put back, or if nothing else was proposed.
+    pub fn keep_needed_replicas(&self, proposed: &mut Topology, current: &Topology, unneeded: Epoch) -> bool {
+        let mut has_put_back = false;
+        for (old_keys, old) in current.ranges.pieces() {
+            for index in proposed.ranges.index_of(&old_keys.start).. {
+                let Some((keys, new)) = proposed.ranges.pieces().get(index) else { break };
+                let Some(common) = keys.intersection(old_keys) else { break };
+                if self.may_change(&common, old, new, unneeded) {
+                    continue;
+                } else if common != *keys {
+                    return false;
+                }
+                let new = proposed.ranges.values_mut().nth(index).expect("it was just looked at");
+                (new.replicas, new.joining, has_put_back) = (old.replicas.clone(), old.joining.clone(), true);
+            }
+        }
+        !has_put_back || proposal::changes_anything(proposed, current)
+    }
+
+    fn may_change(&self, keys: &KeyRange, old: &RangeSpec, new: &RangeSpec, unneeded: Epoch) -> bool {
+        // `judge` has already allowed for a replica that another takes over from.
+        let has_heir = |node: &NodeId| {
+            old.joining.iter().any(|join| join.replaces == Some(*node) && new.replicas.contains(&join.node))
+        };
+        if old.replicas.iter().all(|node| new.replicas.contains(node) || has_heir(node)) {
+            return true;
+        }
+        let second_best = |replicas: &[NodeId], if_unknown: Epoch| {
+            let durable =
+                |node| least_progress(&self.reports.get(node)?.ranges, keys).map(|(_, durable)| durable);
+            let mut epochs = Vec::from_iter(replicas.iter().map(|node| durable(node).unwrap_or(if_unknown)));
+            epochs.sort();
+            epochs.get(epochs.len().saturating_sub(2)).copied().unwrap_or_default()
+        };
+        // What earlier leaders have told the journals is not known, but it cannot be beyond this.
+        let told_earlier = second_best(&old.replicas, self.since).min(self.since);
+        second_best(&new.replicas, Epoch(0)) >= unneeded.max(told_earlier)
+    }
+
     /// A joiner that has not reported the range may have finished its copy a moment ago.
     fn durable_when_copied(&self, node: NodeId, keys: &KeyRange, config: &Config, now: Epoch) -> Epoch {
         let progress = self.reports.get(&node).and_then(|report| least_progress(&report.ranges, keys));
@@ -111,4 +153,41 @@ fn least_progress(ranges: &[RangeReport], keys: &KeyRange) -> Option<(Epoch, Epo
         }
     }
     None
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use protocol::RangeMap;
+
+    fn with_replicas(count: u64) -> Topology {
+        let (id, since, joining) = Default::default();
+        let range = RangeSpec { id, since, joining, replicas: (0..count).map(NodeId).collect() };
+        Topology { ranges: RangeMap::even(vec![range]), ..Topology::empty(1) }
+    }
+
+    /// How many replicas are left once the last two of five were to be dropped, under a leader of epoch `since`.
+    fn narrow(durable: &[u64], since: u64, unneeded: u64) -> usize {
+        let (mut retention, mut proposed) = (Retention::new(Epoch(since)), with_replicas(3));
+        for (node, durable) in (0..).zip(durable) {
+            let report = RangeReport { keys: KeyRange::all(), applied: Epoch(200), durable: Epoch(*durable) };
+            retention.hear(NodeId(node), vec![report], &Config::default(), Epoch(200));
+        }
+        retention.keep_needed_replicas(&mut proposed, &with_replicas(5), Epoch(unneeded));
+        proposed.ranges.pieces()[0].1.replicas.len()
+    }
+
+    #[test]
+    fn extra_replicas_stay_until_two_others_have_flushed_what_may_be_trimmed() {
+        assert_eq!(narrow(&[50, 50, 50, 100, 100], 0, 100), 5);
+        assert_eq!(narrow(&[50, 50, 100, 100, 100], 0, 100), 5);
+        assert_eq!(narrow(&[50, 100, 100, 150, 150], 0, 100), 3);
+    }
+
+    #[test]
+    fn a_new_leader_assumes_that_silent_replicas_were_counted_on() {
+        assert_eq!(narrow(&[50, 50, 50], 100, 0), 5);
+        assert_eq!(narrow(&[50, 100, 100], 100, 0), 3);
+        assert_eq!(narrow(&[50, 50, 50, 40, 40], 100, 0), 3);
+    }
 }

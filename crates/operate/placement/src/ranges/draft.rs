@@ -27,7 +27,7 @@ pub struct Piece {
     pub reads: f64,
     /// What has been asked for, in order, each with the reads that it stands for.
     pub samples: Vec<(KeyRange, f64)>,
-    /// It was cut in this round, so its size is a guess.
+    /// It was cut in this round, so its size is a guess, or it was narrowed.
     pub is_new: bool,
 }
 

@@ -56,7 +56,9 @@ fn narrow(draft: &mut Draft, index: usize) {
         let burden = |node: &NodeId| (draft.crowding_at(index, *node), draft.replicas[node].reads as u64);
         let leaver = draft.pieces[index].spec.replicas.iter().copied().max_by_key(burden);
         draft.edit(index, "replicas_dropped", |piece| {
-            piece.spec.replicas.retain(|node| Some(*node) != leaver)
+            piece.spec.replicas.retain(|node| Some(*node) != leaver);
+            // So it is not merged in this round. The sequencer could then not put back a replica that it still needs.
+            piece.is_new = true;
         });
     }
 }
