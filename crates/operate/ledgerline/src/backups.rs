@@ -7,7 +7,6 @@ use crate::{node, status, up};
 use anyhow::{Result, ensure};
 use backup::{Archive, Cluster, LegacyBackup, Share, Snapshot, Until};
 use protocol::Node;
-use std::fs::{self, File};
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
@@ -131,7 +130,7 @@ impl Target {
             directory.ensure_unused()?;
         }
         drop(lock);
-        File::create(&unfinished)?.sync_all()?;
+        crate::durable::write(&unfinished, &[])?;
         // Other users of the machine can reach loopback too.
         let credentials = Some(Credentials::for_one_use(directory.restore_keys())?);
         up::serve(
@@ -144,7 +143,7 @@ impl Target {
             },
             async |_, _| {
                 crate::on_thread(move || load(&self.reach()?)).await?;
-                Ok(fs::remove_file(&unfinished)?)
+                Ok(crate::durable::remove_file(&unfinished)?)
             },
         )?;
         directory.forget_restore_keys()?;

@@ -12,6 +12,7 @@
 //! Invariant: a secret is only ever named by its path, so none reaches a log or a list of processes.
 
 use crate::cluster_file::ClusterFile;
+use crate::durable;
 use crate::privacy;
 use anyhow::{Context, Result, anyhow, ensure};
 use rand::distr::{Alphanumeric, SampleString};
@@ -146,8 +147,8 @@ impl Credentials {
     fn write(&self, name: &str, text: &str) -> Result<()> {
         let path = self.0.join(name);
         privacy::withhold(&path, privacy::OUTSIDERS);
-        fs::create_dir_all(&self.0)
-            .and_then(|()| fs::write(&path, text))
+        durable::create_dir_all(&self.0)
+            .and_then(|()| durable::write(&path, text.as_bytes()))
             .with_context(|| format!("cannot write {}", path.display()))
     }
 
@@ -186,7 +187,7 @@ impl Credentials {
         let certificate = holder.read(CERTIFICATE)?;
         let name: String = serial_number(&certificate)?.iter().map(|byte| format!("{byte:02x}")).collect();
         Credentials(self.0.join(REVOKED)).write(&format!("{name}.pem"), &certificate)?;
-        Ok(fs::remove_file(holder.0.join(CERTIFICATE))?)
+        Ok(durable::remove_file(&holder.0.join(CERTIFICATE))?)
     }
 
     fn write_revocation_list(&self, authority: &Issuer<KeyPair>) -> Result<()> {

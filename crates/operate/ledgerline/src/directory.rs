@@ -23,7 +23,7 @@ mod topology_file;
 pub use ownership::{MachineAddress, Mark};
 
 use crate::credentials::Credentials;
-use crate::privacy;
+use crate::{durable, privacy};
 use anyhow::{Context, Result, bail, ensure};
 use protocol::{NodeId, Role};
 use runtime::{Access, Loopback, Route, SwitchAddress};
@@ -187,7 +187,8 @@ impl Directory {
 
     /// Creates the directory if need be, and keeps other supervisors out until the file is dropped.
     pub fn lock(&self) -> Result<File> {
-        let create = || fs::create_dir_all(&self.root).and_then(|()| File::create(self.root.join("lock")));
+        let create =
+            || durable::create_dir_all(&self.root).and_then(|()| File::create(self.root.join("lock")));
         let file = create().with_context(|| format!("cannot write in {}", self.root.display()))?;
         if after_handover(|| file.try_lock()).is_err() {
             bail!("{} is in use by another ledgerline", self.root.display());
@@ -280,7 +281,7 @@ impl Directory {
     fn replace(&self, name: &str, bytes: &[u8], sync: fn(&File) -> std::io::Result<()>) -> Result<()> {
         let (draft, path) = (self.root.join(format!("{name}.new")), self.root.join(name));
         let write = || {
-            fs::create_dir_all(&self.root)?;
+            durable::create_dir_all(&self.root)?;
             let mut file = File::create(&draft)?;
             file.write_all(bytes)?;
             sync(&file)?;

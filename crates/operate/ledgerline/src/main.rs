@@ -6,6 +6,7 @@ mod console_password;
 mod credentials;
 mod demo;
 mod directory;
+mod durable;
 mod joining;
 mod machine;
 mod maintenance;

@@ -63,7 +63,7 @@ impl Directory {
     pub fn take_node(&self, role: Role, node: NodeId, cluster: u64) -> Result<PathBuf> {
         let data = self.node(role, node);
         match owner_of(&data) {
-            Owner::Nobody => fs::create_dir_all(data.join(label(cluster)))
+            Owner::Nobody => crate::durable::create_dir_all(&data.join(label(cluster)))
                 .with_context(|| format!("cannot create {}", data.display()))?,
             Owner::Unknown => {}
             owner => {
