@@ -35,7 +35,7 @@ its default settings. With recycling and prefilling it is as fast as ours, and f
 - **Corruption needs no mechanism of its own.** Replay stops at the first bad record and yields the
   log as it was at some earlier moment. That is an old disk, which
   [every restart already allows for](a-replica-that-comes-back.md). We never have to tell a torn tail
-  from a rotten block.
+  from a rotten block. The segments beyond it are [kept until the peers have made up for them](the-last-copy.md).
 
 It is about 600 lines.
 

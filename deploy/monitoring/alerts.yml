@@ -76,7 +76,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Storage {{ $labels.node }} on {{ $labels.machine }} has found its files corrupt."
-          runbook: docs/runbook.md#replace-a-machine
+          runbook: docs/runbook.md#damaged-files
       - alert: LedgerlineOverloaded
         expr: >-
           max by (job) (sum by (job, instance) (rate(ledgerline_gateway_admission_refusals_total[1m]))) > 0

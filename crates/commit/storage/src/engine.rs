@@ -8,7 +8,7 @@ pub mod memory;
 pub mod rocks;
 
 use bytes::Bytes;
-use protocol::codec::Malformed;
+use protocol::codec::{Malformed, TOO_NEW};
 use protocol::message::read::Lookup;
 use protocol::{Epoch, Key, KeyRange};
 use std::ops::ControlFlow;
@@ -16,9 +16,12 @@ use std::ops::ControlFlow;
 /// Sorted by what storage does next.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
-    /// Throw away what is damaged, and get it again from others.
-    #[error("storage is corrupt: {0}")]
-    Corrupt(String),
+    /// Stop answering for what is damaged, and get it again from others.
+    #[error("storage is corrupt: {}", .0.reason)]
+    Corrupt(Complaint),
+    /// Stop the process, and leave the disk as it is. Bytes that have passed their checksum cannot be decoded.
+    #[error("storage has a record that {TOO_NEW}")]
+    TooNew,
     /// Stop the process.
     #[error("storage failed: {0}")]
     Failed(String),
@@ -30,9 +33,44 @@ pub enum Error {
     Forked,
 }
 
+/// What the engine says when it meets damage.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Complaint {
+    pub reason: String,
+    /// The read that failed. `None` if the engine's own upkeep met the damage.
+    pub read: Option<Box<FailedRead>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum FailedRead {
+    Key(Key),
+    Scan { keys: KeyRange, reverse: bool },
+}
+
+/// Where the damage is that a [`Complaint`] is about.
+pub struct Damage {
+    /// The keys that must be deleted before the engine can get rid of the damaged file.
+    pub file: KeyRange,
+    /// The keys that are known to be unreadable. Once they are deleted as ranges, reads pass over the damage.
+    pub unreadable: Vec<KeyRange>,
+}
+
+impl Error {
+    pub fn corrupt(reason: impl Into<String>) -> Error {
+        Error::Corrupt(Complaint { reason: reason.into(), read: None })
+    }
+}
+
+/// All the keys that an engine can have: the rows, and the records after them.
+pub fn every_key() -> KeyRange {
+    let mut end = Key::end();
+    end.extend(&[u8::MAX]);
+    KeyRange { start: Key::start(), end }
+}
+
 impl From<Malformed> for Error {
-    fn from(error: Malformed) -> Error {
-        Error::Corrupt(error.to_string())
+    fn from(_: Malformed) -> Error {
+        Error::TooNew
     }
 }
 
@@ -85,6 +123,9 @@ pub trait Engine: Sized + 'static {
     /// Whether the last flush that was started has finished.
     fn is_flushed(&mut self) -> Result<bool>;
 
+    /// Makes every commit so far durable, and waits for that.
+    fn flush_and_wait(&mut self) -> Result<()>;
+
     /// Whether it has fallen so far behind with its own upkeep that commits would soon block.
     fn is_congested(&mut self) -> Result<bool>;
 
@@ -135,16 +176,20 @@ pub trait Engine: Sized + 'static {
         0
     }
 
-    /// Returns keys that include all that `complaint`, from [`Error::Corrupt`], is about. It may fall
-    /// back as in a crash. Every snapshot must have been dropped, and an excision or erasure must follow.
-    /// `None` if the damage was in a saved snapshot. Those have then been discarded, and nothing need follow.
-    fn locate_damage(&mut self, complaint: &str) -> Result<Option<KeyRange>>;
+    /// Every snapshot must have been dropped. The engine may fall back as in a crash, and it stops compacting until it
+    /// is excised, erased or set aside. `None` if the damage was in a saved snapshot. Those have then been discarded.
+    fn locate_damage(&mut self, complaint: &Complaint) -> Result<Option<Damage>>;
 
-    /// Gets rid of that damage, once its keys have been deleted. First it makes every commit durable.
-    fn excise(&mut self, damage: &KeyRange) -> Result<()>;
+    /// Gets rid of damaged files, once their keys have been deleted. First it makes every commit durable.
+    fn excise(&mut self, files: &[KeyRange]) -> Result<()>;
 
-    /// Forgets everything, saved snapshots too. Every snapshot must have been dropped.
+    /// Forgets everything, saved snapshots too, but not what is set aside. Every snapshot must have been dropped.
     fn erase(&mut self) -> Result<()>;
+
+    /// Like [`Self::erase`], but the store's files stay on the disk, through restarts, until they are discarded.
+    fn set_aside(&mut self) -> Result<()>;
+    fn has_set_aside(&self) -> bool;
+    fn discard_set_aside(&mut self);
 }
 
 /// Rows that are written outside the engine, on any thread.

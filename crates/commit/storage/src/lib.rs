@@ -25,6 +25,7 @@ mod holds;
 mod load;
 mod log_copier;
 mod node;
+mod quarantine;
 mod reader;
 mod record;
 mod row_log;

@@ -2,15 +2,17 @@
 
 use crate::Config;
 use crate::copier::{Copier, Delivery};
-use crate::engine::{Engine, Error, Result, Space};
+use crate::engine::{Complaint, Engine, Error, Result, Space};
 use crate::flusher::Flusher;
 use crate::load;
 use crate::log_copier::LogCopier;
+use crate::quarantine::{Quarantine, Step};
 use crate::reader::{Asker, Reader, Subject};
 use crate::store::{Ahead, LargeEpoch, Owner, Progress, Store};
 use protocol::format::LAYOUT_VERSION;
 use protocol::message::admin::Admin;
 use protocol::message::load::{GetLoad, KeptRange, Load};
+use protocol::message::probe::{Finding, Probe, ProbeReply, Question};
 use protocol::message::read::{Answer, Read, ReadReply};
 use protocol::message::stream::{FromRouter, RangeReport, ToRouter};
 use protocol::{
@@ -56,6 +58,7 @@ pub struct Storage<E: Engine> {
     copier: Copier<E>,
     log_copier: LogCopier,
     flusher: Flusher,
+    quarantine: Quarantine,
     meter: Meter<KeyRange>,
     /// The engine's last word on whether it is congested, and when to ask again.
     congestion: (bool, Time),
@@ -98,6 +101,7 @@ impl<E: Engine> Storage<E> {
             copier: Copier::new(config.clone()),
             log_copier: LogCopier::new(&config),
             flusher: Flusher::new(config.clone()),
+            quarantine: Quarantine::new(&config),
             meter: Meter::default(),
             congestion: (false, Time::ZERO),
             newest_known: Epoch(0),
@@ -138,7 +142,7 @@ impl<E: Engine> Storage<E> {
         self.store.sweep(self.config.swept_blocks_per_turn);
         self.tend_disk(context);
         self.take_stock(context.now);
-        Ok(writes.min(reads))
+        Ok(writes.min(reads).min(self.tend_quarantine(context)?))
     }
 
     fn write(&mut self, context: &mut Context) -> Result<Time> {
@@ -147,7 +151,11 @@ impl<E: Engine> Storage<E> {
             return Ok(stream);
         }
         let commits = self.store.commits();
-        let copy = self.copier.tick(&mut self.store, self.subscriber.topology(), context)?;
+        // The disk may be too small for two stores. Then the copy waits until the one that was set aside can go.
+        let copy = match self.store.engine.has_set_aside() && self.room_bytes() == Some(0) {
+            true => Time::NEVER,
+            false => self.copier.tick(&mut self.store, self.subscriber.topology(), context)?,
+        };
         let has_copied = self.store.commits() != commits;
         let (log_copy, has_passed) =
             self.log_copier.tick(&mut self.store, self.subscriber.topology(), context)?;
@@ -181,19 +189,59 @@ impl<E: Engine> Storage<E> {
         Ok(())
     }
 
-    fn mend(&mut self, complaint: &str) -> Result<()> {
-        tracing::error!(complaint, "throwing away damaged rows, to get them again from others");
+    fn mend(&mut self, complaint: Complaint) -> Result<()> {
+        tracing::error!(
+            complaint.reason,
+            "a file is damaged, so its unreadable rows are fetched from other replicas"
+        );
         self.corruptions += 1;
         self.reader.abandon_jobs();
-        match self.store.salvage(complaint) {
+        let fenced = match self.quarantine.is_repeated(&complaint) {
+            true => Err(Error::Corrupt(complaint.clone())),
+            false => self.store.fence_off(&complaint),
+        };
+        match fenced {
+            Ok(Some(file)) => self.quarantine.admit(file, complaint),
+            Ok(None) => {}
             Err(error @ Error::Corrupt(_)) => {
-                tracing::error!(%error, "erasing this replica altogether");
-                self.store.erase()?;
+                tracing::error!(%error, "setting this replica's files aside, and starting afresh");
+                self.store.set_aside()?;
+                self.quarantine.start_over();
             }
-            salvaged => salvaged?,
+            Err(error) => return Err(error),
         }
         self.start_over();
         Ok(())
+    }
+
+    /// Deletes the damaged files once they are not the last copy of anything. Returns when it wants to go on.
+    fn tend_quarantine(&mut self, context: &mut Context) -> Result<Time> {
+        if !self.store.has_begun() || self.large.is_some() {
+            return Ok(Time::NEVER);
+        }
+        let files =
+            match self.quarantine.tick(&self.store, &self.flusher.durable, &mut self.subscriber, context) {
+                Step::WaitUntil(time) => return Ok(time),
+                Step::Release(files) => files,
+            };
+        tracing::warn!("deleting damaged files, now that a sound copy of their rows is durable");
+        self.store.engine.discard_set_aside();
+        if !files.is_empty() {
+            self.reader.abandon_jobs();
+            self.store.discard_files(&files)?;
+            self.start_over();
+        }
+        Ok(context.now)
+    }
+
+    /// Answers a peer that wants to delete its own copy. `None` tells it to ask again after our next flush.
+    fn vouch(&mut self, asker: NodeId, probe: &Probe, context: &Context) -> Option<Finding> {
+        if probe.era != self.store.era() || self.flusher.durable.epoch < probe.snapshot {
+            self.flusher.hurry(context.now);
+            return None;
+        }
+        let keys = self.quarantine.vouch(asker, self.me, &self.flusher.durable);
+        Some(Finding::Durable(keys.ranges().to_vec()))
     }
 
     fn start_over(&mut self) {
@@ -325,6 +373,7 @@ impl<E: Engine> Storage<E> {
             Event::Trimmed { .. } if self.store.applied() == Epoch(0) => {
                 self.reader.abandon_jobs();
                 self.store.erase()?;
+                self.quarantine.start_over();
                 self.start_over();
                 self.subscribe();
             }
@@ -335,7 +384,7 @@ impl<E: Engine> Storage<E> {
                 self.unsubscribe();
                 self.subscribe();
             }
-            Event::Snapshot { .. } => {}
+            Event::Snapshot { ticket, snapshot } => self.quarantine.note_snapshot(ticket, snapshot.epoch),
         }
         Ok(())
     }
@@ -406,7 +455,10 @@ impl<E: Engine> Storage<E> {
         let unlogged = self.store.row_log.awaited_keys(None);
         let replicas = self.store.replicas().iter();
         let mut incomplete = replicas.filter(|it| !self.store.is_whole(it) || unlogged.overlaps(&it.keys));
-        self.is_ready = is_current && !incomplete.any(|replica| is_counted_on(&replica.keys));
+        // Files in quarantine are soon deleted, so this is no time to stop another replica.
+        self.is_ready = is_current
+            && !self.quarantine.has_files()
+            && !incomplete.any(|replica| is_counted_on(&replica.keys));
         if now < self.next_report {
             return;
         }
@@ -484,6 +536,10 @@ impl<E: Engine> Node for Storage<E> {
                 let load = self.load(question, context);
                 context.send(from, load)
             }
+            Message::Probe(probe) if probe.question == Question::Durable => {
+                let finding = self.vouch(from, &probe, context);
+                context.send(from, ProbeReply { id: probe.id, finding });
+            }
             Message::Probe(probe) => {
                 let asker = Asker { node: from, id: probe.id, era: probe.era, snapshot: probe.snapshot };
                 self.reader.receive(asker, Subject::Probe(probe.question));
@@ -493,7 +549,8 @@ impl<E: Engine> Node for Storage<E> {
             }
             Message::ReadReply(refusal) => self.copier.receive(refusal.id, None, context.now),
             Message::ProbeReply(reply) => {
-                if let Some(reply) = self.log_copier.receive(reply) {
+                if let Some(reply) = self.log_copier.receive(reply).and_then(|it| self.quarantine.receive(it))
+                {
                     self.copier.receive(reply.id, reply.finding.map(Delivery::Finding), context.now);
                 }
             }
@@ -504,7 +561,7 @@ impl<E: Engine> Node for Storage<E> {
     fn tick(&mut self, context: &mut Context) -> std::result::Result<Time, Fatal> {
         self.subscriber.check_history()?;
         let wake = match self.turn(context) {
-            Err(Error::Corrupt(complaint)) => self.mend(&complaint).map(|()| context.now),
+            Err(Error::Corrupt(complaint)) => self.mend(complaint).map(|()| context.now),
             other => other,
         };
         Ok(wake.map_err(|error| Fatal(error.to_string()))?.min(self.subscriber.tick(context)))
@@ -551,6 +608,10 @@ impl<E: Engine> Node for Storage<E> {
             ("storage_copied_pages_total", self.copier.copied_pages),
             ("storage_copied_bytes_total", self.copier.copied_bytes),
             ("storage_caught_up_bytes_total", self.copier.caught_up_bytes),
+            (
+                "storage_keeps_damaged_files",
+                (self.quarantine.has_files() || store.engine.has_set_aside()).into(),
+            ),
             ("storage_corruptions_total", self.corruptions),
             ("storage_overtaken_by_trimming_total", self.overtaken_by_trimming),
         ];

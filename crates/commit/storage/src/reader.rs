@@ -372,7 +372,7 @@ impl Reader {
                 let page = store.read_row_log(&question, asker.snapshot, self.config.page_bytes)?;
                 asker.tell(page.map(Finding::RowLog), context);
             }
-            (Subject::Probe(_), None) => asker.tell(None, context),
+            (Subject::Probe(_), None) | (Subject::Probe(Question::Durable), _) => asker.tell(None, context),
         }
         Ok(())
     }

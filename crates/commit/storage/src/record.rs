@@ -1,27 +1,49 @@
 //! A node's bookkeeping, which is stored in the engine after the last key that a row can have.
 
-use crate::engine::{Engine, Result, Snapshot};
-use protocol::{Key, KeyRange, codec};
+use crate::engine::{Engine, Error, Result, Snapshot, every_key};
+use protocol::{Epoch, Key, KeyRange, codec};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use std::ops::RangeInclusive;
 
+/// The numbers are stored, so none may change or be used again.
 #[derive(Clone, Copy)]
+#[repr(u8)]
 pub enum Record {
-    Owner,
-    Applied,
-    Held,
-    TopologyVersion,
+    Owner = 0,
+    Applied = 1,
+    Held = 2,
+    TopologyVersion = 3,
     /// One for each range, under its first key.
-    Replica,
-    Gaps,
-    LogCoverage,
-    RowLogCoverage,
+    Replica = 4,
+    Gaps = 5,
+    LogCoverage = 6,
+    RowLogCoverage = 7,
     /// The entries of the change log and of the row log, which are many. They come last.
-    Log,
-    RowLog,
+    Log = 8,
+    RowLog = 9,
 }
 
 impl Record {
+    /// The kind with the highest number.
+    const LAST: Record = Record::RowLog;
+
+    /// Fails if the store has a record of a kind that only a later release knows. To go on would leave that out of date.
+    pub fn refuse_unknown_kinds(rows: &impl Snapshot) -> Result<()> {
+        let unknown = KeyRange { start: Record::LAST.all().end, ..every_key() };
+        if rows.first_keys(&unknown, 1)?.is_empty() { Ok(()) } else { Err(Error::TooNew) }
+    }
+
+    /// For a log whose entries are filed by epoch: the epochs that may have entries among `keys`.
+    pub fn epochs_among(self, keys: &KeyRange) -> Option<RangeInclusive<Epoch>> {
+        let (entries, prefix) = (keys.intersection(&self.all())?, self.key(&[]));
+        let epoch_at = |bound: &Key| {
+            let Some(name) = bound.strip_prefix(&prefix[..]) else { return Epoch(u64::MAX) };
+            Epoch(u64::from_be_bytes(std::array::from_fn(|index| name.get(index).copied().unwrap_or(0))))
+        };
+        Some(epoch_at(&entries.start)..=epoch_at(&entries.end))
+    }
+
     pub fn key(self, suffix: &[u8]) -> Key {
         let mut key = Key::end();
         key.extend(&[self as u8]);

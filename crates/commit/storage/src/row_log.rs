@@ -61,6 +61,10 @@ impl RowLog {
         self.wanted_after.is_some()
     }
 
+    pub fn logged(&self) -> &KeySet {
+        &self.logged
+    }
+
     /// Notes the position of the oldest slot. With none, the whole log goes.
     pub fn want_after(&mut self, oldest_slot: Option<Epoch>, applied: Epoch, engine: &mut impl Engine) {
         let was_wanted = std::mem::replace(&mut self.wanted_after, oldest_slot).is_some();
@@ -150,10 +154,16 @@ impl RowLog {
         }
     }
 
-    /// Throws away entries that may be damaged. They are fetched again once it [follows](Self::follow) their keys.
-    pub fn discard(&mut self, engine: &mut impl Engine) {
-        (self.spans, self.holes, self.logged) = Default::default();
-        engine.delete_range(&Record::RowLog.all());
+    /// Throws away the entries of the epochs from `first` through `last`, which may be damaged. That leaves holes.
+    pub fn discard(&mut self, first: Epoch, last: Epoch, engine: &mut impl Engine) {
+        let hole_in = |span: &Span| {
+            let after = span.after.max(Epoch(first.0.saturating_sub(1)));
+            Hole::new(span.keys.clone(), after, span.through.map_or(last, |through| through.min(last)))
+        };
+        self.holes.extend(self.spans.iter().map(hole_in).filter(|hole| !hole.is_empty()));
+        if first <= last {
+            engine.delete_range(&KeyRange { start: entry_key(first, &[]), end: end_of(last) });
+        }
         Record::RowLogCoverage.write(&[], self, engine);
     }
 

@@ -9,6 +9,7 @@
 //! one for each epoch that changed anything, so they need no encoding and no garbage collector.
 
 mod ahead;
+mod damage;
 mod gaps;
 mod large;
 mod logging;
@@ -137,6 +138,7 @@ impl<E: Engine> Store<E> {
     /// Resumes from what the engine has. Returns false if it has nothing.
     pub fn load(&mut self) -> Result<bool> {
         let rows = self.engine.commit()?;
+        Record::refuse_unknown_kinds(&rows)?;
         match Record::Owner.read::<Owner>(&[], &rows)? {
             None => return Ok(false),
             Some(owner) if owner == self.owner => {}
@@ -180,27 +182,6 @@ impl<E: Engine> Store<E> {
         self.unload();
         self.loaded_at = Epoch(0);
         self.engine.erase()
-    }
-
-    /// Stops holding the keys that `complaint` is about, and has to be loaded again. Fails as corrupt if
-    /// the damage cannot be cut out.
-    pub fn salvage(&mut self, complaint: &str) -> Result<()> {
-        self.unload();
-        let Some(damage) = self.engine.locate_damage(complaint)? else { return Ok(()) };
-        if damage.intersection(&Record::all_but_log()).is_some() || !self.load()? {
-            return Err(Error::Corrupt("its bookkeeping may be damaged".into()));
-        }
-        self.set_held(self.held.without(&KeySet::from_iter([damage.clone()])));
-        self.set_gaps(self.gaps.without(&KeySet::from_iter([damage.clone()])));
-        if damage.end > Key::end() {
-            self.log.forget_through(self.applied, &mut self.engine);
-            self.row_log.discard(&mut self.engine);
-            self.review_logged_keys();
-        }
-        self.engine.delete_range(&damage);
-        self.commit()?;
-        self.unload();
-        self.engine.excise(&damage)
     }
 
     fn unload(&mut self) {

@@ -141,7 +141,9 @@ impl Round {
                     interview.questions.pop_front();
                 }
             }
-            Finding::Changed(_) | Finding::Forgotten(_) | Finding::RowLog(_) => return false,
+            Finding::Changed(_) | Finding::Forgotten(_) | Finding::RowLog(_) | Finding::Durable(_) => {
+                return false;
+            }
         }
         (interview.id, interview.ask_at) = (None, now);
         true

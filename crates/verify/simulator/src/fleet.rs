@@ -159,7 +159,7 @@ impl Run {
         panic!("no progress: the nodes of {machine} are never removed");
     }
 
-    fn propose(&mut self, mut next: Topology) {
+    pub fn propose(&mut self, mut next: Topology) {
         next.version += 1;
         self.note(format_args!("the operator proposes {next:?}"));
         let router = Some(self.dice.pick(&next.shards.values().flatten().copied().collect::<Vec<_>>()));

@@ -5,6 +5,7 @@
 //! empty, old or corrupt, until it has caught up again ([`Damage`]).
 
 mod ambush;
+mod last_copies;
 mod switches;
 
 use crate::cluster::{feeder_of, metric, planner_of};

@@ -30,6 +30,8 @@ pub enum Question {
         through: Epoch,
     },
     RowLog(ReadLog),
+    /// Which keys a crash would leave whole, as of `snapshot` or later. The asker is about to delete its own copy.
+    Durable,
 }
 
 /// A place in the order of all changes, which is by epoch and then by key. It means the same to every replica.
@@ -63,6 +65,7 @@ pub enum Finding {
     /// This replica has these keys, but cannot tell what changed in them so long ago.
     Forgotten(Vec<KeyRange>),
     RowLog(LogPage),
+    Durable(Vec<KeyRange>),
 }
 
 /// What some changes were to, and what is there at the probe's snapshot.

@@ -1,12 +1,12 @@
 //! The engine in memory, with a disk's faults at the simulator's command.
 
-use super::{Engine, Error, Result, Snapshot, SortedFile, Space, Walk};
+use super::{Complaint, Damage, Engine, Error, Result, Snapshot, SortedFile, Space, Walk};
 use bytes::Bytes;
 use protocol::message::read::Lookup;
 use protocol::{Epoch, Key, KeyRange};
 use rand::Rng;
 use rand::seq::IteratorRandom;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 use std::sync::{Arc, Mutex, MutexGuard};
 
@@ -28,7 +28,10 @@ struct Platter {
     flushing: Option<u64>,
     flushes_held: bool,
     full: bool,
-    corrupt: BTreeSet<Key>,
+    /// Each with the commit that deleted a range around it, if any has. Later snapshots pass over the damage.
+    corrupt: BTreeMap<Key, Option<u64>>,
+    has_corrupt_saved: bool,
+    has_set_aside: bool,
     space: Option<Space>,
     /// Nothing writes to these, so copies of the disk can share them.
     saved: BTreeMap<Epoch, Disk>,
@@ -36,7 +39,7 @@ struct Platter {
 
 impl Disk {
     pub fn open(&self) -> Memory {
-        Memory { disk: self.clone(), staged: Vec::new(), just_saved: None }
+        Memory { disk: self.clone(), staged: Vec::new(), just_saved: None, compacts: true }
     }
 
     /// Another disk, with what this one would hold after a loss of power now.
@@ -58,7 +61,16 @@ impl Disk {
     pub fn corrupt(&self, random: &mut impl Rng) {
         let mut platter = self.lock();
         let key = platter.keys.keys().choose(random).cloned();
-        platter.corrupt.extend(key);
+        platter.corrupt.extend(key.map(|key| (key, None)));
+    }
+
+    pub fn corrupt_key(&self, key: Key) {
+        self.lock().corrupt.insert(key, None);
+    }
+
+    /// The engine soon complains of it, as if somebody had read that snapshot.
+    pub fn corrupt_saved_snapshot(&self) {
+        self.lock().has_corrupt_saved = true;
     }
 
     /// Of the values in any one commit since this was last asked. A real engine holds those in memory.
@@ -116,11 +128,12 @@ impl Platter {
         self.sizes = sizes.collect();
         (self.commits, self.durable, self.flushing) = (last, last, None);
         self.range_deleted = self.range_deleted.min(last);
+        self.corrupt.values_mut().for_each(|deleted| _ = deleted.take_if(|commit| *commit > last));
     }
 
     fn value(&self, key: &[u8], values: &[(u64, Option<Bytes>)], commit: u64) -> Result<Option<Bytes>> {
-        if self.corrupt.contains(key) {
-            return Err(Error::Corrupt(format!("checksum mismatch at {:?}", Key::from(key))));
+        if self.corrupt.get(key).is_some_and(|deleted| deleted.is_none_or(|deleted| commit < deleted)) {
+            return Err(Error::corrupt(format!("checksum mismatch at {:?}", Key::from(key))));
         }
         let visible = &values[..values.partition_point(|(written, _)| *written <= commit)];
         Ok(visible.last().and_then(|(_, value)| value.clone()))
@@ -131,6 +144,7 @@ pub struct Memory {
     disk: Disk,
     staged: Vec<(Key, Option<Bytes>)>,
     just_saved: Option<Result<MemorySnapshot>>,
+    compacts: bool,
 }
 
 impl Engine for Memory {
@@ -149,6 +163,10 @@ impl Engine for Memory {
         self.staged.retain(|(key, _)| !keys.contains(key));
         let mut platter = self.disk.lock();
         platter.range_deleted = platter.commits + 1;
+        let commit = platter.range_deleted;
+        for (_, deleted) in platter.corrupt.range_mut::<Key, _>(&keys.start..&keys.end) {
+            deleted.get_or_insert(commit);
+        }
         let doomed = platter.sizes.range::<Key, _>(&keys.start..&keys.end);
         self.staged.extend(doomed.map(|(key, _)| (key.clone(), None)));
     }
@@ -211,7 +229,21 @@ impl Engine for Memory {
         Ok(platter.flushing.is_none())
     }
 
+    fn flush_and_wait(&mut self) -> Result<()> {
+        let mut platter = self.disk.lock();
+        (platter.durable, platter.flushing) = (platter.commits, None);
+        Ok(())
+    }
+
+    /// Compaction reads even the damage that readers pass over.
     fn is_congested(&mut self) -> Result<bool> {
+        let platter = self.disk.lock();
+        if platter.has_corrupt_saved {
+            return Err(Error::corrupt("checksum mismatch in a saved snapshot"));
+        }
+        if self.compacts && platter.corrupt.values().any(Option::is_some) {
+            return Err(Error::corrupt("checksum mismatch in a compaction"));
+        }
         Ok(false)
     }
 
@@ -249,21 +281,46 @@ impl Engine for Memory {
         self.disk.lock().saved.remove(&epoch);
     }
 
-    fn locate_damage(&mut self, complaint: &str) -> Result<Option<KeyRange>> {
+    /// All the damage is taken to be in one file.
+    fn locate_damage(&mut self, complaint: &Complaint) -> Result<Option<Damage>> {
         self.staged.clear();
-        let platter = self.disk.lock();
-        let bounds = platter.corrupt.first().zip(platter.corrupt.last());
-        let (first, last) = bounds.ok_or_else(|| Error::Corrupt(complaint.into()))?;
-        Ok(Some(KeyRange { start: first.clone(), end: last.clone().successor() }))
+        let mut platter = self.disk.lock();
+        if std::mem::take(&mut platter.has_corrupt_saved) {
+            platter.saved.clear();
+            return Ok(None);
+        }
+        self.compacts = false;
+        let bounds = platter.corrupt.keys().next().zip(platter.corrupt.keys().next_back());
+        let (first, last) = bounds.ok_or_else(|| Error::Corrupt(complaint.clone()))?;
+        let unreadable = platter.corrupt.iter().filter(|(_, deleted)| deleted.is_none());
+        Ok(Some(Damage {
+            file: KeyRange { start: first.clone(), end: last.successor() },
+            unreadable: unreadable.map(|(key, _)| KeyRange::only(key.clone())).collect(),
+        }))
     }
 
-    fn excise(&mut self, damage: &KeyRange) -> Result<()> {
+    fn excise(&mut self, files: &[KeyRange]) -> Result<()> {
+        self.flush_and_wait()?;
+        self.compacts = true;
         let mut platter = self.disk.lock();
-        (platter.durable, platter.flushing) = (platter.commits, None);
-        platter.keys.retain(|key, _| !damage.contains(key));
-        platter.sizes.retain(|key, _| !damage.contains(key));
-        platter.corrupt.retain(|key| !damage.contains(key));
+        let is_spared = |key: &Key| !files.iter().any(|file| file.contains(key));
+        platter.keys.retain(|key, _| is_spared(key));
+        platter.sizes.retain(|key, _| is_spared(key));
+        platter.corrupt.retain(|key, _| is_spared(key));
         Ok(())
+    }
+
+    fn set_aside(&mut self) -> Result<()> {
+        self.disk.lock().has_set_aside = true;
+        self.erase()
+    }
+
+    fn has_set_aside(&self) -> bool {
+        self.disk.lock().has_set_aside
+    }
+
+    fn discard_set_aside(&mut self) {
+        self.disk.lock().has_set_aside = false;
     }
 
     fn erase(&mut self) -> Result<()> {
@@ -273,6 +330,7 @@ impl Engine for Memory {
         platter.roll_back(0);
         platter.corrupt.clear();
         platter.saved.clear();
+        self.compacts = true;
         Ok(())
     }
 }

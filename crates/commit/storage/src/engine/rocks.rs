@@ -3,12 +3,13 @@
 //! The journals are the write-ahead log, so RocksDB's own is off. A flush takes whole write batches in
 //! order, and from all column families at once, which is the engine's invariant.
 
+mod damage;
 mod file;
 mod long;
 mod pool;
 mod saved;
 
-use super::{Engine, Error, Result, Snapshot, Space, Walk};
+use super::{Complaint, Damage, Engine, Error, FailedRead, Result, Snapshot, Space, Walk};
 use bytes::Bytes;
 use file::RocksFile;
 use long::{Family, STAND_IN, Staged};
@@ -16,9 +17,9 @@ use pool::Pool;
 use protocol::message::read::Lookup;
 use protocol::{Epoch, Key, KeyRange};
 use rocksdb::{
-    BlockBasedIndexType, BlockBasedOptions, Cache, DBCompressionType, DEFAULT_COLUMN_FAMILY_NAME,
-    DataBlockIndexType, ErrorKind, FlushOptions, IngestExternalFileOptions, LiveFile, LogLevel, Options,
-    ReadOptions, ReadTier, WriteBatch, WriteOptions, properties,
+    BlockBasedIndexType, BlockBasedOptions, Cache, ChecksumType, DBCompressionType,
+    DEFAULT_COLUMN_FAMILY_NAME, DataBlockIndexType, ErrorKind, FlushOptions, IngestExternalFileOptions,
+    LogLevel, Options, ReadOptions, ReadTier, WriteBatch, WriteOptions, properties,
 };
 use saved::Saved;
 use std::ops::ControlFlow::{self, Break, Continue};
@@ -30,6 +31,8 @@ use std::thread::JoinHandle;
 type DB = rocksdb::DBWithThreadMode<rocksdb::MultiThreaded>;
 
 const MIB: usize = 1 << 20;
+/// RocksDB's number for the format of its table files. To raise it is a change of the stored format.
+const TABLE_FORMAT_VERSION: i32 = 7;
 const WRITE_BUFFERS: u64 = 4;
 /// RocksDB slows writers down at twice as many files in level 0, and stops them at thrice.
 const CONGESTED_FILES: i32 = 16;
@@ -73,16 +76,21 @@ pub struct Rocks {
     saved: Saved,
     /// How many files have been begun for ingestion, which names them.
     files_begun: u64,
+    /// Compaction is off while the store has a file that is known to be damaged.
+    has_damaged_file: bool,
+    has_set_aside: bool,
     /// It was too damaged to open.
-    pub was_erased: bool,
+    pub was_damaged: bool,
 }
 
 impl Rocks {
     /// Opens or creates a store that uses about `memory_bytes`, and threads in proportion. One that
-    /// is too damaged to open is erased.
+    /// is too damaged to open is set aside.
     pub fn open(directory: &Path, memory_bytes: usize) -> Result<Rocks> {
         let mut rocks = Rocks::closed(directory.join("rows"), options(memory_bytes), memory_bytes);
         _ = std::fs::remove_dir_all(rocks.incoming_directory());
+        _ = std::fs::remove_dir_all(rocks.erased_directory());
+        rocks.has_set_aside = !rocks.stores_set_aside().is_empty();
         // The file that names the manifest has no checksum, so damage there shows only as a file that is missing.
         let is_damage = |error: &Error| match error {
             Error::Failed(reason) => {
@@ -92,9 +100,9 @@ impl Rocks {
         };
         match rocks.open_database() {
             Err(error) if is_damage(&error) => {
-                tracing::error!(%error, "starting afresh");
-                rocks.was_erased = true;
-                rocks.erase()?;
+                tracing::error!(%error, "setting this replica's files aside, and starting afresh");
+                rocks.was_damaged = true;
+                rocks.set_aside()?;
             }
             opened => opened?,
         }
@@ -121,7 +129,9 @@ impl Rocks {
             disk_readers: None,
             scanners: None,
             files_begun: 0,
-            was_erased: false,
+            has_damaged_file: false,
+            has_set_aside: false,
+            was_damaged: false,
         }
     }
 
@@ -129,8 +139,20 @@ impl Rocks {
         self.directory.with_extension("incoming")
     }
 
+    fn erased_directory(&self) -> PathBuf {
+        self.directory.with_extension("erased")
+    }
+
+    fn parent_directory(&self) -> &Path {
+        self.directory.parent().unwrap_or(&self.directory)
+    }
+
+    /// RocksDB writes and syncs a new manifest whenever it opens a store. So nothing rests on an earlier one, whose
+    /// last sync may have failed. A table file whose sync fails is never named in a manifest.
     fn open_database(&mut self) -> Result<()> {
-        self.open_with(&self.options.clone())
+        self.open_with(&self.options.clone())?;
+        // RocksDB syncs the store's own directory, but not the entry that leads to it.
+        Ok(std::fs::File::open(self.parent_directory())?.sync_all()?)
     }
 
     fn open_with(&mut self, options: &Options) -> Result<()> {
@@ -236,14 +258,17 @@ fn unlogged() -> WriteOptions {
     options
 }
 
-fn keys_of(file: &LiveFile) -> Option<KeyRange> {
-    let (first, last) = (file.start_key.as_deref()?, file.end_key.as_deref()?);
-    Some(KeyRange { start: first.into(), end: Key::from(last).successor() })
+/// What all table files have in common. Without this, a newer RocksDB would write files that an earlier release cannot read.
+fn table_options() -> BlockBasedOptions {
+    let mut table = BlockBasedOptions::default();
+    table.set_format_version(TABLE_FORMAT_VERSION);
+    table.set_checksum_type(ChecksumType::XXH3);
+    table
 }
 
 fn options(memory_bytes: usize) -> Options {
     let write_buffer = (memory_bytes / 8).clamp(2 * MIB, 128 * MIB);
-    let mut table = BlockBasedOptions::default();
+    let mut table = table_options();
     table.set_block_cache(&Cache::new_lru_cache(memory_bytes.saturating_sub(2 * write_buffer).max(MIB)));
     table.set_bloom_filter(10.0, false);
     table.set_data_block_index_type(DataBlockIndexType::BinaryAndHash);
@@ -351,14 +376,21 @@ impl Engine for Rocks {
         Ok(self.property(properties::NUM_IMMUTABLE_MEM_TABLE)? == 0)
     }
 
+    fn flush_and_wait(&mut self) -> Result<()> {
+        self.await_commit()?;
+        self.flush(true)
+    }
+
     fn is_congested(&mut self) -> Result<bool> {
         self.check_background()?;
         self.adapt_to_size()?;
         // Once it is behind, it waits for every flush, or `is_flushed` might never see them all done.
         let most_unflushed = if self.is_congested { 0 } else { WRITE_BUFFERS - 3 };
-        self.is_congested = self.property(properties::NUM_IMMUTABLE_MEM_TABLE)? > most_unflushed
-            || self.property(properties::ESTIMATE_PENDING_COMPACTION_BYTES)? > CONGESTED_BYTES
+        let needs_compaction = self.property(properties::ESTIMATE_PENDING_COMPACTION_BYTES)?
+            > CONGESTED_BYTES
             || self.level_zero_files()? >= CONGESTED_FILES;
+        self.is_congested = self.property(properties::NUM_IMMUTABLE_MEM_TABLE)? > most_unflushed
+            || (needs_compaction && !self.has_damaged_file);
         Ok(self.is_congested)
     }
 
@@ -455,55 +487,42 @@ impl Engine for Rocks {
         parts.into_iter().flat_map(|part| self.property_by_family(part)).flatten().sum()
     }
 
-    /// The keys of the file that the complaint names. A compaction that meets a bad block stops all
-    /// writes until the store is opened again, so it is, with none allowed.
-    fn locate_damage(&mut self, complaint: &str) -> Result<Option<KeyRange>> {
-        if complaint.contains(saved::DIRECTORY_NAME) {
+    fn locate_damage(&mut self, complaint: &Complaint) -> Result<Option<Damage>> {
+        if complaint.reason.contains(saved::DIRECTORY_NAME) {
             self.saved.discard_all();
             return Ok(None);
         }
-        self.close();
-        let mut options = self.options.clone();
-        options.set_disable_auto_compactions(true);
-        self.open_with(&options)?;
-        let files = self.database().live_files()?;
-        let file = files.iter().find(|file| complaint.contains(&file.name));
-        file.and_then(keys_of).map(Some).ok_or_else(|| Error::Corrupt(complaint.into()))
+        self.find_damage(complaint).map(Some)
     }
 
-    fn excise(&mut self, damage: &KeyRange) -> Result<()> {
-        let database = self.database();
-        let mut damaged = database.live_files()?;
-        damaged.retain(|file| keys_of(file).as_ref() == Some(damage));
-        self.flush(true)?;
-        // Here the end is included, so it is the file's last key and not that key's successor.
-        for family in damaged.iter().filter_map(|file| database.cf_handle(&file.column_family_name)) {
-            database.delete_file_in_range_cf(
-                &family,
-                &damage.start[..],
-                &damage.end[..damage.end.len() - 1],
-            )?;
-        }
-        // It will not delete a file of level 0, nor one that shares a key with the next.
-        if let Some(kept) =
-            database.live_files()?.iter().find(|file| damaged.iter().any(|it| it.name == file.name))
-        {
-            return Err(Error::Corrupt(format!("{} cannot be deleted by itself", kept.name)));
-        }
-        let compacting = [("disable_auto_compactions", "false")];
-        self.families().try_for_each(|family| Ok(database.set_options_cf(&family, &compacting)?))
+    fn excise(&mut self, files: &[KeyRange]) -> Result<()> {
+        self.delete_files(files)
     }
 
     fn erase(&mut self) -> Result<()> {
-        self.close();
-        self.saved.discard_all();
-        // Moved aside first, so that a crash cannot leave half a store to be opened.
-        let erased = self.directory.with_extension("erased");
+        // Moved away first, so that a crash cannot leave half a store to be opened.
+        let erased = self.erased_directory();
         _ = std::fs::remove_dir_all(&erased);
-        std::fs::rename(&self.directory, &erased)
-            .and_then(|()| std::fs::remove_dir_all(&erased))
-            .map_err(|error| Error::Failed(format!("cannot erase {}: {error}", self.directory.display())))?;
+        self.move_store_to(&erased)?;
+        std::fs::remove_dir_all(&erased)?;
         self.open_database()
+    }
+
+    fn set_aside(&mut self) -> Result<()> {
+        self.move_store_to(&self.next_set_aside_directory())?;
+        self.has_set_aside = true;
+        self.open_database()
+    }
+
+    fn has_set_aside(&self) -> bool {
+        self.has_set_aside
+    }
+
+    fn discard_set_aside(&mut self) {
+        self.has_set_aside = false;
+        // Freeing gigabytes can take seconds. What this fails to remove is found again at the next start.
+        let stores = self.stores_set_aside();
+        std::thread::spawn(move || stores.iter().try_for_each(std::fs::remove_dir_all));
     }
 }
 
@@ -520,6 +539,7 @@ self_cell::self_cell! {
 impl RocksSnapshot {
     fn long_value(&self, key: &[u8]) -> Result<rocksdb::DBPinnableSlice<'_>> {
         long::read(self.borrow_owner(), self.borrow_dependent(), key)
+            .map_err(|error| error.during(FailedRead::Key(key.into())))
     }
 
     /// Shows `visit` the stand-in for each long value.
@@ -532,12 +552,14 @@ impl RocksSnapshot {
         let mut options = ReadOptions::default();
         options.fill_cache(!walk.bulk);
         walk_through(self.borrow_dependent(), options, keys, walk.reverse, visit)
+            .map_err(|error| error.during(FailedRead::Scan { keys: keys.clone(), reverse: walk.reverse }))
     }
 }
 
 impl Snapshot for RocksSnapshot {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>> {
-        let value = match self.borrow_dependent().get_pinned(key)? {
+        let value = self.borrow_dependent().get_pinned(key);
+        let value = match value.map_err(|error| Error::from(error).during(FailedRead::Key(key.into())))? {
             Some(value) if *value == *STAND_IN => Some(self.long_value(key)?),
             short => short,
         };
@@ -591,10 +613,22 @@ fn walk_through(
     Ok(rows.status()?)
 }
 
+impl Error {
+    /// Notes which read has met the damage.
+    fn during(mut self, read: FailedRead) -> Error {
+        if let Error::Corrupt(complaint) = &mut self {
+            complaint.read = Some(read.into());
+        }
+        self
+    }
+}
+
 impl From<rocksdb::Error> for Error {
     fn from(error: rocksdb::Error) -> Error {
         match error.kind() {
-            ErrorKind::Corruption => Error::Corrupt(error.into_string()),
+            // A record of the manifest is decoded only once it has passed its checksum.
+            ErrorKind::Corruption if error.as_ref().contains("VersionEdit: unknown tag") => Error::TooNew,
+            ErrorKind::Corruption => Error::corrupt(error.into_string()),
             _ => Error::Failed(error.into_string()),
         }
     }

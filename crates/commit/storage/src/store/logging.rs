@@ -4,14 +4,16 @@ use super::Store;
 use crate::engine::{Engine, Result, Snapshot};
 use crate::record::Record;
 use protocol::message::row_log::{LogPage, ReadLog};
-use protocol::{Changes, Epoch, Key};
+use protocol::{Changes, Epoch, Key, KeySet};
 
 impl<E: Engine> Store<E> {
     /// Only rows that are held are right. A range that is being copied is logged once all of it is there.
+    /// Damage to a few keys must not end the logging of their range, since each replica may have some.
     pub(super) fn review_logged_keys(&mut self) {
         if self.row_log.is_wanted() {
             let ranges = self.replicas.iter().map(|replica| replica.keys.clone());
-            let keys = ranges.filter(|keys| self.held.covers(keys)).collect();
+            let whole: KeySet = ranges.filter(|keys| self.held.covers(keys)).collect();
+            let keys = whole.union(&self.row_log.logged().intersection(&self.held));
             self.row_log.follow(keys, self.applied, &mut self.engine);
         }
     }

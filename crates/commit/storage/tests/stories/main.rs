@@ -1,6 +1,8 @@
 //! What a storage node promises, seen from its messages.
 
 mod absence;
+#[cfg(feature = "rocksdb")]
+mod damage;
 mod large_epochs;
 mod long_rows;
 mod long_snapshots;
@@ -623,7 +625,10 @@ mod on_rocksdb {
         world.commit((0..2000).map(|number| (number, Add(1))));
         assert!(world.verify().agrees());
         let row_bytes = (key(0).len() + row(8).len()) as u64;
-        assert_eq!(world.metric(0, "storage_copied_bytes_total"), files[1].num_entries * row_bytes);
+        // The file has one block. That is fetched at once, with two rows on each side, and the file once it is deleted.
+        world.run_millis(3000);
+        assert!(world.verify().agrees() && !Path::new(&path).exists());
+        assert_eq!(world.metric(0, "storage_copied_bytes_total"), (2 * files[1].num_entries + 4) * row_bytes);
         assert_eq!(world.metric(0, "storage_corruptions_total"), 1);
     }
 

@@ -362,8 +362,20 @@ impl World {
         self.replies.remove(0)
     }
 
-    pub fn read(&mut self, number: u64, snapshot: Epoch, lookup: Lookup) -> Answer {
+    fn send_read(&mut self, number: u64, snapshot: Epoch, lookup: Lookup) {
         self.send(number, Read { id: 0, era: self.topology.era(), snapshot, lookup });
+    }
+
+    /// For a read that may meet damage, and then gets no answer.
+    #[cfg(feature = "rocksdb")]
+    pub fn read_and_ignore(&mut self, number: u64, lookup: Lookup) {
+        self.send_read(number, self.epoch, lookup);
+        self.run_millis(100);
+        self.replies.clear();
+    }
+
+    pub fn read(&mut self, number: u64, snapshot: Epoch, lookup: Lookup) -> Answer {
+        self.send_read(number, snapshot, lookup);
         let Message::ReadReply(reply) = self.reply() else { panic!("not a reply to a read") };
         reply.answer
     }

@@ -19,6 +19,9 @@ impl Run {
             5 | 6 => self.ambush_a_replacement(),
             7 => self.ambush_with_an_image(),
             8 => self.ambush_with_a_foreign_disk(),
+            12 => self.ambush_a_narrowing(),
+            13 => self.ambush_every_replica(),
+            14 => self.ambush_one_disk(),
             _ => {}
         }
     }
@@ -231,7 +234,7 @@ impl Run {
     }
 
     /// The leader and the followers of a journal or of the sequencer.
-    fn any_group(&mut self) -> (NodeId, Vec<NodeId>) {
+    pub(super) fn any_group(&mut self) -> (NodeId, Vec<NodeId>) {
         let topology = self.cluster.topology();
         let groups: Vec<_> =
             topology.journals.values().map(|it| &it.replicas).chain([&topology.sequencer]).collect();

@@ -7,9 +7,7 @@
 //! written in one batch, and flushed together. The second is made when the first long value comes.
 
 use super::{DB, Error, Result};
-use rocksdb::{
-    BlockBasedOptions, BoundColumnFamily, DBPinnableSlice, Options, ReadOptions, WriteBatch, WriteOptions,
-};
+use rocksdb::{BoundColumnFamily, DBPinnableSlice, Options, ReadOptions, WriteBatch, WriteOptions};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -30,7 +28,7 @@ pub fn is_long(value: &[u8]) -> bool {
 
 /// The keys are few, so their filters stay in memory, where every write can ask them.
 pub fn options(of_first_family: &Options) -> Options {
-    let (mut options, mut table) = (of_first_family.clone(), BlockBasedOptions::default());
+    let (mut options, mut table) = (of_first_family.clone(), super::table_options());
     table.disable_cache();
     table.set_bloom_filter(FILTER_BITS_PER_KEY, false);
     options.set_block_based_table_factory(&table);
@@ -49,7 +47,7 @@ pub fn read<'a>(database: &DB, rows: &'a super::Borrowed, key: &[u8]) -> Result<
     let read = |family: Family| rows.get_pinned_cf_opt(&family, key, ReadOptions::default());
     let value = database.cf_handle(FAMILY).map(read).transpose()?.flatten();
     value
-        .ok_or_else(|| Error::Corrupt(format!("the long value of {:?} is missing", protocol::Key::from(key))))
+        .ok_or_else(|| Error::corrupt(format!("the long value of {:?} is missing", protocol::Key::from(key))))
 }
 
 /// The writes since the last commit.

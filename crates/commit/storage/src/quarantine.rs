@@ -1,0 +1,211 @@
+//! Keeps damaged files until another replica is known to have all that is in them.
+//!
+//! Invariant: readable rows are deleted for the sake of damage only after a peer has read its own copy of them from its
+//! disk, and has then said that the copy is durable. The peer's word alone would not do: damage lies unseen until it is
+//! read, and our repair would be the first to read it.
+//!
+//! Two damaged replicas must not each rely on the other. So one that has files in quarantine vouches only to peers with
+//! a lower id, and then forgets who has vouched to it. The lowest goes first, and the others follow in turn.
+
+use crate::Config;
+use crate::engine::{Complaint, Engine};
+use crate::flusher::Mark;
+use crate::store::Store;
+use protocol::message::probe::{Finding, Probe, ProbeReply, Question};
+use protocol::{Context, Epoch, KeyRange, KeySet, NodeId, Time, timing};
+use rand::Rng;
+use rand::seq::IteratorRandom;
+use std::collections::BTreeMap;
+use std::time::Duration;
+use subscriber::Subscriber;
+
+/// After a refusal, so that peers who cannot help yet are not asked in a tight loop.
+const PAUSE: Duration = timing::STALL;
+
+pub struct Quarantine {
+    timeout: Duration,
+    /// How long a peer may take to flush before another is tried.
+    flush_timeout: Duration,
+    /// The keys of each damaged file that the engine still uses. After a restart, compaction finds them again.
+    files: Vec<KeyRange>,
+    last_complaint: Option<Complaint>,
+    search: Option<Search>,
+}
+
+/// What is known so far of other copies.
+#[derive(Default)]
+struct Search {
+    /// The subscriber's ticket for `present`.
+    ticket: u64,
+    /// An epoch that is no older than anything in the damaged files. A store that was set aside cannot tell its own.
+    present: Option<Epoch>,
+    /// The keys that each peer has read from its disk.
+    read: BTreeMap<NodeId, KeySet>,
+    /// The peer that read the last page, and is asked for the next.
+    source: Option<NodeId>,
+    round: Option<Round>,
+    asked: Option<Asked>,
+    paused_until: Time,
+}
+
+/// Once all the keys have been read, those who read them are asked in turn whether they are durable.
+struct Round {
+    /// They must be as of this epoch, since the journals may have been trimmed up to it on our word.
+    epoch: Epoch,
+    deadline: Time,
+    vouched: KeySet,
+}
+
+struct Asked {
+    id: u64,
+    peer: NodeId,
+    question: Question,
+    until: Time,
+    finding: Option<Finding>,
+}
+
+pub enum Step {
+    WaitUntil(Time),
+    /// These files can go, and so can the stores that were set aside.
+    Release(Vec<KeyRange>),
+}
+
+impl Quarantine {
+    pub fn new(config: &Config) -> Quarantine {
+        Quarantine {
+            timeout: config.copy_timeout,
+            flush_timeout: config.idle_flush_interval + config.copy_timeout,
+            files: Vec::new(),
+            last_complaint: None,
+            search: None,
+        }
+    }
+
+    pub fn has_files(&self) -> bool {
+        !self.files.is_empty()
+    }
+
+    /// Whether the last fence was put up for this same complaint, and so has not helped.
+    pub fn is_repeated(&self, complaint: &Complaint) -> bool {
+        self.last_complaint.as_ref() == Some(complaint)
+    }
+
+    pub fn admit(&mut self, file: KeyRange, complaint: Complaint) {
+        self.last_complaint = Some(complaint);
+        if !self.files.contains(&file) {
+            self.files.push(file);
+        }
+    }
+
+    /// To be called when the store has been erased or set aside.
+    pub fn start_over(&mut self) {
+        (self.files, self.last_complaint, self.search) = Default::default();
+    }
+
+    /// The keys for which `asker` may rely on this node, given what is `durable` here.
+    pub fn vouch(&mut self, asker: NodeId, me: NodeId, durable: &Mark) -> KeySet {
+        if self.has_files() && asker > me {
+            return KeySet::default();
+        }
+        if let Some(search) = self.search.as_mut().filter(|search| search.round.is_some()) {
+            (search.round, search.asked) = (None, None);
+        }
+        durable.logged.clone()
+    }
+
+    /// Gives back a reply that is somebody else's.
+    pub fn receive(&mut self, reply: ProbeReply) -> Option<ProbeReply> {
+        let asked = self.search.as_mut().and_then(|search| search.asked.as_mut());
+        let Some(asked) = asked.filter(|asked| asked.id == reply.id) else { return Some(reply) };
+        (asked.finding, asked.until) = (reply.finding, Time::ZERO);
+        None
+    }
+
+    pub fn note_snapshot(&mut self, ticket: u64, epoch: Epoch) {
+        if let Some(search) = self.search.as_mut().filter(|search| search.ticket <= ticket) {
+            search.present.get_or_insert(epoch);
+        }
+    }
+
+    pub fn tick<E: Engine>(
+        &mut self,
+        store: &Store<E>,
+        durable: &Mark,
+        subscriber: &mut Subscriber,
+        context: &mut Context,
+    ) -> Step {
+        if !self.has_files() && !store.engine.has_set_aside() {
+            return Step::WaitUntil(Time::NEVER);
+        }
+        let begin = || Search { ticket: subscriber.request_snapshot(), ..Search::default() };
+        let (search, now) = (self.search.get_or_insert_with(begin), context.now);
+        let Some(present) = search.present.filter(|present| *present <= store.applied()) else {
+            return Step::WaitUntil(Time::NEVER);
+        };
+        if let Some(asked) = search.asked.take_if(|asked| asked.until <= now) {
+            search.take_answer(asked, now);
+        }
+        let wake = search.asked.as_ref().map_or(search.paused_until, |asked| asked.until);
+        if now < wake {
+            return Step::WaitUntil(wake);
+        }
+
+        let mut needed = store.keys_lost_with(&self.files);
+        if store.engine.has_set_aside() {
+            // The new store is itself another copy of what it has made durable.
+            let copied = if durable.epoch >= present { durable.logged.clone() } else { KeySet::default() };
+            needed = needed.union(&store.assigned().without(&copied));
+        }
+        let unread = search.read.values().fold(needed.clone(), |unread, read| unread.without(read));
+        let (peer, snapshot, question) = if let Some(unread) = unread.ranges().first() {
+            search.round = None;
+            let (range, spec) = subscriber.topology().ranges.get(&unread.start);
+            let any =
+                spec.replicas.iter().copied().filter(|it| *it != context.me).choose(&mut context.random);
+            let Some(peer) = search.source.filter(|source| spec.replicas.contains(source)).or(any) else {
+                return Step::WaitUntil(Time::NEVER);
+            };
+            let keys = unread.intersection(range).expect("the range has its first key");
+            (peer, store.applied(), Question::Contents(keys))
+        } else {
+            let (epoch, deadline) = (present.max(durable.epoch), now + self.flush_timeout);
+            let round = search.round.get_or_insert(Round { epoch, deadline, vouched: KeySet::default() });
+            let unvouched = needed.without(&round.vouched);
+            let mut readers =
+                search.read.iter().filter(|(_, read)| !read.intersection(&unvouched).is_empty());
+            let Some((&peer, _)) = readers.next() else {
+                let files = std::mem::take(&mut self.files);
+                self.start_over();
+                return Step::Release(files);
+            };
+            (peer, round.epoch, Question::Durable)
+        };
+        let (id, until) = (context.random.random(), now + self.timeout);
+        context.send(peer, Probe { id, era: store.era(), snapshot, question: question.clone() });
+        search.asked = Some(Asked { id, peer, question, until, finding: None });
+        Step::WaitUntil(until)
+    }
+}
+
+impl Search {
+    fn take_answer(&mut self, Asked { peer, question, finding, .. }: Asked, now: Time) {
+        let read = self.read.entry(peer).or_default();
+        match (question, finding, &mut self.round) {
+            (Question::Contents(keys), Some(Finding::Contents { rest, .. }), _) => {
+                let end = rest.map_or(keys.end.clone(), |rest| rest.start.min(keys.end));
+                (*read, self.source) = (read.with(KeyRange { start: keys.start, end }), Some(peer));
+                return;
+            }
+            (Question::Durable, Some(Finding::Durable(keys)), Some(round)) => {
+                let durable = read.intersection(&keys.into_iter().collect());
+                round.vouched = round.vouched.union(&durable);
+                if std::mem::replace(read, durable) == *read {
+                    return;
+                }
+            }
+            (Question::Durable, _, Some(round)) if now >= round.deadline => *read = KeySet::default(),
+            _ => {}
+        }
+        (self.source, self.paused_until) = (None, now + PAUSE);
+    }
+}

@@ -1,0 +1,86 @@
+//! The store's part in the repair of a damaged file.
+//!
+//! It takes two steps. The first gives up only the keys that cannot be read, so it destroys nothing. The second
+//! deletes the rest of the file, and waits until the [quarantine](crate::quarantine) has found another copy.
+//! After each step the store has to be loaded again, and all that it then finds is durable.
+
+use super::Store;
+use crate::engine::{Complaint, Engine, Error, Result, Snapshot, Walk};
+use crate::record::Record;
+use protocol::{Epoch, Key, KeyRange, KeySet};
+use std::ops::ControlFlow;
+
+impl<E: Engine> Store<E> {
+    /// Stops holding the keys that `complaint` shows to be unreadable. Returns the keys of the damaged file, unless that
+    /// was a saved snapshot's. Fails as corrupt if the bookkeeping is unreadable too.
+    pub fn fence_off(&mut self, complaint: &Complaint) -> Result<Option<KeyRange>> {
+        self.unload();
+        let damage = self.engine.locate_damage(complaint)?;
+        if let Some(damage) = &damage {
+            if !self.load()? {
+                return Err(Error::corrupt("its bookkeeping is missing"));
+            }
+            damage.unreadable.iter().try_for_each(|keys| self.give_up(keys))?;
+            self.unload();
+        }
+        self.engine.flush_and_wait()?;
+        Ok(damage.map(|damage| damage.file))
+    }
+
+    /// Whether all of the store has to go with the file that has these keys.
+    pub fn is_lost_with(file: &KeyRange) -> bool {
+        file.intersection(&Record::all_but_log()).is_some()
+    }
+
+    /// The keys whose rows or row log would be lost with these files.
+    pub fn keys_lost_with(&self, files: &[KeyRange]) -> KeySet {
+        let stored = self.held.union(self.gaps.keys());
+        let has_row_log = |file| self.row_log.is_wanted() && Record::RowLog.epochs_among(file).is_some();
+        match files.iter().any(|file| Self::is_lost_with(file) || has_row_log(file)) {
+            true => stored,
+            false => stored.intersection(&files.iter().cloned().collect()),
+        }
+    }
+
+    /// Deletes these damaged files, with the rows that are still readable in them.
+    pub fn discard_files(&mut self, files: &[KeyRange]) -> Result<()> {
+        if files.iter().any(Self::is_lost_with) {
+            return self.erase();
+        }
+        files.iter().try_for_each(|file| self.give_up(file))?;
+        self.unload();
+        self.engine.excise(files)
+    }
+
+    /// Starts again with an empty store, and keeps the old one's files.
+    pub fn set_aside(&mut self) -> Result<()> {
+        self.unload();
+        self.loaded_at = Epoch(0);
+        self.engine.set_aside()
+    }
+
+    /// Deletes the rows and the entries of logs among `keys`, and records that it no longer has them.
+    fn give_up(&mut self, keys: &KeyRange) -> Result<()> {
+        // The bookkeeping may lie next to the damage. If it is readable, it is written again above the deletion.
+        let mut bookkeeping = Vec::new();
+        if let Some(records) = keys.intersection(&Record::all_but_log()) {
+            self.commit()?.scan(&records, Walk::default(), |key, value| {
+                bookkeeping.push((Key::from(key), value.to_vec()));
+                ControlFlow::Continue(())
+            })?;
+        }
+        self.engine.delete_range(keys);
+        bookkeeping.iter().for_each(|(key, value)| self.engine.put(key, value));
+
+        let rows = KeySet::from_iter([keys.clone()]);
+        self.set_held(self.held.without(&rows));
+        self.set_gaps(self.gaps.without(&rows));
+        if let Some(epochs) = Record::Log.epochs_among(keys) {
+            self.log.forget_through(self.applied.min(*epochs.end()), &mut self.engine);
+        }
+        if let Some(epochs) = Record::RowLog.epochs_among(keys) {
+            self.row_log.discard(*epochs.start(), self.applied.min(*epochs.end()), &mut self.engine);
+        }
+        self.commit().map(drop)
+    }
+}

@@ -1,0 +1,168 @@
+//! Damaged files on RocksDB: nothing that may be the last copy is deleted.
+
+use super::*;
+use protocol::Key;
+use std::path::{Path, PathBuf};
+use storage::engine::Engine;
+use storage::rocks::Rocks;
+use tempfile::TempDir;
+
+const ROWS: u16 = 4000;
+
+fn open(directory: &TempDir) -> Rocks {
+    Rocks::open(directory.path(), 32 << 20).unwrap()
+}
+
+/// Three replicas that have flushed their rows and stopped. The journals no longer have those rows.
+fn flushed() -> (World, [TempDir; 3]) {
+    let mut world = World::new(&[(0, &[0, 1, 2], &[])]);
+    (world.config.page_rows, world.config.long_scan_rows_per_turn) = (200, 200);
+    let directories = [(); 3].map(|()| tempfile::tempdir().unwrap());
+    (0..).zip(&directories).for_each(|(number, directory)| world.start(number, open(directory)));
+    world.commit((0..ROWS).map(|number| (number, Put(i64::from(number) * 0x1234_5678_9abc))));
+    world.run_millis(50);
+    (0..3).for_each(|number| world.stop(number));
+    world.trimmed = Epoch(1);
+    (world, directories)
+}
+
+fn files(directory: &Path, part: &str) -> Vec<PathBuf> {
+    let entries = std::fs::read_dir(directory).unwrap().map(Result::unwrap);
+    entries.filter(|it| it.file_name().to_string_lossy().contains(part)).map(|it| it.path()).collect()
+}
+
+/// Flips a bit so many thousandths of the way through the largest table file.
+fn damage(directory: &TempDir, thousandths: usize) -> PathBuf {
+    let tables = files(&directory.path().join("rows"), ".sst").into_iter();
+    let path = tables.max_by_key(|path| path.metadata().unwrap().len()).unwrap();
+    let mut bytes = std::fs::read(&path).unwrap();
+    let offset = (bytes.len() - 1) * thousandths / 1000;
+    bytes[offset] ^= 1;
+    std::fs::write(&path, bytes).unwrap();
+    path
+}
+
+/// Flushes take real time, so this cannot be a fixed number of turns.
+fn run_until_repaired(world: &mut World) {
+    let is_repaired = |world: &World| {
+        let state = |number| {
+            ["keeps_damaged_files", "ranges_copying", "ranges"]
+                .map(|name| world.metric(number, &format!("storage_{name}")))
+        };
+        (0..3).all(|number| state(number) == [0, 0, 1])
+    };
+    let started = std::time::Instant::now();
+    // Verifying may itself find damage, or end just as a store is erased.
+    while [is_repaired(world), world.verify().agrees(), is_repaired(world)] != [true; 3] {
+        assert!(started.elapsed().as_secs() < 60, "no repair: {} {:?}", world.verify(), world.failures);
+    }
+}
+
+fn assert_has_every_row(world: &mut World, number: u64) {
+    for reverse in [false, true] {
+        let mut rows = world.scan(number, world.epoch, Scan { reverse, ..scan(0, ROWS) }).unwrap();
+        rows.sort();
+        assert!(rows == Vec::from_iter(world.rows.clone()), "node {number} has {} rows", rows.len());
+    }
+}
+
+#[test]
+fn replicas_that_are_all_damaged_in_different_blocks_repair_each_other() {
+    let (mut world, directories) = flushed();
+    for (number, directory) in directories.iter().enumerate() {
+        damage(directory, 100 + 200 * number);
+        world.start(number as u64, open(directory));
+    }
+    world.commit((0..ROWS).step_by(700).map(|number| (number, Add(1))));
+    run_until_repaired(&mut world);
+    for number in 0..3 {
+        assert_has_every_row(&mut world, number);
+        assert_eq!(world.metric(number, "storage_corruptions_total"), 1);
+    }
+}
+
+#[test]
+fn the_last_replica_answers_for_its_sound_blocks_through_restarts() {
+    for reverse in [false, true] {
+        let (mut world, directories) = flushed();
+        let file = damage(&directories[0], 100);
+        damage(&directories[0], 500);
+        for _ in 0..2 {
+            world.stop(0);
+            world.start(0, open(&directories[0]));
+            for start in (0..ROWS).step_by(150) {
+                world.run_millis(100);
+                world.read_and_ignore(0, Lookup::Scan(Scan { reverse, ..scan(start, start + 150) }));
+            }
+            world.run_millis(5000);
+            let answers = (0..ROWS).step_by(40).map(|number| world.get(0, world.epoch, number));
+            let refused = answers.filter(|answer| answer == "Elsewhere").count();
+            assert!((2..=12).contains(&refused), "{refused} of 100 rows are refused");
+            assert!(file.exists() && world.metric(0, "storage_corruptions_total") <= 2);
+        }
+    }
+}
+
+#[test]
+fn damage_anywhere_in_a_table_file_is_repaired() {
+    for thousandths in (0..700).step_by(140).chain((700..=1000).step_by(15)) {
+        let (mut world, directories) = flushed();
+        damage(&directories[0], thousandths);
+        (0..).zip(&directories).for_each(|(number, directory)| world.start(number, open(directory)));
+        run_until_repaired(&mut world);
+        assert_has_every_row(&mut world, 0);
+    }
+}
+
+#[test]
+fn a_store_that_cannot_be_opened_is_kept_until_its_rows_are_durable_elsewhere() {
+    let (mut world, directories) = flushed();
+    let name = damage(&directories[0], 1000).file_name().unwrap().to_owned();
+    for _ in 0..2 {
+        world.stop(0);
+        world.start(0, open(&directories[0]));
+        world.run_millis(5000);
+        assert!(directories[0].path().join("rows.damaged-1").join(&name).exists());
+        assert_eq!(world.metric(0, "storage_keeps_damaged_files"), 1);
+    }
+    (1..3).for_each(|number| world.start(number, open(&directories[number as usize])));
+    run_until_repaired(&mut world);
+    assert_has_every_row(&mut world, 0);
+}
+
+#[test]
+fn a_record_of_a_later_release_stops_the_process_and_changes_nothing() {
+    // One is of an unknown kind, and the other is the record of gaps in an unknown form.
+    for kind in [100, 5] {
+        let ((mut world, directories), mut record) = (flushed(), Key::end());
+        record.extend(&[kind]);
+        let mut engine = open(&directories[0]);
+        engine.put(&record, &[0, 1, 2]);
+        drop(engine.commit().unwrap());
+        drop(engine);
+        let tables = || files(&directories[0].path().join("rows"), ".sst");
+        let before = tables();
+        world.start(0, open(&directories[0]));
+        world.run_millis(50);
+        assert!(world.failures[0].contains("a later one wrote it"), "{:?}", world.failures);
+        assert_eq!(tables(), before);
+    }
+}
+
+/// The old one's last sync may have failed, so that only the page cache has its end.
+#[test]
+fn every_start_writes_a_new_manifest() {
+    let (_, [directory, ..]) = flushed();
+    let current = || std::fs::read_to_string(directory.path().join("rows/CURRENT")).unwrap();
+    let before = current();
+    drop(open(&directory));
+    assert_ne!(current(), before);
+}
+
+#[test]
+fn table_files_have_the_pinned_format() {
+    let (_, [directory, ..]) = flushed();
+    let bytes = std::fs::read(&files(&directory.path().join("rows"), ".sst")[0]).unwrap();
+    // A table ends with the number of its format, and then with eight bytes of magic.
+    assert_eq!(bytes[bytes.len() - 12..][..4], 7u32.to_le_bytes());
+}

@@ -1,0 +1,180 @@
+//! Ambushes for the rules that keep the last copy of anything from being deleted, or counted on while it is not durable.
+
+use super::{Fault, Wound};
+use crate::cluster::metric;
+use crate::network::Effect;
+use crate::run::Run;
+use consensus::{Disk as _, FileId, MemoryDisk, Operation};
+use protocol::{Context, Fatal, Key, Node, NodeId, Report, Role, Topology};
+use std::collections::BTreeSet;
+use std::task::Waker;
+use std::time::Duration;
+use storage::engine::{Engine, Snapshot};
+
+impl Run {
+    /// Gives a range extra replicas, lets trimming rely on those, drops them, and cuts the power.
+    pub(super) fn ambush_a_narrowing(&mut self) {
+        let (topology, settings) = (self.cluster.topology(), &self.cluster.plan.settings);
+        let length = settings.sequencer.most_retention
+            + 2 * settings.sequencer.trim_interval
+            + settings.storage.idle_flush_interval;
+        let stayers = topology.ranges.pieces()[0].1.replicas.clone();
+        let extras: Vec<_> = topology.nodes_in(Role::Storage).filter(|id| !stayers.contains(id)).collect();
+        if settings.placement.is_some() || extras.is_empty() || length > Duration::from_secs(8) {
+            return;
+        }
+        let with_replicas = |run: &mut Run, replicas: Vec<NodeId>| {
+            let mut next = Topology::clone(&run.cluster.topology());
+            next.ranges.values_mut().next().expect("there is a range").replicas = replicas;
+            run.propose(next);
+            run.pass(Duration::from_millis(100));
+        };
+        self.recover();
+        let all = [&stayers[..], &extras].concat();
+        with_replicas(self, all.clone());
+        self.recover();
+
+        // Two replicas flush. If only one of them is an extra, the other loses its disk.
+        let (flushing, stalled) = stayers.split_at(2usize.saturating_sub(extras.len()));
+        self.strike(Fault::StalledDisk, stalled.to_vec(), length + Duration::from_millis(101));
+        self.rush();
+        self.pass(length);
+        self.stage.count("ranges_narrowed_total");
+        with_replicas(self, stayers.clone());
+        self.strike(Fault::LostDisk, flushing.to_vec(), Duration::from_millis(50));
+        self.strike(Fault::PowerLoss, all, Duration::from_millis(50));
+    }
+
+    /// Damages another row on each replica of a range. That is beyond the fault model, but every row is still somewhere.
+    pub(super) fn ambush_every_replica(&mut self) {
+        if !self.settle() {
+            return;
+        }
+        let topology = self.cluster.topology();
+        let ((keys, range), mut damaged) = (self.dice.pick(topology.ranges.pieces()), BTreeSet::new());
+        for id in range.replicas {
+            let disk = self.rows_of(id);
+            let rows = disk.copy().open().commit().and_then(|rows| rows.first_keys(&keys, 64));
+            let mut rows = rows.expect("no disk is damaged");
+            rows.retain(|key| !damaged.contains(key));
+            if !rows.is_empty() {
+                let key = self.dice.pick(&rows);
+                self.note(format_args!("FAULT {key:?} is damaged on {id}"));
+                self.stage.count("rows_damaged_on_every_replica_total");
+                self.stage.damaged_stores.borrow_mut().insert(id);
+                disk.corrupt_key(key.clone());
+                damaged.insert(key);
+            }
+        }
+        self.rush();
+        // Damage is found only by reading, and a verifier reads everything.
+        let verifier = self.visit(Box::new(storage::Verifier::new(topology, |_| {})));
+        self.await_none("these never get rid of their damage", |run| {
+            let topology = run.cluster.topology();
+            topology.nodes_in(Role::Storage).filter(|id| run.rows_of(*id).is_corrupt()).collect()
+        });
+        self.cluster.world.kill(verifier, true);
+        self.await_durable_storage();
+    }
+
+    pub(super) fn ambush_one_disk(&mut self) {
+        if self.settle() {
+            let store = self.dice.pick(self.cluster.topology().ranges.pieces()).1.replicas[0];
+            let log = self.any_group().1[0];
+            self.offer_disks_of_a_later_release(store, log);
+            if self.dice.percent(50) {
+                self.damage_a_saved_snapshot(store)
+            } else {
+                self.damage_a_lonely_log(log)
+            }
+        }
+    }
+
+    /// The store is loaded again without a restart, and must not take what is in its memory for durable.
+    fn damage_a_saved_snapshot(&mut self, id: NodeId) {
+        self.rush();
+        self.pass(Duration::from_millis(30));
+        self.rows_of(id).corrupt_saved_snapshot();
+        self.pass(Duration::from_millis(60));
+        let Some(report) = self.cluster.world.report(id) else { return };
+        let restarted = self.open_store(id, &self.rows_of(id).copy()).expect("a sound disk can be opened");
+        let [said, found] = [report, restarted].map(|report| metric(&report, "storage_durable_epoch"));
+        assert!(said <= found, "not durable: {id} says that epoch {said} is, and has {found} on its disk");
+    }
+
+    /// A replica that hears no peer may have the last copy. With the bad bit mended, its log must be whole again.
+    fn damage_a_lonely_log(&mut self, id: NodeId) {
+        let (now, length) = (self.now(), self.dice.millis(50..=300));
+        self.disturb(self.everyone(), vec![id], Effect::Cut, now + length);
+        self.kill(&[id], false, now);
+        let disk = self.cluster.disks[&id].log().expect("it has a log").clone();
+        let last = |run: &Run, disk: MemoryDisk| run.open_log(id, disk).expect("it is its own").last();
+        let before = last(self, disk.copy());
+        let Some(bit) = disk.corrupt(&mut self.dice.0) else { return };
+        self.note(format_args!("FAULT {bit:?} of {id} is flipped while it is cut off"));
+        self.damage.machine = self.machine_of(id);
+        self.damage.wounds.insert(id, Wound::Hidden);
+        self.pass(length);
+        let mended = disk.copy();
+        mended.flip(bit);
+        let after = last(self, mended);
+        assert!(after == before, "last copy erased: {id} had {before:?}, and has kept only {after:?}");
+    }
+
+    /// Copies of the two disks get bytes that are sound, and that this release cannot decode.
+    fn offer_disks_of_a_later_release(&self, store: NodeId, log: NodeId) {
+        let (rows, mut key) = (self.rows_of(store).copy(), Key::end());
+        key.extend(&[200]);
+        let mut engine = rows.open();
+        engine.put(&key, b"new");
+        engine.commit().expect("it is in memory");
+        assert!(self.open_store(store, &rows).is_err(), "too new: {store} skips a record of an unknown kind");
+
+        let (mut disk, payload) =
+            (self.cluster.disks[&log].log().expect("it has a log").copy(), [u8::MAX; 4]);
+        let bytes = [4u32.to_le_bytes(), crc32c::crc32c_append(1, &payload).to_le_bytes(), payload].concat();
+        disk.execute(vec![Operation::Write { file: FileId(0), offset: 0, bytes }]).expect("it is in memory");
+        assert!(self.open_log(log, disk).is_err(), "too new: {log} takes an unknown header for a torn one");
+    }
+
+    /// Ends all faults. Returns whether every disk has caught up.
+    fn settle(&mut self) -> bool {
+        self.recover();
+        self.review_damage();
+        self.damage.wounds.is_empty()
+    }
+
+    /// Until then, the loss of a machine would be one more damaged disk.
+    fn await_durable_storage(&mut self) {
+        self.pass(Duration::from_millis(25));
+        self.recover();
+        let epoch = self.cluster.oracle.borrow().newest_epoch();
+        self.await_none("these never flush", |run| {
+            let durable = |id| run.cluster.world.report(id).map(|it| metric(&it, "storage_durable_epoch"));
+            run.cluster
+                .topology()
+                .nodes_in(Role::Storage)
+                .filter(|id| durable(*id) <= Some(epoch.0))
+                .collect()
+        });
+    }
+
+    fn rows_of(&self, id: NodeId) -> storage::memory::Disk {
+        self.cluster.disks[&id].rows().expect("it is a storage node").clone()
+    }
+
+    fn open_store(&self, id: NodeId, disk: &storage::memory::Disk) -> Result<Report, Fatal> {
+        let config = self.cluster.plan.settings.storage.clone();
+        let mut node = storage::Storage::new(id, self.cluster.topology(), disk.open(), config);
+        let mut context = Context::new(id, 0, Waker::noop().clone());
+        // If the first turn meets damage, the second loads the store.
+        (0..2).try_for_each(|_| node.tick(&mut context).map(drop))?;
+        Ok(node.report())
+    }
+
+    fn open_log(&self, id: NodeId, disk: MemoryDisk) -> Result<consensus::Group, Fatal> {
+        let config =
+            consensus::Config::new(self.cluster.plan.topology.cluster, id, consensus::Timing::RELAXED);
+        consensus::Group::open(config, Box::new(disk))
+    }
+}
