@@ -8,6 +8,8 @@ use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{ObjectStore, ObjectStoreExt, PutMode};
+use protocol::ClusterVersion;
+use std::cell::Cell;
 use std::fmt;
 use std::ops::Range;
 use std::sync::Arc;
@@ -22,6 +24,9 @@ pub struct Archive {
 pub struct Store<'a> {
     objects: Arc<dyn ObjectStore>,
     location: &'a str,
+    /// What the files that it writes are labelled with: the highest of the cluster's version and all labels read so far.
+    /// So the release before this one can restore a backup, or carry it on, until `ledgerline upgrade`.
+    pub(crate) format: Cell<u16>,
 }
 
 impl fmt::Display for Archive {
@@ -66,7 +71,7 @@ impl Archive {
             }
             Some(_) => bail!("{location} is neither a directory nor s3://BUCKET/PREFIX"),
         };
-        Ok(Store { objects, location })
+        Ok(Store { objects, location, format: ClusterVersion::OLDEST.format().into() })
     }
 }
 

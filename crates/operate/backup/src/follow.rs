@@ -9,7 +9,7 @@ use crate::format::{Beginning, Change, Mark, Piece, change_bytes};
 use crate::take::{drop_slot, mark, slot_prefix};
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use protocol::{Epoch, KeyRange, TableId};
+use protocol::{Epoch, KeyRange, Node, TableId};
 use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
@@ -178,6 +178,7 @@ impl Follower<'_> {
             if through > stored {
                 let count = self.marks.borrow().partition_point(|mark| mark.epoch <= through);
                 let marks = self.marks.borrow_mut().drain(..count).collect();
+                self.store.raise_format(database.topology().cluster_version.format());
                 let is_new =
                     self.store.put_segment(self.beginning, stored..through, marks, pieces, changes).await?;
                 ensure!(is_new, "another process is adding to this backup");

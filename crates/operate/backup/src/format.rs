@@ -232,9 +232,14 @@ impl Store<'_> {
         Ok(bytes)
     }
 
-    fn sealed(contents: &impl Serialize) -> Result<Vec<u8>> {
+    /// To be called with the cluster's version, before writing a file that makes its rows or changes part of the backup.
+    pub(crate) fn raise_format(&self, format: u16) {
+        self.format.update(|known| known.max(format));
+    }
+
+    fn sealed(&self, contents: &impl Serialize) -> Result<Vec<u8>> {
         let checksum = xxh3_64(&codec::encode(contents));
-        Ok(serde_json::to_vec_pretty(&Envelope { format: FORMAT_VERSION, checksum, contents })?)
+        Ok(serde_json::to_vec_pretty(&Envelope { format: self.format.get(), checksum, contents })?)
     }
 
     async fn unsealed<T: Serialize + DeserializeOwned>(&self, name: &str) -> Result<Option<T>> {
@@ -253,6 +258,7 @@ impl Store<'_> {
             "{} has format {format}, and this release reads {OLDEST_FORMAT} to {FORMAT_VERSION}",
             self.path(name)
         );
+        self.raise_format(format);
         let envelope = serde_json::from_slice(&bytes).ok();
         let envelope =
             envelope.filter(|it: &Envelope<T>| it.checksum == xxh3_64(&codec::encode(&it.contents)));
@@ -261,7 +267,7 @@ impl Store<'_> {
 
     /// Writes a file unless somebody else has, and returns what it then holds.
     async fn settle<T: Serialize + DeserializeOwned>(&self, name: &str, proposal: &T) -> Result<T> {
-        self.put_new(name, Self::sealed(proposal)?).await?;
+        self.put_new(name, self.sealed(proposal)?).await?;
         self.unsealed(name).await?.with_context(|| self.missing(name))
     }
 
@@ -290,7 +296,7 @@ impl Store<'_> {
         if self.settle(&abandoned.outcome_name(), &replaced).await? != replaced {
             return Ok(false);
         }
-        self.put(BEGINNING, Self::sealed(new)?).await.map(|()| true)
+        self.put(BEGINNING, self.sealed(new)?).await.map(|()| true)
     }
 
     pub(crate) async fn manifest_if_whole(&self) -> Result<Option<Manifest>> {
@@ -305,6 +311,8 @@ impl Store<'_> {
 
     /// Every bucket must have its index. Whoever does this writes the same bytes.
     pub(crate) async fn put_manifest(&self, beginning: &Beginning) -> Result<Manifest> {
+        // For its label, which has the cluster's version at the snapshot.
+        self.beginning().await?;
         let mut manifest = Manifest { beginning: beginning.clone(), rows: 0, bytes: 0, indexes: Vec::new() };
         for name in (0..=u8::MAX).map(|bucket| beginning.index_name(bucket)) {
             let index = self.get(&name).await?.with_context(|| self.missing(&name))?;
@@ -317,9 +325,9 @@ impl Store<'_> {
         let outcome = self.settle(&beginning.outcome_name(), &Outcome::Whole).await?;
         ensure!(outcome == Outcome::Whole, SUPERSEDED);
         if beginning.slot.is_some() {
-            self.put_new(&beginning.reach_name(), Self::sealed(&beginning.epoch())?).await?;
+            self.put_new(&beginning.reach_name(), self.sealed(&beginning.epoch())?).await?;
         }
-        self.put(MANIFEST, Self::sealed(&manifest)?).await?;
+        self.put(MANIFEST, self.sealed(&manifest)?).await?;
         Ok(manifest)
     }
 
@@ -380,7 +388,7 @@ impl Store<'_> {
             Head { after, through, marks, change_bytes, slices: Vec::new(), pieces }.file_with(changes);
         let is_new = self.put_new(&beginning.segment_name(after), bytes).await?;
         if is_new {
-            self.put(&beginning.reach_name(), Self::sealed(&through)?).await?;
+            self.put(&beginning.reach_name(), self.sealed(&through)?).await?;
         }
         Ok(is_new)
     }

@@ -107,6 +107,7 @@ async fn begin_afresh(
             "the cluster is being restored, so it holds only part of its data"
         );
         let beginning = Beginning { cluster, snapshot, slot: slot.clone() };
+        store.raise_format(database.topology().cluster_version.format());
         Ok(store.put_beginning(&beginning, abandoned.as_ref()).await?.then_some(beginning))
     };
     let begun = begin.await;
