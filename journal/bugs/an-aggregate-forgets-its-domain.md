@@ -1,30 +1,32 @@
-# An aggregate forgets its domain
+# An aggregate forgot its domain
 
-**This is open.** One fix was tried, and was not kept.
+## How it showed
 
-## How it shows
-
-`mode` and `percentile_disc` of a domain have its base type. A table that is made from such a query lacks the domain, and so its check.
+`mode` and `percentile_disc` of a domain had its base type. A table that was made from such a query lacked the domain, and so its check.
 
 ## Cause
 
-The slot of an aggregate is given no domain. That is right for `min`, `max` and `sum`, which PostgreSQL declares for base types. These two are declared for any type.
+The slot of an aggregate was given no domain. That is right for `min`, `max` and `sum`, which PostgreSQL declares for base types. These two are declared for any type.
 
-## What was tried
+## What was tried first
 
-The slot took the domain of what is sorted, as that of `first_value` does. A second reader compared 252 statements with PostgreSQL, and found valid work that this failed.
+The slot took the domain of what is sorted, and nothing else changed. A second reader compared 252 statements with PostgreSQL, and found valid work that this failed.
 Over no rows these aggregates give NULL, which PostgreSQL stores even if the domain forbids it. Here `CREATE TABLE AS` and `INSERT … SELECT` then failed with 23502 or 23514.
-A fix would also have to skip the domain's check for a value that has its type already, in every write. That was not tried.
 
-The same test shows two more differences. No code was tried for them, since each needs something new:
+PostgreSQL tests a value when it enters a domain. Here a table has copies of the domain's checks, which tested every row that was written.
 
-- An access list needs the type `aclitem`.
-- PostgreSQL casts an empty `"char"` to a `char(n)` that holds a zero byte. No text can hold one here.
+## Fix
+
+- The slot takes the domain of what is sorted.
+- The binder marks a written value that has its column's domain already. A write skips the copied checks for a NULL that is so marked, or that is in a column which an update does not set.
+  That also mends the NULLs of outer joins and empty subqueries, which were rejected.
+
+Any value but NULL is still tested. Only a check that is not immutable could tell, and a mistake in the marks thus cannot let in a bad number.
 
 ## Tests
 
-`tests/bugs/queries/a_few_rare_values_have_postgresqls_type_and_length.py`, which is expected to fail.
+`tests/bugs/queries/a_few_rare_values_have_postgresqls_type_and_length.py`, and the script `domains_of_results.sql` with PostgreSQL 15's answers.
 
 ## Cost
 
-None.
+None for a table without a domain.

@@ -2,7 +2,6 @@
 
 Seen on fd00f39a, and documented since 95cb781. PostgreSQL casts the empty `"char"` to one zero byte, at which its output ends. journal/bugs/an-aggregate-forgets-its-domain.md says what was tried.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 
 with server() as s:

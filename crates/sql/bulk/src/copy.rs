@@ -202,7 +202,7 @@ async fn copy_in(
                 context.count_progress(1, 0);
                 continue;
             }
-            complete_row(&layout, &mut row, context).map_err(on_line(count))?;
+            complete_row(&layout, &mut row, context, |_| false).map_err(on_line(count))?;
             load.push(row).await?;
             context.count_progress(1, 0);
             count += 1;

@@ -513,7 +513,8 @@ pub(super) async fn copy_rows(
         row.resize_with(layout.width(), || context.services.row_id());
         match source {
             Some((source, checks)) => complete_copy(&layout, &mut row, context, &source.table, checks)?,
-            None => complete_row(&layout, &mut row, context)?,
+            // The table has its domains from the query.
+            None => complete_row(&layout, &mut row, context, |_| true)?,
         }
         stage.push(&row).await?;
         count += 1;

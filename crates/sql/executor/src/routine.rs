@@ -80,7 +80,14 @@ impl Execution<'_> {
         let fields =
             code.row_type.get_or_init(|| row_type(&Object::Table(table.clone())).unwrap_or_default());
         let decides = trigger.timing == Timing::Before && trigger.for_each_row;
-        let mut activation = Activation::new(self, &code, decides.then(|| fields.clone()));
+        // The write tests the returned row against its domains, and knows which NULLs they excuse.
+        let result = || match fields.iter().any(|field| field.domain.is_some()) {
+            true => {
+                fields.iter().map(|it| planner::plan::OutputColumn { domain: None, ..it.clone() }).collect()
+            }
+            false => fields.clone(),
+        };
+        let mut activation = Activation::new(self, &code, decides.then(result));
         let (event, rows) = (firing.operation.event, [firing.new, firing.old]);
         declare_trigger_variables(&mut activation, table, trigger, event, rows, fields);
         self.is_in_trigger.set(true);

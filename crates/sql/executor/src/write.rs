@@ -92,11 +92,12 @@ impl Execution<'_> {
     ) -> Outcome<Option<Vec<Value>>> {
         let mut row = Vec::new();
         self.evaluate_all(values, &mut row).await?;
+        let is_in_domain = |column: usize| values[column].has_domain_of(&layout.table.columns[column]);
         let Some(operation) = operation else {
-            complete_row(layout, &mut row, self.context)?;
+            complete_row(layout, &mut row, self.context, is_in_domain)?;
             return Ok(Some(row));
         };
-        Ok(match Box::pin(self.before_row(operation, None, Some(row))).await? {
+        Ok(match Box::pin(self.before_row(operation, None, Some(row), &is_in_domain)).await? {
             Some(Change::Row { new, .. }) => new,
             _ => None,
         })
@@ -247,7 +248,7 @@ impl Execution<'_> {
     /// `None` if a trigger keeps the row.
     pub(super) async fn deleted(&self, operation: Watched<'_>, old: Vec<Value>) -> Outcome<Option<Change>> {
         match operation {
-            Some(operation) => Box::pin(self.before_row(operation, Some(old), None)).await,
+            Some(operation) => Box::pin(self.before_row(operation, Some(old), None, &|_| false)).await,
             None => Ok(Some(Change::Row { old: Some(old), new: None })),
         }
     }
@@ -262,6 +263,7 @@ impl Execution<'_> {
         old: Vec<Value>,
     ) -> Outcome<Option<Change>> {
         let operation = operation.filter(|_| update.counters.is_empty());
+        let is_in_domain = |column| update.is_in_domain(&write.layout.table, column);
         let new = async {
             if !self.passes(&update.condition).await? {
                 return Ok(None);
@@ -272,13 +274,13 @@ impl Execution<'_> {
             }
             if operation.is_none() {
                 let is_assigned = |place| update.assignments.iter().any(|assignment| assignment.0 == place);
-                complete_update(&write.layout, &mut new, self.context, is_assigned)?;
+                complete_update(&write.layout, &mut new, self.context, is_assigned, is_in_domain)?;
             }
             Ok::<_, Failure>(Some(new))
         };
         let new = match (new.await, update.counters.is_empty()) {
             (Ok(new @ Some(_)), _) if let Some(operation) = operation => {
-                return Box::pin(self.before_row(operation, Some(old), new)).await;
+                return Box::pin(self.before_row(operation, Some(old), new, &is_in_domain)).await;
             }
             (new, true) => return Ok(new?.map(|new| Change::Row { old: Some(old), new: Some(new) })),
             (Ok(Some(new)), false) => new,

@@ -137,9 +137,8 @@ impl CatalogView<'_> {
     }
 
     pub(super) fn access_item(&self, role: Oid, held: Privileges, owner: Oid) -> String {
-        let name =
-            |oid| self.role_name(oid).filter(|_| oid != EVERYONE).map(|name| types::quote_identifier(&name));
-        let letters: String = held.each().map(|(letter, _)| letter).collect();
-        format!("{}={letters}/{}", name(role).unwrap_or_default(), name(owner).unwrap_or_default())
+        let name = |oid| self.role_name(oid).filter(|_| oid != EVERYONE).unwrap_or_default();
+        let letters = held.each().map(|(letter, _)| letter).collect();
+        types::AccessItem { grantee: name(role), letters, grantor: name(owner) }.to_string()
     }
 }

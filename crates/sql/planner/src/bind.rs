@@ -2,6 +2,7 @@
 //!
 //! Invariant: every part of the tree is either given PostgreSQL's meaning or refused by name.
 
+mod access_list;
 mod call;
 mod collation;
 mod counter;
@@ -402,9 +403,10 @@ impl<'a> Binder<'a> {
 
     fn describe(&self, output: &Output) -> OutputColumn {
         let (table, attribute) = output.value.as_slot().map_or((0, 0), |slot| self.slots[slot].origin);
-        let modifier = self.modifier(&output.value);
         let (domain, derived) =
             (self.domain_of(&output.value), self.derive(&output.value).unwrap_or_default());
+        let of_domain = self.catalog.domains(domain).next().map(|(_, domain)| domain.base.modifier);
+        let modifier = of_domain.unwrap_or_else(|| self.modifier(&output.value));
         OutputColumn {
             table,
             attribute,

@@ -549,6 +549,14 @@ pub struct Update {
     pub looked_at: Columns,
 }
 
+impl Update {
+    /// Whether the new value of a column of `table` is in its domain already, as it is if the column is not set.
+    pub fn is_in_domain(&self, table: &catalog::Table, column: usize) -> bool {
+        let assigned = self.assignments.iter().find(|assignment| assignment.0 == column);
+        assigned.is_none_or(|(_, value)| value.has_domain_of(&table.columns[column]))
+    }
+}
+
 /// What must hold of a column for a delta to it to do what the statement says.
 #[derive(Clone, Debug, Default)]
 pub struct Counter {

@@ -25,6 +25,8 @@ pub struct Cast {
     pub coercion: Coercion,
     /// None if the representation stays the same.
     convert: Option<Convert>,
+    /// It gives `character`, of a value that was a `"char"`. An empty one then gets no padding.
+    pub is_of_letter: bool,
 }
 
 type Convert = fn(Value, &Cast, &dyn Environment) -> Result<Value>;
@@ -38,7 +40,15 @@ impl PartialEq for Cast {
 impl Cast {
     pub fn find(from: Type, to: Type, coercion: Coercion) -> Option<Cast> {
         let (needs, convert) = route(from, to)?;
-        (needs <= coercion).then_some(Cast { from, to, modifier: NO_MODIFIER, coercion, convert })
+        let is_of_letter = [from, to].map(Type::element_or_self) == [Type::CHAR, Type::BPCHAR];
+        (needs <= coercion).then_some(Cast {
+            from,
+            to,
+            modifier: NO_MODIFIER,
+            coercion,
+            convert,
+            is_of_letter,
+        })
     }
 
     /// An explicit cast, or PostgreSQL's error.
@@ -51,6 +61,12 @@ impl Cast {
     #[must_use]
     pub fn with_modifier(self, modifier: i32) -> Cast {
         Cast { modifier, ..self }
+    }
+
+    /// Passes on [`Self::is_of_letter`] from the cast that has made the value.
+    #[must_use]
+    pub fn after_letter(self, was_letter: bool) -> Cast {
+        Cast { is_of_letter: self.is_of_letter || was_letter && self.from == self.to, ..self }
     }
 
     /// If this turns one of the catalog's vectors into an array, the cast that also renumbers the
@@ -81,7 +97,9 @@ impl Cast {
         let is_through_text = [self.from, self.to].iter().any(|ty| ty.category() != Category::DateTime);
         // The fields of a record may be of any type.
         let always_depends = |ty: Type| ty == Type::TIMESTAMPTZ || ty.is_record() || ty.is_object_name();
-        let text_depends = |ty: Type| matches!(ty.category(), Category::DateTime | Category::Enumeration);
+        let text_depends = |ty: Type| {
+            ty == Type::ACLITEM || matches!(ty.category(), Category::DateTime | Category::Enumeration)
+        };
         let depends = match (from, to) {
             _ if self.convert.is_none() => false,
             _ if to.member_range() == Some(from) => false,
@@ -127,6 +145,8 @@ impl Cast {
             }
             Value::Text(text) if text.len() <= limit as usize => Value::Text(text),
             Value::Text(text) => self.shorten(&text, limit as usize)?.into(),
+            // PostgreSQL puts the padding after the zero byte of an empty `"char"`, at which its output ends.
+            Value::Char(text) if text.is_empty() && self.is_of_letter => Value::Char(text),
             Value::Char(text) => {
                 let width = limit as usize;
                 let kept = self.shorten(&text, width)?;

@@ -100,6 +100,7 @@ fn load(mut bytes: &[u8], ty: Type) -> Option<Value> {
         let stored_as = match ty {
             Type::FLOAT4 => Type::FLOAT8,
             Type::INET => Type::BYTEA,
+            Type::ACLITEM => Type::TEXT,
             _ => ty,
         };
         return parse_binary(stored_as, bytes, &Fixed::default()).ok();

@@ -217,7 +217,7 @@ impl Reader<'_, '_> {
                 self.text()?.into()
             }
             Type::BPCHAR => Value::Char(self.text()?.into()),
-            Type::BIT | Type::VARBIT => self.text()?.into(),
+            Type::BIT | Type::VARBIT | Type::ACLITEM => self.text()?.into(),
             Type::BOOL => (self.byte()? != 0).into(),
             Type::NUMERIC => self.numeric()?.into(),
             Type::FLOAT4 | Type::FLOAT8 => {

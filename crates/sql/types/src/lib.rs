@@ -8,6 +8,7 @@
 //!
 //! This is the lowest layer of SQL. It must never know a table, a statement or a transaction.
 
+mod access_item;
 mod array;
 mod binary;
 mod bits;
@@ -32,6 +33,7 @@ mod text;
 mod types;
 mod value;
 
+pub use access_item::AccessItem;
 pub use array::{slice, subscript};
 pub use binary::{parse_binary, write_binary, write_framed};
 pub use calendar::interval::Interval;

@@ -68,6 +68,7 @@ fn parse_text_here(ty: Type, input: &str, environment: &dyn Environment) -> Resu
             None => parse_escaped(input)?.into(),
         },
         Type::UUID => parse_uuid(input).ok_or_else(|| Error::invalid_input(ty, input))?.into(),
+        Type::ACLITEM => crate::AccessItem::parse(input, environment)?.to_string().into(),
         Type::PG_LSN => input.parse::<crate::Lsn>()?.into(),
         Type::INET => Inet::parse(input).ok_or_else(|| Error::invalid_input(ty, input))?.into(),
         Type::JSON => crate::json::check_written(input).map(|()| input.into())?,

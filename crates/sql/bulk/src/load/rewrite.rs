@@ -100,7 +100,9 @@ pub async fn rewrite_table(
             }
             let remains = !matches!(write.action, Action::Delete);
             if remains {
-                complete_update(&layout, &mut row, context, |place| assigned.contains(&place))?;
+                let is_in_domain =
+                    |column| write.update().is_some_and(|it| it.is_in_domain(&layout.table, column));
+                complete_update(&layout, &mut row, context, |place| assigned.contains(&place), is_in_domain)?;
             }
             if let Some(telling) = &mut telling {
                 stage.alongside(telling.add(&old, remains.then_some(&row), &mut scratch)).await?;

@@ -83,6 +83,8 @@ pub enum Meaning {
     Results(Results),
     /// In an index of an earlier release: the settings that stand in for the author's, which it did not keep.
     FirstWriter(AuthorSettings),
+    /// The catalog's access lists are `aclitem[]` throughout the text. Without this they are `text[]`.
+    AccessItems,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -182,12 +182,20 @@ impl Execution<'_> {
         operation: &Operation,
         old: Option<Vec<Value>>,
         mut new: Option<Vec<Value>>,
+        is_in_domain: &dyn Fn(usize) -> bool,
     ) -> Outcome<Option<Change>> {
         let layout = &operation.layout;
         let has_triggers = operation.triggers(Timing::Before, true).next().is_some();
         let watched = old.as_ref().filter(|_| has_triggers);
         let version = watched.map(|old| self.transaction.version_of(layout.row_key(old, &mut Vec::new())));
         let writes_before = self.writes_to(layout.table.oid);
+        // A trigger may pass on a NULL that is in a domain, but cannot make one.
+        let mut excused = Vec::new();
+        for (column, value) in new.iter().flatten().enumerate() {
+            if value.is_null() && layout.table.columns[column].domain.is_some() && is_in_domain(column) {
+                excused.push(column);
+            }
+        }
         for place in operation.triggers(Timing::Before, true) {
             if let Some(new) = &mut new {
                 let computed = layout.table.visible().filter(|(_, it)| it.generated == Generated::Stored);
@@ -214,9 +222,8 @@ impl Execution<'_> {
         if let Some(new) = &mut new {
             // A trigger may have set any column.
             let is_all_new = old.is_none() || has_triggers;
-            complete_update(layout, new, self.context, |place| {
-                is_all_new || operation.assigned.contains(&place)
-            })?;
+            let is_assigned = |place| is_all_new || operation.assigned.contains(&place);
+            complete_update(layout, new, self.context, is_assigned, |column| excused.contains(&column))?;
         }
         Ok(Some(Change::Row { old, new }))
     }
@@ -297,7 +304,8 @@ impl Execution<'_> {
             let Change::Row { old, new } = change else { unreachable!("a cascade makes no deltas") };
             let event = if new.is_some() { Event::Update } else { Event::Delete };
             let operation = Rc::new(Operation { layout: layout.clone(), event, assigned: columns.to_vec() });
-            let Some(change) = self.before_row(&operation, old, new).await? else { continue };
+            let is_kept = |column| !columns.contains(&column);
+            let Some(change) = self.before_row(&operation, old, new, &is_kept).await? else { continue };
             self.after_row(&operation, &change);
             // One at a time, since the trigger for the next row may look at this one.
             let one = Changes { layout: layout.clone(), rows: vec![change] };
@@ -310,7 +318,7 @@ impl Execution<'_> {
 
     /// Inserts a row that `COPY` has read into a table that has triggers. False if one of them skips it.
     pub async fn copy_row(&self, operation: &Rc<Operation>, row: Vec<Value>) -> Outcome<bool> {
-        let change = self.before_row(operation, None, Some(row)).await?;
+        let change = self.before_row(operation, None, Some(row), &|_| false).await?;
         Ok(change.map(|change| self.gather(&operation.layout, Some(operation), change)).is_some())
     }
 

@@ -41,9 +41,16 @@ pub enum Change {
 }
 
 /// Computes a new row's generated columns, and tests it against NOT NULL and CHECK.
-pub fn complete_row(layout: &Layout, row: &mut [Value], context: &Context) -> Result<()> {
-    generate(layout, row, context, |_, _| true)?;
-    test_row(layout, row, context, |_| true)
+///
+/// As in PostgreSQL, a NULL that `is_in_domain` already is stored even if the column's domain would not admit one. An
+/// outer join gives such a NULL, and so does an aggregate or a subquery of no rows.
+pub fn complete_row(
+    layout: &Layout,
+    row: &mut [Value],
+    context: &Context,
+    is_in_domain: impl Fn(usize) -> bool,
+) -> Result<()> {
+    complete_update(layout, row, context, |_| true, is_in_domain)
 }
 
 /// The same for a row of which an update has set the columns that `is_assigned`. A generated column that reads none of
@@ -53,9 +60,15 @@ pub fn complete_update(
     row: &mut [Value],
     context: &Context,
     is_assigned: impl Fn(usize) -> bool,
+    is_in_domain: impl Fn(usize) -> bool,
 ) -> Result<()> {
     generate(layout, row, context, |place, value| is_assigned(place) || value.reads(&is_assigned))?;
-    test_row(layout, row, context, |_| true)
+    let is_excused = |column: usize| {
+        row[column].is_null()
+            && layout.table.columns[column].generated != catalog::Generated::Stored
+            && is_in_domain(column)
+    };
+    test_row(layout, row, context, |check| !check.copied.is_some_and(|copied| is_excused(copied.column)))
 }
 
 /// The same for the copy that a rewrite makes of a row of the table `old`. Only the generated columns that are added

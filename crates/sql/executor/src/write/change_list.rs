@@ -543,7 +543,7 @@ impl Steps<'_> {
         {
             let mut parked = row.clone();
             parked[column] = Value::Null;
-            if complete_row(layout, &mut parked, context).is_ok()
+            if complete_row(layout, &mut parked, context, |_| false).is_ok()
                 && let Ok(keys) = self.unique_keys(Some(&parked))
                 && keys.iter().all(|kept| kept != key && held.contains(kept))
             {

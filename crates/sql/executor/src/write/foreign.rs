@@ -656,7 +656,8 @@ async fn act(
         let mut new = old.clone();
         key.columns.iter().zip(values).for_each(|(&place, value)| new[place] = value);
         if child.triggers.is_empty() {
-            complete_update(&layout, &mut new, context, |place| key.columns.contains(&place))?;
+            let is_assigned = |column| key.columns.contains(&column);
+            complete_update(&layout, &mut new, context, is_assigned, |column| !is_assigned(column))?;
         }
         rows.push(Change::Row { old: Some(old), new: Some(new) });
     }

@@ -348,6 +348,10 @@ impl Binder<'_> {
         }
         match (Function::resolve(name, &types_of(&arguments)), Type::from_name(name)) {
             (Ok(function), _) if name.contains("_populate_record") => self.populate(function, arguments),
+            (Ok(mut function), _) if name == "acldefault" => {
+                function.result = self.type_from_catalog(function.result);
+                self.apply(function, arguments)
+            }
             (Ok(function), _) => self.apply(function, arguments),
             // `field(row)` is another way to write `(row).field`.
             _ if let [row] = &arguments[..]
@@ -417,6 +421,11 @@ impl Binder<'_> {
         }
         let slot = self.new_slot(name);
         self.derive_slot(slot, &aggregate.arguments[..aggregate.function.arguments.len()])?;
+        // These two return one of the values that they sort. The others are declared for base types.
+        if let "mode" | "percentile_disc" = name {
+            let sorted = &aggregate.arguments[aggregate.function.arguments.len() - 1];
+            self.slots[slot].domain = self.domain_of(sorted).filter(|_| sorted.ty == ty);
+        }
         self.level().aggregates.push(AggregateCall { slot, ..aggregate });
         Ok(Expr::slot(slot, ty))
     }
@@ -437,7 +446,14 @@ impl Binder<'_> {
         } else {
             Function::resolve(name, &types_of(&arguments))?
         };
+        let is_plain =
+            call.agg_within_group && arguments.last().is_some_and(|it| self.domain_of(it).is_none());
         let mut arguments = self.apply(function.clone(), arguments)?.arguments;
+        // A cast that only drops a domain has been left out, but decides the type of `mode`.
+        if let Some(sorted) = arguments.pop_if(|sorted| is_plain && self.domain_of(sorted).is_some()) {
+            let ty = sorted.ty;
+            arguments.push(self.cast(sorted, ty, NO_MODIFIER)?);
+        }
         if let ("min" | "max", Some(collation)) = (name, self.ordering_of(&arguments).ok().flatten()) {
             function = function.extreme_under(collation);
         }

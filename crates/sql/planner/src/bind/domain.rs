@@ -7,7 +7,7 @@ use parser::{Name, ast, refuse, syntax_error};
 use types::{Function, Kind, Result, Type};
 
 use super::Binder;
-use crate::plan::expression::{DomainTest, Expr, Op};
+use crate::plan::expression::{DomainTest, Expr, Op, Slot};
 
 /// What a value must pass to enter a domain. All roles share it.
 struct Entry {
@@ -88,6 +88,40 @@ impl Binder<'_> {
         }
         let ty = value.ty;
         Ok(Expr::new(Op::Domain(Rc::new(test)), vec![value], ty))
+    }
+
+    /// As [`Self::assign`], for a value that a statement writes. One that has the column's domain already is marked,
+    /// so that [`Expr::has_domain_of`] tells the executor.
+    pub(super) fn assign_written(&mut self, value: Expr, column: &Column) -> Result<Expr> {
+        let has_domain = column.domain.is_some() && self.domain_of(&value) == column.domain;
+        let value = self.assign(value, column)?;
+        Ok(if has_domain { self.marked_with_domain(value, column) } else { value })
+    }
+
+    /// What is written to `column` from a VALUES list whose `rows` have it at `index`, and put it in `slot`. A mark holds
+    /// for all rows, so if any has one, the others are tested as they are computed.
+    pub(super) fn written_from_list(
+        &self,
+        rows: &mut [Vec<Expr>],
+        index: usize,
+        slot: Slot,
+        column: &Column,
+    ) -> Result<Expr> {
+        let written = Expr::slot(slot, column.ty);
+        if !rows.iter().any(|row| row[index].has_domain_of(column)) {
+            return Ok(written);
+        }
+        for row in rows.iter_mut().filter(|row| !row[index].has_domain_of(column)) {
+            row[index] = self.enter_domain(row[index].clone(), column.domain)?;
+        }
+        Ok(self.marked_with_domain(written, column))
+    }
+
+    fn marked_with_domain(&self, value: Expr, column: &Column) -> Expr {
+        let Some((domain, _)) = self.catalog.domains(column.domain).next() else { return value };
+        let no_test =
+            DomainTest { oid: domain.oid, name: domain.name.clone(), not_null: false, checks: Vec::new() };
+        Expr::new(Op::Domain(Rc::new(no_test)), vec![value], column.ty)
     }
 
     /// A domain's own checks, over slot 0.

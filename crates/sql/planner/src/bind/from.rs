@@ -139,7 +139,7 @@ impl<'a> Binder<'a> {
             let (table, first) = (table.ok_or_else(|| undefined_relation(name))?, self.slots.len());
             let column = |&(name, ty): &(&str, Type)| Output {
                 name: name.into(),
-                value: Expr::slot(self.new_slot(name), ty),
+                value: Expr::slot(self.new_slot(name), self.type_from_catalog(ty)),
             };
             let mut columns: Vec<_> = table.columns.iter().map(column).collect();
             self.slots[first..]

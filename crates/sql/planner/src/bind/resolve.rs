@@ -312,7 +312,7 @@ impl Notes {
                 Meaning::WithQuery(_) | Meaning::Key(_) | Meaning::Positions | Meaning::Shape { .. } => {
                     start..start
                 }
-                Meaning::RowOf(_) | Meaning::Results(_) => start..start,
+                Meaning::RowOf(_) | Meaning::Results(_) | Meaning::AccessItems => start..start,
                 _ => tokens.name(start)?,
             };
             Ok(Reference { span, meaning })

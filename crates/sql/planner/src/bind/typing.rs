@@ -19,7 +19,7 @@ use crate::plan::expression::{Comparison, Expr, Op};
 /// PostgreSQL has these, so they are refused rather than unknown.
 const MISSING_TYPES: &str = "box cidr circle line lseg macaddr macaddr8 money path point polygon \
     timetz tsquery tsvector xml tid refcursor anycompatiblerange anycompatiblemultirange anycompatiblenonarray \
-    cstring internal event_trigger index_am_handler table_am_handler aclitem cid \
+    cstring internal event_trigger index_am_handler table_am_handler cid \
     regcollation regconfig regdictionary regoper regoperator pg_snapshot txid_snapshot sql_identifier";
 const INFORMATION_DOMAINS: [&str; 4] = ["cardinal_number", "character_data", "time_stamp", "yes_or_no"];
 
@@ -126,7 +126,7 @@ impl Binder<'_> {
             }
             self.note_two_casts(&expr);
         }
-        let cast = cast.with_modifier(modifier);
+        let cast = cast.with_modifier(modifier).after_letter(comes_from_letter(&expr));
         if let Some(value) = expr.as_constant()
             && let Some(value) = self.cast_now(&cast, value)?
         {
@@ -134,7 +134,9 @@ impl Binder<'_> {
             let constant = Expr::constant(value, to);
             // Only the cast remembers the modifier, which a column made from this should have.
             let keeps_modifier = modifier != NO_MODIFIER && how == Coercion::Explicit;
-            let relabel = Cast::find(to, to, how).filter(|_| keeps_modifier);
+            let relabel = Cast::find(to, to, how)
+                .filter(|_| keeps_modifier || cast.is_of_letter)
+                .map(|it| it.after_letter(cast.is_of_letter));
             return Ok(Some(match relabel {
                 Some(cast) => Expr::new(Op::Cast(Rc::new(cast.with_modifier(modifier))), vec![constant], to),
                 None => constant,
@@ -321,4 +323,13 @@ pub fn array_of(element: Type) -> Result<Type> {
 pub fn check_comparable(ty: Type) -> Result<()> {
     let message = || format!("could not identify an equality operator for type {ty}");
     if ty.is_comparable() { Ok(()) } else { Err(Error::new(code::UNDEFINED_FUNCTION, message())) }
+}
+
+/// Whether `expr` is a `"char"` that has been cast to `character`, or an array of such.
+fn comes_from_letter(expr: &Expr) -> bool {
+    match &expr.op {
+        Op::Cast(cast) => cast.is_of_letter,
+        Op::Array => !expr.arguments.is_empty() && expr.arguments.iter().all(comes_from_letter),
+        _ => false,
+    }
 }

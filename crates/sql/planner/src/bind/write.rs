@@ -166,7 +166,7 @@ impl Binder<'_> {
             let mut values = self.defaults_but_for(table, &places)?;
             for (place, output) in places.into_iter().zip(query.outputs) {
                 check_assignable(&table.columns[place], overrides)?;
-                values[place] = self.assign(output.value, &table.columns[place])?;
+                values[place] = self.assign_written(output.value, &table.columns[place])?;
             }
             return Ok((query.plan, values));
         };
@@ -185,7 +185,7 @@ impl Binder<'_> {
             };
             let given = items.iter().zip(&places).map(given).collect::<Result<Vec<_>>>()?;
             let value = |(given, &place): (Option<Expr>, &usize)| match given {
-                Some(given) => self.assign(given, &table.columns[place]),
+                Some(given) => self.assign_written(given, &table.columns[place]),
                 None => defaults[place]
                     .get_or_insert_with(|| self.default_value(table, &table.columns[place]))
                     .clone(),
@@ -198,10 +198,9 @@ impl Binder<'_> {
         }
         let slots: Vec<_> =
             places.iter().map(|&place| self.new_slot(table.columns[place].name.as_str())).collect();
-        places
-            .iter()
-            .zip(&slots)
-            .for_each(|(&place, &slot)| values[place] = Expr::slot(slot, table.columns[place].ty));
+        for (index, (&place, &slot)) in places.iter().zip(&slots).enumerate() {
+            values[place] = self.written_from_list(&mut rows, index, slot, &table.columns[place])?;
+        }
         Ok((Plan::leaf(Node::Values { rows, slots }), values))
     }
 
@@ -356,7 +355,7 @@ impl Binder<'_> {
                         let value = match value {
                             Some(value) => {
                                 check_assignable(column, false)?;
-                                self.assign(value.clone(), column)?
+                                self.assign_written(value.clone(), column)?
                             }
                             None => self.assigned_default(table, column)?,
                         };
@@ -375,8 +374,10 @@ impl Binder<'_> {
             assignments.push((place, value));
         }
         for (place, value) in assignments.iter_mut().filter(|it| uncoerced.contains(&it.0)) {
-            *value =
-                self.assign(std::mem::replace(value, Expr::null(Type::UNKNOWN)), &table.columns[*place])?;
+            *value = self.assign_written(
+                std::mem::replace(value, Expr::null(Type::UNKNOWN)),
+                &table.columns[*place],
+            )?;
         }
         // PostgreSQL computes them in the order of the table's columns.
         if assignments.iter().any(|(_, value)| value.is_volatile()) {

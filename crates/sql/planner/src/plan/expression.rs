@@ -311,6 +311,11 @@ impl Expr {
         self
     }
 
+    /// Whether a value that is written to `column` is in its domain already.
+    pub fn has_domain_of(&self, column: &catalog::Column) -> bool {
+        matches!(&self.op, Op::Domain(test) if Some(test.oid) == column.domain)
+    }
+
     /// Without the casts around it that change no value. They only drop a modifier or a domain.
     pub(crate) fn without_noop_casts(mut self) -> Expr {
         while self.is_noop_cast() {

@@ -140,7 +140,7 @@ const INQUIRIES: &[&str] = &[
     "pg_table_is_visible,pg_function_is_visible,pg_type_is_visible(oid) bool stable",
     "obj_description(oid, name?) text stable",
     "col_description(oid, int4) text stable",
-    "acldefault(char, oid) _text stable",
+    "acldefault(char, oid) _aclitem stable",
     "has_column_privilege(T, text, text) bool stable | text oid",
     "has_column_privilege(T, int2, text) bool stable | text oid",
     "has_column_privilege(name, T, text, text) bool stable | text oid",

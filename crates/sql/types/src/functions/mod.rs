@@ -2,6 +2,7 @@
 //!
 //! A body gets `arguments`, already of the declared types, and the `call` that it serves.
 
+mod access_lists;
 mod aggregates;
 mod arrays;
 mod assignments;
@@ -33,6 +34,7 @@ use crate::{Error, Field, Result, Type, Value, to_text};
 
 pub(crate) fn define(table: &mut Table) {
     comparisons(table);
+    access_lists::define(table);
     aggregates::define(table);
     networks::define(table);
     numbers::define(table);
@@ -65,7 +67,7 @@ fn comparisons(table: &mut Table) {
     let families: [&[Type]; 3] =
         [&[Type::INT2, Type::INT4, Type::INT8], &[Type::FLOAT4, Type::FLOAT8], &[Type::TEXT, Type::NAME]];
     let loners = "bool numeric bpchar char bytea uuid inet pg_lsn date time timestamp timestamptz interval jsonb oid xid xid8 \
-                  bit varbit anyenum anyarray anyrange anymultirange record";
+                  aclitem bit varbit anyenum anyarray anyrange anymultirange record";
     let mut pairs: Vec<_> = loners.split(' ').filter_map(Type::from_name).map(|ty| [ty, ty]).collect();
     for family in families {
         pairs.extend(family.iter().flat_map(|&left| family.iter().map(move |&right| [left, right])));
@@ -74,7 +76,7 @@ fn comparisons(table: &mut Table) {
     pairs.push([Type::XID, Type::OID]);
     table.predicate("=", &pairs, |sides, _| Ok((sides[0] == sides[1]).into()));
     table.predicate("<>", &pairs, |sides, _| Ok((sides[0] != sides[1]).into()));
-    pairs.retain(|pair| pair[0] != Type::XID);
+    pairs.retain(|pair| !matches!(pair[0], Type::XID | Type::ACLITEM));
     table.predicate("<", &pairs, |sides, _| Ok((sides[0] < sides[1]).into()));
     table.predicate("<=", &pairs, |sides, _| Ok((sides[0] <= sides[1]).into()));
     table.predicate(">", &pairs, |sides, _| Ok((sides[0] > sides[1]).into()));

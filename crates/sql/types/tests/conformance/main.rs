@@ -73,12 +73,7 @@ fn mangled_input_is_an_error_and_never_a_panic() {
 /// Marks of the calls that are allowed another value.
 const KNOWN: &[&str] = &[
     // The last bit depends on the C library.
-    "cbrt(",
-    "||/",
-    // An access list is text here.
-    "acldefault(",
-    // An empty "char" is not padded there.
-    "(''::\"char\")::character(3)",
+    "cbrt(", "||/",
 ];
 
 type Answer = Result<Vec<Option<String>>, String>;

@@ -1,0 +1,28 @@
+# An access list was text, and an empty "char" was padded
+
+## How it showed
+
+`relacl`, its kin and `acldefault` had the type `text[]`, where PostgreSQL has `aclitem[]`. And `''::"char"::char(3)` printed as three spaces, where PostgreSQL prints nothing.
+
+## Cause
+
+There was no type `aclitem`. PostgreSQL casts the empty `"char"` to a zero byte and pads after that, but its output ends at the zero.
+
+## Fix
+
+- `aclitem` is a type, with `=`, `@>` and `aclexplode`. A value is its canonical text, which quotes a role's name by PostgreSQL's rule for this type.
+- A view that was stored earlier may use its lists as text, as in `relacl[1] LIKE 'clerk=%'`. So stored SQL notes that it has seen `aclitem[]`, and without that note it goes on seeing `text[]`.
+  An implicit cast to text was considered instead. It would not have saved `relacl @> ARRAY['…']`, nor the types of a view's columns.
+- The empty `"char"` is not padded.
+
+Two exotic differences remain. An `aclitem` that is copied into a table keeps its roles' names through a rename, since it has no oids.
+And no text here can hold a zero byte, so `length` and `octet_length` of that cast are 0, where PostgreSQL counts bytes that it never prints.
+
+## Tests
+
+`tests/bugs/queries/a_few_rare_values_have_postgresqls_type_and_length.py`, and the script `access_lists.sql` with PostgreSQL 15's answers.
+The comparison of all casts with PostgreSQL's no longer excuses either case.
+
+## Cost
+
+A query or a routine that treats a list's items as text now needs a cast, as in PostgreSQL.
