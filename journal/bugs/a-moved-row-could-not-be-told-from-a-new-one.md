@@ -19,7 +19,7 @@ A move is stored as a deletion and an insertion, and nothing linked the two. So 
 - A second look, a second run and a cursor follow their rows from answer to answer. A moved row is then a changed row like any other, and must still lie within the keys that the query reads.
 - A row that moves to a key which its transaction has vacated hides that deletion no more than an insert does.
 
-A checker that does not remember says so, and a transaction with too many moves touches a marker. In both cases the statement starts afresh, as before.
+A checker that does not remember says so, and a transaction with too many moves touches a marker. In both cases the statement started afresh, until [a later fix](a-forgotten-move-was-guessed-at.md).
 
 ## Tests
 
@@ -27,9 +27,9 @@ In `tests/bugs/locks`: `a_waiting_statement_takes_no_new_row_after_a_key_has_mov
 `a_waiting_statement_follows_each_row_through_any_changes_of_keys.py`. Two more guard against a lost update: `a_waiting_write_misses_no_row_of_very_many_that_have_moved.py`
 and `each_write_changes_each_row_once_while_keys_keep_moving.py`. The checker's part has its own in `crates/commit/checker/src/moves.rs`.
 
-`a_waiting_statement_takes_no_new_row_after_very_many_keys_have_moved.py` shows what is still open.
+`a_waiting_statement_takes_no_new_row_after_very_many_keys_have_moved.py` shows what this left open.
 
-## Why the rest cannot be mended here
+## Why the rest seemed beyond mending
 
 The statement must know, for each row that it found, which row that is now. The rows themselves do not tell: a transaction that moves row 1 to key 2 and inserts row 3 may leave the same bytes
 as one that moves it to 3 and inserts 2. So somebody has to keep a link for each move, and the time of each deletion, for as long as a statement may wait. That has no bound in size or in time. These could keep it:
@@ -43,7 +43,7 @@ as one that moves it to 3 and inserts 2. So somebody has to keep a link for each
 | Storage | It does keep what a snapshot needs. But each deletion would have to be stored with its row's new key, kept even where no snapshot can see it, and carried through copies, loads and rewrites. That is a new stored form |
 
 Without the links there are three choices. To leave out the unknown rows loses updates. To fail breaks the promise that this level needs no retry, in a case that succeeds today.
-To start afresh gives what PostgreSQL would, had the statement arrived just after the rival's commit. That does the least harm, and is what happens.
+To start afresh gives what PostgreSQL would, had the statement arrived just after the rival's commit. That does the least harm, and was chosen. But the table overlooks [storage's change log](a-forgotten-move-was-guessed-at.md).
 
 ## Attempts to break it
 

@@ -6,7 +6,6 @@ Larger bounds would only need a larger test, and a checker that is replaced forg
 To leave out every unknown row would lose updates, and to fail the statement would break the promise that this level needs no retry.
 So storage would have to keep each row's former keys, or an identity apart from its key, which changes how all rows are stored.
 """
-# Expected to fail until its bug is fixed.
 from rig import *
 from _scenes import read_committed, until
 

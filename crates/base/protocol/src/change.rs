@@ -29,7 +29,7 @@ pub enum Operation<'a> {
     /// Tells the key's subscribers that the attempt committed, and nothing else.
     Mark,
     /// Something for the readers of the row log. It conflicts with nothing, and leaves no row. At a key of one of SQL's
-    /// tables it is for checkers instead: see [`Change::moves_row_to`].
+    /// tables it tells of a move instead: see [`Change::moves_row_to`].
     Note(&'a [u8]),
 }
 

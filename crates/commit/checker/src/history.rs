@@ -102,7 +102,7 @@ impl Record {
     }
 
     /// A later deletion must not count. Whoever reads at `to` still has the row, and learns of that when it locks it.
-    pub fn was_last_deleted_between(&self, from: Epoch, to: Epoch) -> bool {
+    fn was_last_deleted_between(&self, from: Epoch, to: Epoch) -> bool {
         from < self.deleted && self.deleted <= to
     }
 

@@ -463,20 +463,14 @@ impl Checker {
                 lease_id,
                 keys.iter().map(|key| self.keys.slot(key)),
             )),
-            Question::Deleted { mut keys, from: since, to } if self.history.position() >= to => {
-                keys.retain(|key| self.keys.slot(key).record.borrow().was_last_deleted_between(since, to));
-                Reply::Deleted(keys)
-            }
             Question::Fates { keys, from: since, to } if self.history.position() >= to => {
                 let fate = |(key, since)| self.history.fate(key, since, to, &mut self.keys);
                 Reply::Fates(keys.iter().zip(since).map(fate).collect())
             }
-            Question::Deleted { .. } | Question::Fates { .. }
-                if self.put_off.len() < self.config.max_pending =>
-            {
+            Question::Fates { .. } if self.put_off.len() < self.config.max_pending => {
                 return self.put_off.push((from, id, question));
             }
-            Question::Deleted { .. } | Question::Fates { .. } => Reply::Moved,
+            Question::Fates { .. } => Reply::Moved,
             Question::Queues { keys } => {
                 Reply::Queues(keys.iter().map(|key| self.keys.slot(key).queue.borrow().entries()).collect())
             }

@@ -32,6 +32,10 @@ fn size(from: &Key, to: &Key) -> usize {
 
 impl Moves {
     pub fn record(&mut self, epoch: Epoch, from: Key, to: Key, last_deletion: Epoch) {
+        // Some of this epoch's moves are forgotten, so nobody can be told of the others.
+        if epoch <= self.floor {
+            return;
+        }
         let (bytes, id) = (size(&from, &to), (from, epoch));
         if self.known.contains_key(&id) {
             // An epoch cannot tell which of two came first.

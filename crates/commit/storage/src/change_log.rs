@@ -3,14 +3,18 @@
 //! Invariant: the log names every change to a key in the epochs for which [`ChangeLog::covered`] has that key.
 //! An epoch's entries are committed with its rows, so this holds after a crash too.
 //!
-//! The log answers one question, "what may differ between then and now?", for two askers: a peer that was
-//! away, and the saving of a snapshot. It has no rows, so it costs one small sequential write for each epoch.
+//! The log tells what may differ between then and now, to a peer that was away and to the saving of a snapshot. And it
+//! tells a statement that has waited which rows were deleted or moved meanwhile. It has no rows, so it costs one small
+//! sequential write for each epoch.
+//!
+//! An entry is a list of keys. One whose row has departed is followed by [`DEPARTED`] and by the row's new key, which
+//! is empty for a deletion.
 
 use crate::engine::{Engine, Result, Snapshot};
 use crate::record::Record;
 use protocol::codec::{Malformed, put_bytes, take_bytes};
 use protocol::message::probe::LogPosition;
-use protocol::{Changes, Epoch, Key, KeyRange, KeySet, timing};
+use protocol::{Change, Changes, Epoch, Key, KeyRange, KeySet, Operation, timing};
 use serde::{Deserialize, Serialize};
 use std::ops::ControlFlow::{self, Break, Continue};
 use std::time::Duration;
@@ -22,6 +26,17 @@ const ENTRY_BYTES: usize = crate::LOG_ENTRY_BYTES;
 const TRIMMING_STEPS: u32 = 16;
 /// How often, at least, the log's size is looked at.
 const TRIMMING_POLL: Duration = timing::IDLE_TIMEOUT;
+
+/// No key is empty, so none begins with this length.
+const DEPARTED: u8 = 0;
+
+/// What an epoch did at a key.
+#[derive(Clone, Copy)]
+pub enum Logged<'a> {
+    Written,
+    /// The row that was there went to this key, or else was deleted.
+    Departed(Option<&'a [u8]>),
+}
 
 /// What the entries cover.
 #[derive(Default, Serialize, Deserialize)]
@@ -63,12 +78,20 @@ impl ChangeLog {
 
     pub fn append(&self, epoch: Epoch, changes: &Changes, engine: &mut impl Engine) {
         assert!(self.start < epoch, "{epoch} is logged after trimming through {}", self.start);
-        let writes = changes.iter().filter(|change| change.operation.is_stored());
-        let (mut keys, mut entry) = (writes.map(|change| change.key).peekable(), Vec::new());
-        while let Some(key) = keys.next() {
-            while keys.next_if_eq(&key).is_some() {}
+        let is_logged = |change: &Change| change.operation.is_stored() || change.moves_row_to().is_some();
+        let (mut changes, mut entry) = (changes.iter().filter(is_logged).peekable(), Vec::new());
+        while let Some(&Change { key, .. }) = changes.peek() {
             put_bytes(&mut entry, key);
-            if entry.len() >= ENTRY_BYTES || keys.peek().is_none() {
+            let mut has_departed = false;
+            while let Some(change) = changes.next_if(|change| change.key == key) {
+                let to = change.moves_row_to();
+                if !has_departed && (to.is_some() || change.operation == Operation::Delete) {
+                    has_departed = true;
+                    entry.push(DEPARTED);
+                    put_bytes(&mut entry, to.unwrap_or_default());
+                }
+            }
+            if entry.len() >= ENTRY_BYTES || changes.peek().is_none() {
                 engine.put(&entry_key(epoch, key), &entry);
                 entry.clear();
             }
@@ -119,6 +142,16 @@ pub fn walk(
     through: Epoch,
     mut visit: impl FnMut(Epoch, &[u8]) -> ControlFlow<()>,
 ) -> Result<()> {
+    walk_in_detail(rows, from, through, |epoch, key, _| visit(epoch, key))
+}
+
+/// As [`walk`], and also shows what was done.
+pub fn walk_in_detail(
+    rows: &impl Snapshot,
+    from: &LogPosition,
+    through: Epoch,
+    mut visit: impl FnMut(Epoch, &[u8], Logged) -> ControlFlow<()>,
+) -> Result<()> {
     if from.epoch > through {
         return Ok(());
     }
@@ -127,7 +160,12 @@ pub fn walk(
         let epoch = Epoch(u64::from_be_bytes(*name[epoch_offset..].first_chunk().ok_or(Malformed)?));
         while !entry.is_empty() {
             let key = take_bytes(&mut entry)?;
-            if (epoch, key) >= (from.epoch, &from.key[..]) && visit(epoch, key).is_break() {
+            let mut logged = Logged::Written;
+            if let Some(rest) = entry.strip_prefix(&[DEPARTED]) {
+                entry = rest;
+                logged = Logged::Departed(Some(take_bytes(&mut entry)?).filter(|to| !to.is_empty()));
+            }
+            if (epoch, key) >= (from.epoch, &from.key[..]) && visit(epoch, key, logged).is_break() {
                 return Ok(Break(()));
             }
         }

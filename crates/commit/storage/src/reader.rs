@@ -43,6 +43,7 @@ pub enum Subject {
 fn first_key(lookup: &Lookup) -> &Key {
     match lookup {
         Lookup::Key(key) => key,
+        Lookup::Departures(query) => &query.keys.start,
         Lookup::Scan(Scan { range, .. }) | Lookup::Size(range) => &range.start,
     }
 }
@@ -58,7 +59,7 @@ fn is_answered_ahead(asker: Asker, subject: &Subject, ahead: Option<&Ahead>) -> 
             let run = if *reverse { known.leading_to(&range.end) } else { known.around(&range.start) };
             run.is_some() && !range.is_empty()
         }
-        Subject::Read(Lookup::Size(_)) | Subject::Probe(_) => false,
+        Subject::Read(Lookup::Size(_) | Lookup::Departures(_)) | Subject::Probe(_) => false,
     }
 }
 
@@ -288,7 +289,7 @@ impl Reader {
                 cursor.advance(&rows, &keys, long_scan_rows_per_turn.min(page_rows), page_bytes, None)?;
                 self.end_short_slice(asker, cursor, false, context);
             }
-            Lookup::Size(_) => unreachable!("a size is not answered ahead"),
+            Lookup::Size(_) | Lookup::Departures(_) => unreachable!("only rows are answered ahead"),
         }
         Ok(())
     }
@@ -341,6 +342,11 @@ impl Reader {
             (Subject::Read(Lookup::Scan(scan)), Some(_)) => {
                 let sink = Sink::of(&scan);
                 self.start_scan(asker, Cursor::new(scan, sink), store, context)?;
+            }
+            (Subject::Read(Lookup::Departures(query)), _) => {
+                // Even an empty page may have taken this much work.
+                self.charge(asker, self.config.page_bytes, context.now);
+                asker.answer(store.departures(&query, self.config.page_bytes)?, context);
             }
             (Subject::Read(Lookup::Size(asked)), Some(version))
                 if let Some(keys) =
@@ -398,7 +404,7 @@ impl Reader {
                 let (keys, most_rows) = (cursor.next_keys(&version.held)?, short_scan_rows.min(page_rows));
                 Work::Page { cursor: cursor.into(), keys, most_rows, most_bytes }
             }
-            Lookup::Size(_) => return None,
+            Lookup::Size(_) | Lookup::Departures(_) => return None,
         };
         store.engine.is_on_disk(&version.rows, lookup).then_some(work)
     }

@@ -10,6 +10,7 @@
 
 mod ahead;
 mod damage;
+mod departures;
 mod gaps;
 mod large;
 mod logging;

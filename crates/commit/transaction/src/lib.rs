@@ -74,6 +74,9 @@ pub enum Error {
     /// 40001.
     #[error("snapshot too old")]
     SnapshotTooOld,
+    /// Nobody knows any more which of the rows that a statement had found have been deleted or moved. 40001.
+    #[error("could not follow rows that were changed during the statement")]
+    RowsUntraceable,
     /// No storage node has the part of the row log that a reader needs next. 55000.
     #[error("the changes that it needs are no longer kept")]
     HistoryLost,

@@ -6,6 +6,8 @@
 
 pub(crate) mod buffer;
 pub(crate) mod change_list;
+mod departures;
+mod following;
 pub(crate) mod found_rows;
 mod long_holders;
 pub(crate) mod moves;

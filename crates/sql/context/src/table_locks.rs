@@ -36,25 +36,11 @@ enum Users {
     RowLockers,
     Writers,
     Maintainers,
-    /// No mode keeps these two out.
-    Movers,
-    Arrivals,
 }
 
 fn key(table: Oid, users: Users, stripe: u8) -> Key {
     let bucket = stripe * (u8::MAX / STRIPES + 1);
     Key::new(bucket, TABLE_LOCKS, &[&table.to_be_bytes()[..], &[users as u8]].concat())
-}
-
-/// What is [touched](Transaction::note_move) when a row of `table` gets another primary key.
-pub fn marker_of_moves(table: Oid) -> Key {
-    key(table, Users::Movers, table as u8 % STRIPES)
-}
-
-/// That marker, and the one that is touched only when the other key is in the same bucket as `row`.
-pub fn markers_of_moves_to(table: Oid, row: &Key) -> [Key; 2] {
-    let arrivals = Key::new(row.bucket(), TABLE_LOCKS, key(table, Users::Arrivals, 0).columns());
-    [marker_of_moves(table), arrivals]
 }
 
 /// The table whose lock `key` is a part of.

@@ -10,6 +10,7 @@ mod lock_holders;
 mod lock_oracle;
 mod locks;
 mod migrations;
+mod moved_keys;
 mod notifications;
 mod oids;
 mod online_builds;

@@ -269,6 +269,8 @@ impl Oracle {
             }
             // An estimate has no truth.
             (Lookup::Size(_), _) => Ok(()),
+            // A client judges what it makes of these.
+            (Lookup::Departures(_), _) => Ok(()),
             (Lookup::Scan(_), _) => Err("that is no page".into()),
         };
         verdict

@@ -223,7 +223,7 @@ fn name_of(error: &Error) -> &'static str {
         Error::SchemaChanged => "client_schema_changes_total",
         Error::Unavailable(_) => "client_timeouts_total",
         Error::Overloaded => "client_overloads_total",
-        Error::SnapshotTooOld => "client_old_snapshots_total",
+        Error::SnapshotTooOld | Error::RowsUntraceable => "client_old_snapshots_total",
         Error::Deadlock(_) => "client_deadlocks_total",
         Error::LockLost(_) => "client_lost_locks_total",
         Error::LockNotAvailable(_) => "client_locks_refused_total",

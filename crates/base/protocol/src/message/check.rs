@@ -373,9 +373,7 @@ pub enum Question {
     Ping,
     /// Has the transaction held these locks without a break since it was granted them, under `lease_id`?
     Holds { transaction: TransactionId, lease_id: LockLeaseId, keys: Vec<Key> },
-    /// Which of these keys are known to have been last deleted after `from`, and by `to`? It is answered once the stream has reached `to`.
-    Deleted { keys: Vec<Key>, from: Epoch, to: Epoch },
-    /// What first became of the row that was at each key at its epoch in `from`, by `to`? It is answered as late.
+    /// What first became of the row that was at each key at its epoch in `from`, by `to`? It is answered once the stream has reached `to`.
     Fates { keys: Vec<Key>, from: Vec<Epoch>, to: Epoch },
     /// Who holds or waits for each key, in order? It is only for showing.
     Queues { keys: Vec<Key> },
@@ -386,9 +384,7 @@ impl Question {
     pub fn locked_keys(&self) -> &[Key] {
         match self {
             Question::Lock { request, .. } | Question::Pick { request, .. } => &request.keys,
-            Question::Holds { keys, .. } | Question::Deleted { keys, .. } | Question::Fates { keys, .. } => {
-                keys
-            }
+            Question::Holds { keys, .. } | Question::Fates { keys, .. } => keys,
             Question::Refresh { .. } | Question::Ping | Question::Queues { .. } => &[],
         }
     }
@@ -480,7 +476,6 @@ pub enum Reply {
     Held(Result<LockLeaseId, Key>),
     /// A key's locks are another checker's or on their way, or there is no room for them. Ask its checker again soon.
     Moved,
-    Deleted(Vec<Key>),
     Fates(Vec<Fate>),
     Queues(Vec<Vec<(TransactionId, QueueMode)>>),
 }

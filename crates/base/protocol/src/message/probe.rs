@@ -35,7 +35,7 @@ pub enum Question {
 }
 
 /// A place in the order of all changes, which is by epoch and then by key. It means the same to every replica.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct LogPosition {
     pub epoch: Epoch,
     pub key: Key,

@@ -1,8 +1,9 @@
 //! Between a gateway and storage.
 
+use super::probe::LogPosition;
 use crate::reduce::{Group, Reduction};
 use crate::row::Filter;
-use crate::{Epoch, Era, Key, KeyRange};
+use crate::{Epoch, Era, Key, KeyRange, TableId};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -23,6 +24,24 @@ pub enum Lookup {
     Scan(Scan),
     /// About how much disk these keys take. Replicas may differ about that.
     Size(KeyRange),
+    Departures(Box<DepartureQuery>),
+}
+
+/// Asks which rows of `table` have left some of `keys`, from a position in the change log to the end of an epoch.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct DepartureQuery {
+    pub table: TableId,
+    pub keys: KeyRange,
+    pub from: LogPosition,
+    pub through: Epoch,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Departure {
+    pub epoch: Epoch,
+    pub from: Key,
+    /// The row's new key, unless it was deleted.
+    pub to: Option<Key>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -83,7 +102,7 @@ pub enum Answer {
     /// Ask another replica: this one is far behind, overloaded, or does not keep the key (for a
     /// scan, the first key in its direction).
     Elsewhere,
-    /// This replica no longer has the versions of that snapshot.
+    /// This replica no longer has the versions of that snapshot, or that part of the change log.
     TooOld,
     /// Ask again at once. This replica has just sent the same reader as many long rows as it may in one turn.
     /// This answer arrives behind them, so a reader is never sent rows faster than it takes them in.
@@ -92,6 +111,11 @@ pub enum Answer {
     Size {
         bytes: u64,
         rest: Option<KeyRange>,
+    },
+    /// All that come before the `rest`, from which the next page is to be asked for.
+    Departures {
+        rows: Vec<Departure>,
+        rest: Option<LogPosition>,
     },
 }
 

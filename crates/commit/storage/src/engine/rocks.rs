@@ -424,7 +424,7 @@ impl Engine for Rocks {
             Lookup::Key(key) => {
                 !rows.get_pinned_opt(&key[..], options).is_ok_and(|it| it.as_deref() != Some(STAND_IN))
             }
-            Lookup::Size(_) => false,
+            Lookup::Size(_) | Lookup::Departures(_) => false,
             Lookup::Scan(scan) => {
                 let mut left = 1..PROBED_ROWS.min(scan.limit as usize);
                 let mut has_long = false;

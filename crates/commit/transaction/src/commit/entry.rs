@@ -37,6 +37,11 @@ impl State {
         row_piece_bytes: usize,
         change_list: &[(Key, Bytes)],
     ) -> Changes {
+        let change_list_bytes: usize = change_list.iter().map(|(key, piece)| key.len() + piece.len()).sum();
+        let moves = self
+            .writes
+            .moves
+            .notes(MOST_WRITTEN_BYTES.saturating_sub(self.writes.bytes() + change_list_bytes));
         let only_read =
             read_write_sets.values().filter(|part| !part.keys.iter().any(|(_, access)| access.changes()));
         let mut marks: Vec<Change> = only_read
@@ -52,8 +57,7 @@ impl State {
             attempt,
             operation: Operation::Note(piece),
         }));
-        let moves = self.writes.moves.iter();
-        marks.extend(moves.map(|(key, to)| Change { key, attempt, operation: Operation::Note(to) }));
+        marks.extend(moves.iter().map(|(key, to)| Change { key, attempt, operation: Operation::Note(to) }));
         marks.sort_unstable_by_key(|mark| mark.key);
         let mut marks = marks.into_iter().peekable();
 

@@ -222,6 +222,7 @@ impl Reads {
         let state = match (&answer, &pending.lookup) {
             (Answer::Row(_), Lookup::Key(_))
             | (Answer::Page(_), Lookup::Scan(_))
+            | (Answer::Departures { .. }, Lookup::Departures(_))
             | (Answer::Size { .. }, Lookup::Size(_)) => {
                 self.stopwatch.add(now - pending.began.unwrap_or(now));
                 if pending.asks.len() > 1 && pending.inflow.borrow().is_flowing(now) {
@@ -581,6 +582,7 @@ fn range_for<'a>(lookup: &Lookup, topology: &'a Topology) -> &'a RangeSpec {
 fn piece_for<'a>(lookup: &Lookup, topology: &'a Topology) -> &'a (KeyRange, RangeSpec) {
     match lookup {
         Lookup::Key(key) => topology.ranges.get(key),
+        Lookup::Departures(query) => topology.ranges.get(&query.keys.start),
         Lookup::Size(keys) => topology.ranges.get(&keys.start),
         Lookup::Scan(scan) if !scan.reverse => topology.ranges.get(&scan.range.start),
         Lookup::Scan(scan) => {

@@ -1,22 +1,21 @@
-//! Rows that are given another key, and how a statement at READ COMMITTED follows those that it has found.
+//! Rows that a transaction gives another key, and how its commit tells those who [follow](super::following) them.
 //!
-//! A move is stored as a deletion and an insertion. The commit also has a note at the old key, which names the new one
-//! and which only checkers keep. And it touches a *marker* of its table. So whoever cannot learn where its rows have
-//! gone still knows that some may have, and starts afresh.
+//! A move is stored as a deletion and an insertion. The commit also has a note at the old key, which names the new one.
+//! Checkers remember the notes, and storage keeps them in its change log. A commit with no room for all of its notes
+//! has one at a [marker](marker_of_untold) of the table.
 //!
 //! Invariant: a row that has moved is never taken for one that was deleted.
 
 use super::buffer::Write;
-use super::{existence_key, row_beside};
-use crate::locks::queue_entries::MOST_KEYS_AT_ONCE;
-use crate::{Error, Result, Transaction};
-use protocol::message::check::{Fate, Question, Reply};
-use protocol::{Epoch, Key, Node};
+use super::existence_key;
+use crate::Transaction;
+use protocol::Key;
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
-/// A transaction's further moves go untold. The notes fit in the room that an entry has beside the largest write set.
-const MOST_TOLD_BYTES: usize = 512 << 10;
+/// A transaction's further moves go untold. This bounds its memory, and is enough for about 300,000 integer keys.
+const MOST_TOLD_BYTES: usize = 16 << 20;
+/// The room for notes that an entry has beside the largest write set.
+const RESERVED_BYTES: usize = 512 << 10;
 
 /// The rows of one table that leave their keys at once, by moves or deletions.
 #[derive(Default)]
@@ -25,6 +24,8 @@ pub struct Departures {
     rows: Vec<Departure>,
     /// What the notes of all their moves would take.
     bytes: usize,
+    /// That of their table, if any of their moves goes untold.
+    marker: Option<Key>,
 }
 
 struct Departure {
@@ -72,22 +73,21 @@ impl Moves {
         }
     }
 
-    /// The key that each row had before the transaction, and the one that it has now.
-    pub fn iter(&self) -> impl Iterator<Item = (&Key, &Key)> {
-        self.origins.iter().filter_map(|(now, origin)| Some((origin.as_ref()?, now)))
+    /// The key that each row had before the transaction, and the one that it has now. If those do not fit in the
+    /// `spare_bytes` of the entry, the markers of their tables take their place.
+    pub fn notes(&self, spare_bytes: usize) -> Vec<(Key, Key)> {
+        let told = self.origins.iter().filter_map(|(now, origin)| Some((origin.clone()?, now.clone())));
+        if self.told_bytes.min(MOST_TOLD_BYTES) <= RESERVED_BYTES + spare_bytes {
+            return told.collect();
+        }
+        let markers = BTreeSet::from_iter(told.map(|(origin, _)| marker_of_untold(&origin)));
+        markers.into_iter().map(|marker| (marker.clone(), marker.successor())).collect()
     }
 }
 
-/// What the checkers say of some rows.
-struct Traced {
-    keys: Vec<Option<Key>>,
-    /// None of them can have made a move that went untold.
-    is_sure: bool,
-}
-
-/// What is touched beside a table's marker of moves, where one has no note.
-fn marker_of_untold(marker: &Key) -> Key {
-    marker.successor()
+/// A key in the table of `row` that no row has. A commit tells of a move from it if it leaves real moves untold.
+pub(super) fn marker_of_untold(row: &Key) -> Key {
+    Key::new(0, row.table().expect("a row is in a table"), &[])
 }
 
 impl Transaction {
@@ -98,7 +98,11 @@ impl Transaction {
         let known = writes.moves.origins.get(from);
         let first = known.and_then(Option::as_ref);
         departures.bytes += to.map_or(0, |to| OVERHEAD + first.unwrap_or(from).len() + to.len());
-        let to = to.filter(|_| writes.moves.told_bytes + departures.bytes <= MOST_TOLD_BYTES).cloned();
+        let has_room = writes.moves.told_bytes + departures.bytes <= MOST_TOLD_BYTES;
+        if to.is_some() && !has_room {
+            departures.marker.get_or_insert_with(|| marker_of_untold(from));
+        }
+        let to = to.filter(|_| has_room).cloned();
         if to.is_some() || first.is_some() {
             let is_replaced = || matches!(writes.get(&existence_key(from)), Some(Write::Delete));
             let origin = known.cloned().unwrap_or_else(|| (!is_replaced()).then(|| from.clone()));
@@ -106,8 +110,8 @@ impl Transaction {
         }
     }
 
-    /// Must come after all the writes of those rows. `marker` is that of their table.
-    pub fn note_departures(&self, Departures { rows, bytes }: Departures, marker: impl FnOnce() -> Key) {
+    /// Must come after all the writes of those rows.
+    pub fn note_departures(&self, Departures { rows, bytes, marker }: Departures) {
         let writes = &mut self.state().writes;
         let (mark, moves) = (writes.mark(), &mut writes.moves);
         rows.iter().for_each(|row| moves.set(mark, &row.from, None));
@@ -118,98 +122,8 @@ impl Transaction {
             moves.told_before.push((mark, moves.told_bytes));
             moves.told_bytes += bytes;
         }
-        if bytes > 0 && moves.told_bytes > MOST_TOLD_BYTES {
-            writes.touch_shared(&marker_of_untold(&marker()));
+        if let Some(marker) = marker {
+            moves.set(mark, &marker.successor(), Some(marker));
         }
-    }
-
-    /// False if it is known that rows which were found at `from` cannot be [followed](Self::follow_rows).
-    pub async fn may_follow_rows(&self, from: Epoch, markers: &[Key]) -> Result<bool> {
-        let (untold, now) = (Vec::from_iter(markers.iter().map(marker_of_untold)), self.snapshot().await?);
-        let has_lost_track = Some(from) <= self.state().statements.lost_track_at;
-        Ok(!has_lost_track && !self.may_have_changed(&untold, from, now).await?)
-    }
-
-    /// The present key of each row that was at one of these at `from`, unless it has been deleted. `markers` are those
-    /// of their tables. `None` if some may have moved, and nobody knows where to.
-    pub async fn follow_rows(
-        &self,
-        rows: &[Key],
-        from: Epoch,
-        markers: &[Key],
-    ) -> Result<Option<Vec<Option<Key>>>> {
-        if let Some(Traced { keys, is_sure }) = self.trace_rows(rows, from).await?
-            && (is_sure || self.may_follow_rows(from, markers).await?)
-        {
-            return Ok(Some(keys));
-        }
-        if self.may_have_changed(markers, from, self.snapshot().await?).await? {
-            let lost_at = &mut self.state().statements.lost_track_at;
-            *lost_at = Some(from).max(*lost_at);
-            return Ok(None);
-        }
-        let mut lasting = BTreeSet::from_iter(rows.iter().cloned());
-        self.leave_out_deleted(&mut lasting, from).await?;
-        Ok(Some(Vec::from_iter(rows.iter().map(|key| lasting.get(key).cloned()))))
-    }
-
-    /// What to lock now in place of `keys`, which were of rows at `from`, or beside them. `None` unless some row has moved.
-    pub(crate) async fn keys_after_moves(&self, keys: &[Key], from: Epoch) -> Result<Option<Vec<Key>>> {
-        let may_be_beside = |key: &&Key| key.columns().last() == Some(&0);
-        let rows =
-            Vec::from_iter(keys.iter().cloned().chain(keys.iter().filter(may_be_beside).map(row_beside)));
-        let Some(Traced { keys: traced, .. }) = self.trace_rows(&rows, from).await? else { return Ok(None) };
-        let (own, mut of_rows_beside) = (&traced[..keys.len()], rows.iter().zip(&traced).skip(keys.len()));
-        let now = Vec::from_iter(keys.iter().zip(own).filter_map(|(key, own)| {
-            match may_be_beside(&key).then(|| of_rows_beside.next()).flatten() {
-                Some((row, Some(now))) if row != now => Some(existence_key(now)),
-                _ => own.clone(),
-            }
-        }));
-        let has_moved = rows.iter().zip(&traced).any(|(row, now)| now.as_ref().is_some_and(|now| now != row));
-        Ok(has_moved.then_some(now))
-    }
-
-    /// As [`Self::follow_rows`], by the checkers' word alone. To them, a move that went untold was a deletion.
-    async fn trace_rows(&self, rows: &[Key], from: Epoch) -> Result<Option<Traced>> {
-        let (to, mut paused, mut is_sure) = (self.snapshot().await?, Duration::ZERO, true);
-        let mut traced = Vec::from_iter(rows.iter().cloned().map(Some));
-        // Each row that may have gone further: where it was, when, and its place among `rows`.
-        let mut open = Vec::from_iter(rows.iter().enumerate().map(|(place, key)| (key.clone(), from, place)));
-        while from < to && !open.is_empty() {
-            open.sort_unstable();
-            let asked = std::mem::take(&mut open);
-            let mut rest = &asked[..];
-            while let Some((first, ..)) = rest.first() {
-                let topology = self.database.assigned_topology().await?;
-                let (range, owner) = topology.checkers.get(first);
-                let count = rest.partition_point(|it| range.contains(&it.0)).min(MOST_KEYS_AT_ONCE);
-                let (keys, from) = rest[..count].iter().map(|it| (it.0.clone(), it.1)).unzip();
-                let checker = owner.expect("every partition has a checker").node;
-                match self.database.ask_checker(checker, Question::Fates { keys, from, to }).await {
-                    Some(Reply::Fates(fates)) if fates.len() == count => {
-                        for (fate, &(.., place)) in fates.into_iter().zip(rest) {
-                            match fate {
-                                Fate::Stays => {}
-                                Fate::SeemsToStay => is_sure = false,
-                                Fate::Deleted => (traced[place], is_sure) = (None, false),
-                                Fate::Moved(key, epoch) => {
-                                    self.state().statements.has_met_move = true;
-                                    open.extend((epoch < to).then(|| (key.clone(), epoch, place)));
-                                    traced[place] = Some(key);
-                                }
-                                Fate::Unknown => return Ok(None),
-                            }
-                        }
-                        rest = &rest[count..];
-                    }
-                    None if self.database.topology().generation == topology.generation => {
-                        return Err(Error::Unavailable("a checker"));
-                    }
-                    _ => self.database.pause_for_move(&mut paused).await?,
-                }
-            }
-        }
-        Ok(Some(Traced { keys: traced, is_sure }))
     }
 }

@@ -10,8 +10,10 @@
 
 use crate::commit::outcome;
 use crate::locks::Skipping;
+use crate::state::departures::LogExcerpt;
 use crate::state::found_rows::{FirstRun, FoundRows};
 use crate::state::{Savepoint, State};
+use crate::stream::Stream;
 use crate::{Error, Isolation, Result, Transaction};
 use protocol::message::check::{Access, QueueMode, ReadWriteSet};
 use protocol::row::Columns;
@@ -47,8 +49,8 @@ pub(crate) struct Statements {
     last_confirmed: Option<Epoch>,
     pub(super) found: Option<FoundRows>,
     pub(super) first_run: Option<FirstRun>,
-    /// The latest snapshot whose rows could not be [followed](Transaction::follow_rows).
-    pub(super) lost_track_at: Option<Epoch>,
+    /// What the running statement has read of storage's change log.
+    pub(super) log_excerpts: Vec<LogExcerpt>,
     /// A row that the running statement had found has been given another key.
     pub(crate) has_met_move: bool,
     /// See [`Transaction::note_awaited`].
@@ -102,6 +104,7 @@ impl Statements {
         (self.catch_ups, self.reruns, self.found, self.first_run) = (0, 0, None, None);
         (self.has_met_move, self.fresh_starts) = (false, 0);
         self.awaited.clear();
+        self.log_excerpts.clear();
     }
 
     /// All that was done at earlier snapshots is known to be unchanged at the present one.
@@ -305,6 +308,21 @@ impl Transaction {
             // These levels promise one snapshot and no more. The commit finds out whether a sharer has added a child.
             Isolation::Snapshot | Isolation::Serializable => Ok(()),
         }
+    }
+
+    /// Under READ COMMITTED, for `keys` that have just been locked at a snapshot of any age. A checker also grants a key
+    /// whose change it has forgotten, so this fails with [`Error::Rerun`], at a fresh snapshot, unless it remembers.
+    pub async fn catch_up_if_forgotten(&self, keys: &[Key]) -> Result<()> {
+        let snapshot = self.snapshot().await?;
+        let present = self.database.stream(Stream::newest_epoch).map_or(snapshot, |it| it.max(snapshot));
+        if self.isolation() == Isolation::ReadCommitted
+            && self.state().statements.catch_ups == 0
+            && present.since(snapshot) > self.database.config().confirm_statements_after
+            && self.may_have_changed(keys, snapshot, present).await?
+        {
+            return self.catch_up_with_sharers_of_rows().await;
+        }
+        Ok(())
     }
 
     /// Returns [`Error::Rerun`], having moved to a snapshot that [misses no sharer](Self::may_have_missed_sharers).

@@ -148,7 +148,7 @@ impl Execution<'_> {
         {
             return Err(self.transaction.restart_statement().into());
         }
-        Ok(())
+        Ok(Box::pin(self.transaction.catch_up_if_forgotten(&keys.concat())).await?)
     }
 
     /// The WITH query as one that is locked in parts, if `reader` or an earlier one may not want all of it.
@@ -236,7 +236,7 @@ impl Execution<'_> {
         };
         let (own, place, (input, above)) = (&keys[turn.place], progress.tried + turn.place, query.parts());
         progress.tried = place + 1;
-        if own.iter().any(|key| self.is_overtaken_at(key)) {
+        if own.iter().any(|key| self.is_overtaken_at(turn.present_key(key))) {
             return Ok(());
         }
         if let Some(made) = self.remake(query.lock, input, own, turn, &mut progress.turns).await? {

@@ -6,13 +6,11 @@
 //! Invariant: as in PostgreSQL, such a statement meets no row that was inserted while it waited.
 
 use std::cell::{Cell, OnceCell, RefCell};
-use std::collections::BTreeSet;
 use std::pin::pin;
 use std::rc::Rc;
 
 use bytes::Bytes;
 use context::failure::{Failure, Outcome};
-use context::table_locks::marker_of_moves;
 use planner::plan::Scan;
 use protocol::{Epoch, HashMap, Key, KeyRange, TableId};
 use transaction::{FirstRun, Isolation, Past, Reading, Transaction, existence_key};
@@ -25,8 +23,6 @@ use crate::query::reader::Reader;
 pub struct Renewal {
     found_at: Epoch,
     reading: Reading,
-    /// The table's, for moves.
-    marker: Key,
     changed: Changed,
     /// Only their keys are to be locked, so a row stays as it was unless somebody has locked its key too.
     shares_keys: bool,
@@ -83,7 +79,7 @@ impl Execution<'_> {
 
     /// The same, or else false.
     pub async fn try_to_keep_to(&self, first_run: &FirstRun) -> Outcome<bool> {
-        let is_kept = self.may_keep_to(first_run).await?;
+        let is_kept = Box::pin(self.had_same_tables_at(first_run.snapshot)).await?;
         if is_kept {
             let first = self.runs.first.get_or_init(|| Some(first_run.snapshot));
             assert_eq!(*first, Some(first_run.snapshot), "a statement has one first run");
@@ -94,21 +90,6 @@ impl Execution<'_> {
     /// The snapshot of the first run, if this one reads as that did.
     pub(super) fn snapshot_kept_to(&self) -> Option<Epoch> {
         self.runs.first.get().copied().flatten()
-    }
-
-    /// As [`Transaction::follow_rows`], for rows of the tables that it locks or changes.
-    pub async fn follow_rows(&self, rows: &[Key], found_at: Epoch) -> Outcome<Option<Vec<Option<Key>>>> {
-        Ok(self.transaction.follow_rows(rows, found_at, &self.markers_of_moves()).await?)
-    }
-
-    fn markers_of_moves(&self) -> Vec<Key> {
-        let markers = self.program.nesting.targets.iter().map(|it| marker_of_moves(it.0));
-        Vec::from_iter(BTreeSet::from_iter(markers))
-    }
-
-    async fn may_keep_to(&self, first_run: &FirstRun) -> Outcome<bool> {
-        Ok(self.transaction.may_follow_rows(first_run.snapshot, &self.markers_of_moves()).await?
-            && Box::pin(self.had_same_tables_at(first_run.snapshot)).await?)
     }
 
     /// Whether each table that it may read was there at `first`, as it is now. Any other would seem to lack rows.
@@ -153,7 +134,7 @@ impl Execution<'_> {
     ) -> Outcome<()> {
         if let Some(first_run) = self.transaction.first_run().filter(|_| statement.runs.first.get().is_none())
         {
-            let is_kept = statement.may_keep_to(&first_run).await?;
+            let is_kept = Box::pin(statement.had_same_tables_at(first_run.snapshot)).await?;
             _ = statement.runs.first.set(is_kept.then_some(first_run.snapshot));
             self.transaction.set_first_run(is_kept.then_some(first_run));
         }
@@ -163,8 +144,7 @@ impl Execution<'_> {
             reader.renewal = is_target.then(|| {
                 let changed = self.runs.changed.get_or_init(Changed::default).clone();
                 let shares_keys = self.program.nesting.shared_keys.contains(&scan.first);
-                let marker = marker_of_moves(scan.layout.table.oid);
-                Renewal { found_at, reading: scan.reading, marker, changed, shares_keys }
+                Renewal { found_at, reading: scan.reading, changed, shares_keys }
             });
             if is_target {
                 reader.bounds = reader.keys_to_read();
@@ -209,7 +189,6 @@ impl Execution<'_> {
 
 impl Renewal {
     /// Brings rows up to date, and leaves out those that have gone. So has one that was deleted and inserted again.
-    /// If they cannot be followed to their present keys, the client's statement starts afresh.
     pub(crate) async fn renew(
         &self,
         transaction: &Transaction,
@@ -217,11 +196,7 @@ impl Renewal {
         batches: Vec<&mut Vec<(Key, Bytes)>>,
     ) -> Outcome<()> {
         let keys = Vec::from_iter(batches.iter().flat_map(|batch| batch.iter()).map(|row| row.0.clone()));
-        let Some(keys) =
-            transaction.follow_rows(&keys, self.found_at, std::slice::from_ref(&self.marker)).await?
-        else {
-            return Err(transaction.restart_statement().into());
-        };
+        let keys = transaction.follow_rows(&keys, self.found_at).await?;
         let lasting = Vec::from_iter(keys.iter().flatten().cloned());
         let mut rows = transaction.get_as_of(past, &lasting, &[], self.reading).await?;
         if self.shares_keys {

@@ -6,7 +6,6 @@
 use std::collections::VecDeque;
 
 use context::failure::{Failure, Outcome};
-use context::table_locks;
 use planner::expression::{Expr, Slot};
 use planner::plan::{
     Action, JoinKind, KeyValues, Layout, Lock, LockScope, LockWait, Node, Plan, Scan, Update, Write,
@@ -127,10 +126,7 @@ impl Execution<'_> {
                 found = Some(governor::uncharged(|| transaction.found_rows(keys.clone(), snapshot, found)));
             }
             if !(is_rerun && looks_again) {
-                // A row that was not there at first might lack all that goes with it.
-                if let Some(found) =
-                    found.as_ref().filter(|it| looks_again && locked.is_ok() && !it.has_grown())
-                {
+                if let Some(found) = found.as_ref().filter(|_| looks_again && locked.is_ok()) {
                     Box::pin(self.keep_to_first_look(finder, found.first_snapshot())).await?;
                 }
                 if outlasts_run {
@@ -139,7 +135,7 @@ impl Execution<'_> {
                 return locked.map(|()| keys);
             }
             if let Some(first) = self.snapshot_kept_to() {
-                // Rows may have moved during this wait, too many to be followed.
+                // A table may have been redefined during this wait.
                 Box::pin(self.keep_to(&transaction.first_run_at(first))).await?;
             } else if let Some(found) = found.as_ref().filter(|_| finder.looks_back(input)) {
                 Box::pin(self.keep_to_partners(found.first_snapshot())).await?;
@@ -185,11 +181,10 @@ impl Execution<'_> {
         let (mut cursor, mut keys, mut scratch) = (self.open(input), Vec::new(), Vec::new());
         while cursor.next().await? {
             let key = layout.row_key(&self.frame.borrow()[first..], &mut scratch);
-            if let Some(found) = &mut found {
-                let markers = table_locks::markers_of_moves_to(layout.table.oid, &key);
-                if !Box::pin(self.transaction.is_about(found, &key, &markers)).await? {
-                    continue;
-                }
+            if let Some(found) = &mut found
+                && !Box::pin(self.transaction.is_about(found, &key)).await?
+            {
+                continue;
             }
             let is_wanted = match finder {
                 Finder::Write(_) => self.is_first_change(input, &key),

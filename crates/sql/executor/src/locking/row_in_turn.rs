@@ -9,19 +9,20 @@ use std::collections::{BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use context::failure::Outcome;
-use context::table_locks::marker_of_moves;
 use planner::expression::Slot;
 use planner::plan::{Lock, LockWait, Node, Plan, Scan};
 use protocol::{Epoch, HashMap, Key};
 use transaction::Reading;
 use types::Value;
 
-use super::MOST_WAITS_OF_A_LOOP;
 use crate::Execution;
 use crate::query::reader::Reader;
 
 /// The most rows that are asked about at once, where those before them were held or had gone.
 pub(super) const MOST_CANDIDATES: usize = 256;
+
+/// By the keys at which some rows were found: the keys that they have now, and what is stored there.
+type PresentRows = HashMap<Key, (Key, Bytes)>;
 
 /// The only row that a table has while the query's row is tested again.
 #[derive(Clone)]
@@ -36,12 +37,21 @@ pub(crate) struct Retested {
 pub(super) struct Turn {
     pub place: usize,
     /// If that was at a newer snapshot than the query's: which, and the stored rows there.
-    newer: Option<(Epoch, HashMap<Key, Bytes>)>,
+    newer: Option<(Epoch, PresentRows)>,
+}
+
+impl Turn {
+    /// The key under which a row has been locked, given the one at which it was found.
+    pub fn present_key<'k>(&'k self, found: &'k Key) -> &'k Key {
+        self.newer.as_ref().and_then(|(_, now)| now.get(found)).map_or(found, |(key, _)| key)
+    }
 }
 
 /// Rows that had changed by their turn.
 struct Remade {
-    now: HashMap<Key, Bytes>,
+    snapshot: Epoch,
+    /// The stored rows are left empty unless they may be tested once more.
+    now: PresentRows,
     /// What they have made on their second test, and has yet to be given. A join may make several.
     rows: VecDeque<Vec<Value>>,
 }
@@ -83,7 +93,7 @@ impl Execution<'_> {
                 rows.restore(place);
                 next = place + 1;
                 // As in PostgreSQL, a row that the transaction has changed meanwhile is passed over.
-                if own.iter().any(|key| self.is_overtaken_at(key)) {
+                if own.iter().any(|key| self.is_overtaken_at(turn.present_key(key))) {
                     self.draw_numbers_in_vain(lock).await?;
                     continue;
                 }
@@ -112,9 +122,9 @@ impl Execution<'_> {
         rows: &[Vec<Key>],
         turns: &Turns,
     ) -> Outcome<Option<Turn>> {
-        match turns.remade.contains_key(&rows[0]) {
-            true => Ok(Some(Turn { place: 0, newer: None })),
-            false => self.lock_next(lock, rows).await,
+        match turns.remade.get(&rows[0]) {
+            Some(remade) => Ok(Some(Turn { place: 0, newer: Some((remade.snapshot, remade.now.clone())) })),
+            None => self.lock_next(lock, rows).await,
         }
     }
 
@@ -142,10 +152,13 @@ impl Execution<'_> {
                 self.transaction.confirm_locks_so_far().await?;
                 turns.confirmed_at = Some(snapshot);
             }
-            let is_needed = |(key, _): &(Key, Bytes)| !lock.carried.is_empty() && keys.contains(key);
+            let needed = |found: &Key| {
+                let (key, row) = now[found].clone();
+                (found.clone(), (key, if lock.carried.is_empty() { Bytes::new() } else { row }))
+            };
             turns
                 .remade
-                .insert(keys.to_vec(), Remade { now: now.into_iter().filter(is_needed).collect(), rows });
+                .insert(keys.to_vec(), Remade { snapshot, now: keys.iter().map(needed).collect(), rows });
         }
         Ok(turns.remade.get_mut(keys).map(|remade| &mut remade.rows))
     }
@@ -154,16 +167,17 @@ impl Execution<'_> {
     async fn lock_next(&self, lock: &Lock, rows: &[Vec<Key>]) -> Outcome<Option<Turn>> {
         let transaction = self.transaction;
         let (found_at, outer) = (transaction.snapshot().await?, transaction.keep_snapshot().await?);
-        match self.lock_one_of(lock, &[&rows[0]]).await {
+        match self.lock_one_of(lock, &rows[..1]).await {
             Ok(Some(place)) => return Ok(Some(Turn { place, newer: None })),
             Err(failure) if !failure.is_rerun() => return Err(failure),
             _ => transaction.take_snapshot_for_statement().await?,
         }
         let turn = loop {
-            let (snapshot, now) =
-                (transaction.snapshot().await?, self.lasting_rows(lock, rows, found_at).await?);
+            let (snapshot, now) = (transaction.snapshot().await?, self.lasting_rows(rows, found_at).await?);
             let lasts = |(_, row): &(usize, &Vec<Key>)| row.iter().all(|key| now.contains_key(key));
             let (places, lasting): (Vec<_>, Vec<_>) = rows.iter().enumerate().filter(lasts).unzip();
+            let present = |row: &Vec<Key>| Vec::from_iter(row.iter().map(|key| now[key].0.clone()));
+            let lasting = Vec::from_iter(lasting.into_iter().map(present));
             match self.lock_one_of(lock, &lasting).await {
                 Err(failure) if failure.is_rerun() => {}
                 taken => break taken?.map(|it| Turn { place: places[it], newer: Some((snapshot, now)) }),
@@ -174,8 +188,8 @@ impl Execution<'_> {
     }
 
     /// The place of the first row that it has locked. After a rerun, only the snapshot has moved.
-    async fn lock_one_of(&self, lock: &Lock, rows: &[&Vec<Key>]) -> Outcome<Option<usize>> {
-        let keys = Vec::from_iter(rows.iter().map(|&row| self.in_scope(row.clone(), lock.scope)));
+    async fn lock_one_of(&self, lock: &Lock, rows: &[Vec<Key>]) -> Outcome<Option<usize>> {
+        let keys = Vec::from_iter(rows.iter().map(|row| self.in_scope(row.clone(), lock.scope)));
         let mut first = None;
         // In a race for one row, a checker may give another in its stead, and leave out free ones between the two.
         while let before @ [_, ..] = &keys[..first.unwrap_or(keys.len())] {
@@ -186,28 +200,19 @@ impl Execution<'_> {
         Ok(first)
     }
 
-    /// What is now stored at the keys of `rows`, but for those that have been deleted since they were found.
-    async fn lasting_rows(
-        &self,
-        lock: &Lock,
-        rows: &[Vec<Key>],
-        found_at: Epoch,
-    ) -> Outcome<HashMap<Key, Bytes>> {
-        let (transaction, mut lasting) = (self.transaction, BTreeSet::from_iter(rows.concat()));
-        let count = lasting.len();
-        transaction.leave_out_deleted(&mut lasting, found_at).await?;
-        let keys = Vec::from_iter(lasting);
+    /// What has become of `rows`, but for those that have been deleted since they were found.
+    async fn lasting_rows(&self, rows: &[Vec<Key>], found_at: Epoch) -> Outcome<PresentRows> {
+        let (transaction, found) = (self.transaction, Vec::from_iter(BTreeSet::from_iter(rows.concat())));
+        let followed = transaction.follow_rows(&found, found_at).await?;
+        let lasting = found.into_iter().zip(followed).filter_map(|(found, now)| Some((found, now?)));
+        let (found, keys): (Vec<_>, Vec<_>) = lasting.unzip();
         let stored = transaction.get_as_of(self.past.as_ref(), &keys, &[], Reading::Untracked).await?;
-        let now = HashMap::from_iter(keys.into_iter().zip(stored).filter_map(|(key, row)| Some((key, row?))));
-        // One that is gone may have been given another key, where only a fresh start would find it.
-        if now.len() < count && (lock.wait != LockWait::Skip || transaction.reruns() < MOST_WAITS_OF_A_LOOP) {
-            let markers = BTreeSet::from_iter(lock.tables.iter().map(|it| marker_of_moves(it.0.table.oid)));
-            if !transaction.may_keep_to(&transaction.first_run_at(found_at), &Vec::from_iter(markers)).await?
-            {
-                return Err(transaction.restart_statement().into());
-            }
-        }
-        Ok(now)
+        let present = keys.into_iter().zip(stored);
+        Ok(found
+            .into_iter()
+            .zip(present)
+            .filter_map(|(found, (key, row))| Some((found, (key, row?))))
+            .collect())
     }
 
     /// What `input` makes of the row in the frame, whose tables have those at `keys` `now`. `None` if they are the same.
@@ -216,7 +221,7 @@ impl Execution<'_> {
         lock: &Lock,
         input: &Plan,
         keys: &[Key],
-        now: &HashMap<Key, Bytes>,
+        now: &PresentRows,
     ) -> Outcome<Option<VecDeque<Vec<Value>>>> {
         let found = self.transaction.get_as_of(self.past.as_ref(), keys, &[], Reading::Untracked).await?;
         let has_all = keys.len() == lock.tables.len();
@@ -226,7 +231,8 @@ impl Execution<'_> {
             .filter(|(layout, first)| has_all || !self.get(first + layout.key[0]).is_null());
         let rows = Vec::from_iter(matched.zip(keys).zip(found).map(|((&(_, first), key), found)| {
             let as_found = found.expect("the query has found it at this snapshot");
-            Retested { first, key: key.clone(), as_found, now: now[key].clone() }
+            let (key, now) = now[key].clone();
+            Retested { first, key, as_found, now }
         }));
         let changed = rows.iter().filter(|row| row.as_found != row.now);
         let changed = HashMap::from_iter(changed.map(|row| (row.key.clone(), row.as_found.clone())));

@@ -242,11 +242,6 @@ pub async fn write(
             let (before, after) = (entry(old)?, entry(new)?);
             if index == 0 {
                 row_keys = [&before, &after].map(|entry| entry.as_ref().map(|entry| entry.key.clone()));
-                if let (true, [Some(old), Some(new)]) = (locks_keys, &row_keys)
-                    && old != new
-                {
-                    transaction.note_move(&table_locks::markers_of_moves_to(layout.table.oid, new));
-                }
                 if let [Some(old), new] = &row_keys
                     && new.as_ref() != Some(old)
                 {
@@ -325,7 +320,7 @@ pub async fn write(
         }
         transaction.put(key, stored)?;
     }
-    transaction.note_departures(departures, || table_locks::marker_of_moves(layout.table.oid));
+    transaction.note_departures(departures);
     match &layout.table.successor {
         Some(successor) => Box::pin(mirror(context, transaction, changes, successor)).await,
         None => Ok(()),

@@ -1,13 +1,12 @@
 //! A cursor or a portal with `FOR UPDATE` or its kin. Its rows are made when it is opened, and each is locked when it is fetched.
 //!
 //! If one has changed by then, the snapshot moves on and the rows are made again. Under READ COMMITTED the cursor then
-//! keeps to those that it had found, in their order. If it misses one and cannot learn where rows have moved to, it takes
-//! new rows too. At the other levels it becomes the query at the new snapshot.
+//! keeps to those that it had found, in their order. At the other levels it becomes the query at the new snapshot.
 //!
 //! Invariant: at those levels, all that has been fetched is what that query gives, or else the fetch fails. Under READ
 //! COMMITTED it fails if a lock has been lost, since the newer rows could then show half of another's transaction.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::rc::Rc;
 
@@ -23,8 +22,6 @@ use super::overtaken::Overtaken;
 
 /// When the rows of a query with a `LIMIT` are made again, so many more are made at least.
 const FEWEST_SPARE: usize = 64;
-/// A fetch that has found more rows than before so many times is up against a stream of them, and fails.
-const MOST_GROWTHS: u32 = 32;
 
 pub struct Locking {
     program: Rc<Program>,
@@ -42,8 +39,6 @@ pub struct Locking {
     /// How many of them are behind the cursor, and how many of those count for its `OFFSET` and `LIMIT`.
     passed: usize,
     counted: usize,
-    /// How often the present fetch has got more rows by following those that have moved.
-    growths: u32,
 }
 
 fn query_of(program: &Program) -> Option<LockingQuery<'_>> {
@@ -81,7 +76,6 @@ impl Locking {
             reads: transaction.reads_of_statement(),
             passed: 0,
             counted: 0,
-            growths: 0,
         })
     }
 
@@ -97,11 +91,10 @@ impl Locking {
         transaction: &Transaction,
     ) -> Outcome<VecDeque<Vec<Value>>> {
         let (mut is_outdated, mut may_be_in_own_way) = (false, true);
-        self.growths = 0;
         loop {
             if is_outdated {
                 match self.make_again(context, transaction).await {
-                    // It has lost track of its rows, and will read in another way.
+                    // It can no longer read as it did at first, and will read in another way.
                     Err(failure) if failure.is_rerun() && self.first_run.is_some() && !self.sorts_anew => {
                         self.sorts_anew = true;
                         continue;
@@ -154,48 +147,27 @@ impl Locking {
         let mut execution = Execution::new(context, transaction, &self.program, &self.parameters);
         execution.past = Some(Overtaken::at(self.past.clone(), self.program.clone()).past(context)?);
         let (passed, ahead) = self.candidates.rows.split_at(self.passed);
-        let (mut passed, mut ahead, mut is_followed) = (passed.to_vec(), ahead.to_vec(), true);
+        let (mut passed, mut ahead) = (passed.to_vec(), ahead.to_vec());
         if let Some(first_run) = &self.first_run {
-            is_followed = Box::pin(follow(&mut ahead, self.snapshot, &execution)).await?;
-            if is_followed {
-                // `ROLLBACK TO` may have given their locks back, so that others have their keys by now.
-                Box::pin(follow(&mut passed, self.snapshot, &execution)).await?;
-            }
-            self.sorts_anew = self.sorts_anew || !is_followed || !execution.try_to_keep_to(first_run).await?;
+            Box::pin(follow(&mut ahead, self.snapshot, transaction)).await?;
+            // `ROLLBACK TO` may have given their locks back, so that others have their keys by now.
+            Box::pin(follow(&mut passed, self.snapshot, transaction)).await?;
+            self.sorts_anew = self.sorts_anew || !execution.try_to_keep_to(first_run).await?;
         }
         let (passed, ahead) = (&passed[..], &ahead[..]);
         transaction.retract_reads(self.reads.clone());
         let spare = FEWEST_SPARE.max(self.candidates.rows.len());
         let query = query_of(&self.program).expect("it suits");
-        // A row that was deleted and inserted again is another, and has no claim to its place.
-        let mut lasting = BTreeSet::new();
-        if !is_followed {
-            lasting.extend(self.candidates.rows.iter().flat_map(|row| &row.keys).cloned());
-            Box::pin(transaction.leave_out_deleted(&mut lasting, self.snapshot)).await?;
-        }
-        let keeps_place = |row: &Candidate| {
-            self.sorts_anew && (is_followed || row.keys.iter().all(|key| lasting.contains(key)))
-        };
-        let found = Vec::from_iter(passed.iter().chain(ahead).filter(|row| keeps_place(row)));
+        let found = Vec::from_iter(passed.iter().chain(ahead).filter(|_| self.sorts_anew));
         let mut new = execution.candidates_including(query, spare, &found).await?;
         let rest = match transaction.isolation() {
             Isolation::ReadCommitted => {
                 if self.counted > 0 {
                     Box::pin(transaction.confirm_locks_so_far()).await?;
                 }
-                let newcomers = if !self.candidates.are_all {
-                    Newcomers::ComeLast
-                } else if !is_followed {
-                    Newcomers::MayHaveMoved
-                } else {
-                    Newcomers::AreLeftOut
-                };
-                let rest = among_those_found(new.rows, passed, ahead, newcomers, keeps_place);
-                self.growths += u32::from(newcomers == Newcomers::MayHaveMoved && rest.len() > ahead.len());
-                match rest.last() {
-                    Some(row) if self.growths > MOST_GROWTHS => return Err(conflict_at(row)),
-                    _ => rest,
-                }
+                let newcomers =
+                    if self.candidates.are_all { Newcomers::AreLeftOut } else { Newcomers::ComeLast };
+                among_those_found(new.rows, passed, ahead, newcomers, self.sorts_anew)
             }
             _ => after_the_same(new.rows, passed, query.lock.is_ordered)?,
         };
@@ -207,17 +179,15 @@ impl Locking {
 }
 
 /// Gives `rows`, which were made at `snapshot`, their present keys, and leaves out those that have been deleted.
-/// False if that cannot be done.
-async fn follow(rows: &mut Vec<Candidate>, snapshot: Epoch, execution: &Execution<'_>) -> Outcome<bool> {
+async fn follow(rows: &mut Vec<Candidate>, snapshot: Epoch, transaction: &Transaction) -> Outcome<()> {
     let keys = Vec::from_iter(rows.iter().flat_map(|row| &row.keys).cloned());
-    let Some(keys) = execution.follow_rows(&keys, snapshot).await? else { return Ok(false) };
-    let mut keys = keys.into_iter();
+    let mut keys = transaction.follow_rows(&keys, snapshot).await?.into_iter();
     rows.retain_mut(|row| {
         let count = row.keys.len();
         row.keys = keys.by_ref().take(count).flatten().collect();
         row.keys.len() == count
     });
-    Ok(true)
+    Ok(())
 }
 
 /// How often each item occurs.
@@ -241,54 +211,32 @@ enum Newcomers {
     AreLeftOut,
     /// It had stopped short of its query's end.
     ComeLast,
-    /// They may be rows that it misses, under other keys.
-    MayHaveMoved,
 }
 
 /// Those of the `new` rows that were `ahead`, and perhaps `newcomers`, but none that has been `passed`.
-/// Any that `keeps_place` is put where it was.
+/// If it `restores_order`, each is put where it was.
 fn among_those_found(
     new: Vec<Candidate>,
     passed: &[Candidate],
     ahead: &[Candidate],
     newcomers: Newcomers,
-    keeps_place: impl Fn(&Candidate) -> bool,
+    restores_order: bool,
 ) -> Vec<Candidate> {
     let mut passed = count(passed.iter().map(|row| row.keys.clone()));
     // A join may give the same keys several times.
     let mut places = HashMap::<&[Key], Vec<usize>>::default();
     for (place, row) in ahead.iter().enumerate().rev() {
-        places.entry(&row.keys).or_default().extend(keeps_place(row).then_some(place));
+        places.entry(&row.keys).or_default().extend(restores_order.then_some(place));
     }
-    let (mut placed, mut vacant) = (Vec::new(), BTreeSet::from_iter(0..ahead.len()));
+    let mut placed = Vec::new();
     for row in new.into_iter().filter(|row| !count_off(passed.get_mut(&row.keys[..]))) {
         let places = places.get_mut(&row.keys[..]);
         if places.is_some() || newcomers != Newcomers::AreLeftOut {
-            placed.push((places.and_then(Vec::pop).inspect(|place| _ = vacant.remove(place)), row));
+            placed.push((places.and_then(Vec::pop), row));
         }
-    }
-    if newcomers == Newcomers::MayHaveMoved {
-        place_moved(&mut placed, vacant);
     }
     placed.sort_by_key(|(place, _)| place.unwrap_or(ahead.len()));
     placed.into_iter().map(|(_, row)| row).collect()
-}
-
-/// Finds places for the `rows` that have none, which come in the query's present order. If there is one for each
-/// `vacant` place they take those. Otherwise each stays before the row that now follows it.
-fn place_moved(rows: &mut Vec<(Option<usize>, Candidate)>, vacant: BTreeSet<usize>) {
-    if vacant.is_empty() {
-        rows.retain(|(place, _)| place.is_some());
-    } else if rows.iter().filter(|(place, _)| place.is_none()).count() == vacant.len() {
-        let unplaced = rows.iter_mut().filter(|(place, _)| place.is_none());
-        unplaced.zip(vacant).for_each(|((place, _), vacancy)| *place = Some(vacancy));
-    } else {
-        let mut following = None;
-        for (place, _) in rows.iter_mut().rev() {
-            following = place.or(following);
-            *place = following;
-        }
-    }
 }
 
 /// The other `new` rows. Fails unless all that were `passed` are among them, and come first if the query `is_ordered`.

@@ -113,6 +113,14 @@ impl History {
         &versions[versions.partition_point(|version| version.epoch <= epoch)..]
     }
 
+    /// The epochs after `epoch` in which some commit left `key` without a row.
+    pub fn deletions_after(&self, key: &[u8], epoch: Epoch) -> impl Iterator<Item = Epoch> {
+        self.versions_after(key, epoch)
+            .iter()
+            .filter(|version| version.row.is_none())
+            .map(|version| version.epoch)
+    }
+
     /// A key in `range` that a reader of `columns` would see differently at the two epochs. The reader
     /// sees only the rows that it `wants`.
     pub fn difference(

@@ -137,6 +137,26 @@ impl<'a> Audited<'a> {
         Ok(())
     }
 
+    /// Under READ COMMITTED, asks whether the row that was at `key` at `from` is still there, if there was one.
+    pub async fn follow_row(&self, key: &Key, from: Epoch) -> Result<()> {
+        if self.client.oracle().history.row(key, from).is_none() {
+            return Ok(());
+        }
+        let stays = self.inner.follow_rows(std::slice::from_ref(key), from).await?[0].is_some();
+        let to = self.inner.snapshot().await?;
+        let deletions = Vec::from_iter(self.client.oracle().history.deletions_after(key, from));
+        // A deletion after the snapshot may hide an earlier one, since the lock on the row will meet it.
+        let is_right = match stays {
+            true => deletions.last().is_none_or(|last| *last > to),
+            false => deletions.first().is_some_and(|first| *first <= to),
+        };
+        assert!(
+            is_right,
+            "wrong fate: {key:?} stays from {from} to {to}: {stays}, but went at {deletions:?}"
+        );
+        Ok(())
+    }
+
     /// Under READ COMMITTED, moves to a fresh snapshot in the middle of a statement.
     pub async fn look_past_sharers(&self) -> Result<()> {
         self.inner.look_past_sharers().await?;

@@ -467,10 +467,11 @@ impl Client {
 
     async fn read_committed(&self, transaction: &Audited<'_>) -> Result<()> {
         let mut savepoint = None;
-        let statements = self.dice().between(2..=6);
+        let (statements, mut first) = (self.dice().between(2..=6), None);
         for _ in 0..statements {
             transaction.renew_snapshot().await?;
             let (key, choice) = (self.any_row(SCRATCH), self.dice().between(0..=11));
+            first.get_or_insert((key.clone(), transaction.snapshot()));
             let value = self.dice().between(0..=4);
             match choice {
                 0 => _ = transaction.get(&key, self.any_reading()).await?,
@@ -493,7 +494,8 @@ impl Client {
             }
             self.dawdle().await;
         }
-        Ok(())
+        let (key, found_at) = first.expect("it has made some statements");
+        transaction.follow_row(&key, found_at).await
     }
 
     /// If a fault has meanwhile taken the lock on the id, the answer is "aborted", and the commit must agree.

@@ -14,7 +14,6 @@ use std::rc::Rc;
 
 use catalog::{ForeignKey, Table};
 use context::failure::{Failure, Outcome};
-use context::table_locks::marker_of_moves;
 use context::{Context, Side, Turn};
 use planner::plan::Layout;
 use protocol::Key;
@@ -182,9 +181,7 @@ async fn await_parent(
         },
     };
     let Some(row) = row else { return Ok(true) };
-    let Some(followed) = transaction.follow_rows(&[row], began, &[marker_of_moves(key.parent)]).await? else {
-        return Ok(true);
-    };
+    let followed = transaction.follow_rows(&[row], began).await?;
     let is_replaced = followed[0].is_none()
         || followed[0] != row_of(transaction, parent, is_row, Reading::Untracked).await?;
     // The statement may have deleted the child again.

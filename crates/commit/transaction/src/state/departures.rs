@@ -1,0 +1,97 @@
+//! Reads from storage's change log which rows have been deleted or moved, where a checker no longer remembers that.
+//!
+//! A replica walks its log for each question, however few keys that is about. So a statement keeps what it has read.
+
+use super::existence_key;
+use crate::{Error, Result, Transaction};
+use protocol::message::check::Fate;
+use protocol::message::probe::LogPosition;
+use protocol::message::read::{Answer, Departure, DepartureQuery, Lookup};
+use protocol::{Epoch, Key, KeyRange, Node, TableId};
+use std::collections::BTreeMap;
+
+/// A statement asks about this many rows one by one, and then about whole ranges. One that is about a few rows thus
+/// never has to hold the keys of a rival's huge deletion.
+const MOST_SINGLE_ROWS: usize = 8;
+
+/// All departures from some keys of one table, in the epochs after `after` and up to `through`.
+pub(crate) struct LogExcerpt {
+    table: TableId,
+    keys: KeyRange,
+    after: Epoch,
+    through: Epoch,
+    /// By the key that was left, and when: the new key, unless the row was deleted. The statement's memory bounds it.
+    departures: BTreeMap<(Key, Epoch), Option<Key>>,
+}
+
+impl LogExcerpt {
+    fn tells_of(&self, key: &Key, from: Epoch) -> bool {
+        key.table() == Some(self.table) && self.keys.contains(key) && self.after <= from
+    }
+}
+
+impl Transaction {
+    /// What first became of the row that was at `key` at `from`, by the snapshot, which is `to`.
+    pub(super) async fn fate_in_storage(&self, key: &Key, from: Epoch, to: Epoch) -> Result<Fate> {
+        let own = self.first_departure(key, from, to).await?;
+        // A commit that puts another row in its place deletes only the key beside it.
+        let replaced = self.first_departure(&existence_key(key), from, to).await?.map(|(epoch, _)| epoch);
+        Ok(match (own, replaced) {
+            (Some((epoch, Some(moved))), _) if replaced.is_none_or(|it| epoch <= it) => {
+                Fate::Moved(moved, epoch)
+            }
+            (None, None) => Fate::Stays,
+            _ => Fate::Deleted,
+        })
+    }
+
+    async fn first_departure(
+        &self,
+        key: &Key,
+        from: Epoch,
+        to: Epoch,
+    ) -> Result<Option<(Epoch, Option<Key>)>> {
+        let mut excerpt = self.take_excerpt_for(key, from);
+        self.extend_excerpt(&mut excerpt, to).await?;
+        let mut within = excerpt.departures.range((key.clone(), from.next())..=(key.clone(), to));
+        let first = within.next().map(|((_, epoch), moved)| (*epoch, moved.clone()));
+        self.state().statements.log_excerpts.push(excerpt);
+        Ok(first)
+    }
+
+    fn take_excerpt_for(&self, key: &Key, from: Epoch) -> LogExcerpt {
+        let excerpts = &mut self.state().statements.log_excerpts;
+        if let Some(index) = excerpts.iter().rposition(|excerpt| excerpt.tells_of(key, from)) {
+            return excerpts.remove(index);
+        }
+        let mut keys = self.database.topology().ranges.get(key).0.clone();
+        if excerpts.len() < MOST_SINGLE_ROWS {
+            keys = KeyRange { start: key.clone(), end: keys.end.min(existence_key(key).successor()) };
+        }
+        let table = key.table().expect("a row is in a table");
+        LogExcerpt { table, keys, after: from, through: from, departures: BTreeMap::new() }
+    }
+
+    async fn extend_excerpt(&self, excerpt: &mut LogExcerpt, to: Epoch) -> Result<()> {
+        let mut next = (excerpt.through < to).then(|| LogPosition::start_of(excerpt.through.next()));
+        while let Some(from) = next {
+            let query =
+                [DepartureQuery { table: excerpt.table, keys: excerpt.keys.clone(), from, through: to }];
+            let answers =
+                self.look_up(&query, |_, query| Some(Lookup::Departures(query.clone().into())), Some(to));
+            let answer = match answers.await {
+                Err(Error::SnapshotTooOld) => return Err(Error::RowsUntraceable),
+                answers => answers?.pop().flatten(),
+            };
+            let Some(Answer::Departures { rows, rest }) = answer else {
+                unreachable!("{answer:?} does not answer {query:?}")
+            };
+            excerpt
+                .departures
+                .extend(rows.into_iter().map(|Departure { epoch, from, to }| ((from, epoch), to)));
+            next = rest;
+        }
+        excerpt.through = excerpt.through.max(to);
+        Ok(())
+    }
+}

@@ -1,0 +1,72 @@
+//! Under PostgreSQL's READ COMMITTED, a statement tells moved rows from new ones although the checkers have forgotten.
+
+use protocol::Role;
+use simulator::Cluster;
+
+use crate::support::story::tell_at;
+use crate::support::{Connection, World};
+
+const SETUP: &str = "
+    ALTER DATABASE ledgerline SET ledgerline.read_committed = 'postgresql';
+    CREATE TABLE carts (id int PRIMARY KEY, owner text);
+    INSERT INTO carts VALUES (1, 'ann'), (2, 'bob'), (3, 'cyd')";
+
+/// Each rival's commits, and the keys that the three rows have afterwards.
+const RIVALS: [(&[&str], &str); 7] = [
+    (&["UPDATE carts SET owner = 'all'"], "1; 2; 3"),
+    (&["DELETE FROM carts WHERE id = 2; INSERT INTO carts VALUES (9, 'bob')"], "1; 3"),
+    (&["UPDATE carts SET id = 12 WHERE id = 2; INSERT INTO carts VALUES (2, 'bob'), (9, 'bob')"], "1; 12; 3"),
+    (&["DELETE FROM carts WHERE id = 2; INSERT INTO carts VALUES (2, 'bob')"], "1; 3"),
+    (&["DELETE FROM carts WHERE id = 2", "INSERT INTO carts VALUES (2, 'bob')"], "1; 3"),
+    (
+        &["DELETE FROM carts WHERE id = 2", "INSERT INTO carts VALUES (2)", "UPDATE carts SET id = -id"],
+        "-1; -3",
+    ),
+    (&["UPDATE carts SET id = id + 10", "UPDATE carts SET id = 14 - id"], "3; 2; 1"),
+];
+
+/// A session with a cursor that was opened before the `commits`, of which no checker remembers anything.
+fn cursor_before(world: &mut World, commits: &[&str]) -> Connection {
+    world.set_up(SETUP);
+    let [mut reader, mut rival] = [(); 2].map(|()| world.connect());
+    world.ask(&mut reader, "BEGIN; DECLARE c CURSOR FOR SELECT id FROM carts ORDER BY id FOR UPDATE");
+    for commit in commits {
+        let answer = world.ask(&mut rival, commit);
+        assert!(!answer.contains("ERROR"), "{commit} gave {answer}");
+    }
+    world.cluster.block_on(rival.wait(3000));
+    world.cluster.restart(Role::Checker);
+    world.cluster.block_on(rival.wait(1000));
+    reader
+}
+
+#[test]
+fn storage_tells_what_the_checkers_have_forgotten() {
+    for (commits, wanted) in RIVALS {
+        let mut world = World::on(Cluster::start_adjusted(|settings| settings.storage.page_bytes = 1));
+        let mut reader = cursor_before(&mut world, commits);
+        assert_eq!(world.ask(&mut reader, "FETCH ALL c"), wanted, "after {commits:?}");
+    }
+}
+
+#[test]
+fn a_statement_fails_if_storage_has_forgotten_too() {
+    let retention = std::time::Duration::from_millis(200);
+    let mut world = World::on(Cluster::start_adjusted(|it| it.storage.change_log_retention = retention));
+    let mut reader = cursor_before(&mut world, RIVALS[2].0);
+    assert_eq!(world.ask(&mut reader, "FETCH ALL c"), "ERROR 40001");
+}
+
+#[test]
+fn a_loop_takes_a_moved_row_in_its_turn_and_no_new_one() {
+    tell_at(
+        "READ COMMITTED",
+        SETUP,
+        "
+        a CREATE FUNCTION visit() RETURNS SETOF int LANGUAGE plpgsql AS 'DECLARE n int; begin FOR n IN SELECT id FROM carts WHERE random() < 2 ORDER BY id FOR UPDATE LOOP RETURN NEXT n; END LOOP; END'
+        a BEGIN; UPDATE carts SET id = 13 WHERE id = 3; UPDATE carts SET id = 3 WHERE id = 2; INSERT INTO carts VALUES (0), (2)
+        b SELECT visit() => …
+        a COMMIT
+        b …              => 1; 3; 13",
+    );
+}

@@ -1,0 +1,58 @@
+# A forgotten move was guessed at
+
+## How it showed
+
+Under PostgreSQL's READ COMMITTED, a statement that had waited took rows that were inserted meanwhile, if its rival had changed more than about 10,000 primary keys, or the checkers had forgotten a change of one.
+
+Three more faults were of the same kind:
+
+- Once the checkers had forgotten a deletion, a row that was inserted at the same key passed for the old one.
+- A loop that locks each row in its turn started afresh after any move at all.
+- A cursor's `FETCH` gave a row as it had been, if the checkers had forgotten its change. Only the commit failed.
+
+## Cause
+
+Only [checkers knew where rows had gone](a-moved-row-could-not-be-told-from-a-new-one.md), and they have only memory. Without their word a statement started afresh, or took the row at a key to be the one that it had found there.
+
+## Options
+
+| option | verdict |
+|---|---|
+| Fail whenever a checker does not know | After a failover it does not know that *nothing* moved either, so ordinary waits would fail |
+| A stored marker for each table, and a failure only if that has changed | It fails where the answer could be had, and still guesses at a row that was deleted and inserted again |
+| A table of moves | Somebody has to collect its garbage, and it has no deletions unless every `DELETE` pays for a row |
+| An identity in each row | It changes how all rows are stored |
+| A second log in storage, of deletions and moves alone | It is quick to read, but costs a write in each epoch that deletes anything, be it an index entry |
+| **Marks in storage's change log** | That log already names each changed key with its epoch, on disk, at three replicas, and knows what it covers. Only reading it is dear, and that is rare |
+
+Only the last was built.
+
+## Fix
+
+- In the change log, a key whose row was deleted is followed by two bytes, and one whose row was moved by the new key. Entries of earlier releases read as before.
+- For a row that its checker does not know about, the gateway asks a replica for those marks. A statement keeps the answers, and after eight single rows asks for whole ranges.
+- A commit tells of up to 16 MiB of moves, if its entry has room. One that leaves any untold tells of a move of its table's *marker*, so storage keeps that fact too.
+- If no replica's log covers the time, or a row has gone from a table whose marker has moved, the statement fails with 40001. It is not run again silently, since that would take the new rows.
+- A loop follows a moved row, and locks it at its new key. A `FETCH` at an old snapshot asks whether its checker remembers that far back.
+
+The markers that every move used to touch are gone, and so is all the code that took unknown rows in.
+
+## Tests
+
+In `tests/bugs/locks`: `a_waiting_statement_takes_no_new_row_after_very_many_keys_have_moved.py` and `a_waiting_statement_follows_its_rows_through_a_change_of_checkers.py`.
+`crates/sql/session/tests/moved_keys.rs` restarts the checkers, and also lets storage forget. In the simulator, a client at this level follows a row and the oracle judges the answer, with two mutants in `mutants/departures.txt`.
+
+## Runs
+
+Seeded scenes were compared with PostgreSQL 15: 17 statements, loops and cursors, beside a rival that moved, deleted and inserted rows. All 850 plain ones agreed.
+In further scenes the rival also moved 1,600 keys of 4 KB, so that the checker forgot. These runs failed:
+
+- The first run of those ended when a rival's commit got 40001. In the second, 11 of 102 rivals lost their locks in that way, and seed 99 differed for a reason that was not printed. The machine's load was 75 to 95 on 32 cores.
+  Seed 99 agreed when it was run alone. Rivals that move 200,000 keys or more lose their locks under such load on e0bd83f0 too.
+- The first version of `moved_keys.rs` found the stale `FETCH`. It also expected the commit to succeed, which was wrong: the transaction's lock on its table had gone with the checkers.
+
+## Cost
+
+Two bytes of change log for each deleted key. A statement that neither moves a key nor waits sends nothing more, except that a `FETCH` asks one more question if its snapshot is over half a second old.
+One that has to ask storage makes a replica walk its change log for the time of the wait.
+Beside 200,000 moved rows, a waiting `UPDATE` of them all ended 3.2 to 6.0 s after its rival, where starting afresh took 3.2 s and changed one row too many. Those are single runs on a busy machine.
