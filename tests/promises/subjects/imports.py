@@ -51,8 +51,18 @@ async def keep_writing(c, database):
         await asyncio.sleep(0.03)
 
 
+async def await_target(c):
+    """An importer that reaches no gateway at its start says so and ends, as it should. So an operator starts it when the cluster answers."""
+    op = {}
+    while op.get("outcome") != "ok":
+        async with c.operation("target") as op:
+            await c.run("SELECT count(*) FROM banner")
+        await asyncio.sleep(0.1 * (op["outcome"] != "ok"))
+
+
 async def follow(c, reader, words, seconds):
     """Runs an importer, and reads the target while it follows. Gives the importer, which may still be running."""
+    await await_target(c)
     importer, end = await Command.start(*words, "--follow"), now() + seconds
 
     def is_following():
