@@ -116,7 +116,7 @@ A page tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITEC
 - [A thousand hosts](a-thousand-hosts.md): topologies as differences, and what else grew with the square
 - [Slow routers](slow-routers.md): races between twins, and copies of requests for snapshots, both since removed
 - [One machine is many](one-machine-is-many.md): how `up` hosts a cluster
-- [Upgrades](upgrades.md): a rule for neighbouring releases, and why no mechanism yet
+- [Formats that last, and upgrades without a stop](upgrades.md): the encoding by name, the cluster version, and the tests that remember each release
 - [Processor time](processor-time.md): a flat profile, and the turns that were too long
 
 ## Testing and measuring
