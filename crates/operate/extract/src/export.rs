@@ -102,7 +102,6 @@ async fn plan(database: &Database, database_name: &str, names: &[String]) -> Res
         catalog_rows.extend(page);
     }
     let schema = Schema::of(database_name, &catalog_rows)?;
-    schema.catalog.check_whole().map_err(crate::schema::plain)?;
     // Parquet has no file without columns.
     let is_exported =
         |table: &&Rc<Table>| table.visible().next().is_some() && !schema.catalog.is_temporary(table.schema);

@@ -8,12 +8,13 @@
 //! Invariant: a [`Catalog`] that has been shared never changes. DDL edits a copy and writes the
 //! difference, which conflicts only with changes of related objects.
 
+pub mod format;
 mod object;
 mod oids;
 mod operator_class;
 mod password;
-pub mod release_0_3;
 pub mod system;
+pub mod table_event;
 mod weight;
 
 use std::any::Any;
@@ -69,8 +70,6 @@ pub struct Catalog {
     pub oids: Oids,
     /// Its edits may use only oids that were reserved in this.
     pub wraparound: OidWraparound,
-    /// One of the objects, in any database, that have been left out because their rows cannot be read.
-    pub unreadable: Option<Oid>,
     /// It shows changes that its transaction has yet to commit.
     pub is_private: bool,
     /// Present in the copy that a session with temporary objects keeps for itself. It sees no other session's.
@@ -145,18 +144,11 @@ impl Catalog {
             converted: Rc::new([]),
             oids,
             wraparound: 0,
-            unreadable: None,
             is_private: false,
             temporary_schema: None,
             stale_storage: BTreeSet::new(),
             derived,
         }
-    }
-
-    /// Fails if any object has been left out. Whoever lists or copies everything must say so.
-    pub fn check_whole(&self) -> Result<()> {
-        let left_out = |oid| corrupt(&format!("the object with oid {oid} cannot be read, and is left out"));
-        self.unreadable.map(left_out).map_or(Ok(()), Err)
     }
 
     /// In this database or any other.
@@ -248,7 +240,7 @@ impl Catalog {
 
     /// The identity column that a sequence numbers, if any. The column may own others too.
     pub fn identity_column(&self, sequence: &Sequence) -> Option<&Column> {
-        let (table, place) = sequence.owner?;
+        let (table, place) = sequence.owned_by?;
         let Object::Table(table) = self.get(table)? else { return None };
         let column = table.columns.get(place).filter(|column| column.is_identity())?;
         column.default.as_ref()?.foundations().contains(&sequence.oid).then_some(column)

@@ -1,5 +1,9 @@
 //! What the catalog stores. Expressions and queries are kept as [`Sql`].
+//!
+//! The names of these types' fields and variants are [stored](crate::format), and so are permanent. So are their defaults.
 
+mod adapters;
+mod index_encoding;
 mod options;
 mod publication;
 mod role;
@@ -9,10 +13,13 @@ mod user_type;
 
 use std::rc::Rc;
 
+use protocol::codec::is_default;
 use protocol::row::Cell;
 use serde::{Deserialize, Serialize};
 use types::{Collation, Type};
 
+use self::adapters::*;
+pub use self::index_encoding::*;
 pub use self::options::*;
 pub use self::publication::*;
 pub use self::role::*;
@@ -42,11 +49,14 @@ pub struct Database {
     pub oid: Oid,
     pub name: String,
     /// The most sessions that it may have, on all gateways together.
+    #[serde(default, skip_serializing_if = "is_default")]
     pub connection_limit: Option<u32>,
     /// From `ALTER DATABASE … SET`, which only its owner may say.
+    #[serde(default, skip_serializing_if = "is_default")]
     pub defaults: Defaults,
     pub locale: Locale,
     /// Any role that creates databases may copy it, and it cannot be dropped.
+    #[serde(default, skip_serializing_if = "is_default")]
     pub is_template: bool,
 }
 
@@ -56,6 +66,7 @@ pub struct Locale {
     pub collate: String,
     pub ctype: String,
     /// If present, it counts instead of the other two.
+    #[serde(default, skip_serializing_if = "is_default")]
     pub icu: Option<String>,
 }
 
@@ -78,7 +89,9 @@ pub struct Schema {
     pub database: Oid,
     pub name: String,
     /// Those that were created in it.
+    #[serde(default, skip_serializing_if = "is_default")]
     pub extensions: Vec<InstalledExtension>,
+    #[serde(default, skip_serializing_if = "is_default")]
     pub comment: Option<String>,
 }
 
@@ -87,6 +100,7 @@ pub struct Schema {
 pub struct InstalledExtension {
     pub oid: Oid,
     pub name: String,
+    #[serde(default, skip_serializing_if = "is_default")]
     pub comment: Option<String>,
 }
 
@@ -99,19 +113,27 @@ pub struct Table {
     pub columns: Vec<Column>,
     /// The first holds the rows: it is the primary key, or else a hidden index on a hidden column.
     pub indexes: Vec<Index>,
+    #[serde(default, skip_serializing_if = "is_default")]
     pub checks: Vec<Check>,
+    #[serde(default, skip_serializing_if = "is_default")]
     pub foreign_keys: Vec<ForeignKey>,
     /// By name, which is the order in which they fire.
+    #[serde(default, skip_serializing_if = "is_default")]
     pub triggers: Vec<Trigger>,
     /// `REPLICA IDENTITY FULL`: a published update or delete carries the whole old row.
+    #[serde(default, skip_serializing_if = "is_default")]
     pub has_full_identity: bool,
     /// The storage that its last bulk load replaced. That was empty, so no row went with it.
+    #[serde(default, skip_serializing_if = "is_default")]
     pub loaded_over: Option<Oid>,
     /// Present while the table is being rewritten beside its writers.
+    #[serde(default, skip_serializing_if = "is_default")]
     pub successor: Option<Rc<Successor>>,
+    #[serde(default, skip_serializing_if = "is_default")]
     pub constraint_comments: std::collections::BTreeMap<Oid, Option<String>>,
+    #[serde(default, skip_serializing_if = "is_default")]
     pub comment: Option<String>,
-    #[serde(skip)]
+    #[serde(default, skip_serializing_if = "is_default")]
     pub options: Options,
 }
 
@@ -123,6 +145,7 @@ pub struct Successor {
     /// It has the same oid as the present table, and storage of its own.
     pub table: Rc<Table>,
     /// The place of the column whose type changes, and its `USING` expression.
+    #[serde(default, skip_serializing_if = "is_default")]
     pub retyped: Option<(usize, Option<Sql>)>,
     /// Storage with an entry for each row that has been copied, which leads to the copy.
     pub copies: Oid,
@@ -131,33 +154,43 @@ pub struct Successor {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Column {
     pub name: String,
-    #[serde(with = "type_as_oid")]
+    #[serde(rename = "type", with = "type_as_oid")]
     pub ty: Type,
+    #[serde(default = "no_modifier", skip_serializing_if = "is_no_modifier")]
     pub modifier: i32,
     /// The domain that it was declared with. `ty` and `modifier` are then those of its base.
+    #[serde(default, skip_serializing_if = "is_default")]
     pub domain: Option<Oid>,
     /// Unless it is the database's.
-    #[serde(with = "collation_as_name")]
+    #[serde(default, skip_serializing_if = "is_default", with = "collation_as_name")]
     pub collation: Option<Collation>,
+    #[serde(default, skip_serializing_if = "is_default")]
     pub not_null: bool,
+    #[serde(default, skip_serializing_if = "is_default")]
     pub default: Option<Sql>,
+    #[serde(default, skip_serializing_if = "is_default")]
     pub generated: Generated,
     /// The cell that stands in for this column in rows that were written before it was added.
-    pub missing: Option<Vec<u8>>,
+    #[serde(default, skip_serializing_if = "is_default", with = "serde_bytes")]
+    pub missing_value: Option<Vec<u8>>,
+    #[serde(default, skip_serializing_if = "is_default")]
     pub state: ColumnState,
+    #[serde(default, skip_serializing_if = "is_default")]
     pub comment: Option<String>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ColumnState {
+    #[default]
     Visible,
     Dropped,
     RowId,
 }
 
 /// Where a column's values come from. In each case, `default` is the expression.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Generated {
+    #[default]
     No,
     IdentityByDefault,
     IdentityAlways,
@@ -169,17 +202,25 @@ pub struct Index {
     pub oid: Oid,
     /// Where its entries are. TRUNCATE and a rewrite start afresh elsewhere.
     pub storage: Oid,
+    /// What that storage holds. The other fields say how the index was declared.
+    pub encoding: IndexEncoding,
     pub name: String,
     pub kind: IndexKind,
+    #[serde(default, skip_serializing_if = "is_default")]
     pub method: IndexMethod,
     pub keys: Vec<IndexKey>,
+    #[serde(default, skip_serializing_if = "is_default")]
     pub included: Vec<usize>,
+    #[serde(default, skip_serializing_if = "is_default")]
     pub predicate: Option<Sql>,
+    #[serde(default, skip_serializing_if = "is_default")]
     pub nulls_distinct: bool,
     /// Writers maintain every index. Readers use only those that have been filled.
+    #[serde(default, skip_serializing_if = "is_default")]
     pub ready: bool,
+    #[serde(default, skip_serializing_if = "is_default")]
     pub comment: Option<String>,
-    #[serde(skip)]
+    #[serde(default, skip_serializing_if = "is_default")]
     pub options: Options,
 }
 
@@ -192,10 +233,10 @@ pub enum IndexKind {
     RowId,
 }
 
-/// The access method that an index was asked for with. All are stored as B-trees, which answer what `Hash` and
-/// `Brin` can. A `Gin` index has no entries, and no query uses it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// The access method that an index was declared with. [`IndexEncoding`] says how it is stored.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum IndexMethod {
+    #[default]
     Btree,
     Hash,
     Brin,
@@ -219,15 +260,19 @@ impl IndexMethod {
         Self::ALL[self as usize].2
     }
 }
-/// Entries are always stored ascending, and read backwards when that helps.
+
+/// As it was declared. The order of the entries follows from the [`IndexEncoding`] alone.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct IndexKey {
     pub source: KeySource,
+    #[serde(default, skip_serializing_if = "is_default")]
     pub descending: bool,
+    #[serde(default, skip_serializing_if = "is_default")]
     pub nulls_first: bool,
+    #[serde(default, skip_serializing_if = "is_default")]
     pub operator_class: Option<String>,
     /// Unless it is that of the column or the expression.
-    #[serde(with = "collation_as_name")]
+    #[serde(default, skip_serializing_if = "is_default", with = "collation_as_name")]
     pub collation: Option<Collation>,
 }
 
@@ -243,12 +288,15 @@ pub struct Check {
     pub name: String,
     pub expression: Sql,
     /// Rows older than the constraint are known to satisfy it.
+    #[serde(default, skip_serializing_if = "is_default")]
     pub validated: bool,
     /// The statement that adds it is still checking the old rows, and may yet fail and take it away.
+    #[serde(default, skip_serializing_if = "is_default")]
     pub is_tentative: bool,
     /// Present if it is the table's copy of a domain's constraint, which no statement can name.
-    pub copied: Option<DomainConstraint>,
-    #[serde(skip)]
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub from_domain: Option<DomainConstraint>,
+    #[serde(default, skip_serializing_if = "is_default")]
     pub options: Options,
 }
 
@@ -257,6 +305,7 @@ pub struct Check {
 pub struct DomainConstraint {
     /// The place of the column that has the domain.
     pub column: usize,
+    #[serde(default, skip_serializing_if = "is_default")]
     pub is_not_null: bool,
 }
 
@@ -264,15 +313,20 @@ pub struct DomainConstraint {
 pub struct ForeignKey {
     pub oid: Oid,
     pub name: String,
+    #[serde(default, skip_serializing_if = "is_default")]
     pub columns: Vec<usize>,
     pub parent: Oid,
+    #[serde(default, skip_serializing_if = "is_default")]
     pub parent_columns: Vec<usize>,
     /// The parent's unique index on those columns.
     pub parent_index: Oid,
     pub on_delete: ReferentialAction,
     pub on_update: ReferentialAction,
+    #[serde(default, skip_serializing_if = "is_default")]
     pub match_full: bool,
+    #[serde(default, skip_serializing_if = "is_default")]
     pub deferrable: bool,
+    #[serde(default, skip_serializing_if = "is_default")]
     pub initially_deferred: bool,
     pub validity: Validity,
 }
@@ -303,7 +357,9 @@ pub struct View {
     pub schema: Oid,
     pub name: String,
     pub query: Sql,
+    #[serde(default, skip_serializing_if = "is_default")]
     pub columns: Vec<Column>,
+    #[serde(default, skip_serializing_if = "is_default")]
     pub comment: Option<String>,
 }
 
@@ -312,25 +368,26 @@ pub struct Sequence {
     pub oid: Oid,
     pub schema: Oid,
     pub name: String,
-    #[serde(with = "type_as_oid")]
+    #[serde(rename = "type", with = "type_as_oid")]
     pub ty: Type,
     pub start: i64,
     pub increment: i64,
     pub minimum: i64,
     pub maximum: i64,
     pub cache: i64,
-    /// It says `CACHE 1` in so many words, so its numbers rise in time.
-    pub is_ordered: bool,
+    #[serde(default, skip_serializing_if = "is_default")]
     pub cycle: bool,
     /// The table and column that it is dropped with.
-    pub owner: Option<(Oid, usize)>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub owned_by: Option<(Oid, usize)>,
     /// Names the row that holds its position. That row is changed outside the transaction, so a
     /// restart or any other change of how it counts, which may be rolled back, takes a new name.
     pub incarnation: u64,
     /// The first value of this incarnation, unless it was given a position to go on from.
     pub first: i64,
+    #[serde(default, skip_serializing_if = "is_default")]
     pub comment: Option<String>,
-    #[serde(skip)]
+    #[serde(default, skip_serializing_if = "is_default")]
     pub options: Options,
 }
 
@@ -419,7 +476,7 @@ impl Column {
     /// Takes its cell off the front of a stored row, which ends early if it is older than the column.
     #[inline]
     pub fn take_cell<'a>(&'a self, stored: &mut &'a [u8]) -> types::Result<Cell<'a>> {
-        let cell = match &self.missing {
+        let cell = match &self.missing_value {
             _ if !stored.is_empty() => Cell::take(stored),
             Some(missing) => Cell::take(&mut &missing[..]),
             None => Ok(Cell::Null),
@@ -460,7 +517,7 @@ impl Table {
 
     /// Its checks, but for those of its columns' domains.
     pub fn own_checks(&self) -> impl Iterator<Item = &Check> {
-        self.checks.iter().filter(|check| check.copied.is_none())
+        self.checks.iter().filter(|check| check.from_domain.is_none())
     }
 }
 
@@ -475,7 +532,7 @@ impl Column {
             not_null: false,
             default: None,
             generated: Generated::No,
-            missing: None,
+            missing_value: None,
             state: ColumnState::Visible,
             comment: None,
         }
@@ -524,37 +581,5 @@ impl IndexKey {
             operator_class: None,
             collation: None,
         }
-    }
-}
-
-pub(crate) mod collation_as_name {
-    use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
-    use types::Collation;
-
-    pub(crate) fn serialize<S: Serializer>(
-        collation: &Option<Collation>,
-        serializer: S,
-    ) -> Result<S::Ok, S::Error> {
-        collation.map(Collation::name).serialize(serializer)
-    }
-
-    pub(crate) fn deserialize<'de, D: Deserializer<'de>>(
-        deserializer: D,
-    ) -> Result<Option<Collation>, D::Error> {
-        let name = Option::<String>::deserialize(deserializer)?;
-        name.map(|name| Collation::named(&name).map_err(de::Error::custom)).transpose()
-    }
-}
-
-pub(crate) mod type_as_oid {
-    use serde::{Deserialize, Deserializer, Serializer, de};
-    use types::Type;
-
-    pub(crate) fn serialize<S: Serializer>(ty: &Type, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.serialize_u32(ty.oid())
-    }
-
-    pub(crate) fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Type, D::Error> {
-        Type::from_oid(u32::deserialize(deserializer)?).ok_or_else(|| de::Error::custom("unknown type"))
     }
 }

@@ -16,6 +16,7 @@ impl Object {
             Object::Table(table) => table.columns.len(),
             _ => self.fields().map_or(0, Iterator::count),
         };
+        // Encoded by position, since the names of fields take no memory.
         OBJECT_BYTES + codec::encode(self).len() + columns * size_of::<Column>()
     }
 }

@@ -5,18 +5,13 @@
 //! overwritten, for the same reason.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::rc::Rc;
 
 use bytes::Bytes;
-use catalog::{
-    CATALOG, Catalog, Column, FOUNDER, NAMES, Object, Oid, Options, RETIRED, Rights, Role, corrupt,
-    release_0_3,
-};
+use catalog::format::{self, tombstone};
+use catalog::{CATALOG, Catalog, FOUNDER, NAMES, Object, Oid, RETIRED, Rights, Role, corrupt};
 use protocol::message::read::Scan;
 use protocol::row::{self, Cell};
-use protocol::{Key, KeyRange, TableId, codec};
-use serde::Serialize;
-use serde::de::DeserializeOwned;
+use protocol::{Key, KeyRange, TableId};
 use transaction::{Reading, Transaction};
 use types::{Error, code};
 
@@ -27,8 +22,6 @@ use crate::services::oids::counter_in;
 const RIGHTS_SUFFIX: u8 = b'r';
 /// What the listings of retired rights start with. They may stay for long, so they come after all others.
 pub(crate) const RETIRED_RIGHTS: [u8; 9] = [u8::MAX; 9];
-/// The second cell of a row, which says how the first is encoded. Those of release 0.3 have none.
-const FORM: i64 = 1;
 
 /// The catalog of `database` at the transaction's snapshot, with the transaction's own changes.
 pub async fn load(transaction: &Transaction, database: Oid) -> Outcome<Catalog> {
@@ -40,8 +33,8 @@ pub async fn load_founder(transaction: &Transaction) -> Outcome<Role> {
     let key = object_key(FOUNDER);
     let stored = transaction.get(std::slice::from_ref(&key), Reading::Schema).await?.remove(0);
     let row = stored.or_else(|| implied_rows().remove(&key)).unwrap_or_default();
-    match decode::<Object, release_0_3::Object>(&row)? {
-        Some(Object::Role(role)) => Ok(Role::clone(&role)),
+    match decode(&key, &row)? {
+        Some(Entry::Object(Object::Role(role))) => Ok(Role::clone(&role)),
         _ => Err(corrupt("the catalog lacks its first superuser").into()),
     }
 }
@@ -87,64 +80,49 @@ pub(crate) async fn scan_first_under(
 /// The catalog of `database`, from all the stored rows of the catalog's own table.
 pub fn from_rows(stored: impl IntoIterator<Item = (Key, Bytes)>, database: Oid) -> types::Result<Catalog> {
     let (implied, mut rows) = (implied_rows(), BTreeMap::from_iter(stored));
-    let is_from_0_3 = |key: &Key| rows.get(key).is_none_or(|row| row::cells(row).count() == 1);
+    let implies_owner = |key: &Key| rows.get(key).is_none_or(|row| format::implies_owner(row));
     let oid_of = |key: &Key| Some(Oid::from_be_bytes(key.columns().try_into().ok()?));
     let mut inherited: Vec<Oid> =
-        rows.keys().chain(implied.keys()).filter(|key| is_from_0_3(key)).filter_map(oid_of).collect();
+        rows.keys().chain(implied.keys()).filter(|key| implies_owner(key)).filter_map(oid_of).collect();
     implied.into_iter().for_each(|(key, row)| _ = rows.entry(key).or_insert(row));
     if rows.contains_key(&Key::unfinished_restore()) {
         return Err(being_restored());
     }
     let wraparound = rows.remove(&wraparound_key()).map_or(Ok(0), |row| counter_in(&row))?;
-    let (mut objects, mut rights, mut unreadable) = (Vec::new(), Vec::new(), BTreeSet::new());
+    let (mut objects, mut rights) = (Vec::new(), Vec::new());
     for (key, row) in rows {
-        let (oid, suffix) =
-            key.columns().split_first_chunk().ok_or_else(|| corrupt("the catalog has a stray row"))?;
-        let oid = Oid::from_be_bytes(*oid);
-        let read = match suffix {
-            [RIGHTS_SUFFIX] => decode::<Rights, release_0_3::Rights>(&row)
-                .map(|found| rights.extend(found.map(|found| (oid, found)))),
-            _ => decode_object(&row).map(|found| objects.extend(found)),
-        };
-        unreadable.extend(read.is_err().then_some(oid));
+        match decode(&key, &row)? {
+            Some(Entry::Object(object)) => objects.push(object),
+            Some(Entry::Rights(oid, found)) => rights.push((oid, found)),
+            None => {}
+        }
     }
-    set_aside(&mut objects, &mut unreadable);
     let has_owner: BTreeSet<Oid> =
         rights.iter().filter(|(_, it)| it.owner.is_some()).map(|(oid, _)| *oid).collect();
     let mut catalog = Catalog::from_stored(database, objects, rights)?;
     inherited.retain(|oid| !has_owner.contains(oid));
     catalog.adopt_from_0_3(inherited);
-    (catalog.wraparound, catalog.unreadable) = (wraparound, unreadable.first().copied());
+    catalog.wraparound = wraparound;
     planner::bind::resolve_former_sql(&mut catalog).map(|()| catalog)
 }
 
-/// Leaves out the objects whose rows cannot be read, and those that could not be used rightly without them. The rows
-/// stay, and so does their data. No statement is known to store such a row, but one must not cost everything else.
-fn set_aside(objects: &mut Vec<Object>, unreadable: &mut BTreeSet<Oid>) {
-    let foundations = |object: &Object| {
-        let mut oids = vec![object.oid()];
-        oids.extend(object.fields().into_iter().flatten().flat_map(Column::user_types));
-        match object {
-            Object::Table(table) => {
-                oids.extend(table.foreign_keys.iter().map(|key| key.parent));
-                oids.extend(table.triggers.iter().map(|trigger| trigger.function));
-            }
-            Object::Sequence(sequence) => oids.extend(sequence.owner.map(|(table, _)| table)),
-            Object::Routine(routine) => oids.extend(routine.foundations()),
-            Object::Type(ty) => oids.extend(ty.parts().iter().flat_map(Column::user_types)),
-            _ => {}
-        }
-        oids
+/// What one row holds.
+enum Entry {
+    Object(Object),
+    Rights(Oid, Rights),
+}
+
+/// `None` for a [`tombstone`].
+fn decode(key: &Key, row: &[u8]) -> types::Result<Option<Entry>> {
+    let (oid, suffix) =
+        key.columns().split_first_chunk().ok_or_else(|| corrupt("the catalog has a stray row"))?;
+    let oid = Oid::from_be_bytes(*oid);
+    let entry = match suffix {
+        [] => Object::from_row(row).map(|found| found.map(Entry::Object)),
+        [RIGHTS_SUFFIX] => Rights::from_row(row).map(|found| found.map(|it| Entry::Rights(oid, it))),
+        _ => Err(corrupt("unknown kind of key")),
     };
-    while !unreadable.is_empty() {
-        let is_unusable =
-            |object: &mut Object| foundations(object).iter().any(|oid| unreadable.contains(oid));
-        let unusable: Vec<Oid> = objects.extract_if(.., is_unusable).map(|object| object.oid()).collect();
-        if unusable.is_empty() {
-            return;
-        }
-        unreadable.extend(unusable);
-    }
+    entry.map_err(|cause| format::unreadable(&format!("the catalog's entry for oid {oid}"), &cause))
 }
 
 pub(crate) fn being_restored() -> Error {
@@ -159,7 +137,12 @@ pub fn write(transaction: &Transaction, rows: BTreeMap<Key, Option<Bytes>>) -> O
     let implied = implied_rows();
     for (key, row) in rows {
         match row {
-            Some(row) => transaction.put(key, row)?,
+            Some(row) => {
+                // One row that cannot be read back would keep everybody out, so its statement fails instead.
+                decode(&key, &row)
+                    .map_err(|cause| Error::new(code::INTERNAL_ERROR, cause.message.clone()))?;
+                transaction.put(key, row)?
+            }
             None if implied.contains_key(&key) => transaction.put(key, tombstone())?,
             None => transaction.delete(key)?,
         }
@@ -181,8 +164,8 @@ fn implied_rows() -> BTreeMap<Key, Bytes> {
 }
 
 fn rows_of(catalog: &Catalog) -> BTreeMap<Key, Bytes> {
-    let objects = catalog.objects().map(|object| (object_key(object.oid()), encode_object(object)));
-    let rights = catalog.rights().into_iter().map(|(oid, rights)| (rights_key(oid), encode(&rights)));
+    let objects = catalog.objects().map(|object| (object_key(object.oid()), object.to_row()));
+    let rights = catalog.rights().into_iter().map(|(oid, rights)| (rights_key(oid), rights.to_row()));
     objects.chain(rights).collect()
 }
 
@@ -195,60 +178,10 @@ pub(crate) fn wraparound_key() -> Key {
     Key::new(0, CATALOG, b"lap")
 }
 
-/// A row that stands for no object. It hides one of a new cluster's.
-fn tombstone() -> Bytes {
-    row::from_cells([Cell::Null])
-}
-
 pub fn rights_key(oid: Oid) -> Key {
     let mut key = object_key(oid);
     key.extend(&[RIGHTS_SUFFIX]);
     key
-}
-
-pub fn encode(value: &impl Serialize) -> Bytes {
-    let bytes = postcard::to_stdvec(value).expect("the catalog can be serialized");
-    row::from_cells([Cell::Bytes(&bytes), Cell::integer(FORM)])
-}
-
-/// A table or a sequence that has any [`Options`] has them in a third cell.
-pub fn encode_object(object: &Object) -> Bytes {
-    let options = match object {
-        Object::Table(table) => table.all_options(),
-        Object::Sequence(sequence) => vec![&sequence.options],
-        _ => Vec::new(),
-    };
-    if options.iter().all(|it| **it == Options::default()) {
-        return encode(object);
-    }
-    let [object, options] = [postcard::to_stdvec(object), postcard::to_stdvec(&options)]
-        .map(|bytes| bytes.expect("the catalog can be serialized"));
-    row::from_cells([Cell::Bytes(&object), Cell::integer(FORM), Cell::Bytes(&options)])
-}
-
-fn decode_object(row: &[u8]) -> types::Result<Option<Object>> {
-    let mut object = decode::<Object, release_0_3::Object>(row)?;
-    if let (Some(object), Some(Ok(Cell::Bytes(bytes)))) = (&mut object, row::cells(row).nth(2)) {
-        let mut options: Vec<Options> =
-            codec::decode(bytes).map_err(|_| corrupt("the catalog cannot be read"))?;
-        match object {
-            Object::Table(table) => Rc::make_mut(table).restore_options(&mut options.into_iter()),
-            Object::Sequence(sequence) => Rc::make_mut(sequence).options = options.pop().unwrap_or_default(),
-            _ => {}
-        }
-    }
-    Ok(object)
-}
-
-/// `None` for a [`tombstone`].
-fn decode<T: DeserializeOwned, Old: DeserializeOwned + Into<T>>(mut row: &[u8]) -> types::Result<Option<T>> {
-    let decoded = match Cell::take(&mut row) {
-        Ok(Cell::Null) => return Ok(None),
-        Ok(Cell::Bytes(bytes)) if row.is_empty() => codec::decode::<Old>(bytes).map(Old::into),
-        Ok(Cell::Bytes(bytes)) if Cell::take(&mut row) == Ok(Cell::integer(FORM)) => codec::decode(bytes),
-        _ => Err(codec::Malformed),
-    };
-    decoded.map(Some).map_err(|_| corrupt("the catalog cannot be read"))
 }
 
 /// Lists `storage` as no longer used, so that it is emptied in the background.

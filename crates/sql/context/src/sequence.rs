@@ -347,7 +347,7 @@ fn authorize(
         Effect::SetValue => require(Privileges::UPDATE, sequence.oid),
         Effect::SequenceState => Ok(()),
         Effect::NextValue
-            if sequence.owner.is_some_and(|(table, _)| arguments.get(1) == Some(&table.into())) =>
+            if sequence.owned_by.is_some_and(|(table, _)| arguments.get(1) == Some(&table.into())) =>
         {
             Ok(())
         }

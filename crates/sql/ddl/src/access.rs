@@ -92,7 +92,7 @@ impl Editor<'_> {
                         .try_for_each(|key| before.require(actor, Privileges::REFERENCES, key.parent))?;
                 }
                 Object::Sequence(sequence)
-                    if let Some(table) = sequence.owner.and_then(|it| before.get(it.0)) =>
+                    if let Some(table) = sequence.owned_by.and_then(|it| before.get(it.0)) =>
                 {
                     before.require_ownership(actor, table)?;
                     created.push((oid, before.owner(table.oid())));

@@ -104,7 +104,7 @@ impl Editor<'_> {
         let mut values = carried_values(&self.binder(), &old.table, &table)?;
         changed.into_iter().for_each(|(place, value)| values[place] = value);
         table.indexes.iter_mut().for_each(|index| index.storage = self.catalog.allocate_oid());
-        table.columns.iter_mut().for_each(|column| column.missing = None);
+        table.columns.iter_mut().for_each(|column| column.missing_value = None);
         // Writing the rows afresh fills every index, and tests all but foreign keys.
         self.tasks.retain(|task| matches!(task, Task::Validate { .. }));
         self.online = false;
@@ -270,7 +270,7 @@ impl Editor<'_> {
             default.is_volatile() || default.waits() || table.columns[place].generated == Generated::Stored;
         let value = if varies { Value::Null } else { default.compute(&[], self.context)? };
         if !value.is_null() {
-            table.columns[place].missing =
+            table.columns[place].missing_value =
                 Some(protocol::row::from_cells([value.to_cell(&mut Vec::new())]).to_vec());
         } else if table.columns[place].not_null {
             self.tasks.push(Task::NotNull { table: table.oid, column: place, stand_in: None });
@@ -315,7 +315,7 @@ impl Editor<'_> {
                         expression,
                         validated: false,
                         is_tentative: true,
-                        copied: None,
+                        from_domain: None,
                         options: Default::default(),
                     },
                 );

@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use catalog::{
-    Catalog, Check, ForeignKey, Index, IndexKey, IndexKind, IndexMethod, KeySource, Object, Oid, Options,
-    ReferentialAction, Table, Validity,
+    Catalog, Check, ForeignKey, Index, IndexEncoding, IndexKey, IndexKind, IndexMethod, KeySource, Object,
+    Oid, Options, ReferentialAction, Table, Validity,
 };
 use context::Context;
 use context::failure::Outcome;
@@ -99,6 +99,7 @@ impl Editor<'_> {
                 &mut table,
                 Index {
                     method,
+                    encoding: IndexEncoding::for_new(method),
                     included,
                     predicate,
                     nulls_distinct: !create.nulls_not_distinct,
@@ -122,7 +123,7 @@ impl Editor<'_> {
     }
 
     fn add_index(&mut self, table: &mut Table, index: Index) {
-        if index.method == IndexMethod::Gin {
+        if !index.has_entries() {
             let message = format!(
                 "the GIN index \"{}\" holds no entries, so queries scan the table instead",
                 index.name
@@ -174,7 +175,7 @@ impl Editor<'_> {
                 let options = Options { is_not_inherited: constraint.is_no_inherit, ..Options::default() };
                 add_check(
                     table,
-                    Check { oid, name, expression, validated, is_tentative, copied: None, options },
+                    Check { oid, name, expression, validated, is_tentative, from_domain: None, options },
                 );
             }
             ConstrForeign => {

@@ -2,11 +2,11 @@
 
 use std::rc::Rc;
 
+use catalog::table_event::Truncation;
 use catalog::{
     Column, ColumnState, Definition, ForeignKey, Generated, Holder, KeySource, Object, Oid, Sequence, Sql,
     Table,
 };
-use executor::change_list::Truncation;
 use parser::{Name, Syntax, ast, required, strings, unpack, unsupported};
 use types::{Error, Result, Type, code};
 
@@ -357,7 +357,7 @@ impl Editor<'_> {
 
     pub(super) fn owned_sequences(&self, table: Oid, column: Option<usize>) -> Vec<Rc<Sequence>> {
         let is_owner = |owner: (Oid, usize)| owner.0 == table && column.is_none_or(|place| place == owner.1);
-        self.catalog.sequences().filter(|sequence| sequence.owner.is_some_and(is_owner)).cloned().collect()
+        self.catalog.sequences().filter(|sequence| sequence.owned_by.is_some_and(is_owner)).cloned().collect()
     }
 
     fn drop_index(&mut self, mut table: Table, name: &str, cascade: bool) -> Result<()> {
@@ -413,7 +413,7 @@ impl Editor<'_> {
             }
         }
         table.checks.retain(|check| !names_it(&check.expression));
-        table.checks.retain(|check| check.copied.is_none_or(|copied| copied.column != place));
+        table.checks.retain(|check| check.from_domain.is_none_or(|copied| copied.column != place));
         table.foreign_keys.retain(|key| !key.columns.contains(&place));
         table.columns[place] =
             Column { state: ColumnState::Dropped, ..Column::new("", Type::BOOL, types::NO_MODIFIER) };

@@ -38,6 +38,7 @@ mod widening;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
+use catalog::table_event::Truncation;
 use catalog::{
     Among, Catalog, Object, Oid, Privileges, TEMPORARY_SCHEMA, Table, Validity, undefined_relation,
 };
@@ -48,7 +49,7 @@ use context::table_locks::{self, Mode};
 use context::{Context, OnCommit};
 use executor::catalog_change::difference::{self, Difference};
 use executor::catalog_change::{make_current, write_difference};
-use executor::change_list::{self, Truncation};
+use executor::change_list;
 use introspection::distinct_labels;
 use parser::{Name, Syntax, ast, refuse, required, unpack, unsupported};
 use planner::bind::Binder;

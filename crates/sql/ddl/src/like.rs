@@ -46,7 +46,7 @@ impl Editor<'_> {
             let copy = Column {
                 default: column.default.clone().filter(|_| kept),
                 generated: if kept { column.generated } else { Generated::No },
-                missing: None,
+                missing_value: None,
                 comment: column.comment.clone().filter(|_| includes(COMMENTS)),
                 ..column.clone()
             };
@@ -57,7 +57,7 @@ impl Editor<'_> {
                 self.number_from_sequence(table, place, column.generated, &[])?;
                 let [model, new] = [(source.oid, source.place_of(&column.name)?), (table.oid, place)]
                     .map(|(table, place)| self.owned_sequences(table, Some(place)).remove(0));
-                let Sequence { start, increment, minimum, maximum, cache, is_ordered, cycle, .. } = *model;
+                let Sequence { start, increment, minimum, maximum, cache, cycle, .. } = *model;
                 self.catalog.put(Sequence {
                     start,
                     first: start,
@@ -65,7 +65,6 @@ impl Editor<'_> {
                     minimum,
                     maximum,
                     cache,
-                    is_ordered,
                     cycle,
                     ..Sequence::clone(&new)
                 });

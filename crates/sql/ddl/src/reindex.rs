@@ -6,7 +6,7 @@
 //! Invariant: an index serves queries and keeps its keys unique throughout. One commit gives it the entries of its
 //! stand-in, and removes that.
 
-use catalog::{Index, IndexMethod, Object, Oid, Table, undefined_relation};
+use catalog::{Index, Object, Oid, Table, undefined_relation};
 use parser::{Name, ast, refuse};
 use types::Result;
 
@@ -24,10 +24,10 @@ impl Replaced {
     /// Gives the index the entries of its finished `stand_in`, and the expressions by which those were computed.
     pub(super) fn take_over(self, table: &mut Table, stand_in: Oid) {
         let place = table.indexes.iter().position(|index| index.oid == stand_in).expect("its premise holds");
-        let Index { storage, keys, predicate, .. } = table.indexes.remove(place);
+        let Index { storage, encoding, keys, predicate, .. } = table.indexes.remove(place);
         let index =
             table.indexes.iter_mut().find(|index| index.oid == self.index).expect("its premise holds");
-        (index.storage, index.keys, index.predicate) = (storage, keys, predicate);
+        (index.storage, index.encoding, index.keys, index.predicate) = (storage, encoding, keys, predicate);
     }
 }
 
@@ -79,9 +79,7 @@ impl Editor<'_> {
 
     fn add_stand_ins(&mut self, old: &Table, indexes: &[Oid]) -> Result<()> {
         let mut table = old.clone();
-        for index in
-            old.indexes.iter().filter(|it| indexes.contains(&it.oid) && it.method != IndexMethod::Gin)
-        {
+        for index in old.indexes.iter().filter(|it| indexes.contains(&it.oid) && it.has_entries()) {
             let (oid, storage) = (self.catalog.allocate_oid(), self.catalog.allocate_oid());
             let name = self.invent_name(&table, &[&index.name], "ccnew");
             table.indexes.push(Index {

@@ -124,9 +124,8 @@ impl Editor<'_> {
                 minimum,
                 maximum,
                 cache,
-                is_ordered: false,
                 cycle,
-                owner,
+                owned_by: owner,
                 incarnation,
                 first,
                 comment,
@@ -161,7 +160,7 @@ impl Editor<'_> {
                 "maxvalue" => maximum = Some(number()?),
                 "start" => start = Some(number()?),
                 "restart" => restart = Some(number()?),
-                "owned_by" => sequence.owner = self.owner(&object_name(required(&option.arg)?)?)?,
+                "owned_by" => sequence.owned_by = self.owner(&object_name(required(&option.arg)?)?)?,
                 "sequence_name" => {
                     let name = Name::from_parts(&object_name(required(&option.arg)?)?)?;
                     let is_elsewhere = name
@@ -229,7 +228,7 @@ impl Editor<'_> {
         let name = catalog::Meaning::literal(&sequence.oid.into(), Type::REGCLASS);
         let next_value = catalog::Sql::around("nextval(", name, "::regclass)");
         (column.default, column.generated, column.not_null) = (Some(next_value), kind, true);
-        self.catalog.put(Sequence { owner: Some((table.oid, place)), ..sequence });
+        self.catalog.put(Sequence { owned_by: Some((table.oid, place)), ..sequence });
         Ok(())
     }
 

@@ -28,7 +28,7 @@ impl Editor<'_> {
             }
             let (mut table, values) = (Table::clone(new), carried_values(&self.binder(), old, new)?);
             table.indexes.iter_mut().for_each(|index| index.storage = self.catalog.allocate_oid());
-            table.columns.iter_mut().for_each(|column| column.missing = None);
+            table.columns.iter_mut().for_each(|column| column.missing_value = None);
             let old = Binder::new(self.context, before).layout(old)?;
             self.tasks.insert(0, Task::Rewrite { old, values });
             self.catalog.put(table);

@@ -100,12 +100,14 @@ impl Editor<'_> {
 
     pub(super) fn new_index(&mut self, name: String, kind: IndexKind, keys: Vec<IndexKey>) -> Index {
         let (oid, included) = (self.catalog.allocate_oid(), Vec::new());
+        let method = catalog::IndexMethod::Btree;
         Index {
             oid,
             storage: oid,
+            encoding: catalog::IndexEncoding::for_new(method),
             name,
             kind,
-            method: catalog::IndexMethod::Btree,
+            method,
             keys,
             included,
             predicate: None,

@@ -182,7 +182,7 @@ impl Renumbering<'_> {
             Object::Sequence(sequence) => {
                 let sequence = Rc::make_mut(sequence);
                 self.oids([&mut sequence.oid, &mut sequence.schema]);
-                self.oids(sequence.owner.as_mut().map(|owner| &mut owner.0));
+                self.oids(sequence.owned_by.as_mut().map(|owner| &mut owner.0));
             }
             Object::Type(ty) => {
                 let ty = Rc::make_mut(ty);

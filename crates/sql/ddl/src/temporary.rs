@@ -5,12 +5,12 @@
 
 use std::rc::Rc;
 
+use catalog::table_event::Truncation;
 use catalog::{Catalog, Column, Object, Oid, Schema, TEMPORARY_SCHEMA, Table};
 use context::failure::Outcome;
 use context::services::leases::{Part, Purpose};
 use context::{Context, OnCommit, TemporarySchema};
 use executor::catalog_change::difference::Difference;
-use executor::change_list::Truncation;
 use executor::first_key;
 use parser::{Name, ast, refuse};
 use protocol::TableId;
@@ -156,7 +156,7 @@ fn foundations(object: &Object) -> Vec<Oid> {
         Object::View(view) => types(&view.columns).collect(),
         Object::Type(ty) => types(ty.parts()).collect(),
         Object::Routine(routine) => routine.foundations().collect(),
-        Object::Sequence(sequence) => sequence.owner.iter().map(|owner| owner.0).collect(),
+        Object::Sequence(sequence) => sequence.owned_by.iter().map(|owner| owner.0).collect(),
         Object::Schema(_) | Object::Publication(_) | Object::Role(_) | Object::Database(_) => Vec::new(),
     }
 }

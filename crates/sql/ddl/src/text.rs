@@ -10,7 +10,7 @@
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
-use catalog::{Catalog, Conditions, Holder, Index, IndexMethod, Object, Oid, Sql, Table};
+use catalog::{Catalog, Conditions, Holder, Index, Object, Oid, Sql, Table};
 use context::stale::{are_alike, is_broken, layout_as_defined, may_vary};
 use executor::catalog_change::author_settings;
 use executor::{checks_of_copies, is_carried, successor_values};
@@ -228,7 +228,7 @@ impl Editor<'_> {
     /// Gives these indexes new storage, and has their entries computed again.
     pub(super) fn refill(&mut self, table: Oid, indexes: &[Oid]) -> Result<()> {
         let mut table = Table::clone(self.catalog.table(table));
-        let is_wanted = |index: &&mut Index| indexes.contains(&index.oid) && index.method != IndexMethod::Gin;
+        let is_wanted = |index: &&mut Index| indexes.contains(&index.oid) && index.has_entries();
         let tasks_before = self.tasks.len();
         for index in table.indexes.iter_mut().filter(is_wanted) {
             refuse([(!index.ready, "changing the meaning of an index that is being built")])?;

@@ -120,7 +120,7 @@ impl Editor<'_> {
                 expression,
                 validated: true,
                 is_tentative: false,
-                copied: None,
+                from_domain: None,
                 options: Default::default(),
             },
         );
@@ -166,8 +166,10 @@ impl Editor<'_> {
 
     /// Gives a table the constraints that the domain of one of its columns now has, and has the new ones validated.
     pub(super) fn copy_domain_checks(&mut self, table: &mut Table, place: usize) -> Result<()> {
-        let old: Vec<_> =
-            table.checks.extract_if(.., |check| check.copied.is_some_and(|it| it.column == place)).collect();
+        let old: Vec<_> = table
+            .checks
+            .extract_if(.., |check| check.from_domain.is_some_and(|it| it.column == place))
+            .collect();
         let (column, mut wanted) = (&table.columns[place], Vec::new());
         for (_, domain) in self.catalog.domains(column.domain) {
             if domain.base.not_null {
@@ -192,7 +194,7 @@ impl Editor<'_> {
                     expression,
                     validated: true,
                     is_tentative: false,
-                    copied,
+                    from_domain: copied,
                     options: Default::default(),
                 },
             );

@@ -292,7 +292,8 @@ impl Execution<'_> {
             let column = &write.layout.table.columns[*place];
             let is_rounded =
                 matches!(value.op, Op::Cast(_)) && self.evaluate(&value.arguments[0]).await? != new[*place];
-            if is_rounded || column.missing.is_some() && !Box::pin(self.is_stored(&key, *place)).await? {
+            if is_rounded || column.missing_value.is_some() && !Box::pin(self.is_stored(&key, *place)).await?
+            {
                 return Err(Failure::CounterMatters);
             }
             let addition = self.addition(counter, column, *place, &old[*place], &new[*place]).await?;

@@ -201,7 +201,8 @@ impl CatalogView<'_> {
     }
 
     fn describe_identity(&self, table: Oid, column: &Column, rows: &mut Rows) {
-        let mut owned = self.catalog.sequences().filter(|it| it.owner.is_some_and(|owner| owner.0 == table));
+        let mut owned =
+            self.catalog.sequences().filter(|it| it.owned_by.is_some_and(|owner| owner.0 == table));
         if let Some(it) = owned.find(|it| self.catalog.identity_column(it) == Some(column)) {
             row!(rows + identity_start: it.start.to_string(), identity_increment: it.increment.to_string(),
                 identity_maximum: it.maximum.to_string(), identity_minimum: it.minimum.to_string(), identity_cycle: yes(it.cycle));

@@ -198,7 +198,7 @@ impl CatalogView<'_> {
         Ok(self
             .catalog
             .sequences()
-            .find(|it| it.owner == owner)
+            .find(|it| it.owned_by == owner)
             .map(|it| self.full_name(it.schema, &it.name)))
     }
 

@@ -46,9 +46,6 @@ pub async fn rows(table: &SystemTable, context: &Context, catalog: Rc<Catalog>) 
     let mut rows = Rows { table, blank, rows: Vec::new() };
     let catalog_view =
         CatalogView { catalog: context.without_discarded_schemas(catalog), ..CatalogView::of(context) };
-    if let ("pg_class", Err(gap)) = (table.name, catalog_view.catalog.check_whole()) {
-        context.report("WARNING", gap);
-    }
     match table.name {
         "pg_stat_activity" => context
             .sessions(None)

@@ -215,7 +215,7 @@ impl CatalogView<'_> {
             Relation::Table(table) | Relation::Index(table, _) => table.options.is_unlogged,
             Relation::Sequence(sequence) => {
                 sequence
-                    .owner
+                    .owned_by
                     .filter(|_| self.catalog.identity_column(sequence).is_some())
                     .map_or(&sequence.options, |(table, _)| &self.catalog.table(table).options)
                     .is_unlogged
@@ -281,7 +281,7 @@ impl CatalogView<'_> {
         };
         for sequence in self.catalog.sequences() {
             if let Some((table, place)) =
-                sequence.owner.map(|(table, place)| (self.catalog.table(table), place))
+                sequence.owned_by.map(|(table, place)| (self.catalog.table(table), place))
             {
                 let kind = if table.columns[place].is_identity() { "i" } else { "a" };
                 depend(PG_CLASS, sequence.oid, table.oid, table.attribute_number(place), kind);

@@ -24,10 +24,10 @@ mod retrace;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
+use catalog::table_event::{Definition, Truncation};
 use catalog::{CATALOG, Catalog, LEASES, Object, Oid, Table};
 use context::Context;
 use context::replication::{LSN_BITS_WITHIN_EPOCH, OpenLoad, Past};
-use executor::change_list::{Definition, Truncation};
 use protocol::{AttemptId, Epoch, HashMap, HashSet, Key, TableId};
 use transaction::RowChange;
 use types::{Lsn, Result};

@@ -3,9 +3,9 @@
 
 use std::rc::Rc;
 
+use catalog::table_event::Definition;
 use catalog::{Catalog, Table};
 use context::Context;
-use executor::change_list::Definition;
 use protocol::HashMap;
 
 use crate::decoder::{Commit, Event};
@@ -40,7 +40,7 @@ impl<'a> Lens<'a> {
             return;
         }
         let mut catalog = self.catalog.clone();
-        for object in places.iter().flat_map(|&place| &self.former[place].surroundings) {
+        for object in places.iter().flat_map(|&place| &self.former[place].dependencies) {
             Rc::make_mut(&mut catalog).put(object.clone());
         }
         (self.context.state.borrow_mut().catalog, self.shown) = (catalog, places);

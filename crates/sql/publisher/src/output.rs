@@ -5,9 +5,9 @@ mod test_decoding;
 
 use std::rc::Rc;
 
+use catalog::table_event::{Definition, Truncation};
 use catalog::{Catalog, IndexKind, PublishedAction, Table};
 use context::Context;
-use executor::change_list::{Definition, Truncation};
 use types::{Error, Lsn, Result, Value, code};
 
 use crate::command::Options;

@@ -4,7 +4,7 @@ use crate::support::{Connection, World};
 use catalog::{CATALOG, END_OF_OIDS, LATE_SHARED_OIDS, OID_COUNTER};
 use protocol::Key;
 use protocol::row::{self, Cell};
-use transaction::Isolation;
+use transaction::{Isolation, Reading};
 
 /// As if all the others had been drawn and dropped.
 fn use_up_oids(world: &mut World, connection: &Connection) {
@@ -180,26 +180,36 @@ fn a_dropped_role_does_not_come_back_with_an_object_that_has_its_oid() {
     assert_eq!(world.ask(&mut left, "SELECT count(*) FROM pg_roles"), "ERROR 42501");
 }
 
+/// Replaces the row of an object, and returns the one that it had.
+pub fn replace_row(world: &mut World, connection: &Connection, oid: u32, row: Vec<u8>) -> Vec<u8> {
+    world.cluster.block_on(async {
+        let transaction = connection.database.begin(Isolation::Snapshot);
+        let key = Key::new(0, CATALOG, &oid.to_be_bytes());
+        let old = transaction.get(std::slice::from_ref(&key), Reading::Untracked).await.unwrap().remove(0);
+        transaction.put(key, row.into()).unwrap();
+        transaction.announce_schema();
+        transaction.commit().await.unwrap();
+        old.unwrap().to_vec()
+    })
+}
+
 #[test]
-fn an_object_that_cannot_be_read_takes_with_it_only_what_rests_on_it() {
+fn an_object_that_cannot_be_read_is_an_error_and_loses_nothing() {
     let mut world = World::new();
     let mut founder = world.set_up(
         "CREATE TABLE broken (id serial PRIMARY KEY); CREATE TABLE child (id int REFERENCES broken);
-         CREATE TABLE orders (id int); INSERT INTO orders VALUES (1)",
+         CREATE TABLE orders (id int); INSERT INTO broken VALUES (1)",
     );
     let oid: u32 = world.ask(&mut founder, "SELECT 'broken'::regclass::oid").parse().unwrap();
-    world.cluster.block_on(async {
-        let transaction = founder.database.begin(Isolation::Snapshot);
-        transaction.snapshot().await.unwrap();
-        let garbage = row::from_cells([Cell::Bytes(&[0xff; 3])]);
-        transaction.put(Key::new(0, CATALOG, &oid.to_be_bytes()), garbage).unwrap();
-        transaction.announce_schema();
-        transaction.commit().await.unwrap();
-    });
-    let mut other = world.connect();
-    assert_eq!(world.ask(&mut other, "TABLE orders"), "1");
-    assert_eq!(world.ask(&mut other, "INSERT INTO child VALUES (1)"), "ERROR 42P01");
-    assert_eq!(world.ask(&mut other, "CREATE TABLE more (id int)"), "CREATE TABLE");
+    let garbage = row::from_cells([Cell::Bytes(&[0xff; 3])]);
+    let whole = replace_row(&mut world, &founder, oid, garbage.to_vec());
+    for statement in ["TABLE orders", "INSERT INTO child VALUES (1)", "CREATE TABLE broken (id int)"] {
+        assert_eq!(world.ask(&mut founder, statement), "ERROR XX001", "{statement}");
+    }
+    world.tidy(&[&founder], 10);
+
+    replace_row(&mut world, &founder, oid, whole);
+    assert_eq!(world.ask(&mut founder, "INSERT INTO child VALUES (1); TABLE broken"), "INSERT 0 1; id:int4; 1");
 }
 
 #[test]

@@ -3,6 +3,7 @@
 use std::pin::pin;
 use std::time::Duration;
 
+use crate::oids::replace_row;
 use crate::support::{Connection, Transcript, World};
 use context::replication::{epoch_before, lsn_after};
 use futures_util::future::{Either, join, select};
@@ -57,6 +58,28 @@ fn old_changes_are_read_under_the_catalog_of_their_time_after_storage_has_forgot
         "BEGIN, t: INSERT: id:1 n:5, COMMIT, BEGIN, t: UPDATE: id:1 m:7, COMMIT, BEGIN, t: DELETE: id:1 m:7, COMMIT"
     );
     assert_eq!(consume(&mut world), Ok(Vec::new()));
+}
+
+#[test]
+fn a_stream_stops_at_a_table_whose_definition_has_an_unknown_field() {
+    let mut world = World::new();
+    let mut writer = world.set_up(TABLE);
+    run_all(&mut world, &mut writer, &[CREATE_SLOT]);
+    let oid = world.ask(&mut writer, "SELECT 't'::regclass::oid").parse().unwrap();
+    let whole = replace_row(&mut world, &writer, oid, catalog::format::tombstone().to_vec());
+    let mut newer = whole.clone();
+    let field = whole.windows(8).position(|name| name == b"not_null").unwrap();
+    newer[field..][..8].copy_from_slice(b"policies");
+    replace_row(&mut world, &writer, oid, newer);
+    replace_row(&mut world, &writer, oid, whole);
+    run_all(&mut world, &mut writer, &["INSERT INTO t VALUES (1)"]);
+    for _ in 0..2 {
+        let error = consume(&mut world).unwrap_err();
+        assert!(
+            error.contains(&format!("oid {oid} cannot be read")) && error.contains("policies"),
+            "{error}"
+        );
+    }
 }
 
 fn loading_world() -> (World, Connection, Connection) {

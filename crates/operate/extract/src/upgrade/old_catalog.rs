@@ -1,20 +1,25 @@
 //! The catalog as releases 0.1 and 0.2 stored it, and its translation into today's, by way of 0.3's.
 //!
-//! These types must never change, since they are encoded by position. Those that are taken from `catalog` have not
-//! changed since 0.1. Whoever changes one of them must leave a copy here, or the test of old backups fails.
+//! These types never change, since they are encoded by position. Those that later formats left as they were are taken from there.
 
 use anyhow::{Context, Result, bail};
 use backup::{Release, Rows};
-use catalog::release_0_3::{self as newer, KeySource, Sequence, ViewSource};
+use catalog::format::Convert;
+use catalog::format::v6::{self as newer, KeySource, Sequence};
+use catalog::format::v7::{
+    self, CollationName, ColumnState, ForeignKey, Generated, IndexKind, IndexMethod, TypeOid, ViewSource,
+};
 use catalog::{
-    Catalog, ColumnState, Definition, EVERYONE, FIRST_DATABASE, ForeignKey, Generated, IndexKind,
-    IndexMethod, OID_COUNTER, Object, Oid, PUBLIC_SCHEMA, Privileges, UserType,
+    Catalog, Definition, EVERYONE, FIRST_DATABASE, OID_COUNTER, Object, Oid, PUBLIC_SCHEMA, Privileges,
+    UserType,
 };
 use protocol::row::{self, Cell};
 use protocol::{Key, codec};
 use serde::Deserialize;
 use std::collections::{BTreeMap, BTreeSet};
 use types::Type;
+
+use crate::schema::plain;
 
 type Comments = BTreeMap<Oid, Option<String>>;
 
@@ -124,7 +129,7 @@ struct Role {
     verifier: Option<String>,
     member_of: BTreeSet<Oid>,
     owns: BTreeSet<Oid>,
-    grants: BTreeMap<Oid, Privileges>,
+    grants: BTreeMap<Oid, v7::Privileges>,
 }
 
 /// Today's rows for the catalog, and for the counter of oids, which used to be its first row.
@@ -172,20 +177,24 @@ impl<D: Into<Oid>, C: Into<Comments>> OldObject<D, C> {
             OldObject::Schema { oid, database, name, comment } => {
                 catalog::Schema { comment, ..catalog::Schema::new(oid, database.into(), &name) }.into()
             }
-            OldObject::Table(table) => newer::Object::Table(table.translate()?).into(),
+            OldObject::Table(table) => convert(newer::Object::Table(table.translate()?.into()))?,
             OldObject::View(View { oid, schema, name, query, columns, sources, comment }) => {
                 let columns = translate_columns(columns)?;
-                newer::Object::View(newer::View { oid, schema, name, query, columns, sources, comment })
-                    .into()
+                let view = newer::View { oid, schema, name, query, columns, sources, comment };
+                convert(newer::Object::View(view.into()))?
             }
-            OldObject::Sequence(sequence) => newer::Object::Sequence(sequence).into(),
+            OldObject::Sequence(sequence) => convert(newer::Object::Sequence(sequence.into()))?,
             OldObject::Enum { oid, schema, name, labels, comment } => {
                 UserType { oid, schema, name, definition: Definition::Enum(labels), comment }.into()
             }
-            OldObject::Role(role) => role.translate(catalog).into(),
+            OldObject::Role(role) => role.translate(catalog)?.into(),
             OldObject::Database { oid, name } => catalog::Database { oid, name, ..Default::default() }.into(),
         })
     }
+}
+
+fn convert(object: newer::Object) -> Result<Object> {
+    object.convert().and_then(v7::Object::convert).map_err(plain)
 }
 
 impl<C: Into<Comments>> Table<C> {
@@ -220,10 +229,10 @@ fn translate_columns(columns: Vec<Column>) -> Result<Vec<newer::Column>> {
         let catalog::Column { name, domain, collation, .. } = catalog::Column::new(name, ty, modifier);
         Ok(newer::Column {
             name,
-            ty,
+            ty: TypeOid(ty.oid()),
             modifier,
             domain,
-            collation,
+            collation: collation.map(|it| CollationName(it.name())),
             not_null,
             default,
             generated,
@@ -274,10 +283,10 @@ impl Index {
 }
 
 impl Role {
-    fn translate(self, catalog: &Catalog) -> catalog::Role {
+    fn translate(self, catalog: &Catalog) -> Result<catalog::Role> {
         let Role { oid, name, superuser, login, creates_databases, verifier, member_of, owns, grants } = self;
         let newer = catalog.role(oid).cloned().unwrap_or_default();
-        catalog::Role {
+        Ok(catalog::Role {
             oid,
             name,
             superuser,
@@ -286,8 +295,8 @@ impl Role {
             verifier,
             member_of,
             owns,
-            grants,
+            grants: grants.convert().map_err(plain)?,
             ..newer
-        }
+        })
     }
 }

@@ -1,6 +1,8 @@
 //! The directories that earlier releases wrote, opened in place, and those that a later one wrote, refused.
 
 use crate::harness::*;
+use catalog::IndexEncoding::{AscendingKeys, NoEntries};
+use context::catalog_store;
 use protocol::format::FORMAT_VERSION;
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -69,6 +71,51 @@ fn the_stopped_directory_of_every_release_opens_in_place() {
 #[test]
 fn the_killed_directory_of_every_release_opens_in_place() {
     check_directories("killed");
+}
+
+/// The catalog of the database that has `table`, from a backup of the cluster.
+fn catalog_with(table: &str, cluster: &Cluster) -> catalog::Catalog {
+    let directory = tempdir().unwrap();
+    cluster.command("backup").arg("--to").arg(directory.path()).succeeds();
+    let archive = backup::Archive::at(directory.path().to_str().unwrap());
+    let (snapshot, mut rows) = (backup::Snapshot::open(&archive, None).unwrap(), Vec::new());
+    let gather = async |more| {
+        rows.extend(more);
+        Ok(())
+    };
+    runtime::block_on(snapshot.scan(catalog::CATALOG, Some(0), gather)).unwrap();
+    let load = |database| catalog_store::from_rows(rows.clone(), database).unwrap();
+    let first = load(catalog::FIRST_DATABASE);
+    let mut all = first.objects().filter(|object| object.kind() == "database").map(|it| load(it.oid()));
+    all.find(|catalog| catalog.tables().any(|it| it.name == table)).unwrap()
+}
+
+#[test]
+fn the_indexes_of_format_7_say_that_they_are_not_stored_as_declared() {
+    let directory = unpack("0.3-e0bd83f0-stopped");
+    let cluster = Cluster::up(&directory.path().join("data"), "");
+    let check = || {
+        let catalog = catalog_with("offers", &cluster);
+        let indexes = &catalog.tables().find(|table| table.name == "offers").unwrap().indexes;
+        let lacking = indexes.iter().filter(|index| !index.is_stored_as_declared());
+        let expected = [
+            ("offers_by_tags", NoEntries),
+            ("offers_by_details", NoEntries),
+            ("dearest_offers", AscendingKeys),
+            ("newest_offers", AscendingKeys),
+            ("offers_by_seller", AscendingKeys),
+            ("one_offer_a_day", AscendingKeys),
+        ];
+        assert_eq!(Vec::from_iter(lacking.map(|index| (index.name.as_str(), index.encoding))), expected);
+        catalog
+    };
+    let old = check();
+    let stored_again = catalog_store::from_rows(catalog_store::to_rows(&old), old.database).unwrap();
+    assert_eq!(Vec::from_iter(stored_again.objects()), Vec::from_iter(old.objects()));
+
+    // This stores the table in the present format, and rebuilds no index.
+    query(&cluster.urls[0], "COMMENT ON TABLE offers IS 'stored again'");
+    check();
 }
 
 /// Runs a command on the unpacked cluster, which must fail with `words` and change no file.

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use protocol::codec::is_default;
 use serde::{Deserialize, Serialize};
 use types::{Error, Result, code};
 
@@ -14,11 +15,16 @@ pub struct Publication {
     pub oid: Oid,
     pub database: Oid,
     pub name: String,
+    #[serde(default, skip_serializing_if = "is_default")]
     pub has_all_tables: bool,
+    #[serde(default, skip_serializing_if = "is_default")]
     pub tables: BTreeSet<Oid>,
+    #[serde(default, skip_serializing_if = "is_default")]
     pub schemas: BTreeSet<Oid>,
+    #[serde(default, skip_serializing_if = "is_default")]
     pub actions: BTreeSet<PublishedAction>,
     /// Only shown, since no table has partitions.
+    #[serde(default, skip_serializing_if = "is_default")]
     pub is_via_root: bool,
 }
 

@@ -11,9 +11,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::BitOr;
 use std::rc::Rc;
 
+use protocol::codec::is_default;
 use serde::{Deserialize, Serialize};
 use types::{Error, Result, code};
 
+use super::map_as_pairs;
 use crate::{Catalog, FIRST_DATABASE, Object, Oid, PUBLIC_SCHEMA, Verifier};
 
 /// Stands in for the schema of roles' names.
@@ -43,14 +45,20 @@ pub type Defaults = Vec<(String, String)>;
 pub struct Role {
     pub oid: Oid,
     pub name: String,
+    #[serde(default, skip_serializing_if = "is_default")]
     pub superuser: bool,
+    #[serde(default, skip_serializing_if = "is_default")]
     pub login: bool,
+    #[serde(default, skip_serializing_if = "is_default")]
     pub creates_databases: bool,
     /// It may use replication slots, and so read every change.
+    #[serde(default, skip_serializing_if = "is_default")]
     pub replication: bool,
     /// Of SCRAM-SHA-256, in PostgreSQL's format. While the founder has none, the cluster's first password
     /// serves, so one that is removed becomes [`NO_PASSWORD`].
+    #[serde(default, skip_serializing_if = "is_default")]
     pub verifier: Option<String>,
+    #[serde(default, skip_serializing_if = "is_default")]
     pub member_of: BTreeSet<Oid>,
     /// Stored by object, as are the grants.
     #[serde(skip)]
@@ -58,17 +66,22 @@ pub struct Role {
     #[serde(skip)]
     pub grants: BTreeMap<Oid, Privileges>,
     /// The most sessions that it may have, on all gateways together.
+    #[serde(default, skip_serializing_if = "is_default")]
     pub connection_limit: Option<u32>,
     /// From `ALTER ROLE … SET`, by database or [`EVERYWHERE`].
+    #[serde(default, skip_serializing_if = "is_default")]
     pub defaults: BTreeMap<Oid, Defaults>,
     /// From `ALTER DEFAULT PRIVILEGES`: what others get on the objects that this role creates.
+    #[serde(default, skip_serializing_if = "is_default", with = "map_as_pairs")]
     pub default_grants: BTreeMap<DefaultGrant, Privileges>,
 }
 
 /// Who owns an object, and who else may use it. Only an object that has been dropped may lack an owner.
 #[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Rights {
+    #[serde(default, skip_serializing_if = "is_default")]
     pub owner: Option<Oid>,
+    #[serde(default, skip_serializing_if = "is_default")]
     pub grants: BTreeMap<Oid, Privileges>,
 }
 
@@ -155,7 +168,7 @@ impl Role {
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Privileges(u16);
+pub struct Privileges(pub(crate) u16);
 
 /// By bit: the letter in an access list, and the word.
 const NAMES: [(char, &str); 12] = [

@@ -3,6 +3,7 @@
 use std::rc::Rc;
 
 use parser::Name;
+use protocol::codec::is_default;
 use serde::{Deserialize, Serialize};
 use types::{Type, Volatility};
 
@@ -17,12 +18,16 @@ pub struct Routine {
     pub name: String,
     /// The name that it takes up in its schema. See [`Self::signature_of`].
     pub signature: String,
+    #[serde(default, skip_serializing_if = "is_default")]
     pub is_procedure: bool,
+    #[serde(default, skip_serializing_if = "is_default")]
     pub parameters: Vec<Parameter>,
     #[serde(with = "type_as_oid")]
     pub result: Type,
     /// The table or view whose rows it returns. `result` is then `record`.
+    #[serde(default, skip_serializing_if = "is_default")]
     pub row_of: Option<Oid>,
+    #[serde(default, skip_serializing_if = "is_default")]
     pub returns_set: bool,
     pub language: Language,
     /// As in PostgreSQL, the names in it are looked up when it runs, so it depends on nothing that they name.
@@ -30,22 +35,31 @@ pub struct Routine {
     #[serde(with = "StoredVolatility")]
     pub volatility: Volatility,
     /// Any NULL argument gives NULL, or no rows.
+    #[serde(default, skip_serializing_if = "is_default")]
     pub strict: bool,
     /// It runs with its owner's rights.
+    #[serde(default, skip_serializing_if = "is_default")]
     pub security_definer: bool,
     /// Those that are in force while it runs.
+    #[serde(default, skip_serializing_if = "is_default")]
     pub settings: Defaults,
+    #[serde(default, skip_serializing_if = "is_default")]
     pub hints: PlannerHints,
+    #[serde(default, skip_serializing_if = "is_default")]
     pub comment: Option<String>,
 }
 
 /// What only PostgreSQL's planner would use. It is kept for dumps.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct PlannerHints {
+    #[serde(default, skip_serializing_if = "is_default")]
     pub cost: Option<f64>,
+    #[serde(default, skip_serializing_if = "is_default")]
     pub rows: Option<f64>,
     /// `safe` or `restricted`.
+    #[serde(default, skip_serializing_if = "is_default")]
     pub parallel: Option<String>,
+    #[serde(default, skip_serializing_if = "is_default")]
     pub leakproof: bool,
 }
 
@@ -67,9 +81,10 @@ pub enum Language {
 pub struct Parameter {
     /// Empty if it has none.
     pub name: String,
-    #[serde(with = "type_as_oid")]
+    #[serde(rename = "type", with = "type_as_oid")]
     pub ty: Type,
     pub mode: Mode,
+    #[serde(default, skip_serializing_if = "is_default")]
     pub default: Option<Sql>,
 }
 
@@ -87,15 +102,21 @@ pub struct Trigger {
     pub oid: Oid,
     pub name: String,
     pub function: Oid,
+    #[serde(default, skip_serializing_if = "is_default")]
     pub arguments: Vec<String>,
     pub timing: Timing,
+    #[serde(default, skip_serializing_if = "is_default")]
     pub for_each_row: bool,
     pub events: Vec<Event>,
     /// From `UPDATE OF`. Empty if any update fires it.
+    #[serde(default, skip_serializing_if = "is_default")]
     pub columns: Vec<usize>,
     /// From `WHEN`.
+    #[serde(default, skip_serializing_if = "is_default")]
     pub condition: Option<Sql>,
+    #[serde(default, skip_serializing_if = "is_default")]
     pub enabled: bool,
+    #[serde(default, skip_serializing_if = "is_default")]
     pub comment: Option<String>,
 }
 

@@ -6,31 +6,45 @@
 use std::ops::Range;
 use std::rc::Rc;
 
+use protocol::codec::is_default;
 use protocol::row::{Cell, from_cells};
 use serde::{Deserialize, Serialize};
 use types::{DateOrder, Extension, Field, Result, Type, Value};
 
 use super::{Definition, KeySource, Object, Oid, Table, View, type_as_oid};
-use crate::release_0_3::ViewSource;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Sql {
     /// Its names are those of the time when it was written, so it is not fit to be shown.
     pub text: Rc<str>,
     /// `None` in a *draft*, which the statement that wrote it resolves before it publishes it.
+    #[serde(default, skip_serializing_if = "is_default")]
     pub resolution: Option<Rc<Resolution>>,
     /// Empty, unless it is the draft that a view of an earlier release has become.
+    #[serde(default, skip_serializing_if = "is_default")]
     pub former_sources: Vec<ViewSource>,
     /// It is a draft that has been made of SQL which was already stored.
     #[serde(skip)]
     pub is_redraft: bool,
 }
 
+/// What a name in a view's FROM meant when the view was made.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ViewSource {
+    pub written: String,
+    pub oid: Oid,
+    /// The name of each of its columns, by position.
+    pub columns: Vec<String>,
+    pub used: Vec<usize>,
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Resolution {
     /// In the order of the text. A function or a type that has none is built in, and a relation is a WITH query.
+    #[serde(default, skip_serializing_if = "is_default")]
     pub references: Vec<Reference>,
     /// Present if it calls a routine.
+    #[serde(default, skip_serializing_if = "is_default")]
     pub conditions: Option<Rc<Conditions>>,
 }
 
@@ -56,8 +70,9 @@ pub enum Meaning {
     Type(Oid),
     /// A literal that could be read differently by another session, or after a rename. `cell` has its value.
     Literal {
-        #[serde(with = "type_as_oid")]
+        #[serde(rename = "type", with = "type_as_oid")]
         ty: Type,
+        #[serde(with = "serde_bytes")]
         cell: Vec<u8>,
     },
     /// The name of a WITH query, which hides any relation that comes to have it.
@@ -68,13 +83,17 @@ pub enum Meaning {
     Positions,
     /// The field in this place of a table's or a view's row type, and the name that it had.
     Field {
+        #[serde(rename = "relation")]
         of: Oid,
+        #[serde(rename = "position")]
         place: usize,
         name: String,
     },
     /// The places of the fields that such a type had, for the literals and the rows that are given that type.
     Shape {
+        #[serde(rename = "relation")]
         of: Oid,
+        #[serde(rename = "positions")]
         places: Vec<usize>,
     },
     /// The start of a `ROW(…)` that is given such a type.
@@ -102,10 +121,13 @@ pub struct Source {
     pub oid: Oid,
     /// What the rest of the query calls it.
     pub name: String,
+    #[serde(default, skip_serializing_if = "is_default")]
     pub has_alias: bool,
     /// What the query calls the column in each place. Later columns show only in a whole row.
+    #[serde(default, skip_serializing_if = "is_default")]
     pub columns: Vec<String>,
     /// The places of the columns that the query names.
+    #[serde(default, skip_serializing_if = "is_default")]
     pub used: Vec<usize>,
 }
 
@@ -113,9 +135,11 @@ pub struct Source {
 /// they call are read under these, and the entries of an index are computed under them.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Conditions {
+    #[serde(default, skip_serializing_if = "is_default")]
     pub search_path: Vec<Oid>,
     /// `None` in the SQL of an earlier release, which kept no settings. Its indexes hold entries that each writer has
     /// computed under its own, so it must go on that way.
+    #[serde(default, skip_serializing_if = "is_default")]
     pub settings: Option<AuthorSettings>,
 }
 
@@ -125,6 +149,7 @@ pub struct AuthorSettings {
     #[serde(with = "StoredDateOrder")]
     pub date_order: DateOrder,
     /// In microseconds since 1970.
+    #[serde(rename = "time_micros")]
     pub time: i64,
 }
 

@@ -1,5 +1,6 @@
 //! The types that users define.
 
+use protocol::codec::is_default;
 use serde::{Deserialize, Serialize};
 use types::Type;
 
@@ -13,6 +14,7 @@ pub struct UserType {
     pub schema: Oid,
     pub name: String,
     pub definition: Definition,
+    #[serde(default, skip_serializing_if = "is_default")]
     pub comment: Option<String>,
 }
 
@@ -31,6 +33,7 @@ pub struct Domain {
     /// The base type, the default and NOT NULL, as those of a column called [`Domain::VALUE`].
     pub base: Column,
     /// Over that column, by name.
+    #[serde(default, skip_serializing_if = "is_default")]
     pub checks: Vec<Check>,
 }
 

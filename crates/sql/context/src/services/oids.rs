@@ -13,8 +13,8 @@ use catalog::{
     CATALOG, END_OF_OIDS, FIRST_OID, LATE_SHARED_OIDS, LEASES, OID_COUNTER, Oid, OidWraparound, Oids,
     RETIRED, corrupt,
 };
+use protocol::Key;
 use protocol::row::{self, Cell, Columns};
-use protocol::{Key, codec};
 use transaction::{LockMode, Reading, Transaction, Wait};
 use types::{Error, code};
 
@@ -154,11 +154,9 @@ async fn mentioned_oids(transaction: &Transaction) -> Outcome<Vec<Oid>> {
             governor::work(row.len());
             oids.extend(key.columns().first_chunk().copied().map(Oid::from_be_bytes));
             if table == LEASES {
-                oids.extend(Terms::decode(&row).into_iter().flat_map(|terms| terms.storages));
+                oids.extend(Terms::decode(&row).ok_or_else(|| corrupt("a lease cannot be read"))?.storages);
             }
-            let numbers = (0..row.len()).filter_map(|start| codec::take_varint(&mut &row[start..]).ok());
-            let numbers = numbers.filter_map(|number| Oid::try_from(number).ok());
-            oids.extend(numbers.filter(|oid| (FIRST_OID..END_OF_OIDS).contains(oid)));
+            oids.extend(catalog::format::possible_oids(&row));
         }
     }
     oids.sort_unstable();

@@ -22,7 +22,7 @@ use std::rc::Rc;
 use bytes::Bytes;
 use catalog::{Catalog, Column, FIRST_OID, Object, Oid, Rights, Sql, Table};
 use context::catalog_store::{
-    self, encode, encode_object, name_key, object_key, retire, retire_position, retire_rights, rights_key,
+    self, name_key, object_key, retire, retire_position, retire_rights, rights_key,
 };
 use context::failure::Outcome;
 use introspection::mentions;
@@ -62,7 +62,7 @@ impl Difference {
     pub fn add(&mut self, before: &Catalog, after: &Catalog) {
         let oids: BTreeSet<Oid> = before.objects().chain(after.objects()).map(Object::oid).collect();
         for oid in oids.into_iter().filter(|&oid| before.get(oid) != after.get(oid)) {
-            let [old, new] = [before, after].map(|catalog| catalog.get(oid).map(encode_object));
+            let [old, new] = [before, after].map(|catalog| catalog.get(oid).map(Object::to_row));
             // A role may differ only in its rights, which have rows of their own.
             if old != new {
                 self.rows.insert(object_key(oid), new);
@@ -98,8 +98,8 @@ impl Difference {
             let oid = object.oid();
             // Only the old form of its row has said that it is the founder's.
             let owner = rights.get(&oid).filter(|_| !before.is_owner_stored(oid));
-            let owner = owner.map(|rights| (rights_key(oid), encode(rights)));
-            for (key, row) in [(object_key(oid), encode_object(object))].into_iter().chain(owner) {
+            let owner = owner.map(|rights| (rights_key(oid), rights.to_row()));
+            for (key, row) in [(object_key(oid), object.to_row())].into_iter().chain(owner) {
                 self.rows.insert(key.clone(), Some(row));
                 self.contested_rows.insert(key.clone());
                 self.required_rows.insert(key);
@@ -158,7 +158,7 @@ impl Difference {
             }
             Object::Routine(routine) => foundations.extend(routine.foundations()),
             Object::Type(ty) => foundations.extend(ty.parts().iter().flat_map(Column::user_types)),
-            Object::Sequence(sequence) => foundations.extend(sequence.owner.map(|(table, _)| table)),
+            Object::Sequence(sequence) => foundations.extend(sequence.owned_by.map(|(table, _)| table)),
             Object::Publication(_) => {
                 let known = before.get(object.oid()).map(members).unwrap_or_default();
                 self.mentioned.extend(members(object).difference(&known).copied().map(publishing_key));
@@ -249,7 +249,7 @@ impl Difference {
             if is_left_over(oid) {
                 continue;
             }
-            self.rows.insert(rights_key(oid), new.get(&oid).map(encode));
+            self.rows.insert(rights_key(oid), new.get(&oid).map(Rights::to_row));
             self.contested_rows.extend(before.exists(oid).then(|| rights_key(oid)));
             if let Some(Rights { owner, grants }) = new.get(&oid) {
                 // The founder cannot be dropped.

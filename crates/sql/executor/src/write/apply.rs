@@ -121,7 +121,7 @@ fn test_row(
     }
     for (test, check) in layout.checks.iter().zip(&table.checks).filter(|(_, check)| applies(check)) {
         if matches!(test.compute(row, context)?, Value::Bool(false)) {
-            if let Some(copied) = check.copied {
+            if let Some(copied) = check.from_domain {
                 let catalog = context.catalog();
                 let domain = catalog.domains(table.columns[copied.column].domain).next();
                 let name = (!copied.is_not_null).then_some(check.name.as_str());

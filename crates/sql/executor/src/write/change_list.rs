@@ -6,13 +6,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
-use catalog::{Catalog, Column, Generated, Object, Oid, Publication, Table};
+use catalog::table_event::{Definition, TableEvent, Truncation};
+use catalog::{Catalog, Generated, Object, Oid, Table};
 use context::failure::Outcome;
 use context::replication::{TEST_DECODING, past};
 use context::{Context, pace};
 use planner::plan::Layout;
-use protocol::{Epoch, HashMap, Key, KeyRange, SlotScope, TableId, codec};
-use serde::{Deserialize, Serialize};
+use protocol::{Epoch, HashMap, Key, KeyRange, SlotScope, TableId};
 use transaction::{Following, Step, Transaction};
 use types::{Error, Result, Value, code};
 
@@ -23,77 +23,6 @@ use crate::{Change, Changes, complete_row, unique_violation};
 const MOST_UNWATCHED_ROWS: usize = 1 << 18;
 /// About what it takes to put one row in order.
 const ORDERING_BYTES: usize = 512;
-
-/// What happened to a table as a whole.
-#[derive(Serialize, Deserialize)]
-pub enum TableEvent {
-    /// It has been changed or dropped, or has new storage. The earlier steps are told by this definition.
-    Redefined(Box<Definition>),
-    Truncated,
-    /// So many new rows have been put into this storage, which was empty.
-    Loaded {
-        storage: Oid,
-        rows: u64,
-    },
-    /// As `Loaded`, for rows that were staged. After the epoch `copied_after`, old rows and later writes may have been stored there too.
-    Appended {
-        storage: Oid,
-        rows: u64,
-        copied_after: Epoch,
-    },
-    /// Some of its updates are told as a delete and an insert. It was in no publication then.
-    Split,
-    /// As `Truncated`, by a statement that has one of these options.
-    TruncatedWith(Truncation),
-}
-
-/// The options of a `TRUNCATE`, which consumers are told. A subscriber restarts its own sequences by them.
-#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
-pub struct Truncation {
-    pub cascades: bool,
-    pub restarts_identity: bool,
-}
-
-/// All that a consumer's view of a table depends on.
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
-pub struct Definition {
-    pub database: Oid,
-    pub table: Rc<Table>,
-    /// The types of its columns, and the schemas of all these.
-    pub surroundings: Vec<Object>,
-    /// Those that its transaction went on to change, or all if it dropped the table, without their other tables.
-    /// `None` for one that it created.
-    pub publications: BTreeMap<Oid, Option<Publication>>,
-}
-
-impl Definition {
-    /// As it is in `catalog`, with the publications that differ in `later`.
-    fn of([catalog, later]: [&Catalog; 2], table: Oid) -> Option<Definition> {
-        let Object::Table(table) = catalog.get(table)? else { return None };
-        let types = table.visible().flat_map(|(_, column)| column.user_types());
-        let (mut waiting, mut found) = (Vec::from_iter(types.chain([table.schema])), BTreeMap::new());
-        while let Some(oid) = waiting.pop() {
-            if let Some(object) = catalog.get(oid)
-                && found.insert(oid, object.clone()).is_none()
-                && let Object::Type(ty) = object
-            {
-                waiting.extend(object.fields().into_iter().flatten().flat_map(Column::user_types));
-                waiting.push(ty.schema);
-            }
-        }
-        let narrowed = |catalog: &Catalog, oid| {
-            let Object::Publication(it) = catalog.get(oid)? else { return None };
-            let tables = it.tables.get(&table.oid).copied().into_iter().collect();
-            Some(Publication { tables, ..Publication::clone(it) })
-        };
-        let all = catalog.publications().chain(later.publications());
-        let mut publications: BTreeMap<_, _> = all.map(|it| (it.oid, narrowed(catalog, it.oid))).collect();
-        // No later table event tells of a table that is gone.
-        publications.retain(|&oid, then| later.get(table.oid).is_none() || *then != narrowed(later, oid));
-        let surroundings = found.into_values().collect();
-        Some(Definition { database: catalog.database, table: table.clone(), surroundings, publications })
-    }
-}
 
 /// The oids of a catalog's published tables, and the names of its publications.
 struct Published(BTreeSet<Oid>, BTreeSet<String>);
@@ -175,7 +104,7 @@ pub fn split_updates(context: &Context, transaction: &Transaction, table: &Table
         return None;
     }
     require_unpublished(transaction, [table.oid, table.schema, context.catalog().database]);
-    Some(Step::TableEvent(TableId(table.oid), codec::encode(&TableEvent::Split).into()))
+    Some(Step::TableEvent(TableId(table.oid), TableEvent::Split.encode()))
 }
 
 /// The commit fails if a publication gains one of these tables, schemas or databases first.
@@ -279,10 +208,7 @@ impl Publishing {
 }
 
 fn table_event(transaction: &Transaction, table: Oid, table_event: &TableEvent) {
-    transaction.add_step_after_write(
-        TableId(table),
-        &Step::TableEvent(TableId(table), codec::encode(table_event).into()),
-    );
+    transaction.add_step_after_write(TableId(table), &Step::TableEvent(TableId(table), table_event.encode()));
 }
 
 /// Each table that has other storage in `after`, as it was and as it is.
@@ -310,12 +236,8 @@ pub fn note_schema_change(
         }
     }
     for (old, _) in replaced {
-        match truncated.get(&old.oid) {
-            None => {}
-            Some(&how) if how == Truncation::default() => {
-                table_event(transaction, old.oid, &TableEvent::Truncated)
-            }
-            Some(&how) => table_event(transaction, old.oid, &TableEvent::TruncatedWith(how)),
+        if let Some(&how) = truncated.get(&old.oid) {
+            table_event(transaction, old.oid, &TableEvent::Truncated(how));
         }
     }
     let [was, is] = [before, after].map(published);

@@ -4,10 +4,9 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use catalog::release_0_3::ViewSource;
 use catalog::{
     Column, ColumnState, Conditions, Meaning, Object, Oid, Reference, Resolution, Results, Source, Sql,
-    literal_value,
+    ViewSource, literal_value,
 };
 use parser::{Name, ast, unpack};
 use types::{Category, Error, Result, Type, Value, code, quote_identifier};

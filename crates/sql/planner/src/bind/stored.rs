@@ -293,7 +293,7 @@ impl Binder<'_> {
             let condition = self.immutable("index predicate", sql)?;
             predicate = self.coerce_argument(condition, Type::BOOL, "WHERE")?.into_conjuncts();
         }
-        if index.method == catalog::IndexMethod::Gin {
+        if !index.has_entries() {
             predicate.insert(0, Expr::constant(false, Type::BOOL));
         }
         let settings = index.sql().find_map(|sql| sql.conditions()?.settings.as_ref());

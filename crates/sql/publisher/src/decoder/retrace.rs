@@ -7,9 +7,9 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
+use catalog::table_event::{Definition, TableEvent, Truncation};
 use catalog::{Catalog, Object, Oid, Table, corrupt};
-use executor::change_list::{Definition, TableEvent, Truncation};
-use protocol::{AttemptId, HashMap, Key, TableId, codec, row};
+use protocol::{AttemptId, HashMap, Key, TableId, row};
 use transaction::{ChangeList, ChangeListReader, Found, Step};
 use types::Result;
 
@@ -88,11 +88,9 @@ impl<'a> Walk<'a, '_, '_> {
                 self.add_step(old, Some(found), false);
                 self.add_step(new, None, true);
             }
-            Step::TableEvent(table, table_event) => self.table_events.push((
-                self.position,
-                table.0,
-                codec::decode(&table_event).map_err(unreadable)?,
-            )),
+            Step::TableEvent(table, table_event) => {
+                self.table_events.push((self.position, table.0, TableEvent::decode(&table_event)?))
+            }
             Step::Staged(storage, count) => {
                 let staged: &'a StagedPieces = self.staged;
                 let pieces = staged.range((storage, 0)..(storage, count)).map(|it| it.1);
@@ -214,18 +212,15 @@ impl Retracing {
                     Some((storage, rows, Some(copied_after)))
                 }
                 TableEvent::Split => continue,
-                TableEvent::Truncated | TableEvent::TruncatedWith(_) | TableEvent::Redefined(_) => None,
+                TableEvent::Truncated(_) | TableEvent::Redefined(_) => None,
             };
             let event = if let Some((storage, rows, copied_after)) = load {
                 let Some(&(_, began)) = info.staged.iter().find(|it| it.0 == storage) else { continue };
                 let history = self.storages.get(&TableId(storage)).ok_or_else(|| unreadable(()))?;
                 Event::Load { table: history.at(*position).clone(), began, copied_after, rows }
             } else {
-                let how = if let TableEvent::TruncatedWith(how) = *table_event {
-                    how
-                } else {
-                    Truncation::default()
-                };
+                let how =
+                    if let TableEvent::Truncated(how) = *table_event { how } else { Truncation::default() };
                 Event::Truncate(vec![history.at(*position).clone()], how)
             };
             events.add_whole(info.rank, (Phase::ChangeList, *position), event);

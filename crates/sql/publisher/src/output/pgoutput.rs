@@ -4,9 +4,9 @@
 use std::rc::Rc;
 
 use bytes::BufMut;
+use catalog::table_event::{Definition, Truncation};
 use catalog::{Catalog, Column, Generated, Object, Oid, Publication, PublishedAction, Table};
 use context::Context;
-use executor::change_list::{Definition, Truncation};
 use parser::split_identifiers;
 use protocol::HashMap;
 use types::{Error, Lsn, Result, Value, code};

@@ -2,9 +2,9 @@
 
 use std::rc::Rc;
 
+use catalog::table_event::Truncation;
 use catalog::{PublishedAction, Table};
 use context::Context;
-use executor::change_list::Truncation;
 use types::{Environment, Lsn, Result, Type, Value, quote_identifier, to_text};
 
 use super::{Output, Row, invalid_option, is_identifying};

@@ -1,0 +1,46 @@
+//! How an index is stored, which may be less than it declares.
+//!
+//! Invariant: whoever reads or writes entries goes by the encoding, never by the access method, a key's direction or the
+//! included columns. Storage keeps its encoding for life. So a better way to store an index is a new variant, which an
+//! existing index gets only by being rebuilt.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Index, IndexKind, IndexMethod};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum IndexEncoding {
+    /// One entry for each row, with every key ascending and nulls last. It leads to its row, and has no included column.
+    /// This also answers what a hash or a BRIN index can.
+    AscendingKeys,
+    /// Writers add nothing, so no query may use it.
+    NoEntries,
+}
+
+impl IndexEncoding {
+    /// That of an index which is built now.
+    pub fn for_new(method: IndexMethod) -> IndexEncoding {
+        match method {
+            IndexMethod::Btree | IndexMethod::Hash | IndexMethod::Brin => IndexEncoding::AscendingKeys,
+            IndexMethod::Gin => IndexEncoding::NoEntries,
+        }
+    }
+}
+
+impl Index {
+    pub fn has_entries(&self) -> bool {
+        self.encoding != IndexEncoding::NoEntries
+    }
+
+    /// Whether its entries have the order and the columns that its declaration promises.
+    pub fn is_stored_as_declared(&self) -> bool {
+        match self.encoding {
+            IndexEncoding::AscendingKeys => {
+                // The entries of a primary key are the rows themselves.
+                (self.included.is_empty() || self.kind == IndexKind::PrimaryKey)
+                    && self.keys.iter().all(|key| !key.descending && !key.nulls_first)
+            }
+            IndexEncoding::NoEntries => false,
+        }
+    }
+}
