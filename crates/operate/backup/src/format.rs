@@ -21,6 +21,10 @@
 //! Every later release must read what this one writes. So these types are the backup's own, and shared with no
 //! message. `tests/backups` holds a backup of each release, which a test restores.
 
+mod envelope;
+mod v7;
+
+use self::envelope::{Contents, Envelope};
 use crate::archive::Store;
 use crate::share::position_of;
 use anyhow::{Context, Result, bail, ensure};
@@ -96,14 +100,6 @@ pub struct Manifest {
     pub bytes: u64,
     /// The checksum of each bucket's index.
     pub(crate) indexes: Vec<u64>,
-}
-
-/// The layout of the JSON files. It never changes, so any release can tell which made a backup.
-#[derive(Serialize, Deserialize)]
-struct Envelope<T> {
-    format: u16,
-    checksum: u64,
-    contents: T,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -238,15 +234,15 @@ impl Store<'_> {
     }
 
     fn sealed(&self, contents: &impl Serialize) -> Result<Vec<u8>> {
-        let checksum = xxh3_64(&codec::encode(contents));
-        Ok(serde_json::to_vec_pretty(&Envelope { format: self.format.get(), checksum, contents })?)
+        Ok(envelope::seal(self.format.get(), contents)?)
     }
 
-    async fn unsealed<T: Serialize + DeserializeOwned>(&self, name: &str) -> Result<Option<T>> {
-        Ok(self.envelope(name).await?.map(|envelope| envelope.contents))
+    async fn unsealed<T: Contents>(&self, name: &str) -> Result<Option<T>> {
+        let contents = self.envelope::<T>(name).await?.map(|envelope| envelope.contents()).transpose();
+        contents.with_context(|| format!("{} holds something that {}", self.path(name), codec::TOO_NEW))
     }
 
-    async fn envelope<T: Serialize + DeserializeOwned>(&self, name: &str) -> Result<Option<Envelope<T>>> {
+    async fn envelope<T: Contents>(&self, name: &str) -> Result<Option<Envelope>> {
         #[derive(Deserialize)]
         struct Label {
             format: u16,
@@ -259,14 +255,12 @@ impl Store<'_> {
             self.path(name)
         );
         self.raise_format(format);
-        let envelope = serde_json::from_slice(&bytes).ok();
-        let envelope =
-            envelope.filter(|it: &Envelope<T>| it.checksum == xxh3_64(&codec::encode(&it.contents)));
+        let envelope = serde_json::from_slice(&bytes).ok().filter(|it: &Envelope| it.is_whole::<T>(&bytes));
         Ok(Some(envelope.with_context(|| self.damaged(name))?))
     }
 
     /// Writes a file unless somebody else has, and returns what it then holds.
-    async fn settle<T: Serialize + DeserializeOwned>(&self, name: &str, proposal: &T) -> Result<T> {
+    async fn settle<T: Contents>(&self, name: &str, proposal: &T) -> Result<T> {
         self.put_new(name, self.sealed(proposal)?).await?;
         self.unsealed(name).await?.with_context(|| self.missing(name))
     }
