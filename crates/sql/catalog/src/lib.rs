@@ -61,9 +61,9 @@ pub struct Catalog {
     names: BTreeMap<Oid, BTreeMap<String, Oid>>,
     /// The objects of other databases, with their weights.
     elsewhere: Rc<BTreeMap<Oid, usize>>,
-    /// See [`Self::adopt_from_0_3`].
+    /// See [`Self::add_implied_owners`].
     unstored_owners: Rc<BTreeSet<Oid>>,
-    /// The objects whose SQL is still stored as an earlier release's text, and was resolved when it was read. That
+    /// The objects whose SQL is still stored as text alone, and was resolved when it was read. That
     /// holds only while no name changes, so the first change of schema stores them as they are here.
     pub converted: Rc<[Oid]>,
     /// Empty, except in the copy that DDL edits.

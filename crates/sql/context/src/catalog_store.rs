@@ -4,6 +4,8 @@
 //! two objects never writes the same row. The rows of a new cluster are implied until they are
 //! overwritten, for the same reason.
 
+mod text_only_sql;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
@@ -15,6 +17,7 @@ use protocol::{Key, KeyRange, TableId};
 use transaction::{Reading, Transaction};
 use types::{Error, code};
 
+pub use self::text_only_sql::resolve_text_only_sql;
 use crate::failure::Outcome;
 use crate::services::oids::counter_in;
 
@@ -101,9 +104,9 @@ pub fn from_rows(stored: impl IntoIterator<Item = (Key, Bytes)>, database: Oid) 
         rights.iter().filter(|(_, it)| it.owner.is_some()).map(|(oid, _)| *oid).collect();
     let mut catalog = Catalog::from_stored(database, objects, rights)?;
     inherited.retain(|oid| !has_owner.contains(oid));
-    catalog.adopt_from_0_3(inherited);
+    catalog.add_implied_owners(inherited);
     catalog.wraparound = wraparound;
-    planner::bind::resolve_former_sql(&mut catalog).map(|()| catalog)
+    resolve_text_only_sql(&mut catalog).map(|()| catalog)
 }
 
 /// What one row holds.

@@ -11,7 +11,6 @@ mod declared;
 mod domain;
 mod dry_run;
 mod expression;
-mod former;
 mod from;
 mod grouping;
 mod implication;
@@ -51,7 +50,6 @@ use types::{Environment, Error, NO_MODIFIER, Result, Text, Type, code};
 
 pub use self::collation::collation_named;
 pub use self::dry_run::DryRun;
-pub use self::former::resolve_former_sql;
 pub use self::print::Subject;
 pub use self::query::{column_name, nulls_first};
 pub use self::resolve::Resolver;
@@ -324,7 +322,7 @@ impl<'a> Binder<'a> {
         Binder { role: None, ..self }
     }
 
-    fn along(self, search_path: Rc<[String]>) -> Self {
+    pub fn along(self, search_path: Rc<[String]>) -> Self {
         Binder { search_path, ..self }
     }
 

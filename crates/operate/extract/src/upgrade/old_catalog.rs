@@ -165,9 +165,21 @@ pub fn translate(release: Release, old_rows: &Rows) -> Result<Rows> {
     founder.owns.extend(objects.filter(|&oid| catalog.owner(oid) == catalog::NOBODY));
     catalog.put(founder);
 
+    resolve_sql(&mut catalog).map_err(plain)?;
     let mut rows = context::catalog_store::to_rows(&catalog);
     rows.extend(counter.map(|row| (Key::new(0, OID_COUNTER, &[]), row)));
     Ok(rows)
+}
+
+/// `all` has the objects of every database, but each one's SQL must see only its own.
+fn resolve_sql(all: &mut Catalog) -> types::Result<()> {
+    let objects = Vec::from_iter(all.objects().cloned());
+    for database in objects.iter().filter(|object| matches!(object, Object::Database(_))) {
+        let mut own = Catalog::from_stored(database.oid(), objects.clone(), Vec::new())?;
+        context::catalog_store::resolve_text_only_sql(&mut own)?;
+        own.converted.iter().filter_map(|&oid| own.get(oid)).for_each(|object| all.put(object.clone()));
+    }
+    Ok(())
 }
 
 impl<D: Into<Oid>, C: Into<Comments>> OldObject<D, C> {

@@ -268,9 +268,9 @@ impl Catalog {
         self.roles().find(|role| role.owns.contains(&object)).map_or(NOBODY, |role| role.oid)
     }
 
-    /// Release 0.3 stored no owner for what was the founder's. This gives it those of `inherited` that have none: the
-    /// objects whose rows have not been written since. Whoever writes such a row must store its owner too.
-    pub fn adopt_from_0_3(&mut self, mut inherited: Vec<Oid>) {
+    /// Gives the founder those of `inherited` that have no owner: the objects whose rows
+    /// [imply](crate::format::implies_owner) that they are its. Whoever writes such a row must store its owner too.
+    pub fn add_implied_owners(&mut self, mut inherited: Vec<Oid>) {
         inherited.retain(|&oid| self.exists(oid) && self.role(oid).is_none() && self.owner(oid) == NOBODY);
         if let Some(founder) = self.stored_role(FOUNDER) {
             founder.owns.extend(&inherited);

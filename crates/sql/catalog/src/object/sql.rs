@@ -20,22 +20,21 @@ pub struct Sql {
     /// `None` in a *draft*, which the statement that wrote it resolves before it publishes it.
     #[serde(default, skip_serializing_if = "is_default")]
     pub resolution: Option<Rc<Resolution>>,
-    /// Empty, unless it is the draft that a view of an earlier release has become.
-    #[serde(default, skip_serializing_if = "is_default")]
-    pub former_sources: Vec<ViewSource>,
+    /// In the draft of a view: the names in its FROM that are not to be looked up, since their meaning is known.
+    #[serde(skip)]
+    pub known_sources: Vec<ViewSource>,
     /// It is a draft that has been made of SQL which was already stored.
     #[serde(skip)]
     pub is_redraft: bool,
 }
 
 /// What a name in a view's FROM meant when the view was made.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct ViewSource {
     pub written: String,
     pub oid: Oid,
     /// The name of each of its columns, by position.
     pub columns: Vec<String>,
-    pub used: Vec<usize>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -46,6 +45,9 @@ pub struct Resolution {
     /// Present if it calls a routine.
     #[serde(default, skip_serializing_if = "is_default")]
     pub conditions: Option<Rc<Conditions>>,
+    /// In a unique index whose author's settings are unknown: those of its first writer since, which stand in for them.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub first_writer: Option<Rc<AuthorSettings>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -100,8 +102,6 @@ pub enum Meaning {
     RowOf(Oid),
     /// Calls in FROM of which some give rows of such a type. It is noted where they start, and for their alias.
     Results(Results),
-    /// In an index of an earlier release: the settings that stand in for the author's, which it did not keep.
-    FirstWriter(AuthorSettings),
     /// The catalog's access lists are `aclitem[]` throughout the text. Without this they are `text[]`.
     AccessItems,
 }
@@ -137,7 +137,7 @@ pub struct Source {
 pub struct Conditions {
     #[serde(default, skip_serializing_if = "is_default")]
     pub search_path: Vec<Oid>,
-    /// `None` in the SQL of an earlier release, which kept no settings. Its indexes hold entries that each writer has
+    /// `None` if the SQL was stored without them. An index then holds entries that each writer has
     /// computed under its own, so it must go on that way.
     #[serde(default, skip_serializing_if = "is_default")]
     pub settings: Option<AuthorSettings>,
@@ -175,7 +175,7 @@ pub enum Holder {
 
 impl Sql {
     pub fn draft(text: &str) -> Sql {
-        Sql { text: text.into(), resolution: None, former_sources: Vec::new(), is_redraft: false }
+        Sql { text: text.into(), resolution: None, known_sources: Vec::new(), is_redraft: false }
     }
 
     pub fn redraft(text: &str) -> Sql {
@@ -190,7 +190,7 @@ impl Sql {
             .map(|it| Reference { span: 0..it.len(), meaning: Meaning::BuiltIn(it.into()) });
         let own = Reference { span: before.len()..before.len() + name.len(), meaning };
         let references = call.into_iter().chain([own]).collect();
-        let resolution = Some(Rc::new(Resolution { references, conditions: None }));
+        let resolution = Some(Rc::new(Resolution { references, ..Resolution::default() }));
         Sql { resolution, ..Sql::draft(&[before, name, after].concat()) }
     }
 
@@ -356,16 +356,14 @@ impl super::Index {
             .chain(&mut self.predicate)
     }
 
-    /// See [`Meaning::FirstWriter`].
+    /// See [`Resolution::first_writer`].
     pub fn first_writer(&self) -> Option<&AuthorSettings> {
-        let mut meanings = self.sql().flat_map(Sql::meanings);
-        meanings.find_map(|it| if let Meaning::FirstWriter(settings) = it { Some(settings) } else { None })
+        self.sql().find_map(|sql| sql.resolution.as_ref()?.first_writer.as_deref())
     }
 
     pub fn note_first_writer(&mut self, settings: &AuthorSettings) {
         for resolution in self.sql_mut().flat_map(|sql| &mut sql.resolution) {
-            let reference = Reference { span: 0..0, meaning: Meaning::FirstWriter(settings.clone()) };
-            Rc::make_mut(resolution).references.insert(0, reference);
+            Rc::make_mut(resolution).first_writer = Some(Rc::new(settings.clone()));
         }
     }
 }

@@ -68,7 +68,7 @@ pub fn complete_update(
             && layout.table.columns[column].generated != catalog::Generated::Stored
             && is_in_domain(column)
     };
-    test_row(layout, row, context, |check| !check.copied.is_some_and(|copied| is_excused(copied.column)))
+    test_row(layout, row, context, |check| !check.from_domain.is_some_and(|copied| is_excused(copied.column)))
 }
 
 /// The same for the copy that a rewrite makes of a row of the table `old`. Only the generated columns that are added

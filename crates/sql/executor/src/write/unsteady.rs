@@ -1,6 +1,6 @@
 //! Gives one time zone to a unique index that is [unsteady](IndexLayout::is_unsteady).
 //!
-//! Its release did not record which zone was meant, and only its entries tell. So the first writer that adds a key looks
+//! Its definition does not say which zone was meant, and only its entries tell. So the first writer that adds a key looks
 //! whether it would have computed the same entries. If so, its settings are kept for all writers. If not, it is refused.
 //!
 //! Invariant: all keys of a unique index are added under one calendar, by which each row has its entry.

@@ -97,12 +97,12 @@ impl<'a> Binder<'a> {
             let relation = Relation { name, columns, is_constant: true, ..Relation::default() };
             return Ok((query.plan, aliased(relation, &written.alias)?));
         }
-        let mut former = self.within.iter().flat_map(|within| &within.former_sources);
-        let former = former.find(|source| source.written == name.to_string()).cloned();
+        let mut given = self.within.iter().flat_map(|within| &within.known_sources);
+        let given = given.find(|source| source.written == name.to_string()).cloned();
         let known = resolved
             .as_ref()
             .map(|it| (it.oid, &it.columns))
-            .or(former.as_ref().map(|it| (it.oid, &it.columns)));
+            .or(given.as_ref().map(|it| (it.oid, &it.columns)));
         let looked_up = || {
             let object = self
                 .catalog

@@ -26,7 +26,7 @@ pub(super) struct Within {
     resolution: Option<Rc<Resolution>>,
     /// Present if it is a draft that is being resolved.
     notes: Option<Rc<RefCell<Notes>>>,
-    pub former_sources: Vec<ViewSource>,
+    pub known_sources: Vec<ViewSource>,
     pub is_redraft: bool,
 }
 
@@ -37,7 +37,7 @@ impl Binder<'_> {
             shift,
             resolution: sql.resolution.clone(),
             notes,
-            former_sources: sql.former_sources.clone(),
+            known_sources: sql.known_sources.clone(),
             is_redraft: sql.is_redraft,
         });
     }
@@ -338,7 +338,7 @@ impl Binder<'_> {
         }
     }
 
-    /// Whether it resolves the SQL of an earlier release, with no session to ask.
+    /// Whether it resolves SQL that is stored already, with no session to ask.
     pub(super) fn is_lenient(&self) -> bool {
         self.resolving.as_ref().is_some_and(|resolving| resolving.is_lenient)
     }

@@ -112,8 +112,8 @@ impl<'a> Binder<'a> {
 }
 
 impl Resolver<'_> {
-    /// For SQL that an earlier release has accepted. A literal that cannot be given one value stays text.
-    pub(super) fn lenient(self) -> Self {
+    /// For SQL that is stored already, and so must not be refused. A literal that cannot be given one value stays text.
+    pub fn lenient(self) -> Self {
         Resolver { is_lenient: true, ..self }
     }
 
@@ -137,13 +137,14 @@ impl Resolver<'_> {
         Ok(())
     }
 
-    pub(super) fn part(&self, object: &mut Object, holder: Holder) -> Result<()> {
-        let former_sources =
-            object.sql().first().map(|(_, sql)| sql.former_sources.clone()).unwrap_or_default();
+    /// Resolves the drafts of one holder.
+    pub fn part(&self, object: &mut Object, holder: Holder) -> Result<()> {
+        let known_sources =
+            object.sql().first().map(|(_, sql)| sql.known_sources.clone()).unwrap_or_default();
         self.part_as_written(object, holder)?;
         let Object::View(view) = object else { return Ok(()) };
         let Some(text) = with_named_outputs(view)? else { return Ok(()) };
-        Rc::make_mut(view).query = Sql { former_sources, ..Sql::draft(&text) };
+        Rc::make_mut(view).query = Sql { known_sources, ..Sql::draft(&text) };
         self.part_as_written(object, holder)
     }
 
@@ -254,9 +255,9 @@ impl Resolver<'_> {
         }
         let calls = references.iter().any(|reference| matches!(reference.meaning, Meaning::Routine(_)));
         let conditions = calls.then(|| self.conditions.clone());
-        sql.former_sources.clear();
+        sql.known_sources.clear();
         sql.is_redraft = false;
-        sql.resolution = Some(Rc::new(Resolution { references, conditions }));
+        sql.resolution = Some(Rc::new(Resolution { references, conditions, first_writer: None }));
         Ok(())
     }
 

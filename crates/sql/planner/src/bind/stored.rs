@@ -154,7 +154,7 @@ impl Binder<'_> {
         Ok(layout)
     }
 
-    /// Whether sessions would bind an index differently, as they may if it comes from an earlier release.
+    /// Whether sessions would bind an index differently, as they may if a literal in it was stored as text alone.
     fn has_unsteady_literal(&self, table: &Table, index: &Index) -> bool {
         if index.sql().next().is_none() || index.sql().any(Sql::is_draft) {
             return false;

@@ -53,7 +53,7 @@ pub struct IndexLayout {
     pub settings: Option<PinnedSettings>,
     /// Its entries may depend on the time zone or the order of dates.
     pub reads_times: bool,
-    /// They do, and it comes from an earlier release, which kept no author's settings. An entry may then be left over.
+    /// They do, and its author's settings are unknown. An entry may then be left over.
     /// Its `settings` are those of its [first writer](Index::first_writer), or else each writer uses its own.
     pub is_unsteady: bool,
 }

@@ -39,10 +39,10 @@ structs! {
         oid, schema, name, ty, start, increment, minimum, maximum, cache, cycle, incarnation, first, comment
     } without { owner, is_ordered } with { owned_by: owner, options: Default::default() };
     v7::Options => crate::Options { parameters, is_unlogged, is_clustered, is_not_inherited };
-    v7::Sql => crate::Sql { text, resolution, former_sources } with { is_redraft: false };
-    v7::ViewSource => crate::ViewSource { written, oid, columns, used };
-    v7::Resolution => crate::Resolution { references, conditions };
-    v7::Reference => crate::Reference { span, meaning };
+    v7::Sql => crate::Sql { text, resolution }
+        without { former_sources }
+        with { known_sources: former_sources.convert()?, is_redraft: false };
+    v7::ViewSource => crate::ViewSource { written, oid, columns } without { used };
     v7::Results => crate::Results { name, calls };
     v7::Source => crate::Source { oid, name, has_alias, columns, used };
     v7::Conditions => crate::Conditions { search_path, settings };
@@ -120,26 +120,35 @@ impl Convert<crate::Privileges> for v7::Privileges {
     }
 }
 
-impl Convert<crate::Meaning> for v7::Meaning {
-    fn convert(self) -> Result<crate::Meaning> {
+impl Convert<crate::Resolution> for v7::Resolution {
+    fn convert(self) -> Result<crate::Resolution> {
         use crate::Meaning as New;
-        Ok(match self {
-            Self::Column(position) => New::Column(position),
-            Self::Row => New::Row,
-            Self::Source(source) => New::Source(source.convert()?),
-            Self::Routine(oid) => New::Routine(oid),
-            Self::BuiltIn(name) => New::BuiltIn(name),
-            Self::Type(oid) => New::Type(oid),
-            Self::Literal { ty, cell } => New::Literal { ty: ty.convert()?, cell },
-            Self::WithQuery(name) => New::WithQuery(name),
-            Self::Key(oid) => New::Key(oid),
-            Self::Positions => New::Positions,
-            Self::Field { of, place, name } => New::Field { of, place, name },
-            Self::Shape { of, places } => New::Shape { of, places },
-            Self::RowOf(oid) => New::RowOf(oid),
-            Self::Results(results) => New::Results(results.convert()?),
-            Self::FirstWriter(settings) => New::FirstWriter(settings.convert()?),
-        })
+        use v7::Meaning as Old;
+        let (mut references, mut first_writer) = (Vec::with_capacity(self.references.len()), None);
+        for v7::Reference { span, meaning } in self.references {
+            let meaning = match meaning {
+                Old::Column(position) => New::Column(position),
+                Old::Row => New::Row,
+                Old::Source(source) => New::Source(source.convert()?),
+                Old::Routine(oid) => New::Routine(oid),
+                Old::BuiltIn(name) => New::BuiltIn(name),
+                Old::Type(oid) => New::Type(oid),
+                Old::Literal { ty, cell } => New::Literal { ty: ty.convert()?, cell },
+                Old::WithQuery(name) => New::WithQuery(name),
+                Old::Key(oid) => New::Key(oid),
+                Old::Positions => New::Positions,
+                Old::Field { of, place, name } => New::Field { of, place, name },
+                Old::Shape { of, places } => New::Shape { of, places },
+                Old::RowOf(oid) => New::RowOf(oid),
+                Old::Results(results) => New::Results(results.convert()?),
+                Old::FirstWriter(settings) => {
+                    first_writer = Some(Rc::new(settings.convert()?));
+                    continue;
+                }
+            };
+            references.push(crate::Reference { span, meaning });
+        }
+        Ok(crate::Resolution { references, conditions: self.conditions.convert()?, first_writer })
     }
 }
 

@@ -1,17 +1,16 @@
-//! Resolves the SQL of release 0.3 and earlier ones. They kept only text, whose names they looked up in the object's own
-//! schema and then in `public`.
+//! The last step in converting formats 6 and earlier, which needs the whole catalog and the binder. They kept only the
+//! text of their SQL, whose names they looked up in the object's own schema and then in `public`.
 
 use std::rc::Rc;
 
 use catalog::{Catalog, Conditions, FOUNDER, Object, Oid, Privileges, Sql, Table};
+use planner::bind::{BindContext, Binder, Resolver};
+use planner::plan::{Layout, Pinned, PinnedSettings, Statistics};
 use types::{Environment, Result};
-
-use super::{BindContext, Binder, Resolver};
-use crate::plan::{Layout, Pinned, PinnedSettings, Statistics};
 
 /// Resolves every draft in a catalog that has just been read, and lists their objects in [`Catalog::converted`].
 /// What could not be bound in that release either is left with no references, and so stays broken.
-pub fn resolve_former_sql(catalog: &mut Catalog) -> Result<()> {
+pub fn resolve_text_only_sql(catalog: &mut Catalog) -> Result<()> {
     let has_draft = |object: &Object| object.sql().iter().any(|(_, sql)| sql.is_draft());
     let mut waiting: Vec<_> = catalog.objects().filter(|it| has_draft(it)).cloned().collect();
     // Tables and views are bound with the checks of domains and the defaults of parameters.
@@ -19,7 +18,7 @@ pub fn resolve_former_sql(catalog: &mut Catalog) -> Result<()> {
     catalog.converted = waiting.iter().map(Object::oid).collect();
     while !waiting.is_empty() {
         let is_ready = |object: &Object| {
-            let mut sources = object.sql().into_iter().flat_map(|(_, sql)| &sql.former_sources);
+            let mut sources = object.sql().into_iter().flat_map(|(_, sql)| &sql.known_sources);
             !sources.any(|source| catalog.get(source.oid).is_some_and(has_draft))
         };
         let next = governor::paced(&waiting).position(is_ready).unwrap_or(0);
