@@ -44,7 +44,7 @@ fails only when it is evaluated, so its table can be read and altered.
 
 ## Earlier releases
 
-Their text is resolved when the catalog is read, along the path that they used (`bind/former.rs`). The first change of schema in a database stores
+Their text is resolved when the catalog is read, along the path that they used (`catalog_store/text_only_sql.rs`). The first change of schema in a database stores
 all of its objects in the new form, before any name can come to mean something else. They kept no author's settings, so the bodies of their functions
 and their ranges of times are still read under those of each session. An index that depends on this is *unsteady*: no query uses it, and a writer
 believes an entry only after it has looked at the row. A unique one adopts the settings of the first writer that agrees with its entries (`ddl/unsteady.rs`). `REINDEX` makes a draft of it again.

@@ -209,7 +209,10 @@ fn an_object_that_cannot_be_read_is_an_error_and_loses_nothing() {
     world.tidy(&[&founder], 10);
 
     replace_row(&mut world, &founder, oid, whole);
-    assert_eq!(world.ask(&mut founder, "INSERT INTO child VALUES (1); TABLE broken"), "INSERT 0 1; id:int4; 1");
+    assert_eq!(
+        world.ask(&mut founder, "INSERT INTO child VALUES (1); TABLE broken"),
+        "INSERT 0 1; id:int4; 1"
+    );
 }
 
 #[test]
