@@ -10,6 +10,13 @@ groups:
         annotations:
           summary: "No console of {{ $labels.job }} can be scraped, so no other alert can fire."
           runbook: docs/runbook.md#look
+      - alert: LedgerlineCommitsForgotten
+        expr: >-
+          max by (job) (ledgerline_sequencer_history_lost) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.job }} has forgotten commits, and takes no more."
+          runbook: docs/runbook.md#commits-have-been-forgotten
       - alert: LedgerlineQuorumLost
         expr: >-
           max by (job, role) (ledgerline_cluster_ready_replicas) < 2

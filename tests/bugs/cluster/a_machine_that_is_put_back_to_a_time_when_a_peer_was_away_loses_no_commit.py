@@ -3,7 +3,6 @@
 No protocol can prevent that and also survive the death of one machine: see "A machine that is put back" in journal/one-history.md.
 Here the snapshot is the machine's directory and the memory in which its logs' witnesses are kept.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 from rig import *
 from _machines import *

@@ -335,7 +335,8 @@ impl Group {
         self.reserved.index
     }
 
-    fn has_reservation(&self) -> bool {
+    /// Whether the owner has yet to fill indexes that it has [reserved](Self::reserve).
+    pub fn has_reservation(&self) -> bool {
         self.reserved.term == self.term() && self.reserved.index > self.last().index
     }
 
@@ -485,6 +486,11 @@ impl Group {
     /// The last position that has been trimmed.
     pub fn base(&self) -> Position {
         self.log().base().position
+    }
+
+    /// The state that was given to [`Self::trim`] for [`Self::base`].
+    pub fn base_state(&self) -> &[u8] {
+        &self.log().base().state
     }
 
     pub fn applied(&self) -> Position {

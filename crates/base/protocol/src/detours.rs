@@ -171,7 +171,7 @@ fn is_question(message: &Message) -> bool {
         message,
         Message::Append(_)
             | Message::ToChecker(ToChecker::Check(_) | ToChecker::Ask { .. } | ToChecker::Sequence(_))
-            | Message::ToSequencer(ToSequencer::Join | ToSequencer::Holdings(_))
+            | Message::ToSequencer(ToSequencer::Join { .. } | ToSequencer::Holdings(_))
     )
 }
 

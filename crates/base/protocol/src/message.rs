@@ -6,6 +6,7 @@ pub mod check;
 pub mod cut;
 pub mod detour;
 pub mod load;
+mod losses;
 pub mod probe;
 pub mod read;
 pub mod replication;
@@ -99,6 +100,12 @@ impl Message {
                 | ToJournal(_)
                 | FromJournal(_)
                 | FromSequencer(_)
+                | ToSequencer(
+                    cut::ToSequencer::Join { .. }
+                        | cut::ToSequencer::Holdings(_)
+                        | cut::ToSequencer::Seen(_)
+                        | cut::ToSequencer::Alarm(_)
+                )
                 | FromRouter(_)
                 | FromChecker(_)
                 | ToChecker(check::ToChecker::Transfer(_) | check::ToChecker::InheritedHistory(_))

@@ -246,6 +246,15 @@ impl Topology {
         era < self.era() && self.past_eras.get(&era).is_none_or(|last| epoch > *last)
     }
 
+    /// Whether a topology of `version`, in force `since` that epoch and with that `generation`, must be of another
+    /// history than this one. Within one history, the three rise together.
+    pub fn contradicts(&self, version: u64, since: Epoch, generation: Generation) -> bool {
+        let is_later = since > self.since || generation > self.generation;
+        let is_earlier = since < self.since || generation < self.generation;
+        Era::of(version) == self.era()
+            && (version <= self.version && is_later || version >= self.version && is_earlier)
+    }
+
     /// The least time between cuts. Each cut costs three packets to every gateway and one to every other
     /// subscriber, so it grows with the cluster, from 1 ms to 2.5 ms at thirteen gateways or five hundred nodes.
     /// It is longer where routers are few, so that sending takes no more than about a third of their time.

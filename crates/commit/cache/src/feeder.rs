@@ -233,8 +233,11 @@ impl Feeder {
         let scan = Scan { reverse, limit: self.cache.config().fill_rows, ..Scan::whole(keys.clone()) };
         self.last_fill += 1;
         self.selector.sent(replica, self.last_fill, context.now);
-        let era = self.subscriber.topology().era();
-        context.send(replica, Read { id: self.last_fill, era, snapshot: epoch, lookup: Lookup::Scan(scan) });
+        let (era, timeline) = (self.subscriber.topology().era(), self.subscriber.seen().timeline());
+        context.send(
+            replica,
+            Read { id: self.last_fill, era, timeline, snapshot: epoch, lookup: Lookup::Scan(scan) },
+        );
         self.policy.charge_for_fill(table, 0);
         self.fills.insert(
             self.last_fill,

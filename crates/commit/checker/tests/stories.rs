@@ -979,6 +979,7 @@ impl World {
             }
         }
         FromRouter::Batch(Batch {
+            cut: Default::default(),
             skipped_bytes: 0,
             session: self.session,
             after: std::mem::replace(&mut self.position, through),

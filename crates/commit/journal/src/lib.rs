@@ -6,6 +6,7 @@
 //! for nobody but its own replicas.
 
 mod batch;
+mod continuity;
 mod intake;
 mod outlet;
 mod report;
@@ -14,13 +15,15 @@ pub use batch::unpack_all;
 
 use bytes::Bytes;
 use consensus::{Disk, Group, Timing};
+use continuity::Continuity;
 use intake::Intake;
 use outlet::Outlet;
 use protocol::message::admin::{Admin, FLUSH_REQUEST_INTERVAL};
 use protocol::message::cut::FromSequencer;
 use protocol::message::tail::{FromJournal, ToJournal, Trim};
 use protocol::{
-    Context, Detours, Fatal, JournalId, Message, Node, NodeId, Report, Role, Time, Topology, limits, timing,
+    Context, CutsSeen, Detours, Fatal, JournalId, Message, Node, NodeId, Report, Role, Time, Topology, codec,
+    limits, timing,
 };
 use report::Reporter;
 use std::sync::Arc;
@@ -93,6 +96,9 @@ pub struct Journal {
     group: Group,
     /// The term in which the intake and the outlet last saw this replica lead.
     leading: Option<u64>,
+    continuity: Continuity,
+    /// The newest goes to the disk with each trim, so a journal that is newer than the sequencer shows that.
+    seen: CutsSeen,
     intake: Intake,
     outlet: Outlet,
     reporter: Reporter,
@@ -114,7 +120,12 @@ impl Journal {
         }
         let group =
             Group::open(consensus::Config { cluster: seed.cluster, me, ..config.group.clone() }, disk)?;
+        let mut seen = CutsSeen::default();
+        // The state is empty until the first trim.
+        codec::decode(group.base_state()).into_iter().for_each(|cut| seen.note(cut));
         let mut journal = Journal {
+            continuity: Continuity::default(),
+            seen,
             topology: seed.clone(),
             batch_spacing: Duration::ZERO,
             id: None,
@@ -147,8 +158,13 @@ impl Journal {
 
     fn receive_from_router(&mut self, router: NodeId, message: ToJournal, context: &mut Context) {
         match (message, self.id) {
-            (ToJournal::Tail(tail), Some(_)) if self.leading.is_some() => {
-                self.outlet.tail(router, tail, context.now)
+            (ToJournal::Tail(tail), Some(journal))
+                if self.leading.is_some() && self.leading == self.group.leading() =>
+            {
+                match self.continuity.check(journal, router, &tail, &mut self.group, context) {
+                    true => self.outlet.tail(router, tail, context.now),
+                    false => self.outlet.drop_tail(router),
+                }
             }
             (ToJournal::Tail(_), Some(journal)) => {
                 // A leader that is not ready yet will announce itself when it is.
@@ -159,10 +175,11 @@ impl Journal {
                 context.send(router, FromJournal::GetTopology { known: self.topology.version })
             }
             (ToJournal::Fetch(fetch), id) => self.outlet.fetch(router, fetch, id, context),
-            (ToJournal::Notice { topology_version, trim, epoch }, _) => {
+            (ToJournal::Notice { topology_version, trim, cut }, _) => {
+                self.seen.note(cut);
                 self.trim.unwanted = self.trim.unwanted.max(trim.unwanted);
                 self.trim.unneeded = self.trim.unneeded.max(trim.unneeded);
-                self.intake.forget_through(epoch);
+                self.intake.forget_through(cut.epoch);
                 if topology_version > self.topology.version {
                     context.send(router, FromJournal::GetTopology { known: self.topology.version });
                 }
@@ -184,6 +201,7 @@ impl Journal {
             return;
         }
         self.leading = leading;
+        self.continuity = Continuity::default();
         self.intake.reset(&self.group, context);
         self.outlet.drop_tails();
         if let (Some(term), Some(journal)) = (leading, self.id) {
@@ -199,7 +217,10 @@ impl Journal {
 
     fn trim(&mut self) {
         let index = if self.is_over_budget() { self.trim.unneeded } else { self.trim.unwanted };
-        self.group.trim(index.min(self.group.applied().index), Bytes::new());
+        let index = index.min(self.group.applied().index);
+        if index > self.group.base().index {
+            self.group.trim(index, codec::encode(&self.seen.newest()).into());
+        }
     }
 
     /// Log can go only once storage has flushed its rows. Were that left to storage's own timer, a bulk load could
@@ -227,6 +248,7 @@ impl Node for Journal {
             Message::Admin(Admin::StopWaitingForPeers) => self.group.stop_waiting_for_peers(),
             Message::Replication(message) => self.group.receive(from, message, context),
             Message::FromSequencer(FromSequencer::Leader { leader, term }) => {
+                self.seen.show_soon();
                 self.reporter.follow(leader, term)
             }
             Message::ToJournal(message) => self.receive_from_router(from, message, context),
@@ -244,7 +266,11 @@ impl Node for Journal {
         self.follow_leadership(context);
         self.trim();
         self.ask_for_flush_if_short_of_room(context);
-        let next_batch = self.intake.propose(self.batch_spacing, &mut self.group, context);
+        self.seen.tick(&self.topology.sequencer, context);
+        let next_batch = match self.continuity.is_confirmed {
+            true => self.intake.propose(self.batch_spacing, &mut self.group, context),
+            false => Time::NEVER,
+        };
         let mut next = self.group.flush(context).min(next_batch);
         if let Some(id) = self.id {
             self.outlet.keep_pace(&self.group, &self.topology);

@@ -109,6 +109,10 @@ impl Outlet {
         self.cursors.insert(router, Cursor { tail, credit, is_owed_answer: true, expires });
     }
 
+    pub fn drop_tail(&mut self, router: NodeId) {
+        self.cursors.remove(&router);
+    }
+
     pub fn drop_tails(&mut self) {
         self.cursors.clear();
     }

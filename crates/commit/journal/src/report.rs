@@ -20,6 +20,8 @@ pub struct Reporter {
     sequencer_term: u64,
     /// The newest committed position at which a cut may fall.
     position: Position,
+    /// The last entry before those of its term.
+    term_follows: Position,
     /// The newest committed index that has been considered for `position`.
     examined: u64,
     /// `position` has yet to be reported.
@@ -46,7 +48,8 @@ impl Reporter {
     ) -> Result<Time, Fatal> {
         self.examine(group)?;
         let (position, sequencer_term) = (self.position, self.sequencer_term);
-        let report = ToSequencer::Committed { journal, position, sequencer_term };
+        let report =
+            ToSequencer::Committed { journal, position, term_follows: self.term_follows, sequencer_term };
         let has_news = std::mem::take(&mut self.has_news);
         if context.now >= self.repeat_at {
             self.repeat_at = context.now + REPEAT_INTERVAL;
@@ -66,9 +69,25 @@ impl Reporter {
         self.examined = committed.index;
         // An entry that has been trimmed away was covered by a cut, which fell on no piece.
         if !group.read(committed.index, 0)?.first().is_some_and(batch::is_continued) {
+            if committed.term > self.position.term {
+                self.term_follows = last_before_term(committed, group);
+            }
             self.position = committed;
             self.has_news |= group.leading().is_none() || !group.followers_see_commits();
         }
         Ok(())
     }
+}
+
+/// The last entry of an earlier term than `position`, or the log's base if that has been trimmed.
+fn last_before_term(position: Position, group: &Group) -> Position {
+    let (mut before, mut within) = (group.base(), position.index);
+    while before.index + 1 < within {
+        let index = before.index.midpoint(within);
+        match group.term_at(index) {
+            Some(term) if term < position.term => before = Position { index, term },
+            _ => within = index,
+        }
+    }
+    before
 }

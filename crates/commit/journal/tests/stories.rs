@@ -7,8 +7,8 @@ use protocol::message::append::{Append, AppendReply, Entry};
 use protocol::message::cut::{FromSequencer, ToSequencer};
 use protocol::message::tail::{Fetch, FromJournal, Missing, Slice, Tail, ToJournal, Trim};
 use protocol::{
-    AttemptId, Change, Context, Epoch, Generation, JournalId, JournalSpec, Key, KeyRange, Message, Node,
-    NodeId, Operation, Position, Topology,
+    AttemptId, Change, Context, CutId, Epoch, Generation, JournalId, JournalSpec, Key, KeyRange, Message,
+    Node, NodeId, Operation, Position, Topology,
 };
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -59,7 +59,10 @@ impl Rig {
             received: vec![],
             term: 2,
         };
-        rig.run(300);
+        rig.run(298);
+        // A leader appends nothing until a router has tailed it. No story writes these keys.
+        rig.tail_in_session(0, 0, range("0", "1"), Credit { consumed_bytes: 0, window_bytes: 10_000 });
+        rig.run(2);
         rig
     }
 
@@ -93,21 +96,34 @@ impl Rig {
     }
 
     fn tail(&mut self, replica: u64, range: KeyRange, consumed_bytes: u64, window_bytes: u64) {
+        self.tail_in_session(replica, 1, range, Credit { consumed_bytes, window_bytes });
+    }
+
+    fn tail_in_session(&mut self, replica: u64, session: u64, range: KeyRange, credit: Credit) {
         self.send(
             replica,
             ToJournal::Tail(Tail {
-                session: 1,
+                session,
                 range,
                 after: 0,
                 passed: Epoch(0),
-                credit: Credit { consumed_bytes, window_bytes },
+                covered: Position::default(),
+                settled: Position::default(),
+                credit,
             }),
         );
     }
 
     fn notice(&mut self, epoch: u64, trim: Trim) {
         (0..3).for_each(|replica| {
-            self.send(replica, ToJournal::Notice { topology_version: 0, trim, epoch: Epoch(epoch) })
+            self.send(
+                replica,
+                ToJournal::Notice {
+                    topology_version: 0,
+                    trim,
+                    cut: CutId { epoch: Epoch(epoch), ..CutId::default() },
+                },
+            )
         });
         self.run(1);
     }
@@ -304,4 +320,37 @@ fn a_large_entry_whose_leader_fell_is_skipped_whole() {
         rig.append(replica, 2, "z");
     }
     assert_eq!(rig.heard(), ["refused 2", "durable 2", "z"]);
+}
+
+#[test]
+fn a_router_that_holds_entries_which_the_log_lacks_is_sent_no_slice() {
+    let mut rig = Rig::new(Config::default());
+    rig.append(0, 1, "a");
+    rig.heard();
+    let (kept, lost) = (Position { index: 3, term: 2 }, Position { index: 4, term: 1 });
+    for covered in [kept, lost] {
+        let (range, credit) = (KeyRange::all(), Credit { consumed_bytes: 0, window_bytes: 10_000 });
+        rig.send(
+            0,
+            ToJournal::Tail(Tail {
+                session: 1,
+                range,
+                after: 4,
+                passed: Epoch(0),
+                covered,
+                settled: lost,
+                credit,
+            }),
+        );
+        rig.run(2);
+    }
+    use {
+        FromJournal::{Forgotten, Trimmed},
+        Message::FromJournal as Answer,
+    };
+    assert!(
+        matches!(rig.received[..], [Answer(Trimmed { .. }), Answer(Forgotten { index: 4, .. })]),
+        "only an entry that a cut covers is a loss: {:?}",
+        rig.received
+    );
 }

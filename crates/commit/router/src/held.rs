@@ -21,6 +21,8 @@ pub struct Held {
     pub finished: Position,
     /// As far as a cut may go without further word from the journal.
     pub settled: Position,
+    /// The first committed position that we have been told of in the newest such term.
+    term_start: Position,
     /// No entry after this index changes the schema.
     pub schema_changed: u64,
     entries: VecDeque<(u64, Entry)>,
@@ -53,6 +55,10 @@ impl Held {
 
     /// Whether the entries here, up to this committed position, are the ones that it names.
     pub fn reaches(&self, position: Position) -> bool {
+        // Terms never fall along a log. So this shows that the journal forgot `position`, and gave us other entries.
+        if position.term < self.term_start.term && position.index >= self.term_start.index {
+            return false;
+        }
         position.index <= self.committed
             || position.term == self.through.term && position.index <= self.through.index
     }
@@ -89,6 +95,9 @@ impl Held {
         }
         let committed = slice.committed.min(slice.through);
         self.committed = self.committed.max(committed.index);
+        if committed.term > self.term_start.term {
+            self.term_start = committed;
+        }
         if committed != slice.through || !slice.unfinished {
             self.settled = self.settled.max(committed);
         }

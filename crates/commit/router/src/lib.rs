@@ -34,8 +34,8 @@ use protocol::message::cut::{Cut, FromSequencer, ToSequencer};
 use protocol::message::stream::{FromRouter, ToRouter};
 use protocol::message::tail::{Fetch, FromJournal, Missing, ToJournal, Trim};
 use protocol::{
-    Context, Epoch, Fatal, JournalId, KeyRange, Message, Node, NodeId, Report, Role, Scout, Time, Topology,
-    TopologyUpdate,
+    Ancestry, Context, CutId, Fatal, JournalId, KeyRange, Message, Node, NodeId, Relation, Report, Role,
+    Scout, Time, Topology, TopologyUpdate,
 };
 use replay::{Replay, Sources};
 use sessions::Sessions;
@@ -89,8 +89,12 @@ impl Router {
 
     fn learn(&mut self, update: TopologyUpdate) {
         let Some(topology) = update.apply(&self.topology) else { return };
-        let newest = self.live.as_ref().map(|live| live.merger.newest());
-        self.saw_lost_commits |= newest.is_some_and(|cut| topology.has_lost(cut.era, cut.epoch));
+        if self.topology.contradicts(topology.version, topology.since, topology.generation) {
+            return;
+        }
+        let seen = self.uplink.seen;
+        self.saw_lost_commits |=
+            seen != CutId::default() && topology.has_lost(seen.timeline.era(), seen.epoch);
         self.topology = topology;
         self.stirred = true;
         self.tails.review();
@@ -114,10 +118,16 @@ impl Router {
                     self.snapshots.ask_again();
                 }
             }
-            FromSequencer::Start { cut, topology } => {
+            FromSequencer::Start { cut, topology, timelines } => {
+                // A peer, or our own machine, may have given us a topology of a lost history.
+                if self.topology.contradicts(topology.version, topology.since, topology.generation) {
+                    self.topology = topology.clone();
+                    self.restart();
+                }
                 self.learn(TopologyUpdate::Whole(topology));
                 if self.live.is_none() {
-                    self.live = self.shard().map(|shard| Live::after(cut, shard.clone()));
+                    self.uplink.seen = self.uplink.seen.max(cut.id());
+                    self.live = self.shard().map(|shard| Live::after(cut, timelines, shard.clone()));
                     self.uplink.note_news();
                 }
             }
@@ -131,7 +141,9 @@ impl Router {
                 self.live.iter_mut().for_each(|live| live.ask_for_missed_cuts(from, &self.config, context));
             }
             FromSequencer::Cuts { request, cuts } => {
-                if let Some(live) = &self.live {
+                if let Some(live) = &self.live
+                    && cuts.iter().all(|cut| live.ancestry.relation_of(cut.id()) != Relation::Diverged)
+                {
                     self.replay.receive_cuts(
                         request,
                         cuts,
@@ -147,6 +159,12 @@ impl Router {
     }
 
     fn add_cut(&mut self, from: NodeId, cut: Arc<Cut>, context: &mut Context) {
+        if let Some(next) = &cut.topology
+            && self.topology.contradicts(next.version(), cut.epoch, cut.generation)
+            && self.live.as_ref().is_some_and(|live| cut.follows(live.merger.newest()))
+        {
+            return self.restart();
+        }
         // A difference that comes out of turn is ignored. So is its cut by the merger, which then asks for it again.
         cut.topology.iter().for_each(|difference| self.learn(difference.into()));
         self.snapshots.note_cut(cut.snapshot());
@@ -158,19 +176,20 @@ impl Router {
         if let Err(TooFarBehind) = live.add_cut(from, cut, &self.config, context) {
             return self.restart();
         }
+        self.uplink.seen = self.uplink.seen.max(live.ancestry.newest());
         let (known, newest) = (self.topology.generation, live.merger.newest());
         assert!(newest.generation <= known, "the cut of {} is ahead of the topology's {known}", newest.epoch);
     }
 
     fn notify_journals(&self, trims: &[(JournalId, Trim)], context: &mut Context) {
-        let epoch = self.live.as_ref().map_or(Epoch(0), |live| live.merger.newest().epoch);
+        let cut = self.live.as_ref().map(|live| live.ancestry.newest()).unwrap_or_default();
         let replicas =
             |journal| self.topology.journals.get(journal).into_iter().flat_map(|spec| &spec.replicas);
         let members = trims.iter().flat_map(|(journal, trim)| replicas(journal).map(|node| (*node, *trim)));
         // A replica that has been replaced may still lead, until it hears of that.
         let leavers = self.topology.nodes.iter().filter(|(_, it)| it.role == Role::Journal && it.draining);
         for (replica, trim) in members.chain(leavers.map(|(node, _)| (*node, Trim::default()))) {
-            context.send(replica, ToJournal::Notice { topology_version: self.topology.version, trim, epoch });
+            context.send(replica, ToJournal::Notice { topology_version: self.topology.version, trim, cut });
         }
     }
 
@@ -192,6 +211,12 @@ impl Router {
             (FromJournal::Trimmed { journal, session }, _) if self.tails.has_session(journal, session) => {
                 self.restart()
             }
+            (FromJournal::Forgotten { journal, session, index }, _)
+                if self.tails.has_session(journal, session) =>
+            {
+                self.uplink.forgotten.insert(journal, index);
+                self.uplink.note_news();
+            }
             (FromJournal::Fetched { id, slice }, Some(live)) => {
                 if let Some(slice) = live.fetcher.receive(id, slice, &mut live.merger) {
                     self.replay.receive_slice(id, slice);
@@ -201,9 +226,21 @@ impl Router {
         }
     }
 
+    /// A subscriber is often a cut ahead of us, so only one of another history is worth a report of its own.
+    fn check_history(&mut self, subscriber: NodeId, seen: CutId) {
+        let relation = self.live.as_ref().map(|live| live.ancestry.relation_of(seen));
+        if relation != Some(Relation::Within) {
+            self.uplink.relay_unknown_cut(subscriber, seen);
+        }
+        if relation == Some(Relation::Diverged) {
+            self.uplink.note_news();
+        }
+    }
+
     fn hear_subscriber(&mut self, from: NodeId, message: ToRouter, context: &mut Context) {
         match message {
             ToRouter::Subscribe(subscribe) => {
+                self.check_history(from, subscribe.seen);
                 let is_storage =
                     self.topology.nodes.get(&from).is_some_and(|spec| spec.role == Role::Storage);
                 self.sessions.subscribe(from, subscribe, is_storage, &self.config, context.now);
@@ -237,7 +274,7 @@ impl Router {
         let Some(live) = live else {
             // Whoever still comes to us must at least learn where to go instead.
             if std::mem::take(stirred) {
-                sessions.serve(std::iter::empty(), topology, context);
+                sessions.serve(std::iter::empty(), &Ancestry::default(), topology, context);
             }
             return Ok(Time::NEVER);
         };
@@ -267,7 +304,12 @@ impl Router {
                 config,
                 context,
             );
-            sessions.serve(std::iter::once(&live.ring).chain(replay.chunks()), topology, context);
+            sessions.serve(
+                std::iter::once(&live.ring).chain(replay.chunks()),
+                &live.ancestry,
+                topology,
+                context,
+            );
             *stirred = false;
         }
         Ok(tailing.min(repairing).min(replaying))

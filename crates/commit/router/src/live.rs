@@ -5,7 +5,7 @@ use crate::fetch::Fetcher;
 use crate::merge::Merger;
 use crate::run::Run;
 use protocol::message::cut::{Cut, ToSequencer};
-use protocol::{Context, Epoch, JournalId, KeyRange, NodeId, Time, limits};
+use protocol::{Ancestry, Context, Epoch, JournalId, KeyRange, NodeId, Time, Timeline, limits};
 use std::sync::Arc;
 
 /// Merging more than this in one turn would keep our subscribers and the sequencer waiting.
@@ -16,6 +16,8 @@ pub const MISSED_CUTS: u64 = 0;
 
 pub struct Live {
     pub merger: Merger,
+    /// Up to the merger's newest cut.
+    pub ancestry: Ancestry,
     pub ring: Run,
     pub fetcher: Fetcher,
     /// When to stop waiting for the tails to bring what the next cut covers, and fetch it.
@@ -30,8 +32,9 @@ pub struct Live {
 pub struct TooFarBehind;
 
 impl Live {
-    pub fn after(cut: Arc<Cut>, shard: KeyRange) -> Live {
+    pub fn after(cut: Arc<Cut>, timelines: Vec<Timeline>, shard: KeyRange) -> Live {
         Live {
+            ancestry: Ancestry::new(timelines, cut.id()),
             ring: Run::new(shard.clone(), cut.epoch),
             merger: Merger::after(cut, shard),
             fetcher: Fetcher::default(),
@@ -56,7 +59,10 @@ impl Live {
         if cut.previous > self.merger.newest().epoch {
             self.ask_for_missed_cuts(from, config, context);
         }
-        self.merger.add_cut(cut);
+        let id = cut.id();
+        if self.merger.add_cut(cut) {
+            self.ancestry.push(id);
+        }
         Ok(())
     }
 

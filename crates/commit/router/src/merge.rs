@@ -41,7 +41,7 @@ impl Merger {
 
     /// Takes only the very next cut, and says whether this was it.
     pub fn add_cut(&mut self, cut: Arc<Cut>) -> bool {
-        let follows = cut.previous == self.newest().epoch && cut.epoch > cut.previous;
+        let follows = cut.follows(self.newest()) && cut.epoch > cut.previous;
         if follows {
             self.cuts.push_back(cut);
         }
@@ -65,6 +65,11 @@ impl Merger {
     /// The index up to which what we hold of a journal is known to be committed.
     pub fn committed(&self, journal: JournalId) -> u64 {
         self.journals.get(&journal).map_or(0, |held| held.committed)
+    }
+
+    /// The last entry of a journal that we hold whole, and know to be committed.
+    pub fn settled(&self, journal: JournalId) -> Position {
+        self.journals.get(&journal).map_or(Position::default(), |held| held.settled)
     }
 
     /// Whether we hold all of a journal that `cut` covers.

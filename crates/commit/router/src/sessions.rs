@@ -7,7 +7,7 @@ use crate::Config;
 use crate::run::Run;
 use flow::credit;
 use protocol::message::stream::{Batch, FromRouter, Place, Stride, Subscribe};
-use protocol::{Context, Epoch, KeyRange, NodeId, Time, Topology, limits};
+use protocol::{Ancestry, Context, CutId, Epoch, KeyRange, NodeId, Relation, Time, Topology, limits};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -30,6 +30,8 @@ pub struct Cursor {
     is_storage: bool,
     topology_version: u64,
     expires: Time,
+    /// The cut that the subscriber has shown, until we find it in our history.
+    unchecked: Option<CutId>,
 }
 
 impl Cursor {
@@ -65,7 +67,7 @@ impl Sessions {
         config: &Config,
         now: Time,
     ) {
-        let Subscribe { session, ranges, after, mut credit, may_replay, topology_version, stride } =
+        let Subscribe { session, ranges, after, mut credit, may_replay, topology_version, stride, seen } =
             subscribe;
         let (Some(first), Some(last)) = (ranges.first(), ranges.last()) else { return };
         let is_full = self.len() >= MOST_SESSIONS && !self.cursors.contains_key(&(node, session));
@@ -88,7 +90,9 @@ impl Sessions {
             stride,
             topology_version,
             expires: now,
+            unchecked: None,
         });
+        cursor.unchecked = Some(seen);
         cursor.place = cursor.place.max(after);
         cursor.credit.update(credit);
         cursor.has_consumed |= credit.consumed_bytes > 0;
@@ -126,6 +130,7 @@ impl Sessions {
     pub fn serve<'a>(
         &mut self,
         runs: impl Iterator<Item = &'a Run> + Clone,
+        ancestry: &Ancestry,
         topology: &Arc<Topology>,
         context: &mut Context,
     ) {
@@ -136,6 +141,11 @@ impl Sessions {
         let (storage, others): (Vec<_>, Vec<_>) =
             self.cursors.iter_mut().partition(|(_, cursor)| cursor.is_storage);
         for (&(node, session), cursor) in others.into_iter().chain(storage) {
+            match cursor.unchecked.map(|seen| ancestry.relation_of(seen)) {
+                Some(Relation::Diverged) => continue,
+                Some(Relation::Ahead) | None => {}
+                Some(Relation::Within | Relation::Overridden) => cursor.unchecked = None,
+            }
             if cursor.topology_version < topology.version && cursor.has_credit() {
                 let known = std::mem::replace(&mut cursor.topology_version, topology.version);
                 if informed.replace(node) != Some(node) {
@@ -158,6 +168,7 @@ impl Sessions {
                     topology_version: topology.version,
                     throttled: Default::default(),
                     exhausted: false,
+                    cut: ancestry.newest(),
                 };
                 run.fill(&mut batch, &cursor.ranges, cursor.credit.available_bytes());
                 assert!(cursor.place < batch.end(), "a batch would leave {node} at {:?}", cursor.place);

@@ -127,6 +127,8 @@ impl Tails {
                     range: merger.range.clone(),
                     after: merger.committed(journal),
                     passed: merger.merged().epoch,
+                    covered: merger.newest().position(journal),
+                    settled: merger.settled(journal),
                     credit,
                 };
                 context.send(session.replica, ToJournal::Tail(tail));

@@ -4,7 +4,7 @@ use crate::Config;
 use crate::merge::Merger;
 use protocol::message::cut::{Cut, Holdings, ToSequencer};
 use protocol::message::stream::{Progress, ToRouter};
-use protocol::{Context, NodeId, Role, Time, Topology, timing};
+use protocol::{Context, CutId, JournalId, NodeId, Role, Time, Topology, limits, timing};
 use rand::seq::IteratorRandom;
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -22,6 +22,12 @@ pub struct Uplink {
     spacing: Duration,
     /// The latest from each member, so it cannot outgrow the topology.
     progress: BTreeMap<NodeId, Progress>,
+    /// Shown by subscribers. When it is full, others are dropped, and are shown again with the next renewal.
+    unknown_cuts: BTreeMap<NodeId, CutId>,
+    /// For each journal that says so, a covered index that it lacks.
+    pub forgotten: BTreeMap<JournalId, u64>,
+    /// The newest cut that this process has had. It outlasts a restart of the stream.
+    pub seen: CutId,
     next_search: Time,
     /// When to remind all replicas that we want their cuts.
     listen_at: Time,
@@ -70,6 +76,13 @@ impl Uplink {
         self.progress.insert(node, progress);
     }
 
+    /// Only the sequencer's leader can tell whether we are behind, or a history has been lost.
+    pub fn relay_unknown_cut(&mut self, node: NodeId, cut: CutId) {
+        if self.unknown_cuts.len() < limits::BACKLOG {
+            self.unknown_cuts.insert(node, cut);
+        }
+    }
+
     /// With no merger, we have yet to be told where to start.
     pub fn tick(
         &mut self,
@@ -88,15 +101,18 @@ impl Uplink {
         if context.now < self.reported_at + spacing {
             return self.reported_at + spacing;
         }
-        let message = merger.map_or(ToSequencer::Join, |merger| {
-            ToSequencer::Holdings(Holdings {
+        let message = merger.map_or(ToSequencer::Join { seen: self.seen }, |merger| {
+            ToSequencer::Holdings(Box::new(Holdings {
                 shard: merger.range.clone(),
                 merged: merger.merged().epoch,
                 positions: merger.uncovered(),
                 committed: merger.uncovered_and_committed(),
                 changes_schema: merger.holds_uncovered_schema_change(),
                 progress: std::mem::take(&mut self.progress).into_iter().collect(),
-            })
+                seen: self.seen,
+                unknown_cuts: std::mem::take(&mut self.unknown_cuts).into_iter().collect(),
+                forgotten: std::mem::take(&mut self.forgotten).into_iter().collect(),
+            }))
         });
         if let Some(leader) = self.leader {
             context.send(leader, message);
@@ -120,7 +136,10 @@ impl Uplink {
             return;
         }
         self.next_search = context.now + config.heartbeat_interval * 2;
-        topology.sequencer.iter().for_each(|replica| context.send(*replica, ToSequencer::Join));
+        topology
+            .sequencer
+            .iter()
+            .for_each(|replica| context.send(*replica, ToSequencer::Join { seen: self.seen }));
         let me = context.me;
         if let Some(router) =
             topology.nodes_in(Role::Router).filter(|router| *router != me).choose(&mut context.random)

@@ -6,7 +6,7 @@
 use crate::Stored;
 use consensus::Group;
 use protocol::message::cut::Cut;
-use protocol::{Epoch, Fatal, Topology};
+use protocol::{Ancestry, Epoch, Fatal, Timeline, Topology};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -16,6 +16,8 @@ use std::sync::Arc;
 pub struct State {
     pub cut: Arc<Cut>,
     pub topology: Arc<Topology>,
+    /// Those of the cuts up to here. Only a state that stands in for a trimmed log has them.
+    pub timelines: Vec<Timeline>,
 }
 
 impl State {
@@ -29,13 +31,14 @@ impl State {
             );
             Arc::new(difference.apply(&self.topology).expect("the leader took it from the version before"))
         });
-        State { topology: next.unwrap_or_else(|| self.topology.clone()), cut }
+        State { topology: next.unwrap_or_else(|| self.topology.clone()), cut, timelines: Vec::new() }
     }
 }
 
 pub struct History {
     pub oldest: State,
     pub newest: State,
+    pub ancestry: Ancestry,
     /// The epoch and log index of each cut after the oldest.
     indexes: VecDeque<(Epoch, u64)>,
     /// Those that came in after the oldest cut.
@@ -43,8 +46,9 @@ pub struct History {
 }
 
 impl History {
-    pub fn beginning_with(state: State) -> History {
+    pub fn beginning_with(mut state: State) -> History {
         History {
+            ancestry: Ancestry::new(std::mem::take(&mut state.timelines), state.cut.id()),
             oldest: state.clone(),
             newest: state,
             indexes: VecDeque::new(),
@@ -57,7 +61,7 @@ impl History {
     }
 
     pub fn push(&mut self, cut: Arc<Cut>, index: u64) {
-        assert_eq!(cut.previous, self.newest.cut.epoch, "the cut at index {index} does not follow the last");
+        assert!(cut.follows(&self.newest.cut), "the cut at index {index} does not follow the last");
         let last = &self.newest.cut;
         assert!(last.epoch < cut.epoch, "the cut of {} came after that of {}", cut.epoch, last.epoch);
         assert!(last.generation <= cut.generation, "{} came after {}", cut.generation, last.generation);
@@ -69,6 +73,7 @@ impl History {
             cut.unwanted
         );
         self.indexes.push_back((cut.epoch, index));
+        self.ancestry.push(cut.id());
         self.newest = self.newest.after(cut);
         self.topologies.extend(self.newest.cut.topology.is_some().then(|| self.newest.topology.clone()));
     }
@@ -125,8 +130,9 @@ impl History {
             "{} is kept with another's topology",
             cut.epoch
         );
+        let timelines = self.ancestry.timelines_through(cut.epoch).to_vec();
         self.oldest.cut = cut;
-        group.trim(index, self.oldest.to_stored());
+        group.trim(index, State { timelines, ..self.oldest.clone() }.to_stored());
         Ok(())
     }
 }

@@ -5,18 +5,20 @@
 use crate::Stored;
 use crate::assignment::{LastLeader, PartitionAssignment};
 use crate::clock::Clock;
+use crate::continuity::Continuity;
 use crate::history::{History, State};
 use crate::retention::{Retention, Verdict};
 use crate::watermark::Watermark;
 use crate::{Config, proposal};
 use consensus::Group;
-use protocol::message::cut::{Cut, FromSequencer, Holdings};
+use protocol::message::cut::{Cut, FromSequencer, Holdings, Losses};
 use protocol::message::stream::Progress;
 use protocol::message::tail::Trim;
 use protocol::{
-    Context, Difference, Epoch, Era, Fatal, JournalId, NodeId, PartitionOwner, Position, RangeMap, Role,
-    Time, Topology, timing,
+    Context, CutId, Difference, Epoch, Era, Fatal, Generation, JournalId, NodeId, PartitionOwner, Position,
+    RangeMap, Relation, Role, Time, Topology, timing,
 };
+use rand::Rng;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -38,6 +40,10 @@ pub struct Leader {
     covered_at: Option<Time>,
     /// Routers or journals have spoken since we last looked for something to cover.
     has_news: bool,
+    pub continuity: Continuity,
+    /// The next cut begins a generation. After a cold start the journals may be from a later moment than our log, and
+    /// their entries of many lost epochs, void ones too, must not commit together in one.
+    voids_entries: bool,
     watermark: Watermark,
     assignment: PartitionAssignment,
     retention: Retention,
@@ -50,14 +56,20 @@ pub struct Leader {
     notices: usize,
 }
 
+fn may_propose(group: &Group) -> bool {
+    group.last().index - group.applied().index < MOST_CUTS_IN_FLIGHT && !group.is_handing_over()
+}
+
 impl Leader {
     pub fn new(
         term: u64,
-        state: State,
+        history: &History,
         last_leader: Option<LastLeader>,
+        is_cold: bool,
         config: &Config,
         context: &mut Context,
     ) -> Leader {
+        let state = history.newest.clone();
         let journals = state.topology.journals.values().map(|journal| &journal.replicas);
         for &reporter in state.topology.shards.values().chain(journals).flatten() {
             context.send(reporter, FromSequencer::Leader { leader: context.me, term });
@@ -72,6 +84,8 @@ impl Leader {
             tick: Duration::ZERO,
             covered_at: None,
             has_news: false,
+            continuity: Continuity::new(history.ancestry.clone(), term, context.random.random()),
+            voids_entries: is_cold && state.topology.checkers.values().any(Option::is_some),
             watermark: Watermark::new(&state.topology, config.router_timeout),
             assignment: PartitionAssignment::new(&state.topology, epoch, last_leader, config),
             retention: Retention::new(epoch),
@@ -85,16 +99,26 @@ impl Leader {
         }
     }
 
-    pub fn join(&mut self, router: NodeId, committed: &State, context: &mut Context) {
-        self.watermark.joined(router, &self.proposed.topology, self.clock.now);
+    pub fn join(&mut self, router: NodeId, seen: CutId, history: &History, context: &mut Context) {
         context.send(router, FromSequencer::Leader { leader: context.me, term: self.term });
-        context.send(
-            router,
-            FromSequencer::Start { cut: committed.cut.clone(), topology: committed.topology.clone() },
-        );
+        if matches!(self.continuity.check(router, seen), Relation::Ahead | Relation::Diverged) {
+            return;
+        }
+        self.watermark.joined(router, &self.proposed.topology, self.clock.now);
+        let State { cut, topology, .. } = history.newest.clone();
+        let timelines = history.ancestry.timelines_through(cut.epoch).to_vec();
+        context.send(router, FromSequencer::Start { cut, topology, timelines });
     }
 
     pub fn hear(&mut self, router: NodeId, mut holdings: Holdings) {
+        holdings.unknown_cuts.iter().for_each(|(node, cut)| _ = self.continuity.check(*node, *cut));
+        if self.continuity.check(router, holdings.seen) != Relation::Within {
+            return;
+        }
+        holdings
+            .forgotten
+            .iter()
+            .for_each(|(journal, index)| self.continuity.suspect_journal(*journal, *index));
         let (now, topology) = (self.clock.now, &self.proposed.topology);
         for (node, progress) in std::mem::take(&mut holdings.progress) {
             match progress {
@@ -123,17 +147,30 @@ impl Leader {
         self.assignment.paths.hear_pong(from, is_behind, self.clock.now);
     }
 
-    pub fn hear_journal(&mut self, replica: NodeId, journal: JournalId, position: Position) {
+    pub fn hear_journal(
+        &mut self,
+        replica: NodeId,
+        journal: JournalId,
+        position: Position,
+        term_follows: Position,
+    ) {
         let topology = &self.proposed.topology;
         // A replica that is being replaced is no longer listed with its journal, but may still lead it.
         let is_replica = topology.nodes.get(&replica).is_some_and(|spec| spec.role == Role::Journal);
         if is_replica && topology.journals.contains_key(&journal) {
+            let covered = self.proposed.cut.position(journal);
+            // The entries of a later term come after all committed entries of earlier ones.
+            if position.term > covered.term
+                && (term_follows.index < covered.index || term_follows.term < covered.term)
+            {
+                return self.continuity.suspect_journal(journal, covered.index);
+            }
             self.has_news |= self.watermark.hear_journal(journal, position);
         }
     }
 
     pub fn consider(&mut self, topology: Arc<Topology>, oldest: &Cut) {
-        let (mut topology, State { topology: current, cut: newest }) =
+        let (mut topology, State { topology: current, cut: newest, .. }) =
             (Arc::unwrap_or_clone(topology), &self.proposed);
         self.slot_changes.rebase(&mut topology, current);
         if !proposal::keep_journals(&mut topology, current, oldest, newest)
@@ -179,7 +216,8 @@ impl Leader {
         self.first_epoch.after(self.clock.now - Time::ZERO).max(Epoch(self.proposed.cut.epoch.0 + 1))
     }
 
-    pub fn note_commit(&mut self, cut: &Cut) {
+    pub fn note_commit(&mut self, cut: &Cut, losses: &mut Losses) {
+        self.continuity.note_commit(cut.epoch, losses);
         let proposed = self.proposed.cut.epoch;
         assert!(
             cut.epoch <= proposed,
@@ -195,8 +233,18 @@ impl Leader {
         &mut self,
         group: &mut Group,
         history: &History,
+        losses: &Losses,
         context: &mut Context,
     ) -> Result<Time, Fatal> {
+        if self.continuity.is_in_doubt() || !losses.cuts.is_empty() {
+            // Nothing is ordered, moved or trimmed. The only cuts are those that settle a doubt.
+            self.next_topology = None;
+            if self.continuity.needs_a_cut() && may_propose(group) {
+                self.cut(self.proposed.cut.positions.clone(), group);
+            }
+            self.clock.stop();
+            return Ok(Time::NEVER);
+        }
         let now = self.clock.now;
         if now >= self.review_at {
             self.review(context);
@@ -210,17 +258,17 @@ impl Leader {
         if now >= self.notify_at {
             self.notify_journals(group, history, context)?;
         }
-        if group.last().index - group.applied().index >= MOST_CUTS_IN_FLIGHT || group.is_handing_over() {
+        if !may_propose(group) {
             self.clock.stop();
             return Ok(Time::NEVER);
         }
-        let next_cut = self.cut_if_due(group);
+        let next_cut = self.cut_if_due(losses, group);
         let is_busy = self.covered_at.is_some_and(|at| now - at < Cut::IDLE_INTERVAL);
         Ok(self.clock.run_until(if is_busy { next_cut.min(now + BUSY_SLEEP) } else { next_cut }))
     }
 
     fn review(&mut self, context: &mut Context) {
-        let (now, State { cut, topology }) = (self.clock.now, &self.proposed);
+        let (now, State { cut, topology, .. }) = (self.clock.now, &self.proposed);
         self.review_at = now + Cut::IDLE_INTERVAL / 4;
         self.tick = self.config.tick.unwrap_or_else(|| topology.tick());
         let mut verdict = self.retention.judge(topology, &self.config, cut.epoch);
@@ -282,8 +330,8 @@ impl Leader {
     }
 
     /// Returns when to look again.
-    fn cut_if_due(&mut self, group: &mut Group) -> Time {
-        let (now, State { cut: last, topology }) = (self.clock.now, &self.proposed);
+    fn cut_if_due(&mut self, losses: &Losses, group: &mut Group) -> Time {
+        let (now, State { cut: last, topology, .. }) = (self.clock.now, &self.proposed);
         let earliest = self.proposed_at + self.tick;
         let latest = self.proposed_at + Cut::IDLE_INTERVAL;
         let must_cut = now >= latest || self.next_topology.is_some();
@@ -294,7 +342,11 @@ impl Leader {
             return earliest;
         }
         self.has_news = false;
-        let positions = self.watermark.positions(last, topology, now);
+        // If only a journal has forgotten, the cuts are still the true ones. They go on empty, so that the data can be read.
+        let positions = match losses.is_empty() && self.watermark.has_heard_every_shard {
+            true => self.watermark.positions(last, topology, now),
+            false => last.positions.clone(),
+        };
         let covers_more = positions != last.positions;
         if covers_more {
             self.covered_at = Some(now);
@@ -306,7 +358,7 @@ impl Leader {
     }
 
     fn cut(&mut self, mut positions: Vec<(JournalId, Position)>, group: &mut Group) {
-        let State { cut: last, topology: current } = &self.proposed;
+        let State { cut: last, topology: current, .. } = &self.proposed;
         let epoch = self.next_epoch();
         for &(journal, new) in &positions {
             let old = last.position(journal);
@@ -324,8 +376,15 @@ impl Leader {
             let next = self.next_topology.get_or_insert_with(|| Topology::clone(current));
             next.past_eras.insert(current.era(), last.epoch);
         }
+        let voids_entries = std::mem::take(&mut self.voids_entries);
+        if voids_entries {
+            self.next_topology.get_or_insert_with(|| Topology::clone(current));
+        }
         let topology = self.next_topology.take().map(|mut next| {
             proposal::stamp(&mut next, current, era, epoch);
+            if voids_entries {
+                next.generation = Generation(epoch.0);
+            }
             next.succession = self.assignment.succession(current, &next, self.clock.now);
             positions.retain(|(journal, _)| next.journals.contains_key(journal));
             if next.checkers != current.checkers {
@@ -339,7 +398,7 @@ impl Leader {
         let generation = topology.as_ref().unwrap_or(current).generation;
         let topology = topology.map(|next| Arc::new(Difference::between(current, next)));
         let Verdict { throttled, unwanted, .. } = self.verdict.clone();
-        let cut = Cut {
+        let cut = self.continuity.link(Cut {
             previous: last.epoch,
             epoch,
             era,
@@ -349,8 +408,10 @@ impl Leader {
             topology,
             throttled,
             unwanted,
-        };
+            link: Default::default(),
+        });
         if group.propose(cut.to_stored()).is_some() {
+            self.continuity.note_proposal(&cut);
             let next = self.proposed.after(Arc::new(cut));
             if next.cut.topology.is_some() {
                 self.slot_changes.note(&self.proposed.topology, &next.topology);

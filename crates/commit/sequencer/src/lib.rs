@@ -10,10 +10,12 @@
 //! It hears from routers, journals and gateways' proxies, each of which sums up many transactions in a
 //! message, so its load does not grow with the rate of commits.
 
+mod alarm;
 mod assignment;
 mod audience;
 mod clock;
 mod config;
+mod continuity;
 mod history;
 mod leader;
 mod paths;
@@ -25,6 +27,7 @@ mod watermark;
 pub use config::Config;
 pub use stored::Stored;
 
+use alarm::Alarm;
 use assignment::LastLeader;
 use audience::Audience;
 use consensus::{Disk, Event, Group};
@@ -36,8 +39,8 @@ use protocol::message::cut::{Cut, FromSequencer, ReadIndex, ToSequencer};
 use protocol::message::detour::Detour;
 use protocol::message::stream::{FromRouter, ToRouter};
 use protocol::{
-    Context, Detours, Difference, Epoch, Fatal, Message, Node, NodeId, NodeSpec, Position, Report, Role,
-    Time, Topology, limits,
+    Context, CutsSeen, Detours, Difference, Epoch, Fatal, Message, Node, NodeId, NodeSpec, Position, Report,
+    Role, Time, Topology, limits,
 };
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -57,6 +60,7 @@ pub fn format(disk: &mut dyn Disk, topology: &Topology, me: NodeId) -> Result<()
         topology: Some(Arc::new(Difference::between(&Topology::empty(0), topology.clone()))),
         throttled: Default::default(),
         unwanted: Epoch(0),
+        link: Default::default(),
     };
     consensus::format(disk, topology.cluster, me, &topology.sequencer, genesis.to_stored())
 }
@@ -72,6 +76,10 @@ pub struct Sequencer {
     /// The last other replica that we have followed, and when it last spoke.
     followed: Option<(NodeId, Time)>,
     audience: Audience,
+    alarm: Alarm,
+    seen: CutsSeen,
+    /// Its disk could have been an old copy when it started, and it has not seen a leader make a cut since.
+    is_cold: bool,
     /// Requests for old cuts. One is answered in each turn, so that they hold up no new cut.
     questions: VecDeque<(NodeId, u64, Epoch)>,
     /// Requests for snapshots, all answered at the end of the turn.
@@ -96,6 +104,9 @@ impl Sequencer {
         group.want(seed.version, &seed.sequencer);
         let questions = VecDeque::new();
         Ok(Sequencer {
+            alarm: Alarm::default(),
+            seen: CutsSeen::default(),
+            is_cold: !group.has_rejoined(),
             config,
             group,
             topology: seed,
@@ -120,6 +131,8 @@ impl Sequencer {
         }
         match message {
             ToSequencer::Listen => {}
+            // Any snapshot that we gave would lack commits that have been acknowledged.
+            ToSequencer::GetSnapshot { .. } if !self.alarm.losses.cuts.is_empty() => {}
             ToSequencer::GetSnapshot { request } => self.askers.push((from, request)),
             ToSequencer::GetCuts { .. } if self.questions.len() == MOST_QUESTIONS => {}
             ToSequencer::GetCuts { request, after } => self.questions.push_back((from, request, after)),
@@ -170,13 +183,15 @@ impl Sequencer {
         };
         leader.clock.advance(context.now);
         match message {
-            ToSequencer::Join => leader.join(from, &history.newest, context),
-            ToSequencer::Holdings(holdings) => leader.hear(from, holdings),
+            ToSequencer::Join { seen } => leader.join(from, seen, history, context),
+            ToSequencer::Holdings(holdings) => leader.hear(from, *holdings),
             ToSequencer::Propose(topology) => leader.consider(topology, &history.oldest.cut),
             ToSequencer::Listen
             | ToSequencer::GetSnapshot { .. }
             | ToSequencer::GetCuts { .. }
-            | ToSequencer::Committed { .. } => {}
+            | ToSequencer::Committed { .. }
+            | ToSequencer::Seen(_)
+            | ToSequencer::Alarm(_) => {}
         }
     }
 
@@ -186,7 +201,10 @@ impl Sequencer {
                 self.history = Some(History::beginning_with(State::from_stored(&state)?))
             }
             Event::Commit { data, .. } if data.is_empty() => {}
-            Event::Commit { position, data } => self.commit(decode(&data)?, position.index, context),
+            Event::Commit { position, data } => {
+                self.is_cold &= self.group.leader().is_none() || position.term < self.group.term();
+                self.commit(decode(&data)?, position.index, context)
+            }
         }
         let committed = self.history.as_ref().map(|history| &history.newest.topology);
         if let Some(topology) = committed.filter(|topology| topology.version > self.topology.version) {
@@ -200,7 +218,7 @@ impl Sequencer {
         let Some(history) = &mut self.history else {
             let first = cut.topology.as_ref().and_then(|difference| difference.apply(&Topology::empty(0)));
             let topology = Arc::new(first.expect("the first cut brings the first topology"));
-            self.history = Some(History::beginning_with(State { cut, topology }));
+            self.history = Some(History::beginning_with(State { cut, topology, timelines: Vec::new() }));
             return;
         };
         // A replica that is catching up has no news.
@@ -208,7 +226,7 @@ impl Sequencer {
             self.audience.publish(&cut, context);
         }
         if let Some(leader) = &mut self.leader {
-            leader.note_commit(&cut);
+            leader.note_commit(&cut, &mut self.alarm.losses);
             self.cuts += 1;
             if cut.generation != history.newest.cut.generation {
                 tracing::info!(generation = %cut.generation, "the checkers' partitions have changed");
@@ -245,13 +263,23 @@ impl Node for Sequencer {
                     self.followed = Some((from, context.now));
                 }
             }
-            Message::ToSequencer(ToSequencer::Committed { journal, position, sequencer_term }) => {
+            Message::ToSequencer(ToSequencer::Committed {
+                journal,
+                position,
+                term_follows,
+                sequencer_term,
+            }) => {
                 let Some(leader) = &mut self.leader else { return };
-                leader.hear_journal(from, journal, position);
+                leader.hear_journal(from, journal, position, term_follows);
                 if sequencer_term < leader.term {
                     context.send(from, FromSequencer::Leader { leader: context.me, term: leader.term });
                 }
             }
+            Message::ToSequencer(ToSequencer::Seen(cuts)) => {
+                let Some(leader) = &mut self.leader else { return };
+                cuts.into_iter().for_each(|cut| _ = leader.continuity.check(from, cut));
+            }
+            Message::ToSequencer(ToSequencer::Alarm(losses)) => self.alarm.losses.merge(losses),
             Message::ToSequencer(message) => self.hear_router(from, message, context),
             Message::ToRouter(ToRouter::GetTopology { known }) if known < self.topology.version => {
                 context.send(from, FromRouter::Topology(self.topology.update_from(known)));
@@ -267,16 +295,19 @@ impl Node for Sequencer {
             self.apply(event, context)?;
         }
         self.answer_snapshot_requests(context)?;
+        self.alarm.tick(&self.topology.sequencer, context);
         let Some(history) = &mut self.history else { return Ok(self.group.flush(context)) };
+        self.seen.note(history.newest.cut.id());
+        self.seen.tick(&self.topology.sequencer, context);
         let mut wake = Time::NEVER;
         if let Some(term) = self.group.leading() {
             let leader = self.leader.get_or_insert_with(|| {
                 let last =
                     self.followed.take().map(|(node, at)| LastLeader { node, silence: context.now - at });
-                Leader::new(term, history.newest.clone(), last, &self.config, context)
+                Leader::new(term, history, last, self.is_cold, &self.config, context)
             });
             leader.clock.advance(context.now);
-            wake = leader.tick(&mut self.group, history, context)?;
+            wake = leader.tick(&mut self.group, history, &self.alarm.losses, context)?;
         }
         if let Some((router, request, after)) = self.questions.pop_front() {
             let cuts = match after {
@@ -319,7 +350,7 @@ impl Node for Sequencer {
             ready: self.group.is_ready(),
             leader: self.leader.is_some(),
             epoch: newest.map(|cut| cut.epoch),
-            metrics: metrics.chain(self.group.metrics()).collect(),
+            metrics: metrics.chain(self.group.metrics()).chain(self.alarm.losses.metrics()).collect(),
         }
     }
 }

@@ -48,7 +48,11 @@ impl TryFrom<v7::SequencerState> for State {
     type Error = Malformed;
 
     fn try_from(old: v7::SequencerState) -> Result<State, Malformed> {
-        Ok(State { cut: Arc::new(old.cut.try_into()?), topology: Arc::new(old.topology.try_into()?) })
+        Ok(State {
+            cut: Arc::new(old.cut.try_into()?),
+            topology: Arc::new(old.topology.try_into()?),
+            timelines: Vec::new(),
+        })
     }
 }
 

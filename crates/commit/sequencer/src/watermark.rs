@@ -14,6 +14,8 @@ use std::time::Duration;
 #[derive(Default)]
 struct Router {
     heard: Time,
+    /// It has shown a cut of our history.
+    has_reported: bool,
     merged: Epoch,
     /// By journal. Those that are left out are no further than the cut that it last had.
     positions: Vec<(JournalId, Position)>,
@@ -23,6 +25,9 @@ struct Router {
 }
 
 pub struct Watermark {
+    /// Some router of each shard has reported to this leader. Until then no entry may be covered, however long it takes,
+    /// since the silent routers may have seen cuts that we lack. Empty cuts go on, so that they can be replaced.
+    pub has_heard_every_shard: bool,
     routers: BTreeMap<NodeId, Router>,
     /// The furthest that any replica of each journal has reported.
     committed: BTreeMap<JournalId, Position>,
@@ -33,7 +38,12 @@ impl Watermark {
     /// Every router starts with the benefit of the doubt.
     pub fn new(topology: &Topology, timeout: Duration) -> Watermark {
         let routers = topology.shards.values().flatten().map(|router| (*router, Router::default()));
-        Watermark { routers: routers.collect(), committed: BTreeMap::new(), timeout }
+        Watermark {
+            routers: routers.collect(),
+            has_heard_every_shard: false,
+            committed: BTreeMap::new(),
+            timeout,
+        }
     }
 
     /// A router that has just joined holds nothing yet, but is alive.
@@ -47,7 +57,13 @@ impl Watermark {
         let (shard, routers) = topology.shards.get(&holdings.shard.start);
         if *shard == holdings.shard && routers.contains(&router) {
             let Holdings { merged, positions, committed, changes_schema, .. } = holdings;
-            self.routers.insert(router, Router { heard: now, merged, positions, committed, changes_schema });
+            self.routers.insert(
+                router,
+                Router { heard: now, has_reported: true, merged, positions, committed, changes_schema },
+            );
+            let has_reported = |router| self.routers.get(router).is_some_and(|it| it.has_reported);
+            self.has_heard_every_shard = self.has_heard_every_shard
+                || topology.shards.values().all(|routers| routers.iter().any(has_reported));
         }
     }
 

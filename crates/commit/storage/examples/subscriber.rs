@@ -114,7 +114,9 @@ impl Subject {
     }
 
     fn read(&mut self, snapshot: Epoch, lookup: Lookup) -> usize {
-        self.turn(Some(Read { id: 0, era: Default::default(), snapshot, lookup }.into()));
+        self.turn(Some(
+            Read { id: 0, era: Default::default(), timeline: Default::default(), snapshot, lookup }.into(),
+        ));
         match self.sent.pop() {
             Some(Message::ReadReply(reply)) => match reply.answer {
                 Answer::Row(row) => usize::from(row.is_some()),
@@ -189,7 +191,13 @@ fn browse(subject: &mut Subject, arguments: &Arguments, random: &mut SmallRng) {
     while started.elapsed().as_secs() < arguments.seconds {
         for id in 0..64 {
             let lookup = Lookup::Key(key(2 * random.random_range(0..arguments.rows)));
-            let read = Read { id, era: Default::default(), snapshot: subject.streamed, lookup };
+            let read = Read {
+                id,
+                era: Default::default(),
+                timeline: Default::default(),
+                snapshot: subject.streamed,
+                lookup,
+            };
             subject.node.receive(NodeId::visitor(1), read.into(), &mut subject.context);
         }
         subject.turn(None);

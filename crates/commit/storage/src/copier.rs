@@ -21,7 +21,8 @@ use flow::{ReplicaSelector, TokenBucket};
 use protocol::message::probe::{Finding, Probe, Question};
 use protocol::message::read::{Lookup, Page, Read, Scan};
 use protocol::{
-    Changes, Context, Epoch, Era, HashMap, Key, KeyRange, KeySet, Message, NodeId, Time, Topology, timing,
+    Changes, Context, Epoch, Era, HashMap, Key, KeyRange, KeySet, Message, NodeId, Time, Timeline, Topology,
+    timing,
 };
 use rand::Rng;
 use rand::seq::{IteratorRandom, SliceRandom};
@@ -117,7 +118,7 @@ impl<E: Engine> Request<E> {
         self.asked.as_ref().filter(|asked| asked.delivery.is_none())
     }
 
-    fn message(&self, id: u64, era: Era) -> Message {
+    fn message(&self, id: u64, era: Era, timeline: Timeline) -> Message {
         let snapshot = self.snapshot;
         let question = match &self.want {
             Want::Rows(keys) => {
@@ -125,14 +126,21 @@ impl<E: Engine> Request<E> {
                     Some(rest) => Scan::whole(rest),
                     None => Scan { limit: PAGE_ROWS, ..Scan::whole(keys.clone()) },
                 };
-                return Read { id, era, snapshot, lookup: Lookup::Scan(Scan { bulk: true, ..scan }) }.into();
+                return Read {
+                    id,
+                    era,
+                    timeline,
+                    snapshot,
+                    lookup: Lookup::Scan(Scan { bulk: true, ..scan }),
+                }
+                .into();
             }
             Want::Changes(Gap { keys, from, through }) => {
                 Question::Changes { keys: keys.ranges().to_vec(), from: from.clone(), through: *through }
             }
             Want::Digest { keys, since } => Question::Digest { keys: keys.clone(), since: *since },
         };
-        Probe { id, era, snapshot, question }.into()
+        Probe { id, era, timeline, snapshot, question }.into()
     }
 }
 
@@ -393,7 +401,7 @@ impl<E: Engine> Copier<E> {
         let id = self.last_id.unwrap_or_else(|| context.random.random::<u64>() >> 1) + 1;
         self.last_id = Some(id);
         self.selector.sent(peer, id, context.now);
-        context.send(peer, request.message(id, store.era()));
+        context.send(peer, request.message(id, store.era(), store.history.timeline));
         request.asked = Some(Asked { id, peer, sent: context.now, timeout: self.timeout, delivery: None });
     }
 

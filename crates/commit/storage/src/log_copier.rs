@@ -128,7 +128,16 @@ impl LogCopier {
             let question = ReadLog { keys: pass.keys.clone(), tables: Tables::All, from: pass.from.clone() };
             let id = context.random.random();
             let question = Question::RowLog(question);
-            context.send(peer, Probe { id, era: store.era(), snapshot: pass.through, question });
+            context.send(
+                peer,
+                Probe {
+                    id,
+                    era: store.era(),
+                    timeline: store.history.timeline,
+                    snapshot: pass.through,
+                    question,
+                },
+            );
             pass.asked = Some(Asked { id, peer, until: now + self.timeout, page: None });
         }
         Ok((self.pass.insert(pass).asked.as_ref().map_or(now, |asked| asked.until), false))

@@ -179,6 +179,7 @@ impl<E: Engine> Storage<E> {
         let has_begun = self.store.load()?;
         self.store.delete_stray_rows()?;
         if has_begun {
+            self.subscriber.resume_history(self.store.history);
             self.store.assign(&topology)?;
             self.store.holds.load(&mut self.store.engine)?;
         } else if topology.ranges.values().any(|range| range.replicas.contains(&self.me)) {
@@ -349,6 +350,7 @@ impl<E: Engine> Storage<E> {
     }
 
     fn handle(&mut self, event: Event, context: &mut Context) -> Result<()> {
+        self.store.history = self.subscriber.seen().cut();
         match event {
             Event::Batch { through, .. } if self.is_skipping => self.skip_to(through)?,
             Event::Batch { after, through, epochs, .. } if self.store.has_begun() => {
@@ -510,7 +512,7 @@ impl<E: Engine> Storage<E> {
     fn receive_read(
         &mut self,
         node: NodeId,
-        Read { id, era, snapshot, lookup }: Read,
+        Read { id, era, snapshot, lookup, .. }: Read,
         context: &mut Context,
     ) {
         // A peer replica's copy is load that will pass by itself.
@@ -525,6 +527,13 @@ impl<E: Engine> Storage<E> {
 impl<E: Engine> Node for Storage<E> {
     fn receive(&mut self, from: NodeId, message: Message, context: &mut Context) {
         match message {
+            // The asker means other commits by that epoch than we do.
+            Message::Read(read) if self.subscriber.seen().contradicts(read.timeline, read.snapshot) => {
+                context.send(from, ReadReply { id: read.id, answer: Answer::Elsewhere })
+            }
+            Message::Probe(probe) if self.subscriber.seen().contradicts(probe.timeline, probe.snapshot) => {
+                context.send(from, ProbeReply { id: probe.id, finding: None })
+            }
             Message::Read(read) => self.receive_read(from, read, context),
             Message::FromRouter(message) => self.subscriber.receive(from, message, context),
             Message::Hold(hold) => self.store.hold(hold.snapshot, context.now),

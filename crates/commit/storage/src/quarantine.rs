@@ -181,7 +181,16 @@ impl Quarantine {
             (peer, round.epoch, Question::Durable)
         };
         let (id, until) = (context.random.random(), now + self.timeout);
-        context.send(peer, Probe { id, era: store.era(), snapshot, question: question.clone() });
+        context.send(
+            peer,
+            Probe {
+                id,
+                era: store.era(),
+                timeline: subscriber.seen().timeline(),
+                snapshot,
+                question: question.clone(),
+            },
+        );
         search.asked = Some(Asked { id, peer, question, until, finding: None });
         Step::WaitUntil(until)
     }

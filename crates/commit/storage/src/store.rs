@@ -32,13 +32,17 @@ use crate::version::Version;
 use bytes::Bytes;
 use gaps::Gaps;
 use protocol::{
-    Changes, Epoch, Era, Key, KeyRange, KeySet, NodeId, Operation, TableId, Time, Topology, codec,
+    Changes, CutId, Epoch, Era, Key, KeyRange, KeySet, NodeId, Operation, TableId, Time, Timeline, Topology,
+    codec,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::ControlFlow;
 use std::sync::Arc;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+/// The suffix under which [`Store::history`] is kept beside the applied epoch.
+const HISTORY: &[u8] = b"cut";
 
 /// Whose disk this is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -91,6 +95,8 @@ pub struct Store<E: Engine> {
     pub row_log: RowLog,
     owner: Owner,
     applied: Epoch,
+    /// All that is applied is of the history up to this cut, which may be a later one.
+    pub history: CutId,
     /// What the disk had applied when it was opened. All earlier versions are lost, but for those of holds.
     loaded_at: Epoch,
     held: Arc<KeySet>,
@@ -118,6 +124,7 @@ impl<E: Engine> Store<E> {
             empty_ranges: EmptyRangeCache::new(config.least_empty_range_rows),
             owner,
             applied: Epoch(0),
+            history: CutId::default(),
             loaded_at: Epoch(0),
             held,
             unswept,
@@ -154,6 +161,9 @@ impl<E: Engine> Store<E> {
         self.log = ChangeLog::load(&rows)?;
         self.row_log = RowLog::load(&rows)?;
         self.topology_version = Record::TopologyVersion.read(&[], &rows)?;
+        let of_format_7 =
+            CutId { timeline: Timeline::default().in_era(self.era()), epoch: self.applied, digest: 0 };
+        self.history = Record::Applied.read(HISTORY, &rows)?.unwrap_or(of_format_7);
         let mut replicas = Vec::new();
         rows.scan(&Record::Replica.all(), Walk::default(), |_, value| {
             replicas.push(codec::decode(value));
@@ -556,6 +566,7 @@ impl<E: Engine> Store<E> {
 
     fn commit(&mut self) -> Result<E::Snapshot> {
         Record::Applied.write(&[], &self.applied, &mut self.engine);
+        Record::Applied.write(HISTORY, &self.history, &mut self.engine);
         self.engine.commit()
     }
 

@@ -5,7 +5,7 @@
 
 use protocol::message::probe::{Contents, Finding, Probe, ProbeReply, Question};
 use protocol::{
-    Context, Epoch, Era, Fatal, KeyRange, Message, Node, NodeId, RangeId, Report, Time, Topology, timing,
+    Context, Epoch, Fatal, KeyRange, Message, Node, NodeId, RangeId, Report, Time, Topology, timing,
 };
 use rand::Rng;
 use std::collections::{BTreeMap, VecDeque};
@@ -150,14 +150,15 @@ impl Round {
     }
 
     /// Returns when to ask again, or `None` if all is answered.
-    fn ask(&mut self, era: Era, context: &mut Context) -> Option<Time> {
+    fn ask(&mut self, subscriber: &Subscriber, context: &mut Context) -> Option<Time> {
+        let (era, timeline) = (subscriber.topology().era(), subscriber.seen().timeline());
         self.interviews.retain(|_, interview| !interview.questions.is_empty());
         let now = context.now;
         for (node, interview) in self.interviews.iter_mut().filter(|(_, it)| now >= it.ask_at) {
             let id = *interview.id.get_or_insert_with(|| context.random.random());
             interview.ask_at = now + ASK_AGAIN_AFTER_SILENCE;
             let question = interview.questions[0].1.clone();
-            context.send(*node, Probe { id, era, snapshot: self.verdict.epoch, question });
+            context.send(*node, Probe { id, era, timeline, snapshot: self.verdict.epoch, question });
         }
         self.interviews.values().map(|interview| interview.ask_at).min()
     }
@@ -226,10 +227,7 @@ impl Node for Verifier {
             }
         }
         let deadline = *self.last_progress.get_or_insert(context.now) + ROUND_TIMEOUT;
-        let next = self
-            .round
-            .as_mut()
-            .map_or(Some(deadline), |round| round.ask(self.subscriber.topology().era(), context));
+        let next = self.round.as_mut().map_or(Some(deadline), |round| round.ask(&self.subscriber, context));
         let wake =
             next.filter(|_| context.now < deadline).map(|next| next.min(deadline)).unwrap_or_else(|| {
                 self.end_round(context.now);

@@ -99,6 +99,9 @@ impl Feed {
             session.broken = true;
             return;
         }
+        if !routers.seen.admit_checked(batch.cut) {
+            return;
+        }
         session.credit.note_received(batch.cost_bytes());
         session.credit.sender_is_blocked = batch.exhausted;
         routers.received_bytes += batch.cost_bytes();

@@ -11,16 +11,19 @@
 mod feed;
 mod restarts;
 mod routers;
+mod seen;
 mod session;
 mod snapshots;
 mod subscription;
+
+pub use seen::Seen;
 
 use flow::Latency;
 use protocol::message::cut::Snapshot;
 use protocol::message::stream::{Batch, FromRouter, Progress, RangeReport, Stride, ToRouter};
 use protocol::{
-    Changes, Context, Epoch, Era, Fatal, KeyRange, NodeId, Role, Throttled, Time, Topology, TopologyUpdate,
-    limits, timing,
+    Changes, Context, CutId, Epoch, Era, Fatal, KeyRange, NodeId, Role, Throttled, Time, Topology,
+    TopologyUpdate, limits, timing,
 };
 use rand::seq::IteratorRandom;
 use routers::Routers;
@@ -132,6 +135,20 @@ impl Subscriber {
         if self.saw_lost_commits { Err(Fatal::saw_lost_commits()) } else { Ok(()) }
     }
 
+    pub fn seen(&self) -> &Seen {
+        &self.routers.seen
+    }
+
+    /// Says which history the owner has on its disk.
+    pub fn resume_history(&mut self, cut: CutId) {
+        self.routers.seen.admit_checked(cut);
+    }
+
+    /// For a cut that the owner has got by another way. Returns false if it is of another history, and must be ignored.
+    pub fn admit_cut(&mut self, cut: CutId) -> bool {
+        self.routers.seen.admit_unchecked(cut)
+    }
+
     /// Whether new commits should be refused, because storage is falling behind.
     pub fn throttled(&self) -> &Throttled {
         &self.newest.1
@@ -212,6 +229,8 @@ impl Subscriber {
             FromRouter::Batch(batch) if Era::of(batch.topology_version) < self.topology().era() => {}
             // Reads name the era of our topology, which will soon be the snapshot's. It is then asked for again.
             FromRouter::Snapshot { snapshot, .. } if snapshot.era != self.topology().era() => {}
+            FromRouter::Snapshot { snapshot, .. }
+                if !self.routers.seen.admit(snapshot.timeline, snapshot.epoch) => {}
             FromRouter::Batch(batch) => self.receive_batch(batch, context),
             FromRouter::Trimmed { session, after } => {
                 self.subscriptions.values_mut().for_each(|subscription| subscription.trimmed(session, after));
@@ -284,6 +303,13 @@ impl Subscriber {
     /// If an earlier update was lost, the next batch names a version that we lack, and its session starts again.
     fn learn(&mut self, update: TopologyUpdate) {
         let Some(topology) = update.apply(self.topology()) else { return };
+        // If we have been streamed under our topology, we keep to its history. A mere seed may be replaced.
+        let known = self.topology();
+        if known.contradicts(topology.version, topology.since, topology.generation)
+            && self.seen().cut().epoch >= known.since
+        {
+            return;
+        }
         let previous = std::mem::replace(&mut self.routers.topology, topology.clone());
         assert!(
             previous.version < topology.version,

@@ -1,6 +1,6 @@
 //! What all of a subscriber's streams share: which routers there are, and the numbering of sessions.
 
-use crate::Config;
+use crate::{Config, Seen};
 use protocol::message::stream::ToRouter;
 use protocol::{Context, NodeId, Topology};
 use rand::Rng;
@@ -9,6 +9,7 @@ use std::sync::Arc;
 pub struct Routers {
     pub config: Config,
     pub topology: Arc<Topology>,
+    pub seen: Seen,
     /// Sessions to be closed at the end of this turn.
     farewells: Vec<(NodeId, u64)>,
     pub switches: u64,
@@ -18,7 +19,15 @@ pub struct Routers {
 
 impl Routers {
     pub fn new(topology: Arc<Topology>, config: Config) -> Routers {
-        Routers { config, topology, farewells: Vec::new(), switches: 0, gaps: 0, received_bytes: 0 }
+        Routers {
+            config,
+            topology,
+            seen: Seen::default(),
+            farewells: Vec::new(),
+            switches: 0,
+            gaps: 0,
+            received_bytes: 0,
+        }
     }
 
     pub fn all(&self) -> impl Iterator<Item = NodeId> {

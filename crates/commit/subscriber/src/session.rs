@@ -41,6 +41,7 @@ impl Session {
                 may_replay: self.may_replay,
                 topology_version: routers.topology.version,
                 stride,
+                seen: routers.seen.cut(),
             };
             context.send(self.router, ToRouter::Subscribe(subscribe));
         }

@@ -359,7 +359,8 @@ impl Database {
         timeout: Duration,
     ) -> Receiver<Option<Finding>> {
         self.request(|parts, sender| {
-            let snapshot = (parts.stream.topology().era(), snapshot);
+            let snapshot =
+                (parts.stream.topology().era(), parts.stream.subscriber.seen().timeline(), snapshot);
             parts.questions.ask(node, snapshot, question, timeout, sender)
         })
     }
@@ -552,6 +553,7 @@ impl Node for Database {
         parts.now = context.now;
         parts.waker.get_or_insert_with(|| context.waker.clone());
         parts.stream.advance(&mut parts.attempts, context);
+        parts.reads.timeline = parts.stream.subscriber.seen().timeline();
         let present = parts.stream.present(context.now).unwrap_or_default();
         let early_deadline = parts.attempts.early_deadline(present, config);
         if let Some(present) = parts.stream.position() {

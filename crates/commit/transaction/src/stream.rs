@@ -128,6 +128,9 @@ impl Stream {
 
     /// Takes a committed cut from the proxy.
     pub fn hear_cut(&mut self, cut: Arc<Cut>, attempts: &mut Attempts, checkers: &mut Checkers, now: Time) {
+        if !self.subscriber.admit_cut(cut.id()) {
+            return;
+        }
         if let Some((last, _)) = &self.last_cut {
             if cut.epoch <= last.epoch {
                 return;

@@ -1,6 +1,7 @@
 //! What an operator sees. It only asks nodes how they are, so the cluster never depends on it.
 
 mod activity;
+mod losses;
 mod metrics;
 mod monitor;
 mod server;

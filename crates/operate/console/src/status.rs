@@ -1,6 +1,7 @@
 //! The cluster at one moment, and what is wrong with it.
 
 use crate::Monitor;
+use crate::losses::losses;
 use crate::monitor::{State, Word};
 use crate::warnings::warnings;
 use protocol::{ClusterVersion, Epoch, NodeId, REPLICAS, Report, Role, Topology};
@@ -21,6 +22,8 @@ pub struct Status {
     /// Every group and range has all its replicas, caught up.
     pub healthy: bool,
     pub problems: Vec<String>,
+    /// Those of the problems which say that commits have been forgotten. Only an operator can end them.
+    pub losses: Vec<String>,
     /// The machines that their hosts starve, the worst first. They are slow, but not unhealthy.
     pub starved: Vec<String>,
     /// Disks that are filling up, long snapshots, slots that are behind, maintenance and unfinished upgrades.
@@ -93,7 +96,8 @@ impl Monitor {
         let topology = &state.topology;
         let mut processes: BTreeMap<_, _> =
             topology.nodes.keys().map(|&it| (it, process(&state, it))).collect();
-        let mut problems = Vec::new();
+        let losses = losses(&processes);
+        let mut problems = losses.clone();
         for (name, replicas) in groups(topology) {
             for node in replicas {
                 processes.entry(*node).and_modify(|process| process.group = Some(name.clone()));
@@ -127,6 +131,7 @@ impl Monitor {
         Status {
             healthy: problems.is_empty(),
             problems,
+            losses,
             starved: starved(&state),
             warnings: warnings(topology, epoch.unwrap_or_default(), &processes),
             console: None,

@@ -163,6 +163,7 @@ mod tests {
             previous: Epoch(0),
             epoch: Epoch(epoch),
             era: Default::default(),
+            link: Default::default(),
             generation: Default::default(),
             positions: (0..).map(JournalId).zip(indexes.map(|index| Position { index, term: 1 })).collect(),
             schema_changed: Epoch(0),

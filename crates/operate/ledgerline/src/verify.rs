@@ -11,6 +11,8 @@ pub fn run(directory: &Directory) -> Result<()> {
     let endpoint = Endpoint::visitor(directory.running()?.site.access()?);
     let verdict = status::observe(directory, async |monitor| {
         status::ensure_running(monitor).await?;
+        let losses = monitor.status().losses;
+        ensure!(losses.is_empty(), "{}", losses.join("\n"));
         let (sender, verdict) = tokio::sync::oneshot::channel();
         let verifier = Verifier::new(monitor.topology(), |verdict| drop(sender.send(verdict)));
         tokio::select! {

@@ -87,7 +87,13 @@ impl Node for Inspector {
                 self.asked += 1;
                 Some((
                     node,
-                    Read { id: self.asked, era: Default::default(), snapshot, lookup: Lookup::Scan(scan) },
+                    Read {
+                        id: self.asked,
+                        era: Default::default(),
+                        timeline: self.oracle.borrow().newest_timeline(),
+                        snapshot,
+                        lookup: Lookup::Scan(scan),
+                    },
                 ))
             });
             let Some((node, read)) = question else { return Ok(Time::NEVER) };

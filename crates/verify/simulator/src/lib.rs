@@ -27,6 +27,7 @@ mod nonsense;
 mod oracle;
 mod plan;
 mod run;
+mod second_history;
 mod sessions;
 mod switches;
 mod trace;

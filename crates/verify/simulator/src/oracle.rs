@@ -29,7 +29,7 @@ use protocol::message::stream::{Batch, FromRouter, ToRouter};
 use protocol::reduce::{Reducer, Reduction};
 use protocol::{
     AttemptId, Changes, Epoch, HashMap, HashSet, JournalId, Key, KeyRange, Message, NodeId, Operation,
-    Position, Topology, TransactionId,
+    Position, Timeline, Topology, TransactionId,
 };
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -84,6 +84,14 @@ impl Oracle {
 
     pub fn topology(&self) -> &Arc<Topology> {
         &self.order.topology
+    }
+
+    pub fn newest_timeline(&self) -> Timeline {
+        self.order.newest_cut().map(|cut| cut.id().timeline).unwrap_or_default()
+    }
+
+    pub fn covered(&self, journal: JournalId) -> Position {
+        self.order.newest_cut().map(|cut| cut.position(journal)).unwrap_or_default()
     }
 
     pub fn newest_epoch(&self) -> Epoch {
@@ -144,6 +152,9 @@ impl Oracle {
                 };
                 let copies = load.ranges.iter().map(|range| &range.keys).filter(is_joining);
                 self.finished_copies.extend(copies.map(|keys| (from, keys.clone())));
+            }
+            Message::ToSequencer(protocol::message::cut::ToSequencer::Alarm(losses)) => {
+                panic!("false alarm: {from} believes in {losses:?}")
             }
             Message::Read(read) => _ = self.reads.insert((from, read.id), read.clone()),
             Message::ReadReply(reply) => self.check_answer(from, &self.reads[&(to, reply.id)], &reply.answer),

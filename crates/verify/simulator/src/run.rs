@@ -58,6 +58,8 @@ pub enum Scenario {
     CutLink,
     /// The same limit when a switch is killed, paused or cut, and when it is back
     LostSwitch,
+    /// Disks are restored from images of different moments: the cluster must stop, and show no part of a transaction
+    SecondHistory,
     /// Garbled messages, which no node may panic at
     Nonsense,
     /// Garbled SQL, which must get rows or an SQLSTATE
@@ -88,6 +90,7 @@ pub fn simulate(scenario: Scenario, seed: u64, verbosity: Verbosity) -> Result<S
                 Scenario::Failover => run.fail_over(),
                 Scenario::CutLink => run.go_around(),
                 Scenario::LostSwitch => run.do_without_a_switch(),
+                Scenario::SecondHistory => run.forget_commits(),
                 Scenario::Nonsense => run.talk_nonsense(),
                 Scenario::Twins => run.question_twins(),
                 Scenario::Gibberish => run.talk_gibberish(),
@@ -142,6 +145,7 @@ impl Run {
                 // SQL scans all buckets at once. Two such scans still overflow a shrunken queue.
                 plan.settings.storage.most_queued_disk_reads += protocol::BUCKETS;
             }
+            Scenario::SecondHistory => plan.settings = crate::second_history::settings(),
             Scenario::Gibberish | Scenario::Twins => plan = Plan::ordinary(),
             // A storm's ranges fit in one page, and only a range of many pages is copied as a file.
             Scenario::Storm if seed % 8 == 7 => {

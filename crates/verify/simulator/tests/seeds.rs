@@ -119,6 +119,11 @@ fn commits_resume_within_a_second_of_any_one_lost_switch() {
 }
 
 #[test]
+fn a_second_history_stops_the_cluster() {
+    check(Scenario::SecondHistory, 0..40);
+}
+
+#[test]
 fn no_node_panics_at_nonsense() {
     check(Scenario::Nonsense, 0..60);
 }

@@ -48,8 +48,7 @@ impl Appended {
         }
         // In a later term, another leader may have put another entry at this index.
         let is_ours = covered.term == self.position.term;
-        let is_first_to_cover =
-            cut.previous == last.epoch && last.position(self.journal).index < self.position.index;
+        let is_first_to_cover = cut.follows(last) && last.position(self.journal).index < self.position.index;
         let is_in_time = cut.epoch <= self.deadline && cut.generation == self.generation;
         if is_ours && is_first_to_cover && is_in_time { Verdict::Committed } else { Verdict::Unclear }
     }

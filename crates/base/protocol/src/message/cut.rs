@@ -1,10 +1,13 @@
 //! Between the sequencer and those who talk to it: routers, the replicas of journals, and gateways' proxies.
 
+pub use super::losses::Losses;
+
 use super::replication::Incarnation;
 use super::stream::Progress;
 use super::tail::Trim;
 use crate::{
-    Difference, Epoch, Era, Generation, JournalId, KeyRange, NodeId, Position, Throttled, Topology, timing,
+    CutId, Difference, Epoch, Era, Generation, JournalId, KeyRange, Link, NodeId, Position, Throttled,
+    Timeline, Topology, timing,
 };
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -27,6 +30,7 @@ pub struct Cut {
     pub throttled: Throttled,
     /// Nobody is expected to ask for the epochs up to here.
     pub unwanted: Epoch,
+    pub link: Link,
 }
 
 /// What a reader needs to know of a cut.
@@ -38,6 +42,7 @@ pub struct Snapshot {
     pub generation: Generation,
     /// See [`Cut::schema_changed`]. Whoever has streamed this far knows the snapshot's schema.
     pub schema_changed: Epoch,
+    pub timeline: Timeline,
 }
 
 impl Snapshot {
@@ -53,7 +58,16 @@ impl Cut {
 
     pub fn snapshot(&self) -> Snapshot {
         let Cut { era, epoch, generation, schema_changed, .. } = *self;
-        Snapshot { era, epoch, generation, schema_changed }
+        Snapshot { era, epoch, generation, schema_changed, timeline: self.id().timeline }
+    }
+
+    pub fn id(&self) -> CutId {
+        CutId { timeline: self.link.timeline.in_era(self.era), epoch: self.epoch, digest: self.link.digest }
+    }
+
+    /// Whether this is the very next cut after `last`, in the same history.
+    pub fn follows(&self, last: &Cut) -> bool {
+        self.previous == last.epoch && self.link.previous_digest == last.link.digest
     }
 
     pub fn position(&self, journal: JournalId) -> Position {
@@ -82,6 +96,12 @@ pub struct Holdings {
     pub changes_schema: bool,
     /// What its subscribers have said since the last time.
     pub progress: Vec<(NodeId, Progress)>,
+    /// The newest cut that it has. All else counts only if the sequencer has that too.
+    pub seen: CutId,
+    /// The cuts that its subscribers have shown since the last time, and that it does not know.
+    pub unknown_cuts: Vec<(NodeId, CutId)>,
+    /// Indexes that the cuts up to `seen` cover, and that their journals say they lack.
+    pub forgotten: Vec<(JournalId, u64)>,
 }
 
 /// What one replica knows. A router or a proxy puts a snapshot together from a majority of these.
@@ -101,13 +121,17 @@ pub struct ReadIndex {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ToSequencer {
-    /// Asks where to start.
-    Join,
-    Holdings(Holdings),
+    /// Asks where to start. `seen` is the newest cut that the router has ever had.
+    Join {
+        seen: CutId,
+    },
+    Holdings(Box<Holdings>),
     /// From a replica of `journal`: its log is committed up to `position`.
     Committed {
         journal: JournalId,
         position: Position,
+        /// The last entry before those of the term of `position`, or else the last that has been trimmed.
+        term_follows: Position,
         /// That of the sequencer's leader as the sender knows it. A newer leader makes itself known.
         sequencer_term: u64,
     },
@@ -123,6 +147,10 @@ pub enum ToSequencer {
     Propose(Arc<Topology>),
     /// Sent to every replica a few times a second, so that each goes on pushing cuts.
     Listen,
+    /// From a replica of a journal or of the sequencer. See [`crate::CutsSeen`].
+    Seen([CutId; 2]),
+    /// Between the sequencer's replicas.
+    Alarm(Losses),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -136,6 +164,8 @@ pub enum FromSequencer {
     Start {
         cut: Arc<Cut>,
         topology: Arc<Topology>,
+        /// Those up to the cut, oldest first.
+        timelines: Vec<Timeline>,
     },
     /// Pushed by each replica, as soon as it knows that the cut is committed.
     Cut(Arc<Cut>),

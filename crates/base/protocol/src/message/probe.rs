@@ -1,7 +1,7 @@
 //! Between a storage replica and whoever compares or copies replicas, or reads their logs.
 
 use super::row_log::{LogPage, ReadLog};
-use crate::{Epoch, Era, Key, KeyRange};
+use crate::{Epoch, Era, Key, KeyRange, Timeline};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 pub struct Probe {
     pub id: u64,
     pub era: Era,
+    pub timeline: Timeline,
     pub snapshot: Epoch,
     pub question: Question,
 }

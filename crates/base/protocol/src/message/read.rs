@@ -3,7 +3,7 @@
 use super::probe::LogPosition;
 use crate::reduce::{Group, Reduction};
 use crate::row::Filter;
-use crate::{Epoch, Era, Key, KeyRange, TableId};
+use crate::{Epoch, Era, Key, KeyRange, TableId, Timeline};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -14,6 +14,8 @@ pub struct Read {
     pub id: u64,
     /// That of the sender's topology. A replica that is in another has nothing to say.
     pub era: Era,
+    /// The newest that the sender knows. A replica with another history has nothing to say either.
+    pub timeline: Timeline,
     pub snapshot: Epoch,
     pub lookup: Lookup,
 }

@@ -2,7 +2,7 @@
 
 use super::Credit;
 use super::cut::Snapshot;
-use crate::{Changes, Epoch, KeyRange, Throttled, Topology, TopologyUpdate};
+use crate::{Changes, CutId, Epoch, KeyRange, Throttled, Topology, TopologyUpdate};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use std::time::Duration;
@@ -32,6 +32,8 @@ pub struct Subscribe {
     /// If the router's topology is newer, it sends that before any batch.
     pub topology_version: u64,
     pub stride: Stride,
+    /// The newest cut that the subscriber knows of. A router of another history sends it no batch.
+    pub seen: CutId,
 }
 
 /// How often a subscriber wants a batch: whenever the stream enters a new run of this many epochs. The runs are the
@@ -72,6 +74,8 @@ pub struct Batch {
     pub throttled: Throttled,
     /// The session has no credit left. A router may allow a smaller window than was asked for.
     pub exhausted: bool,
+    /// The history that this is part of: a cut that is no older than anything in the batch.
+    pub cut: CutId,
 }
 
 impl Batch {

@@ -6,7 +6,7 @@
 
 use super::Credit;
 use super::append::Entry;
-use crate::{Epoch, JournalId, KeyRange, NodeId, Position, TopologyUpdate};
+use crate::{CutId, Epoch, JournalId, KeyRange, NodeId, Position, TopologyUpdate};
 use serde::{Deserialize, Serialize};
 
 /// All that a stretch of a journal holds for one key range.
@@ -51,6 +51,10 @@ pub struct Tail {
     /// No cut up to this epoch covers anything past `after`. So an entry whose deadline is no later
     /// is void, and is left out. That way a backlog which has made entries late also clears quickly.
     pub passed: Epoch,
+    /// The journal's position in the router's newest cut. A leader that lacks it sends no slice.
+    pub covered: Position,
+    /// The last entry that the router holds and knows to be committed. The same goes for that.
+    pub settled: Position,
     /// In [`Slice::cost_bytes`].
     pub credit: Credit,
 }
@@ -86,8 +90,8 @@ pub enum ToJournal {
     Notice {
         topology_version: u64,
         trim: Trim,
-        /// An epoch that has been cut. An entry whose deadline is no later can never commit now.
-        epoch: Epoch,
+        /// The router's newest. An entry whose deadline is no later can never commit now.
+        cut: CutId,
     },
     Topology(TopologyUpdate),
 }
@@ -117,6 +121,12 @@ pub enum FromJournal {
     /// A journal has no stream to tell it of changes. So it asks a router that seems to know more.
     GetTopology {
         known: u64,
+    },
+    /// The answer to a `Tail` whose `covered` position, at this index, the journal is sure to have lost.
+    Forgotten {
+        journal: JournalId,
+        session: u64,
+        index: u64,
     },
 }
 

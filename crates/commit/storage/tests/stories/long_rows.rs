@@ -25,7 +25,10 @@ fn the_rows_that_a_deletion_finds_are_logged_in_bounded_parts_and_all_of_them() 
     while from.epoch == epoch {
         let keys = KeySet::from_iter([KeyRange::all()]);
         let question = Question::RowLog(ReadLog { keys, tables: Tables::All, from });
-        world.send(0, Probe { id: 0, era: Default::default(), snapshot: epoch, question });
+        world.send(
+            0,
+            Probe { id: 0, era: Default::default(), timeline: Default::default(), snapshot: epoch, question },
+        );
         let Message::ProbeReply(reply) = world.reply() else { panic!("not a reply to a probe") };
         let Some(Finding::RowLog(page)) = reply.finding else { panic!("not a page of the log") };
         logged += page.changes.iter().map(|(_, changes)| changes.iter().count()).sum::<usize>();
@@ -55,7 +58,16 @@ fn a_bulk_page_with_a_huge_row_is_not_sent_again_while_it_travels() {
     let snapshot = world.commit([(1, Long(2 << 20))]);
     let lookup = Lookup::Scan(Scan { bulk: true, ..crate::scan(1, 2) });
     for _ in 0..3 {
-        world.send(0, Read { id: 1, era: Default::default(), snapshot, lookup: lookup.clone() });
+        world.send(
+            0,
+            Read {
+                id: 1,
+                era: Default::default(),
+                timeline: Default::default(),
+                snapshot,
+                lookup: lookup.clone(),
+            },
+        );
         world.run_millis(100);
     }
     assert_eq!(world.metric(0, "storage_long_scans_total"), 1);

@@ -95,7 +95,13 @@ fn a_point_read_overtakes_a_long_scan() {
     let (mut world, _) = stocked();
     world.send(
         0,
-        Read { id: 1, era: Default::default(), snapshot: world.epoch, lookup: Lookup::Scan(scan(0, 100)) },
+        Read {
+            id: 1,
+            era: Default::default(),
+            timeline: Default::default(),
+            snapshot: world.epoch,
+            lookup: Lookup::Scan(scan(0, 100)),
+        },
     );
     assert_eq!(world.get(0, world.epoch, 1), "1000");
     let Message::ReadReply(reply) = world.reply() else { panic!("not a reply to a read") };
@@ -111,11 +117,21 @@ fn a_short_scan_overtakes_a_bulk_one_of_the_same_size() {
         Read {
             id: 1,
             era: Default::default(),
+            timeline: Default::default(),
             snapshot,
             lookup: Lookup::Scan(Scan { bulk: true, ..scan(0, 1) }),
         },
     );
-    world.send(0, Read { id: 2, era: Default::default(), snapshot, lookup: Lookup::Scan(scan(1, 2)) });
+    world.send(
+        0,
+        Read {
+            id: 2,
+            era: Default::default(),
+            timeline: Default::default(),
+            snapshot,
+            lookup: Lookup::Scan(scan(1, 2)),
+        },
+    );
     assert!(matches!(world.reply(), Message::ReadReply(reply) if reply.id == 2));
     assert!(matches!(world.reply(), Message::ReadReply(reply) if reply.id == 1));
 }
@@ -123,8 +139,13 @@ fn a_short_scan_overtakes_a_bulk_one_of_the_same_size() {
 #[test]
 fn a_long_scan_that_is_asked_for_again_is_done_once() {
     let (mut world, _) = stocked();
-    let read =
-        Read { id: 1, era: Default::default(), snapshot: world.epoch, lookup: Lookup::Scan(scan(0, 100)) };
+    let read = Read {
+        id: 1,
+        era: Default::default(),
+        timeline: Default::default(),
+        snapshot: world.epoch,
+        lookup: Lookup::Scan(scan(0, 100)),
+    };
     (0..3).for_each(|_| world.send(0, read.clone()));
     world.reply();
     assert_eq!(world.metric(0, "storage_long_scans_total"), 1);
@@ -185,7 +206,16 @@ fn reads_that_the_disk_cannot_keep_up_with_are_sent_elsewhere() {
         let snapshot = world.commit([(1, Add(1))]);
         world.run_millis(20);
         (0..8).for_each(|id| {
-            world.send(0, Read { id, era: Default::default(), snapshot, lookup: Lookup::Key(key(id as u16)) })
+            world.send(
+                0,
+                Read {
+                    id,
+                    era: Default::default(),
+                    timeline: Default::default(),
+                    snapshot,
+                    lookup: Lookup::Key(key(id as u16)),
+                },
+            )
         });
         let is_refusal =
             |reply| matches!(reply, Message::ReadReply(it) if matches!(it.answer, Answer::Elsewhere));

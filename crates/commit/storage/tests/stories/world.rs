@@ -336,6 +336,7 @@ impl World {
                 .collect();
             send(FromRouter::Topology(TopologyUpdate::Whole(self.topology.clone())));
             send(FromRouter::Batch(Batch {
+                cut: Default::default(),
                 skipped_bytes: 0,
                 session,
                 after,
@@ -363,7 +364,10 @@ impl World {
     }
 
     fn send_read(&mut self, number: u64, snapshot: Epoch, lookup: Lookup) {
-        self.send(number, Read { id: 0, era: self.topology.era(), snapshot, lookup });
+        self.send(
+            number,
+            Read { id: 0, era: self.topology.era(), timeline: Default::default(), snapshot, lookup },
+        );
     }
 
     /// For a read that may meet damage, and then gets no answer.

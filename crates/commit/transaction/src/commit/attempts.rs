@@ -542,6 +542,7 @@ mod tests {
             previous: Epoch(previous),
             epoch: Epoch(epoch),
             era: Default::default(),
+            link: Default::default(),
             generation: Generation(1),
             positions: vec![(JOURNAL, position)],
             schema_changed: Epoch(0),

@@ -15,7 +15,8 @@ use crate::{Config, Error, Result};
 use flow::{Backoff, ReplicaSelector};
 use protocol::message::read::{Answer, Lookup, Read, ReadReply, Scan};
 use protocol::{
-    Context, Epoch, HashMap, KeyRange, NodeId, RangeId, RangeSpec, Role, Time, Topology, limits, timing,
+    Context, Epoch, HashMap, KeyRange, NodeId, RangeId, RangeSpec, Role, Time, Timeline, Topology, limits,
+    timing,
 };
 use rand::Rng;
 use smallvec::SmallVec;
@@ -61,6 +62,8 @@ pub struct Reads {
     /// Oldest first. Beyond the most, only those of the oldest snapshots in use are kept.
     topologies: VecDeque<Arc<Topology>>,
     last_id: u64,
+    /// The newest that the gateway has heard of. Every read names it.
+    pub timeline: Timeline,
     /// Drawn afresh in each turn.
     shuffle: u64,
     sent: u64,
@@ -408,7 +411,13 @@ impl Reads {
         let Some(node) = preferred.or_else(|| self.selector.choose(&replicas, now)) else { return };
         context.send(
             node,
-            Read { id, era: topology.era(), snapshot: read.snapshot, lookup: read.lookup.clone() },
+            Read {
+                id,
+                era: topology.era(),
+                timeline: self.timeline,
+                snapshot: read.snapshot,
+                lookup: read.lookup.clone(),
+            },
         );
         self.selector.sent(node, id, now);
         self.sent += 1;
@@ -421,8 +430,16 @@ impl Reads {
             let lookup = Lookup::Scan(Scan::whole(KeyRange::only(first_key)));
             self.last_id += 1;
             self.selector.probed(other, self.last_id, now);
-            context
-                .send(other, Read { id: self.last_id, era: topology.era(), snapshot: read.snapshot, lookup });
+            context.send(
+                other,
+                Read {
+                    id: self.last_id,
+                    era: topology.era(),
+                    timeline: self.timeline,
+                    snapshot: read.snapshot,
+                    lookup,
+                },
+            );
         }
         let Pending { asks, first_choice, .. } = self.pending.get_mut(&id).expect("found above");
         if first_choice.is_none() {
@@ -452,8 +469,16 @@ impl Reads {
                 self.trials.drain(..self.trials.len().saturating_sub(limits::SHORT_QUEUE - 1));
                 self.trials.push_back((self.last_id, id, inflow.clone()));
                 let lookup = Lookup::Size(KeyRange::only(piece_for(lookup, topology).0.start.clone()));
-                context
-                    .send(node, Read { id: self.last_id, era: topology.era(), snapshot: *snapshot, lookup });
+                context.send(
+                    node,
+                    Read {
+                        id: self.last_id,
+                        era: topology.era(),
+                        timeline: self.timeline,
+                        snapshot: *snapshot,
+                        lookup,
+                    },
+                );
             }
             standing == Standing::Fit
         });

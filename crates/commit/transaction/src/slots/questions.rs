@@ -2,7 +2,7 @@
 
 use crate::oneshot::Sender;
 use protocol::message::probe::{Finding, Probe, ProbeReply, Question};
-use protocol::{Context, Epoch, Era, Message, NodeId, Time};
+use protocol::{Context, Epoch, Era, Message, NodeId, Time, Timeline};
 use rand::seq::IndexedRandom;
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -33,13 +33,13 @@ impl Questions {
     pub fn ask(
         &mut self,
         node: NodeId,
-        (era, snapshot): (Era, Epoch),
+        (era, timeline, snapshot): (Era, Timeline, Epoch),
         question: Question,
         timeout: Duration,
         sender: Sender<Option<Finding>>,
     ) {
         self.last_id += 1;
-        self.tell_any(vec![node], Probe { id: self.last_id, era, snapshot, question }.into());
+        self.tell_any(vec![node], Probe { id: self.last_id, era, timeline, snapshot, question }.into());
         self.open.insert(self.last_id, Open { node, timeout, deadline: None, sender });
     }
 

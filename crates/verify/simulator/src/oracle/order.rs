@@ -52,6 +52,10 @@ impl Order {
         order
     }
 
+    pub fn newest_cut(&self) -> Option<&Arc<Cut>> {
+        self.cuts.values().next_back()
+    }
+
     pub fn newest_epoch(&self) -> Epoch {
         self.newest
     }

@@ -38,6 +38,7 @@ impl TryFrom<v7::Cut> for Cut {
             topology: old.topology.map(Difference::try_from).transpose()?.map(Arc::new),
             throttled: Throttled::new(each(old.throttled.unwrap_or_default(), KeyRange::from)),
             unwanted: Epoch(old.unwanted),
+            link: Default::default(),
         })
     }
 }
