@@ -131,14 +131,16 @@ fn a_wait_for_a_change_of_a_sequence_can_end_in_a_deadlock() {
 
 #[test]
 fn a_change_that_has_lost_its_lock_does_not_commit_behind_a_later_number() {
-    let mut world = World::new();
-    let (mut admin, mut clerk) = (world.set_up(NUMBERS), world.connect());
-    world.ask(&mut admin, "BEGIN; ALTER SEQUENCE s INCREMENT 1");
-    world.cluster.restart(protocol::Role::Checker);
-    world.cluster.block_on(clerk.wait(500));
-    assert_eq!(world.ask(&mut clerk, "SELECT nextval('s')"), "1");
-    assert_eq!(world.ask(&mut admin, "COMMIT"), "ERROR 40001");
-    assert_eq!(world.ask(&mut clerk, "SELECT nextval('s')"), "2");
+    for schema in [NUMBERS, BLOCKS] {
+        let mut world = World::new();
+        let (mut admin, mut clerk) = (world.set_up(schema), world.connect());
+        world.ask(&mut admin, "BEGIN; ALTER SEQUENCE s INCREMENT 1");
+        world.cluster.restart(protocol::Role::Checker);
+        world.cluster.block_on(clerk.wait(500));
+        assert_eq!(world.ask(&mut clerk, "SELECT nextval('s')"), "1");
+        assert_eq!(world.ask(&mut admin, "COMMIT"), "ERROR 40001");
+        assert_eq!(world.ask(&mut clerk, "SELECT nextval('s')"), "2");
+    }
 }
 
 #[test]
@@ -321,20 +323,22 @@ fn a_second_run_sets_the_incarnation_that_it_has_made_itself() {
 /// Its position is deleted in the background, and must not then be taken for one that has never been used.
 #[test]
 fn an_older_transaction_does_not_start_again_once_a_position_is_deleted() {
-    for (change, statement, answer) in [
-        ("ALTER SEQUENCE s INCREMENT 10", "SELECT nextval('s')", "15"),
-        ("ALTER SEQUENCE s INCREMENT 10", "SELECT last_value FROM s", "5"),
-        ("ALTER SEQUENCE s RESTART 70", "SELECT setval('s', 80), nextval('s')", "80 | 81"),
-        ("DROP SEQUENCE s", "SELECT nextval('s')", "ERROR 40001"),
-        ("DROP SEQUENCE s", "SELECT last_value FROM s", "5"),
-    ] {
-        for opening in ["SELECT n FROM t", "CREATE TABLE other ()"] {
-            let mut world = World::new();
-            let mut changer = world.set_up(&format!("{NUMBERS}; SELECT setval('s', 5)"));
-            let mut older = world.set_up(&format!("BEGIN; {opening}"));
-            world.ask(&mut changer, change);
-            world.tidy(&[&changer], 1);
-            assert_eq!(world.ask(&mut older, statement), answer, "{opening}, {change}");
+    for schema in [NUMBERS, BLOCKS] {
+        for (change, statement, answer) in [
+            ("ALTER SEQUENCE s INCREMENT 10", "SELECT nextval('s')", "15"),
+            ("ALTER SEQUENCE s INCREMENT 10", "SELECT last_value FROM s", "5"),
+            ("ALTER SEQUENCE s RESTART 70", "SELECT setval('s', 80), nextval('s')", "80 | 81"),
+            ("DROP SEQUENCE s", "SELECT nextval('s')", "ERROR 40001"),
+            ("DROP SEQUENCE s", "SELECT last_value FROM s", "5"),
+        ] {
+            for opening in ["SELECT n FROM t", "CREATE TABLE other ()"] {
+                let mut world = World::new();
+                let mut changer = world.set_up(&format!("{schema}; SELECT setval('s', 5)"));
+                let mut older = world.set_up(&format!("BEGIN; {opening}"));
+                world.ask(&mut changer, change);
+                world.tidy(&[&changer], 1);
+                assert_eq!(world.ask(&mut older, statement), answer, "{opening}, {change}");
+            }
         }
     }
 }

@@ -7,7 +7,7 @@ use futures_util::future::{join_all, select};
 use protocol::{Node, Role};
 
 use crate::support::story::tell;
-use crate::support::{Connection, World};
+use crate::support::{Connection, Transcript, World};
 
 const TABLES: &str = "CREATE SEQUENCE s; CREATE TABLE t (id bigint PRIMARY KEY DEFAULT nextval('s'), n int);
     CREATE TABLE wallets (id int PRIMARY KEY); INSERT INTO wallets VALUES (1)";
@@ -111,6 +111,17 @@ fn many_numbers_take_few_requests() {
         assert!(!world.ask(&mut gateway, statement).contains("ERROR"), "{statement}");
         assert_eq!(requests(&gateway) - before, expected, "{statement}");
     }
+}
+
+#[test]
+fn a_copy_takes_one_batch_for_each_piece_of_data() {
+    let (mut world, mut gateway) = well_supplied();
+    let (mut client, before) = (Transcript::default(), requests(&gateway));
+    client.copy_input = vec!["7\n".repeat(127).into(); 10];
+    world.cluster.block_on(gateway.session.simple("COPY t (n) FROM STDIN", &mut client)).unwrap();
+    // The first piece takes batches of 1, 2, 4 … 64.
+    assert_eq!(requests(&gateway) - before, 7 + 9);
+    assert_eq!(world.ask(&mut gateway, "SELECT count(*), max(id) - min(id) + 1 FROM t"), "1270 | 1270");
 }
 
 #[test]

@@ -157,16 +157,20 @@ fn asking_about_ids_that_are_not_yet_in_use_fails_nobody() {
 
 #[test]
 fn gateways_never_draw_the_same_value_from_a_sequence() {
-    let mut world = World::new();
-    world.set_up("CREATE TABLE t (id serial PRIMARY KEY)");
-    let mut connections: Vec<_> = (0..4).map(|_| world.connect()).collect();
-    let insert = "INSERT INTO t SELECT FROM generate_series(1, 3000)";
-    let answers =
-        world.cluster.block_on(join_all(connections.iter_mut().map(|connection| connection.ask(insert))));
-    assert_eq!(answers, ["INSERT 0 3000"; 4]);
-    world.ask(&mut connections[0], "SELECT setval('t_id_seq', 1000000)");
-    for (connection, next) in connections.iter_mut().zip(1_000_001..) {
-        assert!(world.ask(connection, "SELECT nextval('t_id_seq')").parse::<i32>().unwrap() >= next);
+    for cache in [1, 32] {
+        let mut world = World::new();
+        world.set_up(&format!(
+            "CREATE TABLE t (id serial PRIMARY KEY); ALTER SEQUENCE t_id_seq CACHE {cache}"
+        ));
+        let mut connections: Vec<_> = (0..4).map(|_| world.connect()).collect();
+        let insert = "INSERT INTO t SELECT FROM generate_series(1, 3000)";
+        let answers =
+            world.cluster.block_on(join_all(connections.iter_mut().map(|connection| connection.ask(insert))));
+        assert_eq!(answers, ["INSERT 0 3000"; 4]);
+        world.ask(&mut connections[0], "SELECT setval('t_id_seq', 1000000)");
+        for (connection, next) in connections.iter_mut().zip(1_000_001..) {
+            assert!(world.ask(connection, "SELECT nextval('t_id_seq')").parse::<i32>().unwrap() >= next);
+        }
     }
 }
 
