@@ -143,6 +143,7 @@ fn a_number_costs_one_round_trip_and_none_beside_the_snapshot_of_a_lone_insert()
         let mut total = Duration::ZERO;
         for round in 0..200 {
             world.ask(&mut gateway, opening);
+            gateway.session.pause();
             world.cluster.block_on(gateway.wait(3));
             let began = clock.now();
             let answer = world.ask(&mut gateway, &statement.replace('#', &round.to_string()));

@@ -129,6 +129,9 @@ impl Run {
             self.strike(fault, victims, length);
             self.pass(gap);
         }
+        if self.sale.as_ref().is_some_and(|sale| sale.has_serials()) {
+            self.ambush_a_sequence();
+        }
         self.perhaps_ambush();
         let last_repair = self.repairs.iter().map(|(time, _)| *time).max().unwrap_or_default();
         self.pass(last_repair - self.now() + Duration::from_millis(30));

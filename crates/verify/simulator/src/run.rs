@@ -120,7 +120,7 @@ pub struct Run {
     /// The topology whose nodes have been started.
     pub supervised: Arc<Topology>,
     /// `None` if clients use transactions directly, without SQL.
-    sale: Option<Rc<Sale>>,
+    pub sale: Option<Rc<Sale>>,
     gateways_started: u64,
     /// The copies that have been looked for on their disks.
     copies_found: BTreeSet<(NodeId, KeyRange)>,

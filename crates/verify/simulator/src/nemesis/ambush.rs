@@ -2,7 +2,7 @@
 //! that had survived.
 
 use super::{Fault, Wound};
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, metric};
 use crate::disk::Disk;
 use crate::network::Effect;
 use crate::run::Run;
@@ -24,6 +24,21 @@ impl Run {
             14 => self.ambush_one_disk(),
             _ => {}
         }
+    }
+
+    /// Cuts off the busiest owner of sequences together with one gateway, so that neither hears of its successor.
+    pub(super) fn ambush_a_sequence(&mut self) {
+        let (calm, length) = (self.dice.millis(500..=2_000), self.dice.millis(500..=1_500));
+        self.pass(calm);
+        let draws = |id: &NodeId| {
+            self.cluster.world.report(*id).map(|it| metric(&it, "checker_sequence_draws_total"))
+        };
+        let owner = self.cluster.topology().checkers.values().flatten().map(|it| it.node).max_by_key(draws);
+        let victims = Vec::from_iter(owner.into_iter().chain(self.gateways.keys().next().copied()));
+        let others = self.everyone().into_iter().filter(|id| !victims.contains(id)).collect();
+        self.note(format_args!("FAULT {victims:?} are cut off together"));
+        self.sever(victims, others, Effect::Cut, self.now() + length);
+        self.pass(length);
     }
 
     /// Lets trimming rely on as few flushes as it will, and then takes away all that it may.

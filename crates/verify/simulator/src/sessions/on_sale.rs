@@ -125,6 +125,10 @@ impl Sale {
         Sale { speciality: Some(Errand::NumberStubs), ..Sale::default() }
     }
 
+    pub fn has_serials(&self) -> bool {
+        self.speciality == Some(Errand::NumberStubs)
+    }
+
     fn has_loads(&self) -> bool {
         self.speciality == Some(Errand::Load)
     }
@@ -433,16 +437,25 @@ impl Buyer {
 
     async fn say(&mut self, text: &str) -> Result<Rows> {
         self.client.dawdle().await;
+        self.pause_session();
         let result = self.connection.simple(text).await;
         self.client.note(format_args!("{text} => {:?}", result.as_ref().map_err(|error| &error.message)));
         result
     }
 
     async fn send(&mut self, statements: &[(&str, &[i64])]) -> Result<Rows> {
+        self.pause_session();
         let result = self.connection.pipeline(statements).await;
         self.client
             .note(format_args!("{statements:?} => {:?}", result.as_ref().map_err(|error| &error.message)));
         result
+    }
+
+    /// Tells the session that it has waited for its client, as a gateway does. The order of numbers rests on that.
+    fn pause_session(&mut self) {
+        if self.sale.has_serials() {
+            self.connection.session.pause();
+        }
     }
 
     async fn number(&mut self, query: &str) -> Result<Option<i64>> {
