@@ -35,6 +35,8 @@ struct Sequence {
     progress: Option<Progress>,
     /// The position may have been set since the last supply, so `progress` is true only of `turn`.
     is_recalled: bool,
+    /// The stored position of this turn may have been shown as `last_value`, so no number up to it is handed out.
+    shown_turn: u64,
     /// Its asker, its id and what it got.
     latest_draw: Option<(NodeId, u64, Numbers)>,
     before_latest_draw: Option<Progress>,
@@ -92,7 +94,7 @@ impl Sequences {
                 Answer::Done
             }
             Request::Recall { turn } => Answer::Progress(sequence.recall(turn)),
-            Request::Peek { turn } => Answer::Progress(sequence.progress_at(turn)),
+            Request::Peek { turn } => Answer::Progress(sequence.peek(turn)),
         }
     }
 
@@ -147,14 +149,17 @@ impl Sequence {
     }
 
     fn add(&mut self, ticket: u64, turn: u64, before: Progress, numbers: Numbers) {
-        if ticket != self.ticket || turn <= self.turn {
+        if ticket != self.ticket || turn <= self.turn || turn < self.shown_turn {
             return;
         }
         if std::mem::take(&mut self.is_recalled) || self.progress.is_none() {
             self.progress = Some(before);
         }
         (self.turn, self.next_reminder) = (turn, Time::ZERO);
-        if let Some(last) = self.stock.back_mut().filter(|last| last.is_followed_by(numbers)) {
+        if turn == self.shown_turn {
+            // From here on peeks are answered from memory, so they cannot spoil the next supply too.
+            self.progress = Some(Progress { last: numbers.last(), called: true });
+        } else if let Some(last) = self.stock.back_mut().filter(|last| last.is_followed_by(numbers)) {
             last.count = last.count.saturating_add(numbers.count);
         } else if numbers.count > 0 && self.stock.len() < limits::SHORT_LIST {
             self.stock.push_back(numbers);
@@ -170,6 +175,16 @@ impl Sequence {
         (self.turn, self.is_recalled, self.latest_draw) = (turn, true, None);
         self.stock.clear();
         self.progress
+    }
+
+    /// What has been shown never goes back, so the latest draw can no longer be given back.
+    fn peek(&mut self, turn: u64) -> Option<Progress> {
+        self.latest_draw = None;
+        let progress = self.progress_at(turn);
+        if progress.is_none() {
+            self.shown_turn = self.shown_turn.max(turn);
+        }
+        progress
     }
 
     fn progress_at(&self, turn: u64) -> Option<Progress> {
@@ -219,6 +234,22 @@ mod tests {
         sequence.add(7, 1, after(0), Numbers { first: 1, step: 1, count: 10 });
         assert_eq!(sequence.draw(GATEWAY, 3, 99, Time::ZERO), Numbers { first: 5, step: 1, count: 6 });
         assert_eq!(sequence.draw(GATEWAY, 4, 1, Time::ZERO).count, 0);
+    }
+
+    #[test]
+    fn no_number_is_handed_out_below_what_a_peek_has_shown() {
+        let mut sequence = supplied();
+        let numbers = sequence.draw(GATEWAY, 1, 4, Time::ZERO);
+        assert_eq!(sequence.peek(1), Some(after(4)));
+        sequence.take_back(GATEWAY, 1, numbers);
+        assert_eq!(sequence.draw(GATEWAY, 2, 1, Time::ZERO).first, 5);
+
+        sequence.recall(1);
+        assert_eq!(sequence.peek(3), None, "the asker shows the stored position, which is 20");
+        sequence.add(7, 3, after(10), Numbers { first: 11, step: 1, count: 10 });
+        assert_eq!(sequence.peek(4), Some(after(20)));
+        sequence.add(7, 4, after(20), Numbers { first: 21, step: 1, count: 10 });
+        assert_eq!(sequence.draw(GATEWAY, 3, 1, Time::ZERO).first, 21);
     }
 
     #[test]

@@ -193,6 +193,9 @@ impl Transaction {
 
     async fn attempt(&self, validated: bool, voids: u32, may_hurry: bool) -> Result<Fate> {
         let topology = self.database.assigned_topology().await?;
+        if self.state().last_generation.is_some_and(|last| last < topology.generation) {
+            return Err(Error::Conflict(Key::default()));
+        }
         self.check_locks_are_known()?;
         let (fate, asked, transaction) = {
             let mut state = self.state();

@@ -4,7 +4,7 @@
 //! owner, the numbers follow all that had been handed out by then. [`Database::is_current`] decides whether it is.
 
 use crate::oneshot::Sender;
-use crate::{Config, Database, Error, Result};
+use crate::{Config, Database, Error, Result, Transaction};
 use flow::Backoff;
 use protocol::message::check::ToChecker;
 use protocol::message::sequence::{Answer, FromOwner, Request, ToOwner};
@@ -99,6 +99,13 @@ impl Owners {
             open.callers.iter().any(|(_, caller)| !caller.is_abandoned())
         });
         next
+    }
+}
+
+impl Transaction {
+    /// Makes its commit fail with a conflict once the checkers' `generation` has passed.
+    pub fn commit_only_in(&self, generation: Generation) {
+        self.state().last_generation = Some(generation);
     }
 }
 

@@ -14,11 +14,12 @@ mod recall;
 mod succession;
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use catalog::{Object, Oid, Privileges, SEQUENCES, Sequence};
 use futures_util::future::try_join_all;
 use planner::expression::Effect;
-use protocol::{Epoch, HashMap};
+use protocol::{Epoch, HashMap, timing};
 use transaction::Transaction;
 use types::{Error, Field, Type, Value, code};
 
@@ -31,6 +32,7 @@ use crate::context::{Context, SetToDo};
 use crate::failure::Outcome;
 use crate::services::Services;
 
+const LONGEST_STALL: Duration = Duration::from_secs(10);
 const POSITIONS_READ_AT_ONCE: usize = 256;
 
 /// What came of a visit to the stored position.
@@ -151,9 +153,30 @@ async fn next_value(
     // A newer incarnation may have another CACHE.
     let visit = async |present: &Rc<Sequence>| match present.takes_blocks() {
         true => Box::pin(blocks::next(context, transaction, present)).await,
-        false => draws::next(context, transaction, present, drawer).await,
+        false => {
+            // A statement whose own snapshot has yet to come is owed an answer as soon as any other.
+            let draw = async || draws::next(context, transaction, present, drawer).await;
+            outlast_stall(&context.services, !transaction.is_tentative(), draw).await
+        }
     };
     Box::pin(visit_present(context, transaction, sequence, visit)).await
+}
+
+/// If it `may_wait`, tries again after timeouts, so that a stall of some seconds only delays a call.
+async fn outlast_stall<T>(
+    services: &Services,
+    may_wait: bool,
+    work: impl AsyncFn() -> Outcome<T>,
+) -> Outcome<T> {
+    let give_up = services.database.now() + LONGEST_STALL;
+    loop {
+        match work().await {
+            Err(failure) if failure.is_timeout() && may_wait && services.database.now() < give_up => {
+                services.database.sleep(timing::STALL).await;
+            }
+            done => return done,
+        }
+    }
 }
 
 /// Lets the sequence `to`, of a new database, go on from where its original in the template has got.
@@ -299,7 +322,7 @@ async fn set(
             Visit::Closed(successor) => return Ok(Visit::Closed(successor)),
             Visit::Dropped => return Ok(Visit::Dropped),
         };
-        let old = owner::recall(services, sequence, old).await?;
+        let old = owner::recall(services, transaction, sequence, old).await?;
         if !may_go_back && goes_back(old) {
             if !sequence.takes_blocks() {
                 // What has been recalled need not become a gap.

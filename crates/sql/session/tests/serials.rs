@@ -3,7 +3,7 @@
 use std::pin::pin;
 use std::time::Duration;
 
-use futures_util::future::{join_all, select};
+use futures_util::future::{Either, join_all, select};
 use protocol::{Node, Role};
 
 use crate::support::story::tell;
@@ -95,6 +95,23 @@ fn a_new_owner_goes_on_after_a_small_gap() {
     assert_eq!(world.ask(&mut gateway, "SELECT nextval('s')"), "1");
     world.cluster.restart(Role::Checker);
     assert_eq!(world.ask(&mut gateway, "SELECT nextval('s')"), "33");
+}
+
+#[test]
+fn a_stall_of_some_seconds_only_delays_an_open_transactions_call() {
+    let mut world = World::new();
+    let mut gateway = world.set_up(TABLES);
+    let clock = world.cluster.clock();
+    world.ask(&mut gateway, "BEGIN; SELECT nextval('s')");
+    gateway.session.pause();
+    let sequencers = Vec::from_iter(world.cluster.topology().nodes_in(Role::Sequencer));
+    sequencers.iter().for_each(|&node| world.cluster.world.pause(node, true));
+    let mut drawn = pin!(gateway.ask("SELECT nextval('s')"));
+    let stall = pin!(clock.sleep(Duration::from_secs(5)));
+    let has_waited = matches!(world.cluster.block_on(select(drawn.as_mut(), stall)), Either::Right(_));
+    assert!(has_waited, "nothing has shown that the owner is current");
+    sequencers.iter().for_each(|&node| world.cluster.world.pause(node, false));
+    assert_eq!(world.cluster.block_on(drawn), "2");
 }
 
 #[test]

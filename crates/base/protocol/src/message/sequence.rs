@@ -26,7 +26,7 @@ pub struct FromOwner {
 pub enum Request {
     /// Takes up to this many numbers.
     Draw(u32),
-    /// Returns the last numbers of the draw that had this id. It is ignored if anybody has drawn since.
+    /// Returns the last numbers of the draw that had this id. It is ignored if anybody has drawn or peeked since.
     GiveBack { draw: u64, unused: Numbers },
     /// Answers a [`Shortage`] with numbers that were reserved at `turn`, when the position was `before`.
     Supply { ticket: u64, turn: u64, before: Progress, numbers: Numbers },

@@ -19,29 +19,43 @@ use crate::services::Services;
 use crate::services::sequence_block::Stock;
 
 /// The `stored` position, moved back to the last number that has really been handed out if the owner knows that.
-pub async fn peek(services: &Services, sequence: &Sequence, stored: Position) -> Outcome<Position> {
-    ask_for_progress(services, sequence, stored, Request::Peek { turn: stored.turn }).await
+/// No later call is given an earlier number.
+pub async fn peek(services: &Services, sequence: &Sequence, mut stored: Position) -> Outcome<Position> {
+    while may_have_owner(sequence, stored) {
+        let reply = services.database.ask_owner(key(sequence), Request::Peek { turn: stored.turn }).await?;
+        if let Answer::Progress(Some(Progress { last, called })) = reply.answer {
+            return Ok(Position { last, called, ..stored });
+        }
+        // A recall may have moved the position back since it was read.
+        let present = services.aside(async |internal| Position::read(internal, sequence).await).await?;
+        if present.turn <= stored.turn {
+            break;
+        }
+        stored = present;
+    }
+    Ok(stored)
 }
 
-/// As [`peek`], and the owner hands out no more of what has been reserved. The caller must have read the position for
+/// As [`peek`], and the owner hands out no more of what has been reserved. `internal` must have read the position for
 /// update, and goes on to write it. If that never commits, the sequence only has a gap.
-pub async fn recall(services: &Services, sequence: &Sequence, stored: Position) -> Outcome<Position> {
-    ask_for_progress(services, sequence, stored, Request::Recall { turn: stored.turn }).await
-}
-
-async fn ask_for_progress(
+pub async fn recall(
     services: &Services,
+    internal: &Transaction,
     sequence: &Sequence,
     stored: Position,
-    request: Request,
 ) -> Outcome<Position> {
-    if sequence.takes_blocks() || stored.turn == 0 || stored.successor.is_some() {
+    if !may_have_owner(sequence, stored) {
         return Ok(stored);
     }
-    Ok(match services.database.ask_owner(key(sequence), request).await?.answer {
-        Answer::Progress(Some(Progress { last, called })) => Position { last, called, ..stored },
-        _ => stored,
-    })
+    let reply = services.database.ask_owner(key(sequence), Request::Recall { turn: stored.turn }).await?;
+    let Answer::Progress(Some(Progress { last, called })) = reply.answer else { return Ok(stored) };
+    // A later owner knows nothing of this, and would let the stored position be shown meanwhile.
+    internal.commit_only_in(reply.generation);
+    Ok(Position { last, called, ..stored })
+}
+
+fn may_have_owner(sequence: &Sequence, stored: Position) -> bool {
+    !sequence.takes_blocks() && stored.turn > 0 && stored.successor.is_none()
 }
 
 /// Reserves numbers for an owner that has run out. If it `may_yield`, it leaves that to any rival who is quicker, so

@@ -27,8 +27,6 @@ use crate::survey::Question;
 /// A block that was lent this long ago has lapsed, even if the clocks of gateways are far apart.
 const SURELY_LAPSED_MICROS: i64 = 6 * LIFE_MICROS;
 const TIMEOUT_FOR_ANSWERS: Duration = Duration::from_millis(200);
-const TIMEOUT_FOR_A_LOOK: Duration = Duration::from_secs(10);
-const PAUSE_BETWEEN_LOOKS: Duration = Duration::from_millis(100);
 /// With a margin for clocks that run at different rates.
 const END_OF_TRUST: Duration = Duration::from_micros(TRUST_MICROS as u64 * 9 / 8);
 
@@ -80,18 +78,10 @@ pub async fn look(services: &Services) -> Outcome<()> {
 /// The same for a call that is about to draw from `block`. If that is alive, a stall of some seconds only delays the call.
 pub async fn look_patiently(context: &Context, block: Block) -> Outcome<()> {
     let services = &context.services;
-    let give_up =
-        block.is_alive(services.host.now_micros()).then(|| services.database.now() + TIMEOUT_FOR_A_LOOK);
-    loop {
-        match look(services).await {
-            Err(failure)
-                if failure.is_timeout() && give_up.is_some_and(|it| services.database.now() < it) =>
-            {
-                services.database.sleep(PAUSE_BETWEEN_LOOKS).await;
-            }
-            looked => return looked.inspect(|()| context.rights.note_look()),
-        }
-    }
+    super::outlast_stall(services, block.is_alive(services.host.now_micros()), async || look(services).await)
+        .await?;
+    context.rights.note_look();
+    Ok(())
 }
 
 /// The snapshot of `transaction` must have come or be tentative. It was asked for after the transaction began.

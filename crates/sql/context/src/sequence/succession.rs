@@ -54,7 +54,7 @@ pub async fn hand_over(
     context.settle_numbers().await;
     let close = services.aside(async |internal| {
         let stored = Position::read_for_update(internal, old).await?;
-        let mut position = owner::recall(services, old, stored).await?;
+        let mut position = owner::recall(services, internal, old, stored).await?;
         // The owner's unused numbers are taken back, so that they need not become a gap.
         let has_moved = (position.last, position.called) != (stored.last, stored.called);
         position.turn += u64::from(has_moved);

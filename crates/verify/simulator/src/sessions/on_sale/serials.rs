@@ -1,7 +1,7 @@
 //! Numbers from sequences whose owners and definitions change. None may repeat, and without a `CACHE` they must rise in real time.
 
 use super::Buyer;
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use types::Result;
 
@@ -21,6 +21,7 @@ const DRAWS: &[&str] = &[
 #[derive(Default)]
 pub struct Shown {
     stubs: RefCell<BTreeSet<i64>>,
+    last_value: Cell<Option<i64>>,
     from_blocks: RefCell<BTreeSet<String>>,
 }
 
@@ -38,8 +39,9 @@ impl Buyer {
             }
             1 => {
                 let highest = self.highest_shown();
-                let last = self.number("SELECT last_value FROM stubs_id_seq").await?;
+                let last = self.number("SELECT last_value FROM stubs_id_seq WHERE is_called").await?;
                 assert!(last >= highest, "a sequence is behind: it shows {last:?} after it gave {highest:?}");
+                self.sale.numbers.last_value.update(|known| known.max(last));
                 Ok(())
             }
             2 => self.set_own_sequence().await,
@@ -58,7 +60,7 @@ impl Buyer {
     }
 
     fn highest_shown(&self) -> Option<i64> {
-        self.sale.numbers.stubs.borrow().last().copied()
+        self.sale.numbers.stubs.borrow().last().copied().max(self.sale.numbers.last_value.get())
     }
 
     /// It is nobody else's, and is left after any error, so no `setval` that is in doubt can land later.
