@@ -30,6 +30,9 @@ struct Platter {
     full: bool,
     /// Each with the commit that deleted a range around it, if any has. Later snapshots pass over the damage.
     corrupt: BTreeMap<Key, Option<u64>>,
+    /// The keys of the file that has all the damage. Without it, the file ends at the outermost damaged keys.
+    damaged_file: Option<KeyRange>,
+    is_compaction_due: bool,
     has_corrupt_saved: bool,
     has_set_aside: bool,
     space: Option<Space>,
@@ -64,8 +67,16 @@ impl Disk {
         platter.corrupt.extend(key.map(|key| (key, None)));
     }
 
-    pub fn corrupt_key(&self, key: Key) {
-        self.lock().corrupt.insert(key, None);
+    /// Damages one key of a sound disk, in a file that has all the keys of `file`.
+    pub fn corrupt_key(&self, key: Key, file: KeyRange) {
+        let mut platter = self.lock();
+        platter.corrupt.insert(key, None);
+        platter.damaged_file = Some(file);
+    }
+
+    /// Has the engine find its damage soon, although nobody reads it.
+    pub fn compact(&self) {
+        self.lock().is_compaction_due = true;
     }
 
     /// The engine soon complains of it, as if somebody had read that snapshot.
@@ -241,7 +252,8 @@ impl Engine for Memory {
         if platter.has_corrupt_saved {
             return Err(Error::corrupt("checksum mismatch in a saved snapshot"));
         }
-        if self.compacts && platter.corrupt.values().any(Option::is_some) {
+        let is_read = |deleted: &Option<u64>| deleted.is_some() || platter.is_compaction_due;
+        if self.compacts && platter.corrupt.values().any(is_read) {
             return Err(Error::corrupt("checksum mismatch in a compaction"));
         }
         Ok(false)
@@ -289,12 +301,15 @@ impl Engine for Memory {
             platter.saved.clear();
             return Ok(None);
         }
-        self.compacts = false;
+        (self.compacts, platter.is_compaction_due) = (false, false);
         let bounds = platter.corrupt.keys().next().zip(platter.corrupt.keys().next_back());
         let (first, last) = bounds.ok_or_else(|| Error::Corrupt(complaint.clone()))?;
         let unreadable = platter.corrupt.iter().filter(|(_, deleted)| deleted.is_none());
         Ok(Some(Damage {
-            file: KeyRange { start: first.clone(), end: last.successor() },
+            file: platter
+                .damaged_file
+                .clone()
+                .unwrap_or(KeyRange { start: first.clone(), end: last.successor() }),
             unreadable: unreadable.map(|(key, _)| KeyRange::only(key.clone())).collect(),
         }))
     }
@@ -307,6 +322,7 @@ impl Engine for Memory {
         platter.keys.retain(|key, _| is_spared(key));
         platter.sizes.retain(|key, _| is_spared(key));
         platter.corrupt.retain(|key, _| is_spared(key));
+        platter.damaged_file = None;
         Ok(())
     }
 
@@ -328,7 +344,7 @@ impl Engine for Memory {
         let mut platter = self.disk.lock();
         platter.keys.clear();
         platter.roll_back(0);
-        platter.corrupt.clear();
+        (platter.corrupt, platter.damaged_file) = Default::default();
         platter.saved.clear();
         self.compacts = true;
         Ok(())

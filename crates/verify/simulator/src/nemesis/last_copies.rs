@@ -6,10 +6,9 @@ use crate::network::Effect;
 use crate::run::Run;
 use consensus::{Disk as _, FileId, MemoryDisk, Operation};
 use protocol::{Context, Fatal, Key, Node, NodeId, Report, Role, Topology};
-use std::collections::BTreeSet;
 use std::task::Waker;
 use std::time::Duration;
-use storage::engine::{Engine, Snapshot};
+use storage::engine::{Engine, Snapshot, every_key};
 
 impl Run {
     /// Gives a range extra replicas, lets trimming rely on those, drops them, and cuts the power.
@@ -45,26 +44,34 @@ impl Run {
         self.strike(Fault::PowerLoss, all, Duration::from_millis(50));
     }
 
-    /// Damages another row on each replica of a range. That is beyond the fault model, but every row is still somewhere.
+    /// Damages a row on each replica of a range. That is beyond the fault model, but every row is still somewhere.
     pub(super) fn ambush_every_replica(&mut self) {
         if !self.settle() {
             return;
         }
         let topology = self.cluster.topology();
-        let ((keys, range), mut damaged) = (self.dice.pick(topology.ranges.pieces()), BTreeSet::new());
-        for id in range.replicas {
-            let disk = self.rows_of(id);
-            let rows = disk.copy().open().commit().and_then(|rows| rows.first_keys(&keys, 64));
-            let mut rows = rows.expect("no disk is damaged");
-            rows.retain(|key| !damaged.contains(key));
-            if !rows.is_empty() {
-                let key = self.dice.pick(&rows);
-                self.note(format_args!("FAULT {key:?} is damaged on {id}"));
-                self.stage.count("rows_damaged_on_every_replica_total");
-                self.stage.damaged_stores.borrow_mut().insert(id);
-                disk.corrupt_key(key.clone());
-                damaged.insert(key);
-            }
+        let (keys, mut range) = self.dice.pick(topology.ranges.pieces());
+        self.dice.shuffle(&mut range.replicas);
+        let first = self.rows_of(range.replicas[0]);
+        let rows = first.copy().open().commit().and_then(|rows| rows.first_keys(&keys, 64));
+        let mut rows = rows.expect("no disk is damaged");
+        self.dice.shuffle(&mut rows);
+        // With only two rows, the first replica has the last copy of the second.
+        rows.truncate(self.dice.between(2..=3));
+        if rows.len() < 2 {
+            return;
+        }
+        let file = if self.dice.percent(70) { keys } else { every_key() };
+        for (index, id) in range.replicas.into_iter().enumerate() {
+            let key = &rows[index.min(rows.len() - 1)];
+            self.note(format_args!("FAULT {key:?} is damaged on {id}"));
+            self.stage.count("rows_damaged_on_every_replica_total");
+            self.stage.damaged_stores.borrow_mut().insert(id);
+            self.rows_of(id).corrupt_key(key.clone(), file.clone());
+        }
+        if self.dice.percent(50) {
+            first.compact();
+            self.pass(self.cluster.plan.settings.storage.flush_interval + Duration::from_millis(300));
         }
         self.rush();
         // Damage is found only by reading, and a verifier reads everything.
