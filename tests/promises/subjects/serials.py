@@ -135,10 +135,13 @@ def judge_sequence(j, database):
     for t0, _, numbers, op in draws:
         floor = highest.before(t0)
         j.require("D135", min(numbers) > floor, f"{op['way']} got {min(numbers)} after {floor} had been returned", op, first.get(floor, {}))
-    for op in j.ok("last-value"):
-        if op["database"] == database:
-            floor = highest.before(op["t0"])
-            j.require("D136", op["number"] >= floor, f"last_value was {op['number']} after {floor} had been returned", op, first.get(floor, {}))
+    looks = [op for op in j.ok("last-value") if op["database"] == database]
+    for op in looks:
+        floor = highest.before(op["t0"])
+        j.require("D136", op["number"] >= floor, f"last_value was {op['number']} after {floor} had been returned", op, first.get(floor, {}))
+    shown = Running((op["t1"], op["number"]) for op in looks if op["number"] > 1)  # An unused sequence shows 1 too.
+    for t0, _, numbers, op in draws:
+        j.require("D136", min(numbers) > shown.before(t0), f"{op['way']} got {min(numbers)} after last_value had been {shown.before(t0)}", op)
 
 
 def judge(j):
@@ -181,6 +184,7 @@ PLANTS = [("D135", f"an id falls, by {way}", too_low(way, is_told=way != "copy")
     ("D135", "a statement's ids fall", lambda r: ok(r, "serial", lambda op: op["way"] == "nextval" and op["draws"][0][2][1:])["draws"][0][2].reverse()),
     ("D135", "a lone client's number falls", lambda r: ok(r, "unshared").update(numbers=[0])),
     ("D136", "last_value is behind", lambda r: ok(r, "last-value").update(number=1)),
+    ("D136", "last_value is ahead", lambda r: next(op for op in r["last-value"] if op["outcome"] == "ok").update(number=10**9)),
     ("D136", "a lone client sees a gap", skips_a_number),
     ("D90", "a row has another id than was told", lambda r: change(r, f"vouchers in {MAIN}", lambda rows: [[op, line, id + 1] for op, line, id in rows])),
     ("B2", "vouchers are lost", lambda r: change(r, f"vouchers in {COMMITTED}", lambda rows: [])),
