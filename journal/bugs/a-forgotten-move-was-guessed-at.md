@@ -49,6 +49,8 @@ In further scenes the rival also moved 1,600 keys of 4 KB, so that the checker f
 
 - The first run of those ended when a rival's commit got 40001. In the second, 11 of 102 rivals lost their locks in that way, and seed 99 differed for a reason that was not printed. The machine's load was 75 to 95 on 32 cores.
   Seed 99 agreed when it was run alone. Rivals that move 200,000 keys or more lose their locks under such load on e0bd83f0 too.
+- In a third run, seeds 85 to 152, 7 rivals lost their locks and all 61 other scenes agreed, seed 99 too. That rival alone, with the binaries in turn, lost its locks in 2 of 44 commits on e0bd83f0 and in 0 of 32 with this fix.
+- `every_part_of_a_waiting_statement_keeps_to_its_rows.py` failed once, in its last case. Under the same load it then failed 3 of 45 runs on e0bd83f0, and 2 of 45 with this fix. The cause was not established.
 - The first version of `moved_keys.rs` found the stale `FETCH`. It also expected the commit to succeed, which was wrong: the transaction's lock on its table had gone with the checkers.
 
 ## Cost
@@ -56,3 +58,4 @@ In further scenes the rival also moved 1,600 keys of 4 KB, so that the checker f
 Two bytes of change log for each deleted key. A statement that neither moves a key nor waits sends nothing more, except that a `FETCH` asks one more question if its snapshot is over half a second old.
 One that has to ask storage makes a replica walk its change log for the time of the wait.
 Beside 200,000 moved rows, a waiting `UPDATE` of them all ended 3.2 to 6.0 s after its rival, where starting afresh took 3.2 s and changed one row too many. Those are single runs on a busy machine.
+A mover sends more notes: in 35 s, 16 transactions each moved 1,600 keys of 4 KB, twice over, where 19 and 25 had. To move 280,000 integer keys took 9.7 s and 706 MiB, against 10.6 s and 687 MiB.
