@@ -2,7 +2,7 @@
 
 **The problem.** Each gateway thread took blocks of a busy sequence, so [a later row could get a lower id](bugs/serial-ids-did-not-rise.md). The cure, `CACHE 1`, made each call a commit on one hot row.
 **The decision.** The checker that has a sequence's key hands out its numbers from memory, below a stored high-water mark. A snapshot shows that it had not been replaced.
-**The number.** With ids in order, 64 clients made 350 prepared inserts a second, and now make about 3,400. Blocks, which keep no order, made about 3,900.
+**The number.** With ids in order, 64 clients made 350 prepared inserts a second, and now make about 3,400. Blocks, which keep no order, made about 3,900. A shop that inserts in a loop lost about 30%.
 
 ## Options
 
@@ -61,6 +61,15 @@ Old and new ran in turn. Old is e0bd83f0. New is this design before the two fixe
 
 Loopback hides round trips, so `crates/sql/session/tests/serials.rs` counts them in simulated time. A lone insert waits for none more. Each further insert of a transaction waits for its number and then for the lookup of its key.
 With blocks that lookup was made ahead, so such an insert has two round trips where it had one, or in a pipeline none.
+
+That shows in the shop that inserts in a loop while it holds a hot row. It was slower in each of three pairs of runs, by 24 to 36%. These are `benchmarks/applications/run --rounds 3` with 32 clients, on the same three cores, and all audits were clean.
+
+| checkouts a second | old | new |
+|---|--:|--:|
+| `box-office` | 174, 149, 133 | 130, 95, 100 |
+| `storefront` | 53, 40, 61 | 58, 45, 52 |
+
+We have not profiled it. The likely remedy is to spare the lookup of a key that has just been drawn.
 
 A pipeline's statements could share batches, since they have no news between them. That is not built: it would skip more numbers under load, and the lookups would remain.
 
