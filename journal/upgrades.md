@@ -73,14 +73,17 @@ It cannot see whether a new form is really held back until the version rises. Th
 
 ## The drill
 
-`scripts/upgrade-drill OLD NEW`, where NEW is OLD with `scripts/upgrade-drill.patch`. A Cargo feature would be checked by the compiler, but would leave pretend forms in the product. The runs had three cores, which they
-shared with compilers, so their latencies mean little.
+`scripts/upgrade-drill OLD NEW`, where NEW is OLD with `scripts/upgrade-drill.patch`. A Cargo feature would be checked by the compiler, but would leave pretend forms in the product. The run had three cores, which it
+shared with compilers, so its latencies mean little.
 
 | run | commits found, lost | failed requests | longest time without a commit | outcome |
 |---|---|---|---|---|
 | 1 | 15,192, 0 | 0 | 340 ms | Passed, with all five refusals |
 
 Clients do see retryable errors when their gateway restarts: in run 1, 122 of 57P01, 16 of 40001 and 8 closed connections.
+
+A patch goes stale: the next change to the sequencer broke this one. It has been written again, with a message that wraps the old one and so needs none of its fields. That version
+compiles, and has not been drilled. Nor has a build that sends the new message too early, which would show that the drill can fail.
 
 From format 7, with the real binary of e0bd83f0 on three pretend machines: one machine restarted alone waited, left its directory unchanged, and went back. After the stop and start, the audit was clean, the continuous backup
 went on and restored all 673 orders, and e0bd83f0 refused the directory and changed nothing.
