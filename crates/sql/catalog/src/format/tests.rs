@@ -63,6 +63,25 @@ fn a_table_of_format_7_keeps_its_unfinished_rewrite_and_its_options() {
 }
 
 #[test]
+fn the_first_writer_of_format_7_is_taken_out_of_the_references() {
+    let first_writer = (0..0usize, 14u8, "Asia/Tokyo", 1u8, 5i64);
+    let column = (2..3usize, 0u8, 4usize);
+    let old: v7::Resolution = codec::decode(&codec::encode(&(2u8, first_writer, column, NOTHING))).unwrap();
+    let settings = crate::AuthorSettings {
+        time_zone: "Asia/Tokyo".into(),
+        date_order: types::DateOrder::DayFirst,
+        time: 5,
+    };
+    let expected = crate::Resolution {
+        references: vec![crate::Reference { span: 2..3, meaning: crate::Meaning::Column(4) }],
+        conditions: None,
+        first_writer: Some(Rc::new(settings)),
+    };
+    assert_eq!(named::decode(&named::encode(&expected)).as_ref(), Ok(&expected));
+    assert_eq!(old.convert(), Ok(expected));
+}
+
+#[test]
 fn every_table_event_of_format_7_is_read() {
     let definition = crate::table_event::Definition {
         database: 5,
