@@ -92,6 +92,7 @@ A page tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITEC
 - [One way to spill](one-way-to-spill.md): whatever does not fit is sorted
 - [Changes of schema](changes-of-schema.md): guards in place of locks
 - [Independent changes of schema](independent-changes-of-schema.md): names as keys, so that only the users of an object notice its change
+- [The catalog is stored by field name](the-catalog-by-name.md): frozen formats, and why an unreadable object stops everything
 - [Stored SQL is bound once](stored-sql.md): text with a table of what each name meant
 - [Online builds and restores](builds-and-restores.md): what others may do between the transactions of one long job
 - [Bulk loads](bulk-loads.md): many commits under a hidden id, and one that publishes it

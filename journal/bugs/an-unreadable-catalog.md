@@ -12,12 +12,12 @@ A collation was an entry in a table that each process kept, with room for 16,384
 
 A collation is now a plain value of a few bytes, which follows from its name alone. Only the collators are cached, a few for each thread, and any can be made again.
 
-A row that cannot be read all the same, which no statement is known to store, now hides only its own object and those that rest on it. Reading `pg_class` then warns, and `export` refuses.
-Such an object cannot be dropped, and its rows stay. Rights that name a missing role are ignored.
+A row that could not be read all the same at first hid only its own object and those that rested on it. Now [it fails the catalog](../the-catalog-by-name.md), and a statement that would store one fails instead.
+Rights that name a missing role are ignored.
 
 ## Tests
 
-`a_collations_name_means_the_same_however_many_have_been_used` in `crates/sql/session/tests/databases.rs`, `an_object_that_cannot_be_read_takes_with_it_only_what_rests_on_it` in `oids.rs` beside it, and `tests/bugs/limits/no_role_can_make_the_catalog_unreadable.py`.
+`a_collations_name_means_the_same_however_many_have_been_used` in `crates/sql/session/tests/databases.rs`, `an_object_that_cannot_be_read_is_an_error_and_loses_nothing` in `oids.rs` beside it, and `tests/bugs/limits/no_role_can_make_the_catalog_unreadable.py`.
 
 ## Attempts to break it
 
