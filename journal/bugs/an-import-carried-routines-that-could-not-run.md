@@ -28,7 +28,7 @@ A missing name counts only if the source has it. Otherwise a routine that uses i
 
 A refusal that depends on the data is not found: a template from a column, or a method of `jsonpath` that the sample never reaches.
 Of an `EXECUTE` with computed text, or a statement on an unknown table, only the calls of functions are checked, and the report says so.
-The check can accuse a trigger's function that several tables share, if a column has another type in each and a built-in function is called on it in only one table's branch.
+A shared trigger's function may choose its branch by something else than the trigger's variables. `ledgerline_check_schema()` then lists the other tables' calls, and the importer only remarks on them.
 
 ## Tests
 
@@ -38,6 +38,23 @@ The second failed on its first run (`tests/bugs/run`, no seed), by its own mista
 Its second run found a real miss: the check passed over `LOCK TABLE`, on the wrong guess that it is never refused. It is now tried too.
 
 Called after each of 160 `CREATE` statements of seven of the SQL scripts, the check reported no failure.
+
+## A second reading
+
+The check of a87005ed was compared with that of e0bd83f0 on the schemas of Procrastinate, River, Pagila, the on-sale, the example shop and five workloads. Three faults showed.
+
+| fault | cause | fix |
+|---|---|---|
+| Procrastinate no longer imported. Every trigger that passes a field of `NEW` to `pg_notify` or to a `jsonb_` function was refused, and `--skip-unsupported` would have left it out | Where a statement did not bind, each function was tried without arguments. A wrong call of any `pg_*` or `jsonb_*` is refused as unsupported | Only a function that is missing altogether counts. Calls with `OVER` or `WITHIN GROUP` are not tried alone. A trigger's function is checked without a table only if it has none |
+| A function that two tables share was accused of `lower(integer)` | All branches were bound with each table's types | Branches that the trigger's variables rule out are passed over. For any other, the importer asks whether the source could make that call |
+| Under PostgreSQL's READ COMMITTED, the check waited for a table's writers if some routine dropped, renamed or referred to it | The change was made in full, and then undone | A tried change stops before it is stored |
+
+To excuse a line that binds on another table was considered for the second. It would hide a function that we lack for just one type.
+
+The rest held. 48 bodies, among them `DO`, `CALL`, `EXPLAIN ANALYZE`, `DISCARD`, `SET`, `LISTEN` and `TRUNCATE … RESTART IDENTITY`, left sequences, rows, settings, channels and
+advisory locks as they were, at both forms of READ COMMITTED. An ordinary role got only the errors that its own statements would.
+
+The tests are `import/the_imports_check_passes_sound_routines.py` and `locks/the_check_of_a_schema_locks_nothing.py`. The first failed on its first run, since the fix had overlooked `json_to_record`.
 
 ## Cost
 

@@ -141,6 +141,8 @@ pub struct Staged {
     /// What its last spill left in the write set.
     pub unspilled_bytes: usize,
     pub catalog_growth: Growth,
+    /// Its changes of schema are only being tried, and will be undone. So they are not stored, and lock nothing.
+    pub is_dry_run: bool,
 }
 
 /// How much a transaction has added to what each role has.

@@ -325,10 +325,14 @@ impl<'a> Editor<'a> {
             }
             return Err(self.transaction.restart_statement().into());
         }
-        self.save(&before).await?;
-        self.hand_sequences_over(&before).await?;
-        let truncated = std::mem::take(&mut self.truncated);
-        change_list::note_schema_change(self.context, self.transaction, [&before, &self.catalog], &truncated);
+        if self.context.state.borrow().staged.is_dry_run {
+            self.tasks.clear();
+        } else {
+            self.save(&before).await?;
+            self.hand_sequences_over(&before).await?;
+            let (catalogs, truncated) = ([&*before, &self.catalog], std::mem::take(&mut self.truncated));
+            change_list::note_schema_change(self.context, self.transaction, catalogs, &truncated);
+        }
         self.keep_temporary_schema(&before).await?;
         make_current(self.context, self.catalog.clone());
         for task in std::mem::take(&mut self.tasks) {

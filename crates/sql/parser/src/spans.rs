@@ -247,6 +247,8 @@ impl<'a> Tokens<'a> {
                 // What follows these is an alias, a type, or a function of some schema.
                 && ![Token::Ascii41, Token::As, Token::With, Token::Recursive, Token::Typecast, Token::Ascii46]
                     .contains(&self.tokens[at - 1].token())
+                // Without these clauses it would be another call.
+                && ![Token::Over, Token::Within].into_iter().any(|next| self.is(self.last_of_list(at) + 1, next))
         };
         let text = |first: usize, last: usize| {
             &self.text[self.tokens[first].start as usize..self.tokens[last].end as usize]

@@ -48,6 +48,7 @@ use catalog::{Among, Catalog, Conditions, Oid, Privileges, Routine};
 use parser::{Syntax, unsupported};
 use types::{Environment, Error, NO_MODIFIER, Result, Text, Type, code};
 
+pub use self::call::is_callable;
 pub use self::collation::collation_named;
 pub use self::dry_run::DryRun;
 pub use self::print::Subject;

@@ -148,6 +148,10 @@ impl Finding {
     /// Whether it fails in the target and would not in the source. A name that neither side has may be a temporary table's.
     async fn is_targets_own(&self, source: &mut Connection, target: &mut Connection) -> Result<bool> {
         let (noun, rest) = self.message.split_once(' ').unwrap_or_default();
+        // A trigger's function that tables share may have a call that suits only another table's columns.
+        if noun == "function" && self.kind == "trigger" && rejects_call(source, rest).await? {
+            return Ok(false);
+        }
         let names = match (self.sql_state.as_str(), noun) {
             ("0A000", _) => return Ok(self.message.ends_with("not supported")),
             ("42P01", "relation") => "SELECT relname FROM pg_class WHERE relpersistence <> 't'",
@@ -209,6 +213,27 @@ impl Finding {
             _ => return None,
         })
     }
+}
+
+/// Whether no schema of the source has a function for the call with which `text` begins, such as `lower(integer)`.
+async fn rejects_call(source: &mut Connection, text: &str) -> Result<bool> {
+    const UNDEFINED_FUNCTION: &str = "42883";
+    let Some((name, types)) = text.split_once(')').and_then(|(call, _)| call.split_once('(')) else {
+        return Ok(false);
+    };
+    let arguments = sql::list(types.split_terminator(", ").map(|ty| format!("NULL::{ty}")));
+    let schemas =
+        format!("SELECT DISTINCT pronamespace::regnamespace FROM pg_proc WHERE proname = {}", literal(name));
+    for [schema] in sql::rows(source, &schemas).await? {
+        let call = format!("{schema}.{}({arguments})", identifier(name));
+        // To prepare it runs nothing.
+        match source.run(&format!("PREPARE trial AS SELECT {call}; DEALLOCATE trial")).await {
+            Err(error) if error.code() == UNDEFINED_FUNCTION => {}
+            Err(error) if error.is_retryable() || error.leaves_doubt() => return Err(error.into()),
+            _ => return Ok(false),
+        }
+    }
+    Ok(true)
 }
 
 /// Whether the source has an operator for a `call` such as `text % text`. Any of an extension's or a user's is taken to fit.

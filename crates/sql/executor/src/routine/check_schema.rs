@@ -1,7 +1,8 @@
 //! `ledgerline_check_schema()`: lists what the database has accepted, and would fail on when it runs.
 //!
-//! Invariant: it leaves the transaction and the session as it found them, and runs no query and no routine.
+//! Invariant: it leaves the transaction and the session as it found them, runs no query and no routine, and holds up nobody.
 
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use catalog::{Catalog, Generated, Holder, Object, Oid, Routine, Table, Trigger};
@@ -34,6 +35,8 @@ impl Execution<'_> {
         let mut add = |subject: Subject, findings: Vec<Finding>| {
             all.extend(findings.iter().map(|finding| subject.describe(finding, &catalog)));
         };
+        let triggers = catalog.tables().flat_map(|table| &table.triggers);
+        let of_triggers: BTreeSet<Oid> = triggers.map(|trigger| trigger.function).collect();
         for object in catalog.objects().filter(|object| !catalog.is_temporary(object.identity().1)) {
             let mut holders: Vec<_> = object.sql().into_iter().map(|(holder, _)| holder).collect();
             holders.dedup();
@@ -49,7 +52,7 @@ impl Execution<'_> {
                 add(Subject::part(object, holder), Vec::from_iter(outcome.err().map(Finding::Fails)));
             }
             match object {
-                Object::Routine(routine) => {
+                Object::Routine(routine) if !of_triggers.contains(&routine.oid) => {
                     let mut findings = self.check_routine(routine, None).await?;
                     if routine.result == Type::TRIGGER {
                         // Without a table it has no NEW or OLD, so any other error may be for that reason.
@@ -77,6 +80,7 @@ impl Execution<'_> {
         mut trigger: Option<(&Rc<Table>, &Trigger)>,
     ) -> Outcome<Vec<Finding>> {
         let (savepoint, mark) = (self.transaction.savepoint(), self.context.mark());
+        self.context.state.borrow_mut().staged.is_dry_run = true;
         let (mut routines, mut findings, follows_calls) =
             (vec![routine.clone()], Vec::new(), trigger.is_some());
         let was_in_trigger = self.is_in_trigger.replace(follows_calls);
@@ -93,6 +97,7 @@ impl Execution<'_> {
         }
         .await;
         self.is_in_trigger.set(was_in_trigger);
+        self.context.state.borrow_mut().staged.is_dry_run = false;
         outcome?;
         self.transaction.rollback_to(savepoint);
         self.context.go_back_to(&mark);

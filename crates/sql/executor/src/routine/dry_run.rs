@@ -1,14 +1,16 @@
 //! Goes through every branch of a routine's body, and binds each statement as the interpreter would. None is run, except
 //! that changes of schema and settings are made, since later statements may need them. The caller undoes those.
+//!
+//! Tables may share a trigger's function. So a branch is passed over if the trigger's own variables rule it out.
 
 use std::rc::Rc;
 
 use catalog::{Among, Routine};
 use parser::plpgsql::{
-    Action, Block, CASE_SUBJECT, Declaration, Loop, Precedence, Query, Sql, Statement, Target,
+    Action, Block, Branch, CASE_SUBJECT, Declaration, Loop, Precedence, Query, Sql, Statement, Target,
 };
 use parser::{Name, Syntax, Tokens, ast, parse, required, statement_text};
-use planner::bind::{DryRun, Scope, Variable, compile_in, row_type};
+use planner::bind::{DryRun, Reference, Scope, Variable, compile_in, is_callable, row_type};
 use planner::plan::{OutputColumn, Program};
 use types::{Error, Result, Type, Value, code};
 
@@ -28,7 +30,7 @@ pub enum Finding {
 type Columns = Option<Rc<[OutputColumn]>>;
 
 pub struct BodyCheck<'a> {
-    /// Its variables have types and shapes, and no values.
+    /// Its variables have types and shapes. Only a trigger's, such as `TG_TABLE_NAME`, have values.
     activation: Activation<'a>,
     dry_run: DryRun<'a>,
     findings: Vec<Finding>,
@@ -109,11 +111,22 @@ impl<'a> BodyCheck<'a> {
             Action::Choose { subject, branches, otherwise } => {
                 if let Some(subject) = subject {
                     let ty = self.expression(subject)?;
-                    self.activation.declare(CASE_SUBJECT, ty, Value::Null);
+                    self.activation.declare(CASE_SUBJECT, ty, self.foresee(subject).into());
                 }
-                self.expressions(branches.iter().map(|branch| &*branch.condition))?;
+                let (mut bodies, mut last) = (Vec::new(), otherwise.as_ref());
+                for Branch { condition, body } in branches {
+                    self.expression(condition)?;
+                    match self.foresee(condition) {
+                        Some(Value::Bool(true)) => {
+                            last = Some(body);
+                            break;
+                        }
+                        Some(Value::Bool(false)) => {}
+                        _ => bodies.push(body),
+                    }
+                }
                 self.activation.forget_beyond(outer);
-                for body in branches.iter().map(|branch| &branch.body).chain(otherwise) {
+                for body in bodies.into_iter().chain(last) {
                     self.statements(body).await?;
                 }
             }
@@ -197,6 +210,18 @@ impl<'a> BodyCheck<'a> {
     fn expression(&mut self, expression: &Sql) -> Outcome<Type> {
         let program = self.bind(&expression.syntax, None);
         Ok(self.note(program)?.and_then(|it| Some(it.outputs.first()?.ty)).unwrap_or(Type::UNKNOWN))
+    }
+
+    /// Its value, if the trigger's variables make that the same at every firing.
+    fn foresee(&self, expression: &Sql) -> Option<Value> {
+        let activation = &self.activation;
+        let (program, inputs) =
+            compile_in(activation.scope(), &expression.syntax, activation.caller.context).ok()?;
+        let value = |input: Reference| match &*activation.variables[input.variable].name {
+            "tg_op" => Value::Null,
+            _ => activation.get(input),
+        };
+        self.dry_run.foresee(program.outputs.first()?, &Vec::from_iter(inputs.into_iter().map(value)))
     }
 
     async fn query(&mut self, query: &Query, targets: &[Target]) -> Outcome<()> {
@@ -295,20 +320,20 @@ impl<'a> BodyCheck<'a> {
     }
 
     fn bind(&mut self, statement: &Syntax, arguments: Option<&[Variable]>) -> Result<Program> {
-        match self.bind_whole(statement, arguments) {
+        let program = self.compile(statement, arguments);
+        match program.and_then(|mut program| self.dry_run.program(&mut program).map(|()| program)) {
             Err(error) if !error.is_refusal() => self.try_calls(statement, arguments).and(Err(error)),
             outcome => outcome,
         }
     }
 
-    fn bind_whole(&mut self, statement: &Syntax, arguments: Option<&[Variable]>) -> Result<Program> {
+    fn compile(&self, statement: &Syntax, arguments: Option<&[Variable]>) -> Result<Program> {
         let scope = arguments.map_or(self.activation.scope(), |variables| Scope {
             variables,
             numbered: variables.len(),
             precedence: Precedence::Column,
         });
-        let (mut program, _) = compile_in(scope, statement, self.activation.caller.context)?;
-        self.dry_run.program(&mut program).map(|()| program)
+        Ok(compile_in(scope, statement, self.activation.caller.context)?.0)
     }
 
     /// Binds each call of a function alone, for a statement that cannot be bound whole. It may use a temporary table of its
@@ -316,14 +341,22 @@ impl<'a> BodyCheck<'a> {
     fn try_calls(&mut self, statement: &Syntax, arguments: Option<&[Variable]>) -> Result<()> {
         let Ok(text) = statement_text(statement) else { return Ok(()) };
         for (name, call) in Tokens::of(&text)?.calls() {
-            let mut refusal = |call: &str| {
-                let query = parse(&format!("SELECT {call}")).ok()?.pop()?;
-                self.bind_whole(&query, arguments).err().filter(Error::is_refusal)
-            };
-            let is_of_function = |error: &Error| error.message.starts_with("function ");
-            refusal(call)
-                .or_else(|| refusal(&format!("{name}()")).filter(is_of_function))
-                .map_or(Ok(()), Err)?;
+            let compile =
+                |call: &str| Some(self.compile(&parse(&format!("SELECT {call}")).ok()?.pop()?, arguments));
+            if let Some(Ok(mut program)) = compile(call) {
+                self.dry_run.program(&mut program)?;
+                continue;
+            }
+            // A sound call may not bind outside its statement either. So only a function that is missing altogether counts.
+            let catalog = self.activation.caller.context.catalog();
+            if !is_callable(name)
+                && let Some(Err(error)) = compile(&format!("{name}()"))
+                && error.is_refusal()
+                && error.message.starts_with("function ")
+                && catalog.routines().all(|routine| routine.name != name)
+            {
+                return Err(error);
+            }
         }
         Ok(())
     }

@@ -88,6 +88,16 @@ pub(super) fn is_converting(name: &str) -> bool {
     CONVERTING.iter().any(|function| function.0 == name)
 }
 
+/// Whether a built-in function of this name can be called with some arguments, without OVER or WITHIN GROUP.
+pub fn is_callable(name: &str) -> bool {
+    Function::kind_of(name).is_some()
+        || Type::from_name(name).is_some()
+        || EFFECTS.iter().any(|function| function.0 == name)
+        || ADVISORY_LOCKS.iter().any(|function| function.0 == name)
+        || matches!(name, "pg_database_size" | "pg_tablespace_size")
+        || matches!(name.split_once("_to_record"), Some(("json" | "jsonb", "" | "set")))
+}
+
 /// The parameters with which a function of the three lists above takes so many arguments, if it does.
 pub(super) fn unlisted_parameters(name: &str, count: usize) -> Option<Vec<Type>> {
     if ADVISORY_LOCKS.iter().any(|function| function.0 == name) {

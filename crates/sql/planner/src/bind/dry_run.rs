@@ -69,6 +69,25 @@ impl<'a> DryRun<'a> {
         }
     }
 
+    /// The value of an expression that its `parameters` decide. Those that are NULL count as unknown.
+    pub fn foresee(&self, expr: &Expr, parameters: &[Value]) -> Option<Value> {
+        if matches!(expr.op, Op::And | Op::Or) {
+            let decisive = Some(Value::Bool(matches!(expr.op, Op::Or)));
+            if expr.arguments.iter().any(|part| self.foresee(part, parameters) == decisive) {
+                return decisive;
+            }
+        }
+        let varies = expr.any(&mut |part| match &part.op {
+            Op::Parameter(place) => parameters[*place].is_null(),
+            Op::Call(function) => function.volatility != Volatility::Immutable,
+            Op::Slot(_) => true,
+            _ => false,
+        });
+        let is_decided =
+            !varies && !expr.waits() && expr.any(&mut |part| matches!(part.op, Op::Parameter(_)));
+        is_decided.then(|| expr.compute_with(&[], parameters, self.environment).ok())?
+    }
+
     fn query<'e>(&mut self, plan: &mut Plan, outputs: impl IntoIterator<Item = &'e Expr>) -> Result<()> {
         self.plan(plan)?;
         outputs.into_iter().try_for_each(|output| self.expression(output))
