@@ -20,4 +20,9 @@ It stays a remark and is no obstacle, because no target has exactly the C librar
 ## Tests
 
 In `tests/bugs/import`: `an_import_says_when_an_icu_source_sorts_otherwise.py`, and `an_import_names_every_other_order_and_case_of_text.py` with 16 pairs of databases.
-No test has a real language of the C library, since a test machine may have none installed.
+
+## A second reading
+
+Eleven cases had glibc 2.36's `en_US`, `de_DE`, `sv_SE` and `tr_TR`, for databases and columns, in UTF-8, LATIN1 and SQL_ASCII. Each other order was reported, and so was the Turkish case mapping.
+But the advice repeated the source's `de_DE.iso88591`, which the target refuses, and one remark named the same locale on both sides. The advice now names the language in UTF-8.
+`an_import_advises_a_locale_that_the_target_takes.py` guards that with a renamed `C.utf8`, since a test machine may have no language installed.

@@ -34,6 +34,27 @@ In `tests/bugs/import`: `an_import_leaves_postgresql_18_able_to_update_its_table
 
 The second failed on its first run (`tests/bugs/run`, no seed): `pg_dump` writes `ALTER EVENT TRIGGER … ENABLE ALWAYS` as a statement of its own, which the cut-over took for a change of schema. It is now left out with the trigger.
 
+## A second reading
+
+An ordinary role ran about 30 kinds of migration on PostgreSQL 15 and 18 while a superuser's import followed: concurrent builds and detaches, odd names, extensions, nested and unlogged partitions, and odd settings.
+Four sessions then created and dropped tables side by side, over 2,600 statements on each version. The event trigger failed none, and `--abandon` after a kill left nothing behind. Three faults showed in a87005ed.
+
+| fault | fix |
+|---|---|
+| `ALTER PUBLICATION` locks the publication until the commit. So a second migration that dropped a key waited for the first, and failed by its `statement_timeout` | The trigger waits 100 ms, and then gives the table `REPLICA IDENTITY FULL`. Merely to give up would have broken the table's updates |
+| The trigger reads the catalog at its transaction's snapshot. It missed the drop of a key that was newer than that, and the importer did not poll beside a trigger | It polls every 2 s |
+| The importer alters each partition at the start and at the cut-over, and the trigger then looked at all of them | A command that names its tables is judged by those alone |
+
+| single runs on a busy machine | e0bd83f0 | before | after |
+|---|---|---|---|
+| 500 partitions, until it follows | 1.2 s | 6.3 s | 1.0 s |
+| 500 partitions, writes stopped | 0.8 s | 4.2 s | 1.0 s |
+| 2,000 partitions, until it follows | 2.2 s | over 60 s | 2.4 s |
+| 2,000 partitions, writes stopped | 1.8 s | not reached | 3.4 s |
+
+The last two columns are of less optimized builds. The tests are `an_import_holds_up_no_migration_of_its_source.py` and `an_imports_event_trigger_looks_only_at_the_altered_table.py`.
+Until the poll, a table that the trigger has missed still refuses updates: `a_migration_with_an_old_snapshot_leaves_its_table_updatable.py` is expected to fail.
+
 ## Cost
 
-A query of the catalog for each `ALTER`, `DROP` or `CREATE TABLE` in the source, and for each of the importer's commits.
+A query of the catalog for each `ALTER`, `DROP` or `CREATE TABLE` in the source, for each of the importer's commits, and for each poll.

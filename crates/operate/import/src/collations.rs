@@ -77,10 +77,14 @@ impl Locale {
 
     /// The options of `CREATE DATABASE` that come closest to it in the target.
     fn options(&self) -> String {
+        let in_utf8 = |name: &str| match name.split(['.', '@']).next() {
+            Some(language) if language != name => literal(&format!("{language}.UTF-8")),
+            _ => literal(name),
+        };
         match (self.provider.as_str(), self.order.as_str()) {
             ("i", tag) => format!("LOCALE_PROVIDER icu ICU_LOCALE {}", literal(tag)),
             ("b", "PG_UNICODE_FAST") => "LC_COLLATE 'C.UTF-8' LC_CTYPE 'C.UTF-8'".into(),
-            (_, order) => format!("LC_COLLATE {} LC_CTYPE {}", literal(order), literal(&self.letters)),
+            (_, order) => format!("LC_COLLATE {} LC_CTYPE {}", in_utf8(order), in_utf8(&self.letters)),
         }
     }
 }
@@ -100,7 +104,8 @@ pub async fn remarks(source: &mut Connection, target: &mut Connection) -> Result
     }
     if case_differs {
         let (old, new) = (old.describe(&old.letters), new.describe(&new.letters));
-        remarks.push(format!("lower() and upper() go by {old} in the source, and by {new} in the target."));
+        let new = if new == old { "not quite so".into() } else { format!("by {new}") };
+        remarks.push(format!("lower() and upper() go by {old} in the source, and {new} in the target."));
     }
     if !remarks.is_empty() && old.options() != new.options() {
         remarks.push(format!("The closest target is one made by CREATE DATABASE … {}.", old.options()));

@@ -4,8 +4,8 @@
 //! table that has no replica identity, or from version 18 on one with an unpublished generated column. A change of schema
 //! can bring that about at any time. The table is then *released* from the publication, and copied again at the cut-over.
 //!
-//! An event trigger releases it in the same transaction as the change. Only a superuser may create one, so for any other
-//! user the running importer does it by polling.
+//! An event trigger releases it in the same transaction as the change. Only a superuser may create one, and it sees
+//! only its transaction's snapshot, so the running importer also polls.
 
 use std::convert::Infallible;
 use std::time::Duration;
@@ -21,6 +21,7 @@ pub const PREFIX: &str = "ledgerline_import_";
 /// Ends the name of a second publication, which needs no replica identity because it has only inserts.
 const INSERTS: &str = "_inserts";
 const POLL: Duration = Duration::from_millis(200);
+const POLL_BESIDE_TRIGGER: Duration = Duration::from_secs(2);
 
 /// The FROM and WHERE that find each table or partition `c` whose updates `publication` breaks, by its member `m`.
 /// It locks none of them.
@@ -40,40 +41,55 @@ fn broken_by(publication: &str) -> String {
     )
 }
 
-/// The statement of PL/pgSQL that releases them. It never fails, since it may be part of the application's transaction.
-fn release(publication: &str) -> String {
+/// The statement of PL/pgSQL that releases them, or else runs `fallback`. It never fails, since it may be part of the application's transaction.
+fn release(publication: &str, fallback: &str) -> String {
     format!(
         "BEGIN
            EXECUTE coalesce((SELECT 'ALTER PUBLICATION {publication} DROP TABLE '
                                     || string_agg(DISTINCT 'ONLY ' || m.prrelid::regclass::text, ', ') {}), '');
          EXCEPTION WHEN OTHERS THEN RAISE WARNING 'a table could not be taken out of {publication}: %', SQLERRM;
+           {fallback}
          END;",
         broken_by(publication)
     )
 }
 
 /// A new partition does not inherit `REPLICA IDENTITY FULL`. The trigger passes that on, so the table can still be followed.
+///
+/// A release locks the publication until its transaction ends. To wait for that lock could time out or deadlock another
+/// of the application's migrations. So a table that cannot be released at once is given `REPLICA IDENTITY FULL` instead.
 fn event_trigger(name: &str) -> String {
+    let broken = broken_by(name);
+    let make_full = |condition: &str| {
+        format!(
+            "FOR part IN SELECT DISTINCT c.oid {broken} AND {condition} LOOP
+               BEGIN EXECUTE 'ALTER TABLE ' || part::text || ' REPLICA IDENTITY FULL'; EXCEPTION WHEN OTHERS THEN END;
+             END LOOP;"
+        )
+    };
+    let inherit = make_full(
+        "c.relreplident = 'd' AND (SELECT relreplident FROM pg_class WHERE oid = pg_partition_root(c.oid)) = 'f'",
+    );
+    let release = release(name, &make_full("c.relreplident <> 'f'"));
     format!(
         "CREATE SCHEMA {name};
          CREATE FUNCTION {name}.keep_updatable() RETURNS event_trigger LANGUAGE plpgsql
-           SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off AS $$
-         DECLARE part regclass;
+           SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off SET lock_timeout = '100ms' AS $$
+         DECLARE part regclass; changed oid[];
          BEGIN
-           IF tg_tag !~ '^(ALTER|DROP|CREATE (TABLE|SCHEMA)$)'
-              OR (SELECT bool_and(schema_name IS NOT DISTINCT FROM 'pg_temp') FROM pg_event_trigger_ddl_commands()) THEN
-             RETURN;
+           IF tg_tag !~ '^(ALTER|DROP|CREATE (TABLE|SCHEMA)$)' OR tg_tag = 'ALTER PUBLICATION' THEN RETURN; END IF;
+           -- Most commands name their tables, which spares a look at all the others.
+           IF (SELECT bool_and(classid = 'pg_class'::regclass) FROM pg_event_trigger_ddl_commands()) THEN
+             WITH RECURSIVE tree (oid) AS (SELECT objid FROM pg_event_trigger_ddl_commands()
+                                           UNION SELECT inhrelid FROM tree JOIN pg_inherits ON inhparent = oid)
+             SELECT array_agg(oid) INTO changed FROM tree;
+             IF NOT EXISTS (SELECT {broken} AND c.oid = ANY (changed)) THEN RETURN; END IF;
            END IF;
-           FOR part IN SELECT DISTINCT c.oid {} AND c.relreplident = 'd'
-                          AND (SELECT relreplident FROM pg_class WHERE oid = pg_partition_root(c.oid)) = 'f' LOOP
-             BEGIN EXECUTE 'ALTER TABLE ' || part::text || ' REPLICA IDENTITY FULL'; EXCEPTION WHEN OTHERS THEN END;
-           END LOOP;
-           {}
+           {inherit}
+           {release}
          END $$;
          CREATE EVENT TRIGGER {name} ON ddl_command_end EXECUTE FUNCTION {name}.keep_updatable();
-         ALTER EVENT TRIGGER {name} ENABLE ALWAYS",
-        broken_by(name),
-        release(name)
+         ALTER EVENT TRIGGER {name} ENABLE ALWAYS"
     )
 }
 
@@ -120,25 +136,23 @@ pub async fn create(source: &mut Connection, name: &str, tables: &[&String]) -> 
     }
     statements.extend(has_trigger.then(|| event_trigger(name)));
     // A table may have changed since the check, above all if the copy is starting again.
-    statements.push(format!("DO $$ {} $$", release(name)));
+    statements.push(format!("DO $$ {} $$", release(name, "")));
     source.run(&statements.join("; ")).await?;
     Ok(())
 }
 
-/// Stands in for the event trigger where there is none. It has its own connection, so it also works during a long copy.
+/// Releases the tables that no event trigger has. It has its own connection, so it also works during a long copy.
 pub async fn keep_updatable(arguments: &Arguments, name: &str) -> Infallible {
     let statement = format!(
-        "SET LOCAL synchronous_commit = local; SET LOCAL jit = off;
-         DO $$ BEGIN IF NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = '{name}' AND evtenabled = 'A') THEN
-           {}
-         END IF; END $$",
-        release(name)
+        "SET LOCAL synchronous_commit = local; SET LOCAL jit = off; DO $$ {} $$;
+         SELECT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = '{name}' AND evtenabled = 'A')",
+        release(name, "")
     );
     loop {
         // The import's own connection reports an outage of the source.
         if let Ok(mut source) = arguments.connect_to_source().await {
-            while source.run(&statement).await.is_ok() {
-                tokio::time::sleep(POLL).await;
+            while let Ok(has_trigger) = sql::value(&mut source, &statement).await {
+                tokio::time::sleep(if has_trigger == "t" { POLL_BESIDE_TRIGGER } else { POLL }).await;
             }
         }
         tokio::time::sleep(POLL).await;
