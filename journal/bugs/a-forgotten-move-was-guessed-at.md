@@ -59,3 +59,9 @@ Two bytes of change log for each deleted key. A statement that neither moves a k
 One that has to ask storage makes a replica walk its change log for the time of the wait.
 Beside 200,000 moved rows, a waiting `UPDATE` of them all ended 3.2 to 6.0 s after its rival, where starting afresh took 3.2 s and changed one row too many. Those are single runs on a busy machine.
 A mover sends more notes: in 35 s, 16 transactions each moved 1,600 keys of 4 KB, twice over, where 19 and 25 had. To move 280,000 integer keys took 9.7 s and 706 MiB, against 10.6 s and 687 MiB.
+
+## A second reading
+
+94 further scenes were compared with PostgreSQL 15. Their rivals swapped keys, moved them back, or moved them by a cascade, an upsert or `MERGE`, with savepoints and handlers, some beside `scale` or 3,000 other moves.
+90 agreed. In the other four (seed 2) the rival's own commit got 40001, and the waiter rightly saw the old rows. The machine's load was over 100 then, and the reason was not printed.
+An earlier run (seed 1) ended when its setup timed out waiting for a journal. Before that, three rivals at `SERIALIZABLE` had got 40001 across a `scale`, so the later runs had none at that level.

@@ -30,3 +30,9 @@ Any value but NULL is still tested. Only a check that is not immutable could tel
 ## Cost
 
 None for a table without a domain.
+
+## A second reading
+
+119 statements that write a NULL to a `NOT NULL` domain, or use such a row, were compared with PostgreSQL 15. No `INSERT`, `UPDATE` or `MERGE` stored a NULL that PostgreSQL refuses.
+The differences are exotic. Here such a NULL is refused in a row variable, in a cast to the table's type and from an array, and it passes `ALTER … TYPE` to a domain over its own.
+An array's element and `lag` with a default have the base type.

@@ -20,3 +20,8 @@ An older index whose method has no class for its type shows that of a B-tree, wh
 The script's first run failed twice by its own fault: one query lacked `ORDER BY`, and one compared the text of expressions, which we print without added casts.
 
 The first version of the fix broke `pg_dump` wherever `btree_gin` was installed, since `pg_depend` did not say that its classes belong to it. `a_dump_keeps_the_operator_classes_of_its_indexes.py` guards that.
+
+## A second reading
+
+6,000 statements of `CREATE INDEX`, over our types and domains, six methods and PostgreSQL's classes, ran on e0bd83f0, on a87005ed and on PostgreSQL 15.
+None that both of the others take is refused now, and none that PostgreSQL refuses is taken. The indexes of Procrastinate, River and the workloads import as before.
