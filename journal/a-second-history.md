@@ -68,7 +68,7 @@ The alarm is in the memory of the sequencer's replicas, which repeat it to each 
 ## What testing showed
 
 The simulator's scenario `second-history` puts back either the journals, or everything but one kind of witness. In all other scenarios an alarm fails the seed. It cannot resume a process
-from its memory, so digests have only unit tests. These runs failed on the way, all of `simulator -s second-history 0 -n 250` or fewer seeds:
+from its memory, so digests have only unit tests. These runs failed on the way, all of `simulator -s second-history 0`, with 100 to 1,500 seeds:
 
 | seeds | what failed | cause, and what was done |
 |---|---|---|
@@ -76,6 +76,9 @@ from its memory, so digests have only unit tests. These runs failed on the way, 
 | 147, 216 | A router's assertion of the same | The first guess was a fresh router that had a lost topology from its peer. That is now mended at its next start, but both seeds failed again: it was the witness, as above |
 | 34, 156, 248 | `unreplicated entry` | The scenario was wrong. It hid from the oracle a journal that had been put back and had lost nothing. It now puts back only those that lose entries |
 | 5, 10, 34, 55, 66, 75, 78, 81, 90, 156, 181, 201, 248 | `commit in a second history` | That change left sound journals, which rightly took commits until the loss was noticed. The oracle still refuses any cut that covers one which has forgotten |
+| 413 and eleven more | `unnoticed loss`, with the journals as witnesses | A notice of the second history replaced their newest cut before they had shown it. They now ignore a cut that contradicts theirs |
+| 368, 808, 834 | The same, with a checker | It showed its cut only in subscriptions, and its next one waited for a snapshot, which it refused. A subscriber that refuses a snapshot now tells a router |
+| 637 | `unreplicated entry` | The scenario again. That journal had lost only the empty entry of an election, and made the same one anew |
 
 Four mutants survived the first version of the scenario, which watched only the clients. It now also watches the cuts, knows which values were lost, and loses few enough entries for a log to grow back.
 

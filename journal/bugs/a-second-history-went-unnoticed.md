@@ -25,6 +25,7 @@ The simulator's scenario `second-history`, with its mutants. In every other scen
 - `a_sequencer_that_has_forgotten_its_last_cuts_loses_no_later_commit.py`
 - `a_journal_that_has_forgotten_its_last_entries_gives_no_second_history.py`
 - `a_cluster_that_has_forgotten_commits_says_so_and_can_go_on.py`, which follows the runbook
+- `a_shard_that_loses_both_routers_during_an_election_gets_new_ones.py`
 
 `a_machine_that_is_put_back_to_a_time_when_a_peer_was_away_loses_no_commit.py` now holds, because it leaves the checker and the gateway of that machine with their memory.
 `three_faults_that_leave_no_witness_lose_no_commit.py` takes those too, and still shows the loss.

@@ -155,7 +155,10 @@ pub struct CutsSeen {
 impl CutsSeen {
     pub fn note(&mut self, cut: CutId) {
         self.first.get_or_insert(cut);
-        self.newest = self.newest.max(cut);
+        // A cut of a second history must not take the place of our proof.
+        if !cut.timeline.contradicts(cut.epoch, self.newest.timeline, self.newest.epoch) {
+            self.newest = self.newest.max(cut);
+        }
     }
 
     pub fn newest(&self) -> CutId {

@@ -246,6 +246,7 @@ impl Router {
                 self.sessions.subscribe(from, subscribe, is_storage, &self.config, context.now);
                 self.stirred = true;
             }
+            ToRouter::Seen(cut) => self.check_history(from, cut),
             ToRouter::Unsubscribe { session } => self.sessions.unsubscribe(from, session),
             ToRouter::GetSnapshot { request } => self.snapshots.ask(from, request),
             ToRouter::Progress(progress) if self.topology.nodes.contains_key(&from) => {

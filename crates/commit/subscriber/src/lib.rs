@@ -230,7 +230,13 @@ impl Subscriber {
             // Reads name the era of our topology, which will soon be the snapshot's. It is then asked for again.
             FromRouter::Snapshot { snapshot, .. } if snapshot.era != self.topology().era() => {}
             FromRouter::Snapshot { snapshot, .. }
-                if !self.routers.seen.admit(snapshot.timeline, snapshot.epoch) => {}
+                if !self.routers.seen.admit(snapshot.timeline, snapshot.epoch) =>
+            {
+                // Our only subscription may be waiting for this snapshot, and would then never show our cut.
+                if let Some(router) = self.routers.all().choose(&mut context.random) {
+                    context.send(router, ToRouter::Seen(self.seen().cut()));
+                }
+            }
             FromRouter::Batch(batch) => self.receive_batch(batch, context),
             FromRouter::Trimmed { session, after } => {
                 self.subscriptions.values_mut().for_each(|subscription| subscription.trimmed(session, after));

@@ -120,7 +120,7 @@ fn commits_resume_within_a_second_of_any_one_lost_switch() {
 
 #[test]
 fn a_second_history_stops_the_cluster() {
-    check(Scenario::SecondHistory, 0..40);
+    check(Scenario::SecondHistory, (0..40).chain([51, 147, 216, 368, 413, 637]));
 }
 
 #[test]

@@ -141,6 +141,8 @@ pub enum ToRouter {
     /// Takes effect only if its version is the one after the current one. The sequencer fills in
     /// the generation and every `since`.
     Propose(Arc<Topology>),
+    /// From a subscriber that has been given a snapshot of another history. See [`Subscribe::seen`].
+    Seen(CutId),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
