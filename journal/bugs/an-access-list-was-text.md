@@ -31,3 +31,4 @@ A query or a routine that treats a list's items as text now needs a cast, as in 
 
 Views and a table that e0bd83f0 had made from access lists still answered in place. A dump of such a view needs the cast that the changelog names.
 Twelve uses of lists agreed with PostgreSQL 15, except in the order of the items, and in that lists can be sorted here. The missing zero byte also shows in `=` and `||`.
+`octet_length` of the cast to `char(3)` is 4 in PostgreSQL, so e0bd83f0's 3 differed too.

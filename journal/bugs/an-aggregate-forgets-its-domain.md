@@ -34,5 +34,7 @@ None for a table without a domain.
 ## A second reading
 
 119 statements that write a NULL to a `NOT NULL` domain, or use such a row, were compared with PostgreSQL 15. No `INSERT`, `UPDATE` or `MERGE` stored a NULL that PostgreSQL refuses.
-The differences are exotic. Here such a NULL is refused in a row variable, in a cast to the table's type and from an array, and it passes `ALTER … TYPE` to a domain over its own.
+The differences are exotic. Here such a NULL is refused in a row variable, in a cast to the table's type and from an array.
 An array's element and `lag` with a default have the base type.
+
+One case let a NULL in: `ALTER … TYPE` to a domain with the same constraint took that for validated. A column that gets another domain is now validated in full.

@@ -394,6 +394,10 @@ impl Editor<'_> {
             self.retype_sequences(table, place)?;
         }
         (table.columns[place].domain, table.columns[place].collation) = (domain, collation);
+        if domain != old.domain {
+            // The column may hold a NULL that only its old domain excuses, so even the same constraint is validated again.
+            table.checks.retain(|check| check.from_domain.is_none_or(|it| it.column != place));
+        }
         self.copy_domain_checks(table, place)
     }
 }

@@ -94,3 +94,15 @@ UPDATE seats SET id = 9 WHERE id = 10;
 --> ERROR 23502
 UPDATE seats SET id = 11 WHERE id = 8;
 --> UPDATE 1
+
+-- A NULL that is in one domain is tested when its column gets another.
+CREATE DOMAIN needed AS int NOT NULL;
+--> CREATE DOMAIN
+CREATE DOMAIN needed_too AS needed;
+--> CREATE DOMAIN
+CREATE TABLE excused AS SELECT (SELECT 1::needed WHERE false) AS n;
+--> SELECT 1
+ALTER TABLE excused ALTER n TYPE needed;
+--> ALTER TABLE
+ALTER TABLE excused ALTER n TYPE needed_too;
+--> ERROR 23502
