@@ -65,3 +65,9 @@ A mover sends more notes: in 35 s, 16 transactions each moved 1,600 keys of 4 KB
 94 further scenes were compared with PostgreSQL 15. Their rivals swapped keys, moved them back, or moved them by a cascade, an upsert or `MERGE`, with savepoints and handlers, some beside `scale` or 3,000 other moves.
 90 agreed. In the other four (seed 2) the rival's own commit got 40001, and the waiter rightly saw the old rows. The machine's load was over 100 then, and the reason was not printed.
 An earlier run (seed 1) ended when its setup timed out waiting for a journal. Before that, three rivals at `SERIALIZABLE` had got 40001 across a `scale`, so the later runs had none at that level.
+
+The stale `FETCH` had kin. A query that took seconds to reach its row, while a rival changed it and the checkers were killed or scaled, returned the old row from `FOR UPDATE`, `FOR SHARE`, `NOWAIT` and `SKIP LOCKED`.
+In a block only its commit failed. Now every locking query asks, if its snapshot is over half a second old. That costs a long loop one more question for each row. In single runs, a loop over 8,000 rows took 2.7 s against 2.2 s, and one query of 400,000 about 8.0 s against 7.5 s.
+An `UPDATE` does not ask, since a large one would run twice. In the same scene its `RETURNING` shows a value made from the old row, and its commit fails with 40001: `a_slow_update_returns_no_stale_row_after_a_change_of_checkers.py` is expected to fail.
+
+The test is in `moved_keys.rs`. Its first two runs hung and failed by its own fault: a loop fetches ten rows at first, so the rival met their locks.

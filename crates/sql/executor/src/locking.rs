@@ -299,6 +299,10 @@ impl Execution<'_> {
             }
         };
         if !taken.is_empty() {
+            if let Some(present) = self.transaction.present_if_snapshot_is_old() {
+                let keys = Vec::from_iter(taken.iter().flat_map(|&place| rows[place].iter().cloned()));
+                Box::pin(self.transaction.catch_up_if_forgotten(&keys, present)).await?;
+            }
             self.transaction.note_lock_is_asked_for();
             // TRUNCATE and a rewrite change the rows without writing their keys, so no lock keeps those out.
             lock.tables

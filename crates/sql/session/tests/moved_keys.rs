@@ -1,5 +1,6 @@
 //! Under PostgreSQL's READ COMMITTED, a statement tells moved rows from new ones although the checkers have forgotten.
 
+use futures_util::future::select;
 use protocol::Role;
 use simulator::Cluster;
 
@@ -46,6 +47,44 @@ fn storage_tells_what_the_checkers_have_forgotten() {
         let mut world = World::on(Cluster::start_adjusted(|settings| settings.storage.page_bytes = 1));
         let mut reader = cursor_before(&mut world, commits);
         assert_eq!(world.ask(&mut reader, "FETCH ALL c"), wanted, "after {commits:?}");
+    }
+}
+
+#[test]
+fn a_slow_query_locks_no_stale_row_whose_change_the_checkers_have_forgotten() {
+    // A loop fetches ten rows at first.
+    let routines = "
+        INSERT INTO carts SELECT generate_series(-8, 0);
+        CREATE FUNCTION one() RETURNS text LANGUAGE plpgsql AS 'DECLARE o text; BEGIN
+          SELECT owner INTO o FROM carts WHERE (SELECT pg_sleep(6) IS NOT NULL) ORDER BY id DESC FOR UPDATE; RETURN o; END';
+        CREATE FUNCTION each() RETURNS SETOF text LANGUAGE plpgsql AS 'DECLARE r record; BEGIN
+          FOR r IN SELECT * FROM carts WHERE CONDITION ORDER BY id FOR UPDATE LOOP
+            CONTINUE WHEN r.id < 1; PERFORM pg_sleep(6) WHERE r.id = 1;
+            RETURN NEXT r.owner; EXIT WHEN r.id = 3; END LOOP; END'";
+    let slow = "SELECT owner FROM carts WHERE id > 0 AND (SELECT pg_sleep(6) IS NOT NULL) ORDER BY id";
+    for (query, condition, wanted) in [
+        (format!("{slow} FOR UPDATE"), "true", "ann; new; new"),
+        (format!("{slow} FOR SHARE NOWAIT"), "true", "ann; new; new"),
+        (format!("{slow} DESC LIMIT 1 FOR UPDATE SKIP LOCKED"), "true", "new"),
+        (format!("WITH w AS ({slow} FOR UPDATE) TABLE w"), "true", "ann; new; new"),
+        ("SELECT one()".into(), "true", "new"),
+        ("SELECT each()".into(), "true", "ann; new; new"),
+        ("SELECT each()".into(), "random() < 2", "ann; new; new"),
+    ] {
+        let mut world = World::new();
+        world.set_up(&format!("{SETUP}; {}", routines.replace("CONDITION", condition)));
+        let [mut reader, mut rival] = [(); 2].map(|()| world.connect());
+        world.ask(&mut reader, "BEGIN");
+        world.ask(&mut rival, "SET lock_timeout = 100");
+        let mut answer = Box::pin(reader.ask(&query));
+        world.cluster.block_on(select(answer.as_mut(), Box::pin(rival.wait(100))));
+        assert_eq!(world.ask(&mut rival, "UPDATE carts SET owner = 'new' WHERE id > 1"), "UPDATE 2");
+        world.cluster.block_on(rival.wait(3000));
+        world.cluster.restart(Role::Checker);
+        let answer = world.cluster.block_on(answer);
+        // A loop's first lock has gone with the checkers, which it may notice.
+        let has_lost_lock = query.contains("each") && answer == "ERROR 40001";
+        assert!(answer == wanted || has_lost_lock, "{query} with {condition} gave {answer}");
     }
 }
 

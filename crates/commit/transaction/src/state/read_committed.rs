@@ -310,17 +310,25 @@ impl Transaction {
         }
     }
 
-    /// Under READ COMMITTED, for `keys` that have just been locked at a snapshot of any age. A checker also grants a key
-    /// whose change it has forgotten, so this fails with [`Error::Rerun`], at a fresh snapshot, unless it remembers.
-    pub async fn catch_up_if_forgotten(&self, keys: &[Key]) -> Result<()> {
-        let snapshot = self.snapshot().await?;
-        let present = self.database.stream(Stream::newest_epoch).map_or(snapshot, |it| it.max(snapshot));
-        if self.isolation() == Isolation::ReadCommitted
-            && self.state().statements.catch_ups == 0
-            && present.since(snapshot) > self.database.config().confirm_statements_after
-            && self.may_have_changed(keys, snapshot, present).await?
+    /// Under READ COMMITTED: the present, if the snapshot is so old that checkers may have forgotten what came after it.
+    pub fn present_if_snapshot_is_old(&self) -> Option<Epoch> {
+        let snapshot = self.state().snapshot;
+        let snapshot = snapshot.filter(|_| self.isolation() == Isolation::ReadCommitted)?;
+        let present = self.database.stream(Stream::newest_epoch)?.max(snapshot);
+        (present.since(snapshot) > self.database.config().confirm_statements_after).then_some(present)
+    }
+
+    /// For `keys` that have just been locked at [such a snapshot](Self::present_if_snapshot_is_old). A checker also grants
+    /// a key whose change it has forgotten, so this fails with [`Error::Rerun`], at a fresh snapshot, unless it remembers.
+    pub async fn catch_up_if_forgotten(&self, keys: &[Key], present: Epoch) -> Result<()> {
+        let (snapshot, access) = (self.snapshot().await?, Access::reading(Columns::ALL));
+        // A later run that holds them all already need not ask, so a slow statement comes to an end.
+        let is_first_run = self.state().statements.catch_ups == 0;
+        if (is_first_run || self.may_have_missed_sharers(keys))
+            && self.may_have_conflicted(keys, access, snapshot, present).await?
         {
-            return self.catch_up_with_sharers_of_rows().await;
+            self.state().statements.catch_ups += u32::from(is_first_run);
+            return Err(self.catch_up_with_sharers().await);
         }
         Ok(())
     }

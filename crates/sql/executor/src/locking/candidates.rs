@@ -148,7 +148,7 @@ impl Execution<'_> {
         {
             return Err(self.transaction.restart_statement().into());
         }
-        Ok(Box::pin(self.transaction.catch_up_if_forgotten(&keys.concat())).await?)
+        Ok(())
     }
 
     /// The WITH query as one that is locked in parts, if `reader` or an earlier one may not want all of it.
