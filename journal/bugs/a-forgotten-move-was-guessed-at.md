@@ -71,3 +71,6 @@ In a block only its commit failed. Now every locking query asks, if its snapshot
 An `UPDATE` does not ask, since a large one would run twice. In the same scene its `RETURNING` shows a value made from the old row, and its commit fails with 40001: `a_slow_update_returns_no_stale_row_after_a_change_of_checkers.py` is expected to fail.
 
 The test is in `moved_keys.rs`. Its first two runs hung and failed by its own fault: a loop fetches ten rows at first, so the rival met their locks.
+
+To have every row lock ask was built, and made that reproduction hold. It was not kept. By reading, a `COPY` with foreign keys cannot be run again, and a write that locks in batches
+would start again for each batch once it outlasts the checkers' memory. Neither was measured.
