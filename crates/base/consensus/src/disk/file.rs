@@ -4,6 +4,7 @@ use super::{Disk, FileId, Operation, Witness};
 use rustix::fs::{Advice, OFlags, fadvise, fcntl_setfl};
 use std::fs::{self, File};
 use std::io;
+use std::num::NonZero;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, Receiver, SyncSender, TryRecvError};
@@ -61,11 +62,7 @@ impl Disk for FileDisk {
 
     fn read_durable(&self, file: FileId, length: usize) -> io::Result<Vec<u8>> {
         let path = path_of(&self.directory, file);
-        match read_directly(&path, length) {
-            // The file system has no direct reads. `Writer::open` has asked it to drop the file's cached pages.
-            Err(error) if error.kind() == io::ErrorKind::InvalidInput => self.read(file, 0, length),
-            read => read.map_err(|error| naming(&path, error)),
-        }
+        read_past_the_cache(&path, length).map_err(|error| naming(&path, error))
     }
 
     fn execute(&mut self, batch: Vec<Operation>) -> io::Result<()> {
@@ -129,9 +126,7 @@ impl Writer {
         }
         // A killed process leaves writes in the page cache, and we are about to count on them.
         for (file, _) in list(path)? {
-            let file = File::open(path_of(path, file))?;
-            file.sync_data()?;
-            fadvise(&file, 0, None, Advice::DontNeed)?;
+            File::open(path_of(path, file))?.sync_data()?;
         }
         Ok(Writer { path: path.to_owned(), directory, current: None })
     }
@@ -181,16 +176,49 @@ impl Writer {
     }
 }
 
-/// Reads past the page cache. To drop the cached pages is not enough, since Linux keeps those that any process has mapped.
-fn read_directly(path: &Path, length: usize) -> io::Result<Vec<u8>> {
+/// Also drops the cached pages, so that no later write takes their other bytes to the disk. To drop them and then read
+/// would not be enough, since Linux keeps those that any process has mapped.
+fn read_past_the_cache(path: &Path, length: usize) -> io::Result<Vec<u8>> {
     let file = File::open(path)?;
-    fcntl_setfl(&file, OFlags::DIRECT)?;
+    let pages = NonZero::new(length.next_multiple_of(DIRECT_ALIGNMENT) as u64);
+    let drop_pages = |pages| fadvise(&file, 0, pages, Advice::DontNeed);
+    let direct = fcntl_setfl(&file, OFlags::DIRECT).map_err(io::Error::from);
+    let bytes = match direct.and_then(|()| read_aligned(&file, 0, length)) {
+        // The file system has no direct reads.
+        Err(error) if error.kind() == io::ErrorKind::InvalidInput => {
+            drop_pages(None)?;
+            read_aligned(&File::open(path)?, 0, length)?
+        }
+        Err(_) => {
+            rewrite_unreadable_blocks(path, &file)?;
+            read_aligned(&file, 0, length)?
+        }
+        Ok(bytes) => bytes,
+    };
+    drop_pages(pages)?;
+    Ok(bytes)
+}
+
+/// After a failed sync of blocks that a file has just gained, ext4 refuses to read them from the disk until they are
+/// written again. They are taken from the page cache. If that lacks them too, this fails and changes nothing: to take
+/// them for zeros would lose entries whenever a disk refuses reads for a moment.
+fn rewrite_unreadable_blocks(path: &Path, direct: &File) -> io::Result<()> {
+    let (cached, file) = (fs::read(path)?, File::options().write(true).open(path)?);
+    for (offset, block) in (0..).step_by(DIRECT_ALIGNMENT).zip(cached.chunks(DIRECT_ALIGNMENT)) {
+        if read_aligned(direct, offset, block.len()).is_err() {
+            file.write_all_at(block, offset)?;
+        }
+    }
+    file.sync_data()
+}
+
+fn read_aligned(file: &File, offset: u64, length: usize) -> io::Result<Vec<u8>> {
     let blocks_length = length.next_multiple_of(DIRECT_ALIGNMENT);
     let mut buffer = vec![0; blocks_length + DIRECT_ALIGNMENT];
     let start = buffer.as_ptr().align_offset(DIRECT_ALIGNMENT);
     let (blocks, mut filled) = (&mut buffer[start..start + blocks_length], 0);
     while filled < length {
-        match file.read_at(&mut blocks[filled..], filled as u64)? {
+        match file.read_at(&mut blocks[filled..], offset + filled as u64)? {
             0 => return Err(io::ErrorKind::UnexpectedEof.into()),
             count => filled += count,
         }
