@@ -23,7 +23,7 @@ Only the last was built. The others were rejected on paper.
 1. **Find the keys.** RocksDB names the file and not the keys. So the failed read is repeated, and seeks around its last key bisect the bounds. The range takes in two readable keys on each side,
    since a scan jumps only once it stands on a deleted key.
 2. **Fence them off.** They are deleted and no longer held, and the copier fetches them like any others. A bad block in the change log or the row log costs only the epochs up to it, or in it.
-3. **Find another copy.** A peer checksums the rest of the file's keys from its disk. If that meets damage there, we still have those rows, and it fetches them from us. Then the peer says that its copy is durable, as far as ours is.
+3. **Find another copy.** A peer checksums the rest of the file's keys from its disk, and reads its row log if ours would go too. If that meets damage there, we still have those rows, and it fetches them from us. Then the peer says that its copy is durable, as far as ours is.
 4. **Delete the file,** and copy its rows again. RocksDB will not delete a file of level 0 alone, so that costs the whole store, as it did before.
 
 Two damaged replicas could each rely on the other. So one with a file in quarantine vouches only to lower ids, and forgets who has vouched to it when it does.
@@ -37,6 +37,7 @@ Nothing joins the sound parts of two damaged logs.
 
 - A repair first reads the file's keys at a peer, one page at a time, and waits for one flush there. For a file of level 0 that is the whole store, with no compaction meanwhile. This has not been measured on a large store.
 - A block of a small new file can span many keys of older files, and they are all given up with it. If two replicas' blocks overlap and there is no third, those keys are refused.
+- A bad block in the row log costs its whole epoch. If that happens to one epoch on every replica, the slots that need it are lost.
 - A store that was set aside is kept, but nothing reads it. If it has the only copy of some rows, there is no tool to get them out.
 
 ## Runs that failed

@@ -93,3 +93,9 @@ went on and restored all 673 orders, and e0bd83f0 refused the directory and chan
 - `tests/backups/record`: e0bd83f0 does not support a view of a function that returns a table's rows. That column was taken out of the script.
 - `the_backup_of_every_release_is_restored`: the new script printed the result of a `nextval`, which only the reference run has. It is now silent.
 - `a_directory_that_this_release_cannot_read_is_refused_untouched`: the message named the field `?.regions`. The decoder now leaves out steps without a name.
+
+## A second reading of the upgrade in place
+
+e0bd83f0 wrote a schema of some 55 statements: roles, default privileges, domains, a composite type, seven kinds of index, triggers, views, a publication, and dropped and added columns.
+It was killed amid sales and an unfinished rewrite of 30,000 rows. In two runs, f5dc6790 opened it with the same `pg_dump` and `pg_dumpall -s`, and with every acknowledged sale.
+The rewrite was undone, and could be run again. A full backup from during the rewrite, a continuous one, and that one continued by the new release all restored with the same dump and consistent totals.

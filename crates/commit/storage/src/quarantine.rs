@@ -2,7 +2,7 @@
 //!
 //! Invariant: readable rows are deleted for the sake of damage only after a peer has read its own copy of them from its
 //! disk, and has then said that the copy is durable. The peer's word alone would not do: damage lies unseen until it is
-//! read, and our repair would be the first to read it.
+//! read, and our repair would be the first to read it. The same holds for the row log.
 //!
 //! Two damaged replicas must not each rely on the other. So one that has files in quarantine vouches only to peers with
 //! a lower id, and then forgets who has vouched to it. The lowest goes first, and the others follow in turn.
@@ -11,7 +11,8 @@ use crate::Config;
 use crate::engine::{Complaint, Engine};
 use crate::flusher::Mark;
 use crate::store::Store;
-use protocol::message::probe::{Finding, Probe, ProbeReply, Question};
+use protocol::message::probe::{Finding, LogPosition, Probe, ProbeReply, Question};
+use protocol::message::row_log::{ReadLog, Tables};
 use protocol::{Context, Epoch, KeyRange, KeySet, NodeId, Time, timing};
 use rand::Rng;
 use rand::seq::IteratorRandom;
@@ -41,11 +42,19 @@ struct Search {
     present: Option<Epoch>,
     /// The keys that each peer has read from its disk.
     read: BTreeMap<NodeId, KeySet>,
+    /// How far each of those peers has read its row log.
+    log_read: BTreeMap<NodeId, LogRead>,
     /// The peer that read the last page, and is asked for the next.
     source: Option<NodeId>,
     round: Option<Round>,
     asked: Option<Asked>,
     paused_until: Time,
+}
+
+struct LogRead {
+    rest: LogPosition,
+    /// If the peer has got no further by then, another is tried.
+    deadline: Time,
 }
 
 /// Once all the keys have been read, those who read them are asked in turn whether they are durable.
@@ -143,7 +152,7 @@ impl Quarantine {
             return Step::WaitUntil(Time::NEVER);
         };
         if let Some(asked) = search.asked.take_if(|asked| asked.until <= now) {
-            search.take_answer(asked, now);
+            search.take_answer(asked, now, now + self.flush_timeout);
         }
         let wake = search.asked.as_ref().map_or(search.paused_until, |asked| asked.until);
         if now < wake {
@@ -167,6 +176,13 @@ impl Quarantine {
             };
             let keys = unread.intersection(range).expect("the range has its first key");
             (peer, store.applied(), Question::Contents(keys))
+        } else if store.row_log.is_wanted()
+            && (store.engine.has_set_aside() || self.files.iter().any(Store::<E>::loses_row_log_with))
+            && let Some((peer, question)) =
+                search.unread_log(store.row_log.owed_after(), present, now + self.flush_timeout)
+        {
+            search.round = None;
+            (peer, present, Question::RowLog(question))
         } else {
             let (epoch, deadline) = (present.max(durable.epoch), now + self.flush_timeout);
             let round = search.round.get_or_insert(Round { epoch, deadline, vouched: KeySet::default() });
@@ -197,13 +213,38 @@ impl Quarantine {
 }
 
 impl Search {
-    fn take_answer(&mut self, Asked { peer, question, finding, .. }: Asked, now: Time) {
+    /// A peer that we rely on, and the next page of its row log that it has yet to read.
+    fn unread_log(&mut self, after: Epoch, through: Epoch, deadline: Time) -> Option<(NodeId, ReadLog)> {
+        let start = LogPosition::start_of(after.next());
+        self.read.iter().filter(|(_, keys)| !keys.is_empty()).find_map(|(peer, keys)| {
+            let progress = self.log_read.entry(*peer).or_insert(LogRead { rest: start.clone(), deadline });
+            let from = progress.rest.clone().max(start.clone());
+            // With no table named, the peer reads the entries and sends none.
+            let question = ReadLog { keys: keys.clone(), tables: Tables::Only(Vec::new()), from };
+            (question.from.epoch <= through).then_some((*peer, question))
+        })
+    }
+
+    fn take_answer(&mut self, Asked { peer, question, finding, .. }: Asked, now: Time, deadline: Time) {
         let read = self.read.entry(peer).or_default();
         match (question, finding, &mut self.round) {
             (Question::Contents(keys), Some(Finding::Contents { rest, .. }), _) => {
                 let end = rest.map_or(keys.end.clone(), |rest| rest.start.min(keys.end));
                 (*read, self.source) = (read.with(KeyRange { start: keys.start, end }), Some(peer));
+                self.log_read.remove(&peer);
                 return;
+            }
+            (Question::RowLog(_), Some(Finding::RowLog(page)), _) => {
+                // A hole is passed over, since a peer does not vouch until it has filled its holes.
+                let rest = match page.keys.is_empty() {
+                    true => LogPosition::start_of(page.lacks_through.map_or(Epoch(u64::MAX), Epoch::next)),
+                    false => page.rest,
+                };
+                self.log_read.insert(peer, LogRead { rest, deadline });
+                return;
+            }
+            (Question::RowLog(_), ..) if self.log_read.get(&peer).is_none_or(|it| now >= it.deadline) => {
+                *read = KeySet::default()
             }
             (Question::Durable, Some(Finding::Durable(keys)), Some(round)) => {
                 let durable = read.intersection(&keys.into_iter().collect());

@@ -6,6 +6,7 @@
 mod damage;
 mod file;
 mod long;
+mod manifest;
 mod pool;
 mod saved;
 
@@ -156,6 +157,7 @@ impl Rocks {
     }
 
     fn open_with(&mut self, options: &Options) -> Result<()> {
+        manifest::check(&self.directory)?;
         // Whatever keeps them from being listed, opening will tell of it.
         let names = DB::list_cf(options, &self.directory).unwrap_or_default();
         let long =

@@ -14,7 +14,7 @@ use std::ops::ControlFlow::Break;
 
 impl RowLog {
     /// The epoch after which it should have every change to the keys that it logs.
-    pub(super) fn owed_after(&self) -> Epoch {
+    pub fn owed_after(&self) -> Epoch {
         self.wanted_after.unwrap_or_default().max(self.start)
     }
 

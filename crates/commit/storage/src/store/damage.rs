@@ -32,10 +32,15 @@ impl<E: Engine> Store<E> {
         file.intersection(&Record::all_but_log()).is_some()
     }
 
+    /// Whether any of the row log has to go with the file that has these keys.
+    pub fn loses_row_log_with(file: &KeyRange) -> bool {
+        Self::is_lost_with(file) || Record::RowLog.epochs_among(file).is_some()
+    }
+
     /// The keys whose rows or row log would be lost with these files.
     pub fn keys_lost_with(&self, files: &[KeyRange]) -> KeySet {
         let stored = self.held.union(self.gaps.keys());
-        let has_row_log = |file| self.row_log.is_wanted() && Record::RowLog.epochs_among(file).is_some();
+        let has_row_log = |file| self.row_log.is_wanted() && Self::loses_row_log_with(file);
         match files.iter().any(|file| Self::is_lost_with(file) || has_row_log(file)) {
             true => stored,
             false => stored.intersection(&files.iter().cloned().collect()),

@@ -1,7 +1,9 @@
 //! Damaged files on RocksDB: nothing that may be the last copy is deleted.
 
 use super::*;
-use protocol::Key;
+use protocol::message::probe::{Finding, LogPosition, Question};
+use protocol::message::row_log::{ReadLog, Tables};
+use protocol::{Key, KeyRange, KeySet};
 use std::path::{Path, PathBuf};
 use storage::engine::Engine;
 use storage::rocks::Rocks;
@@ -15,11 +17,17 @@ fn open(directory: &TempDir) -> Rocks {
 
 /// Three replicas that have flushed their rows and stopped. The journals no longer have those rows.
 fn flushed() -> (World, [TempDir; 3]) {
+    flushed_after(|world| {
+        world.commit((0..ROWS).map(|number| (number, Put(i64::from(number) * 0x1234_5678_9abc))));
+    })
+}
+
+fn flushed_after(write: impl FnOnce(&mut World)) -> (World, [TempDir; 3]) {
     let mut world = World::new(&[(0, &[0, 1, 2], &[])]);
     (world.config.page_rows, world.config.long_scan_rows_per_turn) = (200, 200);
     let directories = [(); 3].map(|()| tempfile::tempdir().unwrap());
     (0..).zip(&directories).for_each(|(number, directory)| world.start(number, open(directory)));
-    world.commit((0..ROWS).map(|number| (number, Put(i64::from(number) * 0x1234_5678_9abc))));
+    write(&mut world);
     world.run_millis(50);
     (0..3).for_each(|number| world.stop(number));
     world.trimmed = Epoch(1);
@@ -81,6 +89,44 @@ fn replicas_that_are_all_damaged_in_different_blocks_repair_each_other() {
     }
 }
 
+/// The first replica has the only sound log, and would erase it for a bad row that its peers can both read.
+#[test]
+fn a_row_log_is_kept_until_a_peer_has_read_its_own() {
+    let mut from = LogPosition::start_of(Epoch(0));
+    let (mut world, directories) = flushed_after(|world| {
+        world.add_slot();
+        from.epoch = world.epoch.next();
+        world.run_millis(10);
+        for start in (0..ROWS).step_by(200) {
+            world.commit_to_table((start..start + 200).map(|it| (it, Put(i64::from(it) * 0x1234_5678_9abc))));
+        }
+        world.run_millis(200);
+    });
+    for ((number, directory), thousandths) in (0..).zip(&directories).zip([100, 750, 750]) {
+        // One file, in which the rows come first and the log last.
+        let database = rocksdb::DB::open(&Default::default(), directory.path().join("rows")).unwrap();
+        database.compact_range(None::<&[u8]>, None::<&[u8]>);
+        drop(database);
+        damage(directory, thousandths);
+        world.start(number, open(directory));
+    }
+    run_until_repaired(&mut world);
+    let (end, started, mut changes) = (world.epoch, std::time::Instant::now(), 0);
+    while from.epoch <= end {
+        assert!(started.elapsed().as_secs() < 60, "the log has a hole at {from:?}");
+        let question =
+            ReadLog { keys: KeySet::from_iter([KeyRange::all()]), tables: Tables::All, from: from.clone() };
+        let Some(Finding::RowLog(page)) = world.probe(1, end, Question::RowLog(question)) else { continue };
+        assert!(page.lost.is_empty(), "the log is lost at {from:?}");
+        if page.awaited.is_empty() && !page.keys.is_empty() {
+            changes += page.changes.iter().flat_map(|(_, changes)| changes.iter()).count();
+            from = page.rest;
+        }
+    }
+    assert_eq!(changes, usize::from(ROWS));
+    assert_eq!(world.metric(1, "storage_corruptions_total"), 1);
+}
+
 #[test]
 fn the_last_replica_answers_for_its_sound_blocks_through_restarts() {
     for reverse in [false, true] {
@@ -128,6 +174,30 @@ fn a_store_that_cannot_be_opened_is_kept_until_its_rows_are_durable_elsewhere() 
     (1..3).for_each(|number| world.start(number, open(&directories[number as usize])));
     run_until_repaired(&mut world);
     assert_has_every_row(&mut world, 0);
+}
+
+/// By itself, RocksDB takes the first of these for a torn end and deletes the table, and never returns from the second.
+#[test]
+fn a_damaged_header_in_the_manifest_costs_no_table_file() {
+    let (length_bit, kind_bit) = ((5, 0x40), (6, 0x04));
+    for (offset, mask) in [length_bit, kind_bit] {
+        let (mut world, directories) = flushed();
+        let rows = directories[0].path().join("rows");
+        let (path, tables) = (files(&rows, "MANIFEST").remove(0), files(&rows, ".sst").len());
+        let mut bytes = std::fs::read(&path).unwrap();
+        let length =
+            |start: &usize| 7 + usize::from(u16::from_le_bytes([bytes[start + 4], bytes[start + 5]]));
+        let next = |start: &usize| Some(start + length(start)).filter(|next| *next < bytes.len());
+        let names_a_table = std::iter::successors(Some(0), next).max_by_key(length).unwrap();
+        bytes[names_a_table + offset] ^= mask;
+        std::fs::write(&path, bytes).unwrap();
+
+        world.start(0, open(&directories[0]));
+        assert_eq!(files(&rows.with_extension("damaged-1"), ".sst").len(), tables);
+        (1..3).for_each(|number| world.start(number, open(&directories[number as usize])));
+        run_until_repaired(&mut world);
+        assert_has_every_row(&mut world, 0);
+    }
 }
 
 #[test]

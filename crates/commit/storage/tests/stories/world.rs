@@ -3,6 +3,8 @@
 use bytes::Bytes;
 use protocol::message::cut::Snapshot;
 use protocol::message::load::{GetLoad, Load};
+#[cfg(feature = "rocksdb")]
+use protocol::message::probe::{Finding, Probe, Question};
 use protocol::message::read::{Answer, Lookup, Read, Scan};
 use protocol::message::stream::{Batch, FromRouter, Subscribe, ToRouter};
 use protocol::row::{Cell, Delta, from_cells};
@@ -207,8 +209,13 @@ impl World {
         self.epoch.0 += 1;
         let slot = Slot { id: AttemptId::default(), after: self.epoch, scope: None, state: Bytes::new() };
         let (old, slots) = (&*self.topology, [("feed".into(), slot)].into());
+        // A hole in the row log is filled from the storage nodes that the topology lists.
+        let mut nodes = old.nodes.clone();
+        let replicas = old.ranges.values().flat_map(|range| &range.replicas);
+        nodes
+            .extend(replicas.map(|id| (*id, NodeSpec { role: Role::Storage, ..old.nodes[&ROUTER].clone() })));
         self.topology =
-            Arc::new(Topology { version: old.version + 1, since: self.epoch, slots, ..old.clone() });
+            Arc::new(Topology { version: old.version + 1, since: self.epoch, slots, nodes, ..old.clone() });
     }
 
     pub fn ranges(&self) -> Vec<KeyRange> {
@@ -376,6 +383,16 @@ impl World {
         self.send_read(number, self.epoch, lookup);
         self.run_millis(100);
         self.replies.clear();
+    }
+
+    /// `None` too if the probe meets damage, and so gets no answer.
+    #[cfg(feature = "rocksdb")]
+    pub fn probe(&mut self, number: u64, snapshot: Epoch, question: Question) -> Option<Finding> {
+        let (era, timeline) = (self.topology.era(), Default::default());
+        self.send(number, Probe { id: 0, era, timeline, snapshot, question });
+        self.run_millis(100);
+        let Message::ProbeReply(reply) = self.replies.pop()? else { panic!("not a reply to a probe") };
+        reply.finding
     }
 
     pub fn read(&mut self, number: u64, snapshot: Epoch, lookup: Lookup) -> Answer {
