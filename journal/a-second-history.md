@@ -83,3 +83,8 @@ from its memory, so digests have only unit tests. These runs failed on the way, 
 Four mutants survived the first version of the scenario, which watched only the clients. It now also watches the cuts, knows which values were lost, and loses few enough entries for a log to grow back.
 
 `no_replica_reports_the_middle_of_a_large_entry` failed once, when its rig gained a first tail and so began 2 ms later. It depends on beginning at 300 ms, and does so again.
+
+This change also sent seed 708888716 of `loads` down a path on which [a dead replica was never replaced](bugs/a-dead-replica-waited-for-a-lagging-heir.md).
+
+All 18 mutants are caught within 90 seeds. No alarm was raised in 4,500 seeds of `storm`. Over 600 seeds of `failover` the mean gap was 134 ms before and 143 ms after, and the longest 450 and 437 ms.
+A seed draws other faults in another build, which alone moves that difference by about 7 ms. In the 57 of 400 seeds that drew the same fault, the gap was 8 ms shorter on average.

@@ -55,7 +55,7 @@ pub fn plan(
     steps: &mut Steps,
 ) {
     let mut draft = Draft::new(topology, survey, config, steps);
-    repair::finish_copies(&mut draft);
+    repair::finish_copies(&mut draft, topology, survey);
     let stranded = repair::relieve(&mut draft);
     bulk::split_large(&mut draft);
     let is_repairing = repair::is_under_way(&draft);

@@ -4,7 +4,7 @@
 
 use crate::{Config, groups};
 use protocol::message::load::Load;
-use protocol::{Epoch, HashSet, NodeId, NodeSpec, Report, Role, Slot, Topology};
+use protocol::{Epoch, HashSet, KeyRange, NodeId, NodeSpec, Report, Role, Slot, Topology};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -195,6 +195,13 @@ impl Survey {
 
     pub fn draining_rounds(&self, node: NodeId) -> u32 {
         self.contacts.get(&node).map_or(0, |contact| contact.draining_rounds)
+    }
+
+    /// Whether a joiner has a whole and durable copy of `keys`, however far behind the stream it is.
+    pub fn has_copied(&self, node: NodeId, keys: &KeyRange, topology: &Topology) -> bool {
+        let Some(Word::Load(load)) = self.word(node) else { return false };
+        // An older word could be about an earlier stay, whose rows it has since dropped.
+        topology.ranges_since <= load.durable && load.ranges.iter().any(|kept| kept.keys == *keys)
     }
 
     /// The load of a storage node that keeps up.

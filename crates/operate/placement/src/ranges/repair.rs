@@ -8,18 +8,29 @@ use crate::survey::Survey;
 use protocol::{Join, NodeId, REPLICAS, Topology};
 
 /// Promotes the joiners that are safe, and gives up on those that never will be.
-pub fn finish_copies(draft: &mut Draft) {
+pub fn finish_copies(draft: &mut Draft, topology: &Topology, survey: &Survey) {
     for index in 0..draft.pieces.len() {
         for join in draft.pieces[index].spec.joining.clone() {
             let piece = &draft.pieces[index];
             let is_safe = |node: &NodeId| piece.safe.contains(node);
             // While one replica is in trouble, a healthy one is not let go.
             let may_replace = |leaver| !is_safe(&leaver) || piece.spec.replicas.iter().all(is_safe);
+            // Writes are paced by a range's two best replicas, so a third that is behind may stay so while they are saturated.
+            // It is still better than a dead one, provided that all the others keep up.
+            let beats_the_dead = |leaver| {
+                let mut others = piece.spec.replicas.iter().filter(|node| **node != leaver);
+                survey.is_dead(leaver)
+                    && piece.spec.replicas.len() >= REPLICAS
+                    && others.all(is_safe)
+                    && survey.has_copied(join.node, &piece.keys, topology)
+            };
             if draft.replicas[&join.node].is_leaving {
                 draft.edit(index, "copies_abandoned", |piece| {
                     piece.spec.joining.retain(|other| *other != join)
                 });
-            } else if is_safe(&join.node) && join.replaces.is_none_or(may_replace) {
+            } else if is_safe(&join.node) && join.replaces.is_none_or(may_replace)
+                || join.replaces.is_some_and(beats_the_dead)
+            {
                 draft.edit(index, "copies_finished", |piece| {
                     piece.spec.joining.retain(|other| *other != join);
                     piece.spec.replicas.retain(|node| Some(*node) != join.replaces);
