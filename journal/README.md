@@ -12,6 +12,7 @@ A page tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITEC
 
 - [Bugs](bugs): a page for each, with its cause, its fix and its test. Those that are open are the [known issues](../docs/known-issues.md)
 - [What the fixes cost](what-the-fixes-cost.md): the on-sale before and after
+- [What the fixes of 0.4 cost](what-the-fixes-of-0.4-cost.md): the on-sale and the four shops, as an ordinary role
 - [Checks, read a second time](checks-read-a-second-time.md): those that had been loosened, and the strictness that was put back
 - [Following the runbook](following-the-runbook.md): each procedure beside a sale, and what was left out
 - [Where the leads ended](where-the-leads-ended.md): what was seen on 95cb781 and had no reproduction, and four caveats
