@@ -117,6 +117,12 @@ impl Ancestry {
         self.newest = cut;
     }
 
+    /// Names a cut whose digest is not known, so that it is judged by its timeline and its epoch alone.
+    pub fn identify(&self, timeline: Timeline, epoch: Epoch) -> CutId {
+        let index = self.digests.binary_search_by_key(&epoch, |(epoch, _)| *epoch);
+        CutId { timeline, epoch, digest: index.map_or(0, |index| self.digests[index].1) }
+    }
+
     pub fn relation_of(&self, cut: CutId) -> Relation {
         if cut == self.newest || cut.epoch == Epoch(0) {
             return Relation::Within;
@@ -224,6 +230,16 @@ mod tests {
         let ancestry = Ancestry::new(vec![FIRST, SECOND], cut(SECOND, 40));
         assert_eq!(ancestry.relation_of(cut(FIRST, 20)), Within);
         assert_eq!(ancestry.relation_of(cut(Timeline { nonce: 9, ..FIRST }, 20)), Diverged);
+    }
+
+    #[test]
+    fn the_origin_of_a_topology_is_judged_without_a_digest() {
+        let ancestry = history();
+        let origins = [(FIRST, 20), (SECOND, 40), (SECOND, 50), (Timeline { nonce: 9, ..SECOND }, 30)];
+        assert_eq!(
+            origins.map(|(timeline, epoch)| ancestry.relation_of(ancestry.identify(timeline, Epoch(epoch)))),
+            [Within, Within, Ahead, Diverged]
+        );
     }
 
     #[test]

@@ -7,7 +7,9 @@ mod difference;
 pub use difference::{Difference, Lineage, Update};
 
 use crate::codec::{self, is_default};
-use crate::{AttemptId, ClusterVersion, Epoch, Era, Generation, JournalId, NodeId, RangeId, RangeMap};
+use crate::{
+    AttemptId, ClusterVersion, Epoch, Era, Generation, JournalId, NodeId, RangeId, RangeMap, Timeline,
+};
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::collections::BTreeMap;
@@ -35,6 +37,9 @@ pub struct Topology {
     pub past_eras: BTreeMap<Era, Epoch>,
     /// The epoch whose cut brought in this version.
     pub since: Epoch,
+    /// That of the same cut.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub timeline: Timeline,
     /// Changes whenever `checkers` does, and with the first slot of a [`SlotScope`].
     pub generation: Generation,
     #[serde(default, skip_serializing_if = "is_default")]
@@ -224,6 +229,7 @@ impl Topology {
             shards: RangeMap::default(),
             checkers: RangeMap::default(),
             ranges: RangeMap::default(),
+            timeline: Timeline::default(),
             ranges_since: Epoch(0),
             maintenance: BTreeMap::new(),
             slots: BTreeMap::new(),
@@ -244,6 +250,11 @@ impl Topology {
     /// Whether somebody who got as far as `epoch` in `era` has seen commits that an override has lost.
     pub fn has_lost(&self, era: Era, epoch: Epoch) -> bool {
         era < self.era() && self.past_eras.get(&era).is_none_or(|last| epoch > *last)
+    }
+
+    /// The timeline and the epoch of the cut that brought in this version. A second history uses versions again, but not these.
+    pub fn origin(&self) -> (Timeline, Epoch) {
+        (self.timeline.in_era(self.era()), self.since)
     }
 
     /// Whether a topology of `version`, in force `since` that epoch and with that `generation`, must be of another

@@ -57,6 +57,7 @@ fn every_field_is_converted() {
         shards: RangeMap::even(vec![vec![NodeId(25)]]),
         checkers: RangeMap::even(vec![None, Some(owner(26))]),
         ranges: RangeMap::even(vec![range]),
+        timeline: Default::default(),
         ranges_since: Epoch(33),
         maintenance: [("m".into(), Epoch(34))].into(),
         slots: [("s".into(), slot)].into(),

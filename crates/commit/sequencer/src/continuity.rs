@@ -11,7 +11,7 @@ use protocol::{Ancestry, CutId, Epoch, JournalId, Link, NodeId, Relation, Timeli
 use xxhash_rust::xxh3::xxh3_64;
 
 pub struct Continuity {
-    timeline: Timeline,
+    pub timeline: Timeline,
     /// Up to the last cut that we proposed, since followers tell others of a commit before we know of it.
     ancestry: Ancestry,
     /// All that this leader has found lacking, proved or not.
@@ -37,6 +37,21 @@ impl Continuity {
             self.doubted_after = Some(self.ancestry.newest().epoch);
         }
         relation
+    }
+
+    /// Whether the cut that brought in some topology is of our history. `None` if it or any other may have been forgotten.
+    pub fn check_origin(
+        &mut self,
+        (timeline, epoch): (Timeline, Epoch),
+        witness: Option<NodeId>,
+    ) -> Option<bool> {
+        let cut = self.ancestry.identify(timeline, epoch);
+        let relation = match witness {
+            Some(node) => self.check(node, cut),
+            None => self.ancestry.relation_of(cut),
+        };
+        let is_known = matches!(relation, Relation::Within | Relation::Overridden);
+        (is_known && self.suspected.cuts.is_empty()).then_some(relation == Relation::Within)
     }
 
     /// `journal` lacks the entry at `index`, which one of our cuts covers.

@@ -382,6 +382,7 @@ impl Leader {
         }
         let topology = self.next_topology.take().map(|mut next| {
             proposal::stamp(&mut next, current, era, epoch);
+            next.timeline = self.continuity.timeline;
             if voids_entries {
                 next.generation = Generation(epoch.0);
             }

@@ -257,6 +257,14 @@ impl Node for Sequencer {
             Message::Admin(Admin::Stop) => self.group.hand_over(),
             Message::Admin(Admin::HandOver(heir)) => self.group.hand_over_to(heir),
             Message::Admin(Admin::StopWaitingForPeers) => self.group.stop_waiting_for_peers(),
+            Message::Admin(Admin::CheckOrigin { origin, witness }) => {
+                if let Some(leader) = &mut self.leader
+                    && let Some(is_kept) = leader.continuity.check_origin(origin, witness)
+                    && self.alarm.losses.cuts.is_empty()
+                {
+                    context.send(from, Admin::OriginChecked { is_kept });
+                }
+            }
             Message::Replication(message) => {
                 self.group.receive(from, message, context);
                 if self.group.leader() == Some(from) {

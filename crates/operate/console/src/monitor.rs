@@ -114,6 +114,13 @@ impl Monitor {
         replicas.iter().filter(|node| state.report(**node).is_some()).count() > replicas.len() / 2
     }
 
+    /// The replicas of the sequencer that last said that they lead.
+    pub fn sequencer_leaders(&self) -> Vec<NodeId> {
+        let state = self.0.borrow();
+        let leads = |node: &NodeId| state.report(*node).is_some_and(|report| report.leader);
+        state.topology.sequencer.iter().copied().filter(leads).collect()
+    }
+
     /// Waits until some node answers, or returns false once all have turned us away.
     pub async fn hear_anyone(&self) -> bool {
         let any = |is: fn(&Word) -> bool| self.0.borrow().contacts.values().any(|contact| is(&contact.word));

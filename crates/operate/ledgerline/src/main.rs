@@ -12,6 +12,7 @@ mod machine;
 mod maintenance;
 mod name;
 mod node;
+mod origin;
 mod plan;
 mod ports;
 mod privacy;

@@ -5,10 +5,12 @@
 
 use crate::directory::{Directory, Mark, Place, Running, Site};
 use crate::name::Name;
-use crate::{machine, ports, restart};
+use crate::{machine, origin, ports, restart};
 use anyhow::{Context, Result, bail, ensure};
 use console::Monitor;
+use futures_util::FutureExt;
 use futures_util::future::join_all;
+use futures_util::stream::{FuturesUnordered, StreamExt};
 use protocol::{Fatal, Node, NodeId, Report, Role, Topology, timing};
 use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::process::{Pid, Signal};
@@ -41,6 +43,8 @@ pub struct Supervisor {
     /// The directory has an older topology, or some of this one's nodes are not among the children.
     is_behind: bool,
     children: BTreeMap<NodeId, Child>,
+    /// The nodes that have just left the topology. Their data is still here.
+    retired: Vec<(Role, NodeId)>,
     /// The first gateway's port. On loopback the others get spare ones.
     client_port: u16,
 }
@@ -80,6 +84,7 @@ impl Supervisor {
             topology,
             is_behind: false,
             children: BTreeMap::new(),
+            retired: Vec::new(),
             client_port,
         };
         supervisor.adopt_assigned()?;
@@ -102,11 +107,24 @@ impl Supervisor {
         let mut deaths = signal(SignalKind::child())?;
         let name = Name::of(&self.running.site, &self.directory)?;
         let mut rival = pin!(name.await_rival(monitor));
+        let access = self.running.site.access()?;
+        // The topology from our disk may be all that is left of a history that the sequencer has forgotten.
+        let witness = self.children.keys().next().copied();
+        let mut testimony = pin!(origin::check(self.topology.origin(), witness, monitor, &access).fuse());
+        let mut retirements = FuturesUnordered::new();
+        let mut review_at = Instant::now();
         loop {
             // A full disk or a taken port must not bring down the children that are well.
-            if let Err(error) = self.review(monitor.topology()) {
+            if Instant::now() >= review_at
+                && let Err(error) = self.review(monitor.topology())
+            {
                 tracing::error!("{error:#}");
-                tokio::time::sleep(Duration::from_secs(1)).await;
+                review_at = Instant::now() + Duration::from_secs(1);
+            }
+            if !self.retired.is_empty() {
+                let nodes = std::mem::take(&mut self.retired);
+                let check = origin::check(self.topology.origin(), None, monitor, &access);
+                retirements.push(check.map(|is_kept| if is_kept { nodes } else { Vec::new() }));
             }
             tokio::select! {
                 // Ctrl-C also kills the children, and they should not be restarted for it.
@@ -116,6 +134,8 @@ impl Supervisor {
                 _ = deaths.recv() => self.reap(&name).await?,
                 // A new machine may start before its name has moved, and should be able to try again.
                 () = &mut rival => return self.give_way(name.has_led_here()),
+                _ = &mut testimony => {}
+                Some(nodes) = retirements.next() => self.discard(nodes),
                 () = tokio::time::sleep(REVIEW_INTERVAL) => {}
             }
         }
@@ -215,18 +235,24 @@ impl Supervisor {
     }
 
     /// A node leaves the topology only once others hold all that it had, and its id is never used
-    /// again, so its data can go.
+    /// again. So its data can go, as soon as the sequencer has confirmed that this topology is of its history.
     fn retire_unassigned(&mut self) {
         let retired: Vec<_> =
             self.children.extract_if(.., |node, _| !self.topology.nodes.contains_key(node)).collect();
         for (node, child) in retired {
-            let (directory, role, cluster) = (self.directory.clone(), child.role, self.topology.cluster);
+            self.retired.push((child.role, node));
             drop(child);
             self.running.pids.remove(&node.0);
             self.running.urls.remove(&node.0);
-            std::thread::spawn(move || directory.discard_node(role, node, cluster));
         }
         let _ = self.directory.save_running(&self.running);
+    }
+
+    fn discard(&self, nodes: Vec<(Role, NodeId)>) {
+        for (role, node) in nodes {
+            let (directory, cluster) = (self.directory.clone(), self.topology.cluster);
+            std::thread::spawn(move || directory.discard_node(role, node, cluster));
+        }
     }
 
     fn start_due(&mut self) -> Result<()> {

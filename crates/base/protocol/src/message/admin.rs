@@ -1,6 +1,6 @@
 //! Between an operator's tools and any node. The driver answers the questions, not the node.
 
-use crate::{NodeId, Report, Topology, TopologyUpdate};
+use crate::{Epoch, NodeId, Report, Timeline, Topology, TopologyUpdate};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use std::time::Duration;
@@ -41,6 +41,16 @@ pub enum Admin {
     },
     /// The driver calls that node at its address, and passes on its [`Admin::ProcessNonce`] if it gets one.
     GetProcessNonceOf(NodeId),
+    /// Asks the sequencer's leader whether a [`Topology::origin`] is of its history. If it has forgotten that cut, it
+    /// gives no answer, and raises the alarm in the name of the `witness`, if there is one.
+    CheckOrigin {
+        origin: (Timeline, Epoch),
+        witness: Option<NodeId>,
+    },
+    /// `is_kept` is false if an operator's override has dropped the cut.
+    OriginChecked {
+        is_kept: bool,
+    },
 }
 
 /// How often a journal that is short of room repeats [`Admin::Flush`].

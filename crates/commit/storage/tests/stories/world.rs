@@ -120,6 +120,7 @@ impl World {
             past_eras: BTreeMap::new(),
             since: Epoch(0),
             generation: Generation(0),
+            timeline: Default::default(),
             ranges_since: Epoch(0),
             maintenance: BTreeMap::new(),
             slots: BTreeMap::new(),

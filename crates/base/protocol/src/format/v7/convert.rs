@@ -75,6 +75,7 @@ impl TryFrom<v7::Topology> for Topology {
             shards: range_map(old.shards, |routers| each(routers, NodeId))?,
             checkers: range_map(old.checkers, |owner| owner.map(PartitionOwner::from))?,
             ranges: range_map(old.ranges, RangeSpec::from)?,
+            timeline: Default::default(),
             ranges_since: Epoch(old.ranges_since),
             maintenance: each(old.maintenance, |(machine, until)| (machine, Epoch(until))),
             slots: each(old.slots, |(name, slot)| (name, slot.into())),
