@@ -27,6 +27,7 @@ A `CutId` is an epoch, a *timeline* and a digest.
 | checker, gateway | Likewise in memory, and the cuts by which a gateway acknowledges | The same |
 | journal | The cut of its last notice, which goes to disk with each trim | To the sequencer, once a second and to each new leader |
 | sequencer's replica | The cut that its disk had, and its newest | To its peers, once a second |
+| supervisor | The cut that brought in the topology on its disk | To the sequencer's leader, after each start, until that answers |
 
 ## The rules
 
@@ -37,6 +38,7 @@ A `CutId` is an epoch, a *timeline* and a digest.
 5. **A journal's leader serves no tail whose covered position it lacks,** and appends nothing until one tail has matched. Otherwise its log could grow to the same index in the same term.
 6. **A journal's new term must begin after all that is covered.** Its report says where the term begins, and a router checks the same of what it holds. That is for a router which has itself missed the lost cuts.
 7. **A proved loss stops all commits.** If cuts are lost, snapshots, trimming and placement stop too, so nothing is read or erased. If only entries are lost, the cuts are still true, and reads go on so that the data can be saved.
+8. **A supervisor deletes a node's data only once the leader confirms** the topology that dropped the node.
 
 Rule 2 allows empty cuts. To forbid all cuts was the first idea, but a shard that has lost both routers gets new ones only by a cut. An empty cut uses an epoch again, which its timeline makes harmless.
 
@@ -63,7 +65,8 @@ The alarm is in the memory of the sequencer's replicas, which repeat it to each 
 - **The only witness is away.** The cluster serves the earlier moment, and takes commits, until the witness is heard. To wait for every store would let one dead machine stop it.
 - **A journal's positions have no digest.** If its leader is put back with its memory and goes on leading, or an election that was lost is repeated beside a router that has missed it, the log may reach the lost position in the same term before any other router's tail arrives.
 - **A sequencer's leader that goes on in its timeline** is told apart only by a router or a leader that still has the digest. A router that has just started has none for older cuts.
-- A backup does not record its timeline, and a topology does not name its own. The runbook has a step for each.
+- A backup does not record its timeline. The runbook has a step for that.
+- **A lost topology still spreads** while the sequencer has no leader. A machine that has saved one is named at its next start, even if its data is sound.
 
 ## What testing showed
 

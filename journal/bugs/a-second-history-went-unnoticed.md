@@ -33,3 +33,31 @@ The simulator's scenario `second-history`, with its mutants. In every other scen
 ## Cost
 
 About 20 bytes in each cut, 15 in each batch and each router's report, and 10 in each read. Storage writes one more small record with each epoch.
+
+## A second reading
+
+The fix was read again and tried on real processes, under a sale whose orders and counters must agree. Machines were put back to images of up to three moments,
+taken running or stopped, and some were started late.
+
+| found | cause | outcome |
+|---|---|---|
+| All machines with data went back, and those of gateways, routers and checkers did not. The cluster was healthy, `verify` passed, and no write committed | Their topology files had a version that the sequencer used again. A later difference would also have been applied to the wrong topology | Fixed. A topology names its timeline, and each supervisor shows the one from its disk. `a_machine_with_a_topology_of_a_lost_history_is_named.py` |
+| A machine learned a topology of the lost history from a peer, and deleted stores that the images needed | A supervisor believed the highest version that it heard of | Fixed. It deletes only once the leader has confirmed the topology. `a_topology_of_a_lost_history_erases_no_store.py` |
+| Later journals had their lost entries committed after a cold start, with no alarm | A generation is an epoch, so two starts from one image can draw the same: 3 of 10 did once, and under load it took 22 starts. The totals agreed in that run, but nothing kept the entries' order | Covered by the first fix, since a journal's machine has the lost topology. When the generation was repeated again, the cluster stopped. It has no test, as that needs minutes of luck |
+| Two of three machines go back to before their last start. All three stay *rejoining*, as on e0bd83f0 | Two speak for nobody, and the third waits for them | Open. `two_old_images_beside_a_whole_machine_recover_or_say_why_not.py` |
+| All of a range's storage is older than the journals' start. It stays *catching up* | Nobody notices that all three have the same gap | Open. `storage_that_is_older_than_the_journals_start_says_so.py` |
+| After the three faults, the dead machine returns. The alarm is right, but its sequencer stops by an assertion in `History::push` | Raft takes its log for the leader's | Left, since it must stop anyway |
+
+The simulator has no supervisor, so the two fixes have no mutant. A supervisor that stops between a node's leaving and the leader's answer leaves that node's directory behind.
+
+What held, with no part of a transaction seen, and no later commit lost by a cluster that went on:
+
+- **The alarm came** for earlier journals, an earlier journal and storage, three different moments, journals that were 45 s later and started late, and a later store that returned after it had been replaced.
+  Most of these had two shards. After a journal's loss and a cold start reads failed too, so `pg_dump` would not have helped.
+- **No alarm was needed** for one old machine of three, or for two whose images were taken since their last start. Nothing was lost.
+  Journals that were 3 s later than all else gave the earlier moment, whole and with no alarm, as the design says.
+- **No false alarm** came from 28 rounds of kills and pauses, 8 losses of all power, a lost pair of routers during an election (30 s until they were replaced), `scale` of journals, routers, storage and the sequencer,
+  `restart`, `force-rejoin`, `restore`, or a directory of e0bd83f0 that had had an override. All but the kills and pauses were repeated after the fixes.
+- **The runbook's two ways on** both worked: putting back the original disks, and giving up the forgotten commits.
+
+Three earlier attempts to repeat a generation failed, with 1, 40 and 80 starts. They aimed at one number, which drifts with the load. Keeping the journals of every start, and taking whichever matched, worked.
