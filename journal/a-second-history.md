@@ -89,5 +89,6 @@ Four mutants survived the first version of the scenario, which watched only the 
 
 This change also sent seed 708888716 of `loads` down a path on which [a dead replica was never replaced](bugs/a-dead-replica-waited-for-a-lagging-heir.md).
 
-All 18 mutants are caught within 90 seeds. No alarm was raised in 4,500 seeds of `storm`. Over 600 seeds of `failover` the mean gap was 134 ms before and 143 ms after, and the longest 450 and 437 ms.
+All 18 mutants are caught within 90 seeds. No alarm was raised in 5,400 seeds of `storm`. Over 600 seeds of `failover` the mean gap was 134 ms before and 143 ms after, and the longest 450 and 437 ms.
 A seed draws other faults in another build, which alone moves that difference by about 7 ms. In the 57 of 400 seeds that drew the same fault, the gap was 8 ms shorter on average.
+From seed 600 on, the mean was 144 ms before (1,258 seeds) and 142 ms after (1,500), and the longest 447 and 464 ms.
