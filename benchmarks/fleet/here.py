@@ -35,8 +35,8 @@ def port(kind):
     return int(re.search(rf"{kind} = (\d+)", PLAN.read_text())[1])
 
 
-def url(host):
-    return f"postgres://ledgerline@{host}:{port('clients')}/ledgerline"
+def url(host, role="ledgerline"):
+    return f"postgres://{role}@{host}:{port('clients')}/ledgerline"
 
 
 def keep(kind, text):
@@ -116,10 +116,10 @@ class Metrics:
         self.opener = urllib.request.build_opener(urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=tls))
 
     def read(self, port):
-        """Empty if the node does not answer. Of the labels, only a stage is kept."""
+        """Empty if the node does not answer. Of the labels, only a stage or a histogram's bound is kept."""
         address = f"{'https' if CREDENTIALS else 'http'}://{NAME}:{port}/metrics"
         with contextlib.suppress(OSError, http.client.HTTPException):
             with self.opener.open(address, timeout=METRICS_TIMEOUT_S) as page:
-                lines = re.findall(r'(?m)^ledgerline_(\w+)\{.*?(?:stage="(\w+)")?\} (\d+)$', page.read().decode())
-            return {(name, stage): int(value) for name, stage, value in lines}
+                lines = re.findall(r'(?m)^ledgerline_(\w+)\{(?:le="(.*?)")?.*?(?:stage="(\w+)")?\} (\d+)$', page.read().decode())
+            return {(name, bound or stage): int(value) for name, bound, stage, value in lines}
         return {}

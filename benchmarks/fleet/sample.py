@@ -1,6 +1,6 @@
 """Adds a line to this host's results each second: what the machine did in it, and what each process did.
 
-Processor time is in hundredths of a core. A line takes about a hundred bytes, compressed.
+Processor time is in hundredths of a core. A line takes a few hundred bytes at most, compressed.
 """
 
 import gzip
@@ -15,6 +15,13 @@ PAGE_BYTES = os.sysconf("SC_PAGESIZE")
 PERCENT_PER_TICK = 100 / os.sysconf("SC_CLK_TCK")
 # A page of metrics costs a TLS handshake, so only the gateway's and the switch's are read each second.
 PAGE_INTERVAL_S = 4
+GAUGES = {
+    "machine_lateness_microseconds": "lateness",
+    "gateway_weight_percent": "weight",
+    "gateway_probe_delay_microseconds": "delay",
+}
+# Kept as running totals, so that any two lines give the latencies between them.
+HISTOGRAMS = {"gateway_read_microseconds_bucket": "reads", "gateway_commit_microseconds_bucket": "commits"}
 
 
 def machine():
@@ -57,8 +64,10 @@ def sample(metrics, rates):
         for name, stage in page:
             if name == "messages_sent_total":
                 line["messages"].setdefault(role, []).append(rates.of(("port", port), page[name, stage]))
-            elif name == "machine_lateness_microseconds":
-                line["lateness"] = page[name, stage]
+            elif name in GAUGES:
+                line[GAUGES[name]] = page[name, stage]
+            elif name in HISTOGRAMS:
+                line.setdefault(HISTOGRAMS[name], {})[stage] = page[name, stage]
             elif name == "gateway_waits_total":
                 keys = [(name, stage), ("gateway_wait_microseconds_total", stage)]
                 line["waits"][stage] = [rates.of(key, page[key]) for key in keys]
