@@ -34,9 +34,11 @@ class Command:
         return self.process.returncode == 0
 
 
-async def insist(c, words):
-    """Runs `words()` until it succeeds, and records each failure. Gives whether it did."""
+async def insist(c, words, get_ready=None):
+    """Runs `words()` until it succeeds, and records each failure. Gives whether it did. `get_ready(c)` is awaited before each try."""
     for _ in range(TRIES):
+        if get_ready:
+            await get_ready(c)
         command = await Command.start(*words())
         if await command.end(130):
             return True

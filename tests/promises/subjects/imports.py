@@ -95,7 +95,7 @@ async def move_in(c):
     for seconds in (c.random.uniform(0, 3), c.random.uniform(3, 12)):
         await (await follow(c, reader, words, seconds)).end()
     importer = await follow(c, reader, words, 10)
-    is_cut_over = await insist(c, lambda: [*words, "--cut-over"])
+    is_cut_over = await insist(c, lambda: [*words, "--cut-over"], await_target)
     await importer.end(30)
     op = {}
     while op.get("outcome") != "ok" and op.get("code") != "42P01":
