@@ -68,9 +68,43 @@ An earlier run (seed 1) ended when its setup timed out waiting for a journal. Be
 
 The stale `FETCH` had kin. A query that took seconds to reach its row, while a rival changed it and the checkers were killed or scaled, returned the old row from `FOR UPDATE`, `FOR SHARE`, `NOWAIT` and `SKIP LOCKED`.
 In a block only its commit failed. Now every locking query asks, if its snapshot is over half a second old. That costs a long loop one more question for each row. In single runs, a loop over 8,000 rows took 2.7 s against 2.2 s, and one query of 400,000 about 8.0 s against 7.5 s.
-An `UPDATE` does not ask, since a large one would run twice. In the same scene its `RETURNING` shows a value made from the old row, and its commit fails with 40001: `a_slow_update_returns_no_stale_row_after_a_change_of_checkers.py` is expected to fail.
 
 The test is in `moved_keys.rs`. Its first two runs hung and failed by its own fault: a loop fetches ten rows at first, so the rival met their locks.
 
-To have every row lock ask was built, and made that reproduction hold. It was not kept. By reading, a `COPY` with foreign keys cannot be run again, and a write that locks in batches
-would start again for each batch once it outlasts the checkers' memory. Neither was measured.
+## Slow writes
+
+In the same scene, the `RETURNING` of an `UPDATE`, a `DELETE` or an upsert showed a value made from the old row, and a cascade failed a `CHECK` that the new row passes. Nothing was lost, since the commit failed with 40001.
+
+| option | verdict |
+|---|---|
+| Every row lock asks, and the statement runs again if the checker has forgotten | Built, and it made the reproduction hold. By reading, a `COPY` with foreign keys cannot be run again, and a write that locks in batches would start again for each batch. Neither was measured |
+| A grant says how far back its checker remembers | Not built. It changes a message, and would spare the question but not the comparison |
+| **Only a write that uses its rows' contents asks, and storage compares them if the checker has forgotten** | Kept. A write runs again only if a row differs, as it would have had the checker remembered |
+
+The locks that `COPY` and a plain `INSERT` take on new keys and on parents do not ask. Nothing is sent while the snapshot is under half a second old. After that a write asks about each batch that it locks, which is each row if it changes them one by one.
+Equal values vouch only for what the statement shows. The commit is judged as before.
+
+These are single runs of lightly optimized builds, side by side on three cores of a busy machine. A statement that meets a kill sleeps for 5 s, and one that meets `scale` for 7 s.
+
+| statement, in a block | checkers | before | after |
+|---|---|---|---|
+| `UPDATE` of 100,000 rows, after 0.6 s of sleep | left alone | 1.4 s | 1.3 s |
+| `UPDATE` of 3,000 rows through a routine | left alone | 1.5 s | 1.3 s |
+| `COPY` of 50,000 rows with a foreign key | killed, or scaled | ends, and its commit gets 40001 | the same |
+| `UPDATE` of 100,000 rows | killed | 5.9 s, and its commit gets 40001 | 7.0 s, the same |
+| Those 3,000 rows, and an upsert of 50,000 | killed | 6.1 and 6.3 s, and the commits get 40001 | 5.9 and 5.8 s, the same |
+| Those three writes | scaled | they commit | they commit |
+| `UPDATE` of 100,000 rows, one of which a rival has changed | killed | **stale**, and its commit gets 40001 | right, and its commit gets 40001 |
+| The same | scaled | **stale**, and its commit gets 40001 | right, and it commits |
+
+The tests are `a_slow_update_returns_no_stale_row_after_a_change_of_checkers.py` and three in `moved_keys.rs`. Two of those fail without the rule, and the third shows that a write whose rows are unchanged runs once.
+There is no mutant: the simulator's clients at this level lock through `Transaction`, and do not pass the executor.
+
+These runs failed:
+
+- A first test of the cascade read its row in a later statement, which got 40001. It was replaced by the one with a `CHECK`.
+- Six clusters and the SQL tests were run together on three cores, at a load of up to 260. The last scene of the table met its timeout of 40 s with both binaries. With fewer beside it, it took 9.0 s before and 10.3 s after.
+- In that crowd four reproductions got 40001, each in a statement that does not reach the new code: `a_load_at_read_committed_outlasts_its_checkers.py` and `a_load_at_read_committed_outlasts_another_machine.py` in the count after their commit,
+  and `a_write_that_fits_does_not_fail_for_its_locks.py` and `a_rewrite_of_very_many_rows_locks_its_table.py` in setting their scenes. With fewer beside them the first three held with both binaries, and the last with the new one.
+- `a_lone_update_of_a_counter_outlasts_a_change_of_checkers.py` was cut off unfinished after six minutes.
+- `a_cycle_through_a_waiting_lock_table_is_reordered.py` held although it is expected to fail. It did so in four further runs with each binary.

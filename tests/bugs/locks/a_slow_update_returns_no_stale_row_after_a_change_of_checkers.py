@@ -3,7 +3,6 @@
 Seen on 92c1261d. A checker grants a key whose change it has forgotten. A locking query then asks whether it remembers, and a write does not:
 a large one would have to run again, and might no longer outlast a fault.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long, depends on a race.
 import signal
 import time

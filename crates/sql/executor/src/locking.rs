@@ -82,7 +82,15 @@ pub async fn lock_rows_to_write(
     if transaction.locks_held() + keys.len() > most {
         Box::pin(transaction.escalate(keys)).await?;
     }
-    lock_found_rows(transaction, keys, mode, wait).await
+    lock_found_rows(transaction, keys, mode, wait).await?;
+    catch_up_if_stale(transaction, keys).await
+}
+
+/// Must follow the locking of rows whose contents a write goes on to use. See [`Transaction::catch_up_if_stale`].
+/// It sends nothing while the snapshot is young.
+pub(super) async fn catch_up_if_stale(transaction: &Transaction, keys: &[Key]) -> transaction::Result<()> {
+    let Some(present) = transaction.present_if_snapshot_is_old() else { return Ok(()) };
+    uncharged_if_many(keys, Box::pin(transaction.catch_up_if_stale(keys, present)).as_mut()).await
 }
 
 /// The places in the queues of `keys` do not count against the statement's memory: its rows do, and bound them.

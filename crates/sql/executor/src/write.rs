@@ -26,7 +26,7 @@ use types::{Error, Type, Value, Volatility, code};
 use self::apply::{Change, Changes, complete_row, complete_update};
 use crate::Execution;
 use crate::locking::found_rows::Finder;
-use crate::locking::{lock_rows, uncharged_if_many};
+use crate::locking::{catch_up_if_stale, lock_rows, uncharged_if_many};
 use crate::query::memory::Spool;
 use crate::routine::trigger::{Operation, Step};
 
@@ -496,6 +496,7 @@ impl Execution<'_> {
                 to_lock = found.iter().flatten().filter(|_| locks_rows).map(|row| row.0.clone()).collect();
             }
             lock_rows(self.transaction, &to_lock, LockMode::Write, wait).await?;
+            catch_up_if_stale(self.transaction, &to_lock).await?;
         }
         Ok(found)
     }

@@ -88,6 +88,75 @@ fn a_slow_query_locks_no_stale_row_whose_change_the_checkers_have_forgotten() {
     }
 }
 
+/// Runs `write` in a block. During its `SLOWLY`, a rival commits `change`, and the checkers forget that.
+fn write_past_forgotten(more_setup: &str, write: &str, change: &str) -> (World, Connection, String) {
+    let mut world = World::new();
+    world.set_up(&format!("{SETUP}; {more_setup}"));
+    let [mut writer, mut rival] = [(); 2].map(|()| world.connect());
+    world.ask(&mut writer, "BEGIN");
+    world.ask(&mut rival, "SET lock_timeout = 100");
+    let write = write.replace("SLOWLY", "(SELECT pg_sleep(6) IS NOT NULL)");
+    let mut answer = Box::pin(writer.ask(&write));
+    world.cluster.block_on(select(answer.as_mut(), Box::pin(rival.wait(100))));
+    let changed = world.ask(&mut rival, change);
+    assert!(!changed.contains("ERROR"), "beside {write}, {change} gave {changed}");
+    world.cluster.block_on(rival.wait(3000));
+    world.cluster.restart(Role::Checker);
+    let answer = world.cluster.block_on(answer);
+    (world, writer, answer)
+}
+
+#[test]
+fn a_slow_write_shows_no_stale_row_whose_change_the_checkers_have_forgotten() {
+    let setup = "
+        CREATE FUNCTION same(t text) RETURNS text LANGUAGE plpgsql AS 'BEGIN PERFORM FROM carts; RETURN t; END'";
+    let change = "UPDATE carts SET owner = 'new' WHERE id = 2; INSERT INTO carts VALUES (4, 'new')";
+    let upsert = |id| {
+        format!(
+            "INSERT INTO carts SELECT {id}, 'own' WHERE SLOWLY
+             ON CONFLICT (id) DO UPDATE SET owner = carts.owner RETURNING owner"
+        )
+    };
+    let merge = "MERGE INTO carts USING (SELECT 2 AS n WHERE SLOWLY) s ON id + 0 = n
+        WHEN MATCHED THEN UPDATE SET owner = owner";
+    let answers = [
+        ("UPDATE carts SET owner = owner WHERE id + 0 = 2 AND SLOWLY RETURNING owner", None),
+        ("UPDATE carts SET owner = same(owner) WHERE id + 0 = 2 AND SLOWLY RETURNING owner", None),
+        ("DELETE FROM carts WHERE id + 0 = 2 AND SLOWLY RETURNING owner", None),
+        (&upsert(2), None),
+        (&upsert(4), None),
+        (merge, Some("SELECT owner FROM carts WHERE id = 2")),
+    ]
+    .map(|(write, query)| {
+        let (mut world, mut writer, answer) = write_past_forgotten(setup, write, change);
+        query.map_or(answer, |query| world.ask(&mut writer, query))
+    });
+    assert_eq!(answers, ["new"; 6]);
+}
+
+#[test]
+fn a_slow_cascade_checks_no_stale_row() {
+    let setup = "
+        CREATE TABLE coupons (cart int REFERENCES carts ON DELETE CASCADE);
+        CREATE FUNCTION dawdle() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM pg_sleep(6); RETURN old; END';
+        CREATE TRIGGER dawdle BEFORE DELETE ON coupons FOR EACH ROW EXECUTE FUNCTION dawdle();
+        CREATE TABLE items (cart int REFERENCES carts ON DELETE SET NULL, paid bool, CHECK (cart IS NOT NULL OR paid));
+        INSERT INTO coupons VALUES (1);
+        INSERT INTO items VALUES (1, false)";
+    let (.., answer) =
+        write_past_forgotten(setup, "DELETE FROM carts WHERE id = 1", "UPDATE items SET paid = true");
+    // Its lock on the cart has gone with the checkers, which it may notice.
+    assert!(answer == "DELETE 1" || answer == "ERROR 40001", "it gave {answer}");
+}
+
+#[test]
+fn a_slow_write_runs_once_if_the_forgotten_change_was_of_another_row() {
+    let write = "UPDATE carts SET owner = owner WHERE id + 0 = 1 AND SLOWLY AND (SELECT nextval('runs') > 0)
+        RETURNING currval('runs')";
+    let (.., runs) = write_past_forgotten("CREATE SEQUENCE runs", write, "DELETE FROM carts WHERE id = 2");
+    assert_eq!(runs, "1");
+}
+
 #[test]
 fn a_statement_fails_if_storage_has_forgotten_too() {
     let retention = std::time::Duration::from_millis(200);

@@ -10,11 +10,13 @@
 
 use crate::commit::outcome;
 use crate::locks::Skipping;
+use crate::locks::queue_entries::MOST_KEYS_AT_ONCE;
 use crate::state::departures::LogExcerpt;
 use crate::state::found_rows::{FirstRun, FoundRows};
 use crate::state::{Savepoint, State};
 use crate::stream::Stream;
 use crate::{Error, Isolation, Result, Transaction};
+use futures_util::future::try_join;
 use protocol::message::check::{Access, QueueMode, ReadWriteSet};
 use protocol::row::Columns;
 use protocol::{Epoch, Key, NodeId, Topology, limits};
@@ -30,6 +32,9 @@ const DELAY_FOR_EACH_WRITE: Duration = Duration::from_micros(50);
 
 /// A statement that finds new rows to lock at each fresh snapshot would otherwise never end.
 const MOST_CATCH_UPS: u32 = 16;
+
+/// Bounds the rows that a write holds for comparison, beside those that it has found.
+const REREAD_AT_ONCE: usize = 256;
 
 /// What a transaction's earlier statements have left to be confirmed.
 #[derive(Default)]
@@ -321,16 +326,54 @@ impl Transaction {
     /// For `keys` that have just been locked at [such a snapshot](Self::present_if_snapshot_is_old). A checker also grants
     /// a key whose change it has forgotten, so this fails with [`Error::Rerun`], at a fresh snapshot, unless it remembers.
     pub async fn catch_up_if_forgotten(&self, keys: &[Key], present: Epoch) -> Result<()> {
+        if self.is_grant_in_doubt(keys, present).await? {
+            return Err(self.catch_up_with_forgotten().await);
+        }
+        Ok(())
+    }
+
+    /// The same for a write, which may be too large to run again in vain. Where a checker has forgotten, storage compares
+    /// the rows. So it runs again only if one has changed, as it would have had the checker remembered.
+    pub async fn catch_up_if_stale(&self, keys: &[Key], present: Epoch) -> Result<()> {
+        for keys in keys.chunks(MOST_KEYS_AT_ONCE) {
+            // Staged rows reach storage after the snapshot, and nobody else can change them.
+            let keys = Vec::from_iter(keys.iter().filter(|key| !self.state().staged.contains(key)).cloned());
+            if self.is_grant_in_doubt(&keys, present).await? && self.differ_in_storage(&keys).await? {
+                return Err(self.catch_up_with_forgotten().await);
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether any of `keys` may have been granted although it had changed since the snapshot.
+    async fn is_grant_in_doubt(&self, keys: &[Key], present: Epoch) -> Result<bool> {
         let (snapshot, access) = (self.snapshot().await?, Access::reading(Columns::ALL));
         // A later run that holds them all already need not ask, so a slow statement comes to an end.
         let is_first_run = self.state().statements.catch_ups == 0;
-        if (is_first_run || self.may_have_missed_sharers(keys))
-            && self.may_have_conflicted(keys, access, snapshot, present).await?
-        {
-            self.state().statements.catch_ups += u32::from(is_first_run);
-            return Err(self.catch_up_with_sharers().await);
+        Ok((is_first_run || self.may_have_missed_sharers(keys))
+            && self.may_have_conflicted(keys, access, snapshot, present).await?)
+    }
+
+    /// Whether what is stored at any of `keys` is now other than at the snapshot.
+    async fn differ_in_storage(&self, keys: &[Key]) -> Result<bool> {
+        let (snapshot, now) = (self.snapshot().await?, self.present().await?);
+        let [before, after] =
+            [snapshot, now.max(snapshot)].map(|epoch| self.database.begin_reading_at(epoch));
+        before.expect_writes();
+        after.expect_writes();
+        for keys in keys.chunks(REREAD_AT_ONCE) {
+            let (old, new) = try_join(before.get(keys, Columns::ALL), after.get(keys, Columns::ALL)).await?;
+            if old != new {
+                return Ok(true);
+            }
         }
-        Ok(())
+        Ok(false)
+    }
+
+    async fn catch_up_with_forgotten(&self) -> Error {
+        let catch_ups = self.state().statements.catch_ups;
+        self.state().statements.catch_ups = catch_ups.max(1);
+        self.catch_up_with_sharers().await
     }
 
     /// Returns [`Error::Rerun`], having moved to a snapshot that [misses no sharer](Self::may_have_missed_sharers).

@@ -31,7 +31,7 @@ pub(super) use self::circle::written_before;
 pub use self::loaded::Parents;
 use super::apply::{Change, Changes, MOST_PREFETCHED, complete_update, write};
 use crate::Execution;
-use crate::locking::lock_rows;
+use crate::locking::{catch_up_if_stale, lock_rows};
 
 /// A validation that finds more parents than this requires that their table is not written at all.
 const MOST_REQUIRED_PARENTS: usize = 1 << 20;
@@ -612,6 +612,7 @@ async fn act(
     if let Some(wait) = wait {
         let keys: Vec<Key> = found.iter().map(|row| layout.row_key(row, &mut Vec::new())).collect();
         lock_rows(transaction, &keys, LockMode::Write, wait).await?;
+        catch_up_if_stale(transaction, &keys).await?;
     }
     let owner = context.act_as_owner_of(child.oid)?;
     if !child.triggers.is_empty() {
