@@ -103,6 +103,16 @@ impl Owners {
 }
 
 impl Transaction {
+    /// Asks the owner of the sequence at `key` for up to `count` numbers. The request leaves without being awaited.
+    pub fn draw(&self, key: Key, count: u32) -> impl Future<Output = Result<FromOwner>> {
+        let answer = self.database.ask_owner(key, Request::Draw(count));
+        async move {
+            answer
+                .await
+                .inspect(|_| self.state().trace.note(format_args!("the sequence's owner has answered")))
+        }
+    }
+
     /// Makes its commit fail with a conflict once the checkers' `generation` has passed.
     pub fn commit_only_in(&self, generation: Generation) {
         self.state().last_generation = Some(generation);

@@ -607,6 +607,11 @@ impl Transaction {
         }
     }
 
+    /// Makes room for other rows than this one, which was [read ahead](Self::read_ahead) in vain.
+    pub fn forget_read_ahead(&self, key: &Key) {
+        self.state().nearby.take(key);
+    }
+
     /// The first page of each scan, with this transaction's own writes, which may take a page over
     /// its limit. Scan each [`Page::rest`] to go on. The caller must ignore any row that fails a filter.
     pub fn scan(

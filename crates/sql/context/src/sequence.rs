@@ -24,7 +24,7 @@ use transaction::Transaction;
 use types::{Error, Field, Type, Value, code};
 
 pub use self::blocks::foresee_keys;
-pub use self::draws::{Drawer, Draws};
+pub use self::draws::{Drawer, Draws, guess_next};
 use self::position::Position;
 pub use self::position::position_key;
 pub use self::succession::{hand_over, overruled};
@@ -284,6 +284,8 @@ async fn visit_present<T>(
             Visit::Done(result) => return Ok(result),
             Visit::Dropped => return Err(transaction::Error::SchemaChanged.into()),
             Visit::Closed(successor) => {
+                // Whoever has altered the sequence may go on to want a key that this statement has asked for ahead.
+                transaction.withdraw_lock_requests();
                 let present = succession::await_successor(context, transaction, &present, successor).await?;
                 if present.incarnation != sequence.incarnation {
                     stock.successor.replace(Some(present));

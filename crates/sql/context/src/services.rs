@@ -4,6 +4,7 @@
 pub mod advisory;
 mod catalogs;
 pub mod leases;
+mod next_number;
 pub(crate) mod oids;
 mod queues;
 pub mod sequence_block;

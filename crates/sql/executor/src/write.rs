@@ -1,6 +1,7 @@
 //! INSERT, UPDATE and DELETE: works out what changes, and leaves it for [`self::apply`].
 
 pub(crate) mod apply;
+mod beside_draw;
 pub mod change_list;
 pub(crate) mod foreign;
 mod merge;
@@ -125,10 +126,12 @@ impl Execution<'_> {
         self.try_constants(values, input).await?;
         let operation = self.begin_operation(&write.layout, Event::Insert, Vec::new).await?;
         let (mut cursor, mut memory) = (self.open(input), self.reservation());
+        let guesses = self.start_beside_draw(write, values, input).await?;
         while cursor.next().await? {
             let Some(row) = self.proposed_row(&write.layout, operation.as_ref(), values).await? else {
                 continue;
             };
+            self.forget_wrong_guesses(&guesses, &write.layout, &row);
             memory.add_row(&row)?;
             self.show_first_row(&row);
             self.record(write, operation.as_ref(), Change::Row { old: None, new: Some(row) });

@@ -13,8 +13,12 @@ const TABLES: &str = "CREATE SEQUENCE s; CREATE TABLE t (id bigint PRIMARY KEY D
     CREATE TABLE wallets (id int PRIMARY KEY); INSERT INTO wallets VALUES (1)";
 
 fn requests(connection: &Connection) -> u64 {
+    metric(connection, "gateway_sequence_requests_total")
+}
+
+fn metric(connection: &Connection, wanted: &str) -> u64 {
     let metrics = connection.database.report().metrics;
-    metrics.into_iter().find(|(name, _)| name == "gateway_sequence_requests_total").unwrap().1
+    metrics.into_iter().find(|(name, _)| name == wanted).unwrap().1
 }
 
 /// A gateway whose sequence has so many numbers at its owner that no test needs a reservation.
@@ -23,6 +27,22 @@ fn well_supplied() -> (World, Connection) {
     let mut gateway = world.set_up(TABLES);
     world.ask(&mut gateway, "SELECT count(nextval('s')) FROM generate_series(1, 10000)");
     (world, gateway)
+}
+
+/// How long `statement` takes in 200 transactions that begin with `opening`. A `#` in it stands for the round.
+fn time(world: &mut World, gateway: &mut Connection, opening: &str, statement: &str) -> f64 {
+    let (clock, mut total) = (world.cluster.clock(), Duration::ZERO);
+    for round in 0..200 {
+        world.ask(gateway, opening);
+        gateway.session.pause();
+        world.cluster.block_on(gateway.wait(3));
+        let began = clock.now();
+        let answer = world.ask(gateway, &statement.replace('#', &round.to_string()));
+        assert!(!answer.contains("ERROR"), "{statement} gave {answer}");
+        total += clock.now() - began;
+        world.ask(gateway, "ROLLBACK");
+    }
+    total.as_secs_f64()
 }
 
 #[test]
@@ -155,25 +175,78 @@ fn a_number_costs_one_round_trip_and_none_beside_the_snapshot_of_a_lone_insert()
     let (mut world, mut gateway) = well_supplied();
     // It has no key, so that an insert waits for no lookup.
     world.ask(&mut gateway, "CREATE TABLE u (id bigint DEFAULT nextval('s'), n int)");
-    let clock = world.cluster.clock();
-    let mut time = |opening: &str, statement: &str| {
-        let mut total = Duration::ZERO;
-        for round in 0..200 {
-            world.ask(&mut gateway, opening);
-            gateway.session.pause();
-            world.cluster.block_on(gateway.wait(3));
-            let began = clock.now();
-            let answer = world.ask(&mut gateway, &statement.replace('#', &round.to_string()));
-            assert!(!answer.contains("ERROR"), "{statement} gave {answer}");
-            total += clock.now() - began;
-            world.ask(&mut gateway, "ROLLBACK");
-        }
-        total.as_secs_f64()
-    };
+    let mut time = |opening: &str, statement: &str| time(&mut world, &mut gateway, opening, statement);
     let snapshot = time("BEGIN", "SELECT 1");
     let in_transaction = time("BEGIN; SELECT 1", "INSERT INTO u (n) VALUES (#)") / snapshot;
     assert_eq!(in_transaction.round(), 1.0, "{in_transaction}");
     let alone =
         (time("", "INSERT INTO u (n) VALUES (#)") - time("", "INSERT INTO u VALUES (#, #)")) / snapshot;
     assert!(alone < 0.3, "a lone insert waits {alone} round trips longer for its number");
+}
+
+#[test]
+fn an_insert_looks_up_its_keys_in_the_round_trip_that_draws_its_number() {
+    let (mut world, mut gateway) = well_supplied();
+    world.ask(&mut gateway, "CREATE TABLE parents AS SELECT generate_series(0, 200) id");
+    world.ask(&mut gateway, "ALTER TABLE parents ADD PRIMARY KEY (id)");
+    let round_trip = time(&mut world, &mut gateway, "BEGIN; SELECT 1", "SELECT nextval('s')");
+    for (columns, ending) in [
+        ("id bigint PRIMARY KEY DEFAULT nextval('s'), n int", ""),
+        ("id serial PRIMARY KEY, n int", "RETURNING id"),
+        ("id bigserial PRIMARY KEY, n int UNIQUE", ""),
+        ("id bigserial PRIMARY KEY, n int REFERENCES parents", ""),
+        ("id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY, n int UNIQUE REFERENCES parents", "RETURNING *"),
+    ] {
+        world.ask(&mut gateway, &format!("DROP TABLE IF EXISTS u; CREATE TABLE u ({columns})"));
+        world.ask(
+            &mut gateway,
+            "SELECT count(nextval(pg_get_serial_sequence('u', 'id'))) FROM generate_series(1, 10000)",
+        );
+        let insert = format!("INSERT INTO u (n) VALUES (#) {ending}");
+        let round_trips = time(&mut world, &mut gateway, "BEGIN; SELECT 1", &insert) / round_trip;
+        assert_eq!(round_trips.round(), 1.0, "{columns}: {round_trips}");
+    }
+}
+
+#[test]
+fn a_drawn_key_that_exists_fails_its_statement_whether_or_not_it_was_guessed() {
+    let (mut world, mut gateway) = well_supplied();
+    let mut rival = world.connect();
+    world.ask(&mut gateway, "INSERT INTO t SELECT generate_series(10000, 12000, 5)");
+    let mut last = 10_000;
+    // Guesses cover what a rival draws in between, until that is too much.
+    for (between, lookups) in [(0, 1), (2, 3), (20, 1)] {
+        for round in 0..20 {
+            world.ask(&mut rival, &format!("SELECT nextval('s') FROM generate_series(1, {between})"));
+            last += between + 1;
+            world.ask(&mut gateway, "BEGIN; SELECT 1");
+            let before = metric(&gateway, "gateway_lookups_total");
+            let answer = world.ask(&mut gateway, "INSERT INTO t (n) VALUES (1) RETURNING id");
+            assert_eq!(answer, if last % 5 == 0 { "ERROR 23505".into() } else { last.to_string() });
+            if round >= 10 {
+                assert_eq!(metric(&gateway, "gateway_lookups_total") - before, lookups, "{between} between");
+            }
+            world.ask(&mut gateway, "COMMIT");
+        }
+    }
+}
+
+#[test]
+fn an_insert_that_waits_for_an_altered_sequence_keeps_nobody_from_its_unique_value() {
+    let warm_up = ["a INSERT INTO u DEFAULT VALUES"; 10].join("\n");
+    let story = format!(
+        "{warm_up}
+        a BEGIN; SELECT 1
+        b BEGIN; ALTER SEQUENCE s RESTART 100
+        a INSERT INTO u (n) VALUES (7) RETURNING id => …
+        b SAVEPOINT p
+        b INSERT INTO u (n) VALUES (7) RETURNING id => 100
+        b ROLLBACK TO p; COMMIT
+        a … => 101
+        "
+    );
+    tell(
+        "CREATE SEQUENCE s; CREATE TABLE u (id bigint PRIMARY KEY DEFAULT nextval('s'), n int UNIQUE)",
+        &story,
+    );
 }

@@ -9,7 +9,7 @@
 
 use std::pin::pin;
 
-use catalog::Sequence;
+use catalog::{Object, Oid, Sequence};
 use futures_util::FutureExt;
 use futures_util::future::{LocalBoxFuture, join, join_all, select};
 use planner::expression::{Effect, Expr, Op};
@@ -83,6 +83,15 @@ pub async fn from_batch(
     }))
 }
 
+/// The numbers among which a sequence's next is likely to be. `None` if nobody can tell, or it will not be waited for.
+pub fn guess_next(context: &Context, sequence: Oid) -> Option<Numbers> {
+    let catalog = context.catalog();
+    let Object::Sequence(sequence) = catalog.get(sequence)? else { return None };
+    let is_at_hand = |batch: &Batch| batch.incarnation == sequence.incarnation && batch.unused.count > 0;
+    let guesses = context.services.sequences.stock(sequence.incarnation).recent.get().guesses();
+    (guesses.count > 0 && !context.draws.borrow().batches.iter().any(is_at_hand)).then_some(guesses)
+}
+
 pub async fn next(
     context: &Context,
     transaction: &Transaction,
@@ -102,12 +111,13 @@ pub async fn next(
         let old = context.give_back_batch(sequence.incarnation);
         let goes_on = old.knowledge == Some(knowledge(context, transaction).await?);
         let wanted = old.used.saturating_add(goes_on.into()).max(drawer.rows()).min(LARGEST_BATCH);
-        let supplies = stock.supplies.get();
-        let drawn = services.database.ask_owner(key(sequence), Request::Draw(wanted));
+        let (supplies, seen) = (stock.supplies.get(), stock.recent.get());
+        let drawn = transaction.draw(key(sequence), wanted);
         let (drawn, fenced) = join(drawn, learn_of_later_owners(context, transaction)).await;
         let FromOwner { id, generation, answer: Answer::Drawn(numbers, shortage) } = drawn? else {
             return Err(transaction::Error::Unavailable("a checker").into());
         };
+        stock.recent.update(|recent| recent.with(numbers, seen));
         let is_proven = fenced.is_ok() && services.database.is_current(generation);
         let batch = Batch {
             incarnation: sequence.incarnation,
@@ -128,6 +138,7 @@ pub async fn next(
             }
             continue;
         }
+        transaction.withdraw_lock_requests();
         let _reserving = stock.replacing.lock().await;
         if stock.supplies.get() == supplies {
             reservations += 1;

@@ -8,6 +8,7 @@ use futures_util::lock::Mutex;
 use protocol::message::sequence::Shortage;
 use protocol::{Epoch, Generation, HashMap};
 
+use super::next_number::RecentDraws;
 use crate::client::Signal;
 
 /// A block is sized to last this long…
@@ -56,6 +57,8 @@ pub struct Stock {
     pub supplies: Cell<u64>,
     /// That owner's call for more numbers, with its generation, until it is answered in the background.
     pub shortage: Cell<Option<(Generation, Shortage)>>,
+    /// What that owner has lately given this thread.
+    pub recent: Cell<RecentDraws>,
     /// Blocks of this turn or an earlier one are void, even if they have yet to arrive.
     recalled_turn: Cell<u64>,
     /// Once this incarnation has been replaced, the newest that is known.
