@@ -59,8 +59,8 @@ Old and new ran in turn. Old is e0bd83f0. New is this design before the two fixe
 | `COPY` of a million rows | 1 | 15.0, 14.1, 9.9 | 12.8 | 13.8, 13.1, 12.3 |
 | A routine's loop of 10,000 inserts | 1 | 5.9, 3.0, 3.6 | 71.0 | 2.4, 2.2, 2.3 |
 
-Loopback hides round trips, so `crates/sql/session/tests/serials.rs` counts them in simulated time. A lone insert waits for none more. Each further insert of a transaction waits for its number and then for the lookup of its key.
-With blocks that lookup was made ahead, so such an insert has two round trips where it had one, or in a pipeline none.
+Loopback hides round trips, so `crates/sql/session/tests/serials.rs` counts them in simulated time. A lone insert waits for none more. Each further insert of a transaction waited for its number and then for the lookup of its key,
+[until the two were sent together](#lookups-beside-the-draw). With blocks that lookup was made ahead, so such an insert had two round trips where it had had one, or in a pipeline none.
 
 That shows in the shop that inserts in a loop while it holds a hot row. It was slower in each of three pairs of runs, by 24 to 36%. These are `benchmarks/applications/run --rounds 3` with 32 clients, on the same three cores, and all audits were clean.
 
@@ -69,9 +69,48 @@ That shows in the shop that inserts in a loop while it holds a hot row. It was s
 | `box-office` | 174, 149, 133 | 130, 95, 100 |
 | `storefront` | 53, 40, 61 | 58, 45, 52 |
 
-We have not profiled it. The likely remedy is to spare the lookup of a key that has just been drawn.
-
 A pipeline's statements could share batches, since they have no news between them. That is not built: it would skip more numbers under load, and the lookups would remain.
+
+## Lookups beside the draw
+
+An insert of one row now starts its lookups before it has its number. That halves its round trips, but **no timing has shown a gain**, so the shop's 30% must still count as lost.
+
+| round trips of an insert in a transaction | blocks | owner | owner, with lookups beside the draw |
+|---|--:|--:|--:|
+| A serial key | 1 at most | 2.00 | 1.03 |
+| With `RETURNING` | 1 at most | 1.97 | 1.01 |
+| With a second unique key | 1 | 1.96 | 1.02 |
+| With a foreign key | 1 | 1.96 | 1.03 |
+| With all three | not counted | 1.93 | 1.04 |
+
+The first column is read from e0bd83f0's traces and code. The others are a lone client's simulated time, over that of a `nextval`.
+
+| how to spare the second wait | verdict |
+|---|---|
+| Look the key up at `COMMIT` | Not built. 23505 would leave its statement |
+| Draw the later inserts' numbers with the first, as blocks do | Not built. Ids would not rise in time |
+| Scan for keys above the last number | Not built. Keys are hashed, so that is 256 scans |
+| Have the owner vouch that the key is free | Not built. It would have to hear of every explicit id, which other checkers guard |
+| Guess the number, and read its key ahead | Chosen. The write still makes every lookup, so a wrong guess changes no answer |
+
+A thread remembers how far each of its last eight draws lay beyond the number that it had seen before. If most were within eight, it reads that many keys ahead, and otherwise none. A lone client wastes no lookup.
+So a sequence that dozens of threads share evenly gains nothing. For that case the owner would have to forward the lookup to storage, which would make three hops of four.
+
+The hint on a second unique value is requested beside the draw too. It is withdrawn before the draw waits for another transaction, which may want that value.
+The test of that passes without the withdrawal as well, because a blocked lock request leaves all other queues anyway.
+
+These runs took turns, with one lightly optimized build in which guessing was switched off or on. The whole cluster and its clients shared three cores, and the machine's load was 75 to 300. All audits were clean.
+
+| a second | off | on |
+|---|--:|--:|
+| `box-office`, 32 clients | 83, 112, 132, 104, 96 | 104, 98, 124, 135, 84 |
+| The same, under more load | 111, 82, 93, 57, 85 | 117, 77, 85, 83, 58 |
+| Five inserts, 1 client | 127, 150, 90, 108, 102 | 110, 129, 116, 127, 114 |
+| 2 clients | 234, 235, 257, 316, 191 | 252, 218, 204, 164, 256 |
+| 32 clients | 764, 1,323, 1,217, 1,375, 989 | 999, 1,073, 758, 1,093, 1,468 |
+
+The change saves waits and no work, and wrong guesses add lookups, so busy cores on loopback may well gain nothing or lose a little. It remains to time it over a real network, and to count how often the shop's guesses hit.
+Three tries failed. The kernel had no `netem` for a run with delays. The five inserts were meant for two gateways, but the script had the second's port wrong, so they used one. And a new test's story had an empty line.
 
 ## What went wrong
 
