@@ -61,3 +61,6 @@ What held, with no part of a transaction seen, and no later commit lost by a clu
 - **The runbook's two ways on** both worked: putting back the original disks, and giving up the forgotten commits.
 
 Three earlier attempts to repeat a generation failed, with 1, 40 and 80 starts. They aimed at one number, which drifts with the load. Keeping the journals of every start, and taking whichever matched, worked.
+
+After the fixes, 58 of the 59 tests of `--test cluster` passed. `forty_eight_journals_and_three_hundred_subscribers_sell_tickets_on_one_machine` got 40003 while it loaded, with no alarm.
+The cause was not traced. It ran a lightly optimized build on three cores, beside other tests.
