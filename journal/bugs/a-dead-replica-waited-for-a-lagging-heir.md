@@ -19,3 +19,8 @@ A joiner with a whole and durable copy takes a *dead* replica's place even if it
 ## Test
 
 That seed, which passes with the same faults up to the machine's loss. The dead replica is replaced 2.9 s after that.
+
+## A second reading
+
+No way to lose data was found. Trimming already counts the lesser of a replica and its heir. `has_copied` does not ask for the row log, but the other replicas must have it if any live one does,
+and the dead node stays in the topology while a slot may need it. The seed is in `seeds.rs`, and passes on d930aa90. Nothing else was added to test the rule, so a change that makes the seed draw other faults would leave it untested.

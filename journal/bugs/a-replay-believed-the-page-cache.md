@@ -51,3 +51,5 @@ The third was a fault of the fix above. After such a failure, ext4 lists the new
 [Its reproduction](../../tests/bugs/cluster/a_log_that_failed_to_grow_starts_again.py) needs a real ext4. A failed sync of the manifest itself was not forced.
 
 The simulator's `find_on_disks` now opens a copy of each disk. A copy has only what is durable, and the check can no longer write to a live disk, so it is at least as strict.
+
+A third reading, of ffc52f9e and with no run, found no fault. Only blocks that the disk refuses are written again, and the replay still takes its bytes from the disk, after their sync. Any failure on that path stops the start.

@@ -64,3 +64,18 @@ Three earlier attempts to repeat a generation failed, with 1, 40 and 80 starts. 
 
 After the fixes, 58 of the 59 tests of `--test cluster` passed. `forty_eight_journals_and_three_hundred_subscribers_sell_tickets_on_one_machine` got 40003 while it loaded, with no alarm.
 The cause was not traced. It ran a lightly optimized build on three cores, beside other tests.
+
+## A third reading
+
+d083c4da and 86fc0c4c were read, and tried on d930aa90. No false alarm was found.
+
+- **A sound cluster went on** through an upgrade from e0bd83f0 with one machine late, three elections during a supervisor's start, a cold start, and the removal of a machine, whose store was deleted.
+- **A replaced machine that returned with the lost history** raised the alarm and kept its store, in six tries of six. The first six tries were wrong: its host had been left out of the cluster file, and its supervisor ended at once.
+- By reading only: a supervisor asks about its disk's topology and about a retirement on separate connections. If the second were answered first, it would delete a store of the lost history just before the alarm. Deletion should wait for both.
+
+Of the changed tests:
+
+- **The correction for seed 637 made `second-history` weaker.** It takes one entry off for each term, and so also spares journals whose loss was noticed before. Nine of seeds 0 to 39 put journals back, and three of those now put back one fewer than on f5dc6790.
+  Once a journal is spared, the clients' commits are not judged until the alarm. The oracle's check of cuts, the alarm and the stop still are. To count the empty entries themselves would be as strict as before. That is open.
+- The journal stories keep every assertion, and their first tail is of keys that none writes. That a leader appends nothing before a tail is left to the simulator's mutant.
+- The two mutants that now quote `Cut::follows` plant the same gap, and also skip the digest. Every mutant's quote is in its file exactly once. The mutants were not run again.

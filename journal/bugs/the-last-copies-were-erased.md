@@ -42,3 +42,8 @@ No repair lasted long enough to show what it costs that compaction is off.
 
 `a_bad_block_costs_only_the_rows_of_its_file` now expects twice the file's rows and four more. That is what the design copies: the file's one block with two rows on each side, and then the file.
 It is still an exact count, and the test now also demands that the file is gone.
+
+## A third reading
+
+46e55e7f was read and not run, and no way to lose data was found. If a crash leaves the manifest's last record at full length but partly zeros, that counts as damage: the store is set aside, and not deleted.
+`World::add_slot` only adds the ranges' replicas to the topology's nodes, as a real topology has them, and changes no assertion.
