@@ -139,6 +139,7 @@ A page tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITEC
 - [Locks that went unnoticed](locks-that-went-unnoticed.md): four ways past a held lock, none of which needed a fault
 - [An ORM's statement](an-orms-statement.md): comments that defeated the plan cache, tables too quiet to be cached, and the snapshot that remains
 - [Real applications](real-applications.md): seven of them, the bugs that they found, and the rate that we missed
+- [A quicker loop](a-quicker-loop.md): five crates for one, one program for SQL's tests, and the parts of `make test` side by side
 - [Repeating the tests](repeating-the-tests.md): what a clean clone and a crowded machine found
 
 ## Old words

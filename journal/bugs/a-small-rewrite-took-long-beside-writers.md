@@ -14,7 +14,11 @@ A batch seems to cover one bucket at most, however few rows that has. So a small
 
 ## Fix
 
-None was tried. A gentle batch could go on into the next buckets until it has its rows.
+One was tried, and is not merged: [a gentle batch goes on into the next buckets](../patches/batches-across-buckets.patch) until it has 128 rows. The number of buckets doubles with each batch, and falls to one after a loss.
+The reproduction held in one run of three. With its limit raised to 200 s, neither that build nor f5dc6790 finished, in two runs each, on nine cores that were shared with builds.
+So no gain was shown, and the number of batches may not be the whole cause. Count the lost batches and the rests next.
+
+Five drafts of a simulated test never reached the batches: the statement's first try won each time, in one to three commits.
 
 ## Tests
 
