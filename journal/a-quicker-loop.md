@@ -28,9 +28,10 @@ Incremental builds of the *release* profile were a poor trade. They take 3 GB fo
 | commit | arrangement | load average | tests took | failures |
 |---|---|--:|--:|---|
 | 542a0c62 | Four parts at once, from the start | 400 | 323 s | Three tests of `cluster` and the asyncpg client, with timeouts and a sequencer that lost its quorum. A mutant had a stale path |
-| f5dc6790 | `cluster` alone, then four at once | up to 625 | 361 s | Two of those three again. `loads` 708888716, [a bug of placement](a-second-history.md) |
+| f5dc6790 | `cluster` alone, then four at once | up to 625 | 361 s | Two of those three again. `loads` 708888716, [a bug of placement](bugs/a-dead-replica-waited-for-a-lagging-heir.md) |
+| d930aa90 | The same | about 20 before it | 270 s | None |
 
-Both ran beside other builds and sweeps. The two are `forty_eight_journals_and_three_hundred_subscribers…` and `parts_meet_in_the_database…`. Alone they passed, unchanged. An idle cluster of that size
+The first two ran beside other builds and sweeps. The two are `forty_eight_journals_and_three_hundred_subscribers…` and `parts_meet_in_the_database…`. Alone they passed, unchanged. An idle cluster of that size
 took 3.2 cores where e0bd83f0's took 3.6, so it had not become dearer. `cluster` starts a cluster for each core, and so it keeps the machine to itself.
 
 `locks/a_cycle_through_a_waiting_lock_table_is_reordered.py` is expected to fail, and depends on a race. It showed its bug in eight runs of eight on 32 cores. On three crowded ones it held, with e0bd83f0 too, which would fail `make test`.

@@ -90,8 +90,8 @@ impl Oracle {
         self.order.newest_cut().map(|cut| cut.id().timeline).unwrap_or_default()
     }
 
-    pub fn covered(&self, journal: JournalId) -> Position {
-        self.order.newest_cut().map(|cut| cut.position(journal)).unwrap_or_default()
+    pub fn last_covered_transaction(&self, journal: JournalId) -> Position {
+        self.order.last_transactions.get(&journal).copied().unwrap_or_default()
     }
 
     pub fn newest_epoch(&self) -> Epoch {

@@ -190,12 +190,8 @@ impl Run {
     fn forget_entries(&mut self, record: &Record) {
         let (images, topology) = (self.take_images(), self.cluster.topology());
         let (journals, mut routers) = (self.all(Role::Journal), self.all(Role::Router));
-        // Each election adds an empty entry, which a second history may add again at no loss.
-        let entries = |id| {
-            let report = self.cluster.world.report(id).expect("it runs");
-            metric(&report, "raft_last_index").saturating_sub(metric(&report, "raft_term"))
-        };
-        let imaged: BTreeMap<_, _> = journals.iter().map(|id| (*id, entries(*id))).collect();
+        let last_index = |id| metric(&self.cluster.world.report(id).expect("it runs"), "raft_last_index");
+        let imaged: BTreeMap<_, _> = journals.iter().map(|id| (*id, last_index(*id))).collect();
         let mut laggards = Vec::new();
         match self.dice.between(0..=3) {
             0 => laggards.extend(topology.shards.values().map(|routers| routers[0])),
@@ -211,8 +207,9 @@ impl Run {
 
         // A journal that would lose nothing is left alone, since it may rightly go on, and the oracle must hear that.
         let loses_entries = |(id, spec): &(&JournalId, &JournalSpec)| {
-            let covered = self.cluster.oracle.borrow().covered(**id);
-            spec.replicas.iter().all(|replica| imaged[replica] + covered.term < covered.index)
+            // An election's empty entry does not count, since a second history may add it again at no loss.
+            let covered = self.cluster.oracle.borrow().last_covered_transaction(**id);
+            spec.replicas.iter().all(|replica| imaged[replica] < covered.index)
         };
         let journals: Vec<_> = topology
             .journals

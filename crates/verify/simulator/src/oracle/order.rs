@@ -34,6 +34,8 @@ pub struct Order {
     cuts: BTreeMap<Epoch, Arc<Cut>>,
     newest: Epoch,
     covered: BTreeMap<JournalId, Position>,
+    /// The last position in each journal that a cut covers and that holds a transaction.
+    pub last_transactions: BTreeMap<JournalId, Position>,
 }
 
 impl Order {
@@ -47,6 +49,7 @@ impl Order {
             cuts: BTreeMap::new(),
             newest: Epoch(0),
             covered: BTreeMap::new(),
+            last_transactions: BTreeMap::new(),
         };
         order.adopt(seed);
         order
@@ -149,6 +152,7 @@ impl Order {
             let entries =
                 journal::unpack_all(self.newly_covered(journal, through)).expect("a journal holds entries");
             for (position, Entry { deadline, generation, changes }) in entries {
+                self.last_transactions.insert(journal, position);
                 if cut.epoch <= deadline && generation == cut.generation {
                     committed.push(Ordered { journal, position, changes });
                 } else {
