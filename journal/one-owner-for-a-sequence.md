@@ -2,7 +2,7 @@
 
 **The problem.** Each gateway thread took blocks of a busy sequence, so [a later row could get a lower id](bugs/serial-ids-did-not-rise.md). The cure, `CACHE 1`, made each call a commit on one hot row.
 **The decision.** The checker that has a sequence's key hands out its numbers from memory, below a stored high-water mark. A snapshot shows that it had not been replaced.
-**The number.** With ids in order, 64 clients made 350 prepared inserts a second, and now make about 3,400. Blocks, which keep no order, made about 3,900. A shop that inserts in a loop lost about 30%.
+**The number.** With ids in order, 64 clients made 350 prepared inserts a second, and now make about 3,400. Blocks, which keep no order, made about 3,900. A shop that inserts in a loop lost about 30% on three busy cores, and [about 6% on 32 idle ones](what-the-fixes-of-0.4-cost.md).
 
 ## Options
 

@@ -81,9 +81,11 @@ It was measured in the same way, on a fresh machine with new builds, whose hashe
 | **`reserved-seating`** | 1,478 / 1,692 / 2,132 | 1,367 / 2,003 / 2,073 | 1.18 |
 | p99, ms | 169 / 189 / 114 | 165 / 125 / 125 | 0.74 |
 
-After each run of 186b0f50 came a third binary (b2129407): that commit with a patch that looks up an insert's keys while its serial number is drawn.
+After each run of 186b0f50 came a third binary (b2129407): that commit with the patch of 87d9780b, which looks up an insert's keys while its serial number is drawn.
 It made 522 / 939 / 952 checkouts a second in `box-office`, with p99s of 452 / 298 / 296 ms, and 922 / 1,503 / 1,470 in `storefront`, with 1,580 / 1,326 / 1,293 ms. Every audit was clean.
 In the calm round that is 1.03 and 0.99 of the rates without the patch, and one pair cannot tell those from noise.
+
+13a92d78 was not timed. The script ran on it once, on three shared cores with `--accounts 10000 --events 3 --seconds 4`, and the audits of `peak`, `hot`, `box-office` and `storefront` were clean.
 
 ## Runs that failed
 
