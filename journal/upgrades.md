@@ -79,11 +79,12 @@ shared with compilers, so its latencies mean little.
 | run | commits found, lost | failed requests | longest time without a commit | outcome |
 |---|---|---|---|---|
 | 1 | 15,192, 0 | 0 | 340 ms | Passed, with all five refusals |
+| 2 | 15,177, 0 | 0 | 160 ms | The same, on six cores. OLD was d930aa90, and NEW 20e22683 with the patch |
 
 Clients do see retryable errors when their gateway restarts: in run 1, 122 of 57P01, 16 of 40001 and 8 closed connections.
 
-A patch goes stale: the next change to the sequencer broke this one. It has been written again, with a message that wraps the old one and so needs none of its fields. That version
-compiles, and has not been drilled. Nor has a build that sends the new message too early, which would show that the drill can fail.
+A patch goes stale: the next change to the sequencer broke this one. It has been written again, with a message that wraps the old one and so needs none of its fields. Run 2
+had that version. A build that sends the new message too early would show that the drill can fail, and has not been tried.
 
 From format 7, with the real binary of e0bd83f0 on three pretend machines: one machine restarted alone waited, left its directory unchanged, and went back. After the stop and start, the audit was clean, the continuous backup
 went on and restored all 673 orders, and e0bd83f0 refused the directory and changed nothing.
