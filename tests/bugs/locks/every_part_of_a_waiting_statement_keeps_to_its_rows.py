@@ -31,12 +31,12 @@ with server() as s:
            "CREATE TABLE sizes (size int PRIMARY KEY); INSERT INTO sizes VALUES (1), (2), (4)",
            "CREATE FUNCTION yes() RETURNS bool LANGUAGE plpgsql AS 'begin RETURN true; END'",
            "CREATE FUNCTION total() RETURNS int STABLE LANGUAGE plpgsql AS 'begin RETURN (SELECT sum(n) FROM carts); END'")
-    cases = []
+    cases, waiter = [], b("SELECT pg_backend_pid()")
     for statements, wanted in CASES:
         a.must("DELETE FROM log; DELETE FROM carts; INSERT INTO carts VALUES (1, 0), (2, 1), (3, 3)", f"BEGIN; {CHANGE}")
         statement, *afterwards = statements.replace("$$; ", "$$\n").split("\n")
         waiting = meanwhile(b.rows, statement)
-        until(lambda: waiting.done() or watcher("SELECT count(*) > 0 FROM pg_locks WHERE NOT granted"), True, 20)
+        until(lambda: waiting.done() or watcher(f"SELECT cardinality(pg_blocking_pids({waiter})) > 0"), True, 20)
         a.must("COMMIT")
         rows = waiting.result(20)
         cases.append((statement, b.rows(*afterwards) if afterwards else rows, [(it,) for it in wanted]))
