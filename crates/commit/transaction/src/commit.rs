@@ -192,6 +192,7 @@ impl Transaction {
     }
 
     async fn attempt(&self, validated: bool, voids: u32, may_hurry: bool) -> Result<Fate> {
+        let latest_deadline = self.latest_deadline(voids).await?;
         let topology = self.database.assigned_topology().await?;
         if self.state().last_generation.is_some_and(|last| last < topology.generation) {
             return Err(Error::Conflict(Key::default()));
@@ -232,6 +233,7 @@ impl Transaction {
                     changes,
                     voids,
                     may_hurry,
+                    latest_deadline,
                     trace: state.trace.clone(),
                 }),
                 asked,

@@ -22,7 +22,7 @@ use crate::sequences::Owners;
 use crate::slots::Questions;
 use crate::state::precision::FilteredTables;
 use crate::stream::notifications::Listeners;
-use crate::stream::{SchemaLog, Stream};
+use crate::stream::{SchemaLease, SchemaLog, Stream};
 use crate::{Error, Isolation, Result, Shapes, Transaction};
 use futures_util::future::{Either, select};
 use protocol::message::append::AppendReply;
@@ -335,6 +335,10 @@ impl Database {
 
     pub(crate) fn schema_log<T>(&self, look: impl FnOnce(&SchemaLog) -> T) -> T {
         look(&self.parts().stream.schema_log)
+    }
+
+    pub(crate) fn schema_lease(&self, change: impl FnOnce(&mut SchemaLease)) {
+        change(&mut self.parts().stream.lease)
     }
 
     pub(crate) fn read(

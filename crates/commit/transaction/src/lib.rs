@@ -65,6 +65,10 @@ pub enum Error {
     /// 40001.
     #[error("the schema changed during the transaction")]
     SchemaChanged,
+    /// A statement may have overlooked a change of schema. The commit may be made again after
+    /// [`Transaction::excuse_lease`]. 40001.
+    #[error("the gateway heard too late of a change of schema")]
+    LeaseBroken,
     /// Says what was waited for in vain. 40001.
     #[error("timed out waiting for {0}")]
     Unavailable(&'static str),

@@ -9,6 +9,7 @@ pub(crate) mod change_list;
 mod departures;
 mod following;
 pub(crate) mod found_rows;
+pub(crate) mod lease;
 mod long_holders;
 pub(crate) mod moves;
 pub(crate) mod nesting;

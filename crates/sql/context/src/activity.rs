@@ -196,6 +196,7 @@ impl Sessions {
             | Question::OldestSnapshot
             | Question::Lockers { .. }
             | Question::Unread(_)
+            | Question::Heed { .. }
             | Question::RecallBlocks { .. } => Answer::Done,
         }
     }

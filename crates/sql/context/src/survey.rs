@@ -56,6 +56,11 @@ pub enum Question {
     Unread(Epoch),
     /// The oldest snapshot that is in use.
     OldestSnapshot,
+    /// To let no statement overlook the changes of schema up to this epoch. Every gateway of that topology must be asked.
+    Heed {
+        change: Epoch,
+        topology_version: u64,
+    },
 }
 
 /// What one engine says about its own sessions.
@@ -249,7 +254,12 @@ pub enum Status {
 impl Question {
     /// Whoever passes it on with an older topology than this may leave out a gateway that has to be heard.
     pub fn least_topology_version(&self) -> u64 {
-        if let Question::Lockers { topology_version, .. } = self { *topology_version } else { 0 }
+        match self {
+            Question::Lockers { topology_version, .. } | Question::Heed { topology_version, .. } => {
+                *topology_version
+            }
+            _ => 0,
+        }
     }
 
     /// The one session that it is about, if so. Only that session's gateway need be asked.
@@ -264,6 +274,7 @@ impl Question {
             | Question::Lockers { .. }
             | Question::Lease(_)
             | Question::OldestSnapshot
+            | Question::Heed { .. }
             | Question::RecallBlocks { .. }
             | Question::Count { .. }
             | Question::Close { .. }

@@ -1,7 +1,8 @@
 //! What a transaction does not wait for, once its statements have been seen, and that it changes no answer.
 
 use crate::support::{Connection, World};
-use protocol::Node;
+use protocol::{Node, NodeId};
+use std::time::Duration;
 
 const SHOP: &str = "
     CREATE TABLE seats (event int, number int, sold_to int, PRIMARY KEY (event, number));
@@ -212,4 +213,56 @@ fn workers_that_share_a_queue_do_not_take_turns_at_its_head() {
     let taken: std::collections::BTreeSet<_> = world.cluster.block_on(taken).into_iter().collect();
     assert_eq!(taken.len(), 40, "{taken:?}");
     assert!(questions() - before < 40 * 8, "{} questions to checkers", questions() - before);
+}
+
+/// How long a statement takes that arrives after the session has waited for it, and its answer.
+fn timed(world: &mut World, connection: &mut Connection, text: &str) -> (Duration, String) {
+    let began = world.cluster.clock().now();
+    connection.session.pause();
+    let answer = world.ask(connection, text);
+    (world.cluster.clock().now() - began, answer)
+}
+
+const CHANGE: &str = "UPDATE notes SET body = 'changed' WHERE id = 1";
+
+/// An owner, and a clerk at another gateway who has written a row in a transaction that is still open.
+fn clerk_at_work() -> (World, Connection, Connection, NodeId) {
+    let mut world = World::new();
+    let owner = world.set_up(
+        "CREATE TABLE notes (id int PRIMARY KEY, body text); CREATE USER clerk; GRANT ALL ON notes TO clerk",
+    );
+    let others = world.cluster.world.running();
+    let mut clerk = world.connect_as("clerk");
+    let gateway = world.cluster.world.running().into_iter().find(|node| !others.contains(node));
+    assert_eq!(world.ask(&mut clerk, "BEGIN; INSERT INTO notes VALUES (1, 'new')"), "BEGIN; INSERT 0 1");
+    (world, owner, clerk, gateway.expect("the connection has a gateway of its own"))
+}
+
+#[test]
+fn an_ordinary_roles_write_asks_nobody_and_outlives_a_later_revoke() {
+    let (mut world, mut owner, mut clerk, _) = clerk_at_work();
+    assert_eq!(timed(&mut world, &mut clerk, CHANGE), (Duration::ZERO, "UPDATE 1".into()));
+    let (time, answer) = timed(&mut world, &mut owner, "REVOKE ALL ON notes FROM clerk");
+    assert!(answer == "REVOKE" && time < Duration::from_millis(200), "{answer} after {time:?}");
+    world.cluster.block_on(clerk.wait(900));
+    assert_eq!(timed(&mut world, &mut clerk, "COMMIT").1, "COMMIT");
+    assert_eq!(world.ask(&mut owner, "SELECT body FROM notes"), "changed");
+}
+
+#[test]
+fn a_gateway_that_slept_through_a_change_commits_only_if_no_right_was_lost() {
+    for (change, end, rows) in [
+        ("REVOKE ALL ON notes FROM clerk", "ERROR 42501", "0"),
+        ("CREATE TABLE other (id int)", "COMMIT", "1"),
+    ] {
+        let (mut world, mut owner, mut clerk, gateway) = clerk_at_work();
+        world.are_surveys_lost.set(true);
+        world.cluster.world.pause(gateway, true);
+        assert!(!world.ask(&mut owner, change).contains("ERROR"));
+        world.cluster.block_on(owner.wait(700));
+        assert_eq!(timed(&mut world, &mut clerk, CHANGE).1, "UPDATE 1");
+        world.cluster.world.pause(gateway, false);
+        assert_eq!(timed(&mut world, &mut clerk, "COMMIT").1, end, "{change}");
+        assert_eq!(world.ask(&mut owner, "SELECT count(*) FROM notes"), rows);
+    }
 }

@@ -52,6 +52,8 @@ pub enum Scenario {
     Loads,
     /// That on-sale, among draws from a sequence whose numbers must rise in real time
     Serials,
+    /// That on-sale, among guests who lose their rights in the middle of a transaction
+    Rights,
     /// One loss, with the settings as shipped: commits must resume within a second
     Failover,
     /// The same limit when two live machines cannot reach each other
@@ -86,7 +88,8 @@ pub fn simulate(scenario: Scenario, seed: u64, verbosity: Verbosity) -> Result<S
                 | Scenario::OnSale
                 | Scenario::Migrations
                 | Scenario::Loads
-                | Scenario::Serials => run.play(),
+                | Scenario::Serials
+                | Scenario::Rights => run.play(),
                 Scenario::Failover => run.fail_over(),
                 Scenario::CutLink => run.go_around(),
                 Scenario::LostSwitch => run.do_without_a_switch(),
@@ -140,7 +143,11 @@ impl Run {
                 (plan.settings, mix) = (Plan::ordinary().settings, Mix::steady())
             }
             // A change of schema writes 50 KB, which pieces of 30 bytes would never carry in time.
-            Scenario::OnSale | Scenario::Migrations | Scenario::Loads | Scenario::Serials => {
+            Scenario::OnSale
+            | Scenario::Migrations
+            | Scenario::Loads
+            | Scenario::Serials
+            | Scenario::Rights => {
                 plan.settings.journal.piece_bytes *= 40;
                 // SQL scans all buckets at once. Two such scans still overflow a shrunken queue.
                 plan.settings.storage.most_queued_disk_reads += protocol::BUCKETS;
@@ -173,6 +180,7 @@ impl Run {
                 Scenario::Migrations => Some(Rc::new(Sale::among_migrations())),
                 Scenario::Loads => Some(Rc::new(Sale::among_loads())),
                 Scenario::Serials => Some(Rc::new(Sale::among_serials())),
+                Scenario::Rights => Some(Rc::new(Sale::among_guests())),
                 _ => None,
             },
             gateways_started: 0,

@@ -10,11 +10,14 @@ use crate::dice::Dice;
 use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::future::LocalBoxFuture;
-use session::{BulkSizes, Completion, Engine, Formats, OutputColumn, Session};
+use session::{BulkSizes, Completion, Engine, Formats, OutputColumn, Question, Session, Survey};
 use std::cell::RefCell;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use transaction::Database;
 use types::{Environment, Error, Result, Value};
+
+/// Those of every gateway that is alive.
+type Engines = Rc<RefCell<Vec<Weak<Engine>>>>;
 
 struct Host {
     clock: Clock,
@@ -22,6 +25,8 @@ struct Host {
     /// Each gateway's calendar is wrong in its own way.
     started_micros: i64,
     bulk_sizes: BulkSizes,
+    /// Those that answer its surveys, which they do at once.
+    peers: Engines,
 }
 
 impl session::Host for Host {
@@ -36,17 +41,29 @@ impl session::Host for Host {
     fn bulk_sizes(&self) -> BulkSizes {
         self.bulk_sizes
     }
+
+    fn survey(&self, question: &Question) -> LocalBoxFuture<'static, Survey> {
+        let peers = self.peers.borrow();
+        let answers = peers.iter().filter_map(Weak::upgrade).map(|peer| peer.answer(question)).collect();
+        std::future::ready(Survey { answers, silent: Vec::new() }).boxed_local()
+    }
 }
 
 fn engine(database: &Database, clock: Clock, dice: Dice) -> Rc<Engine> {
-    engine_with(database, clock, dice, BulkSizes::default())
+    engine_with(database, clock, dice, BulkSizes::default(), Engines::default())
 }
 
-fn engine_with(database: &Database, clock: Clock, mut dice: Dice, bulk_sizes: BulkSizes) -> Rc<Engine> {
+fn engine_with(
+    database: &Database,
+    clock: Clock,
+    mut dice: Dice,
+    bulk_sizes: BulkSizes,
+    peers: Engines,
+) -> Rc<Engine> {
     let started_micros = dice.between(1_700_000_000_000_000..=1_900_000_000_000_000);
     Engine::new(
         database.clone(),
-        Rc::new(Host { clock, dice: RefCell::new(dice), started_micros, bulk_sizes }),
+        Rc::new(Host { clock, dice: RefCell::new(dice), started_micros, bulk_sizes, peers }),
     )
 }
 

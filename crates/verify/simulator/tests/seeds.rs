@@ -89,6 +89,11 @@ fn serial_ids_rise_in_real_time() {
 }
 
 #[test]
+fn a_revoked_right_stops_working_under_any_fault() {
+    check(Scenario::Rights, 0..12);
+}
+
+#[test]
 fn loads_are_whole_or_leave_nothing() {
     check(Scenario::Loads, 0..10);
 }

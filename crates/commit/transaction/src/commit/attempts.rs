@@ -38,6 +38,8 @@ pub struct Attempt {
     pub voids: u32,
     /// The commit is young enough for [`OrderingTime`] to cut this attempt short.
     pub may_hurry: bool,
+    /// The end of the [lease](crate::state::lease) on which its statements have relied.
+    pub latest_deadline: Option<Epoch>,
     pub trace: Trace,
 }
 
@@ -427,6 +429,7 @@ impl Attempts {
             changes,
             voids,
             may_hurry,
+            latest_deadline,
             trace,
         } = attempt;
         let keys_checked: usize = read_write_sets.values().map(ReadWriteSet::size).sum();
@@ -438,6 +441,7 @@ impl Attempts {
         // A large attempt queues behind other large ones, and costs much more to repeat than to wait for.
         let allowed = (usual + 4 * for_size).min(LONGEST_DEADLINE) + for_size * (1 + voids);
         let (due, deadline) = (present.after(for_size), present.after(allowed));
+        let deadline = latest_deadline.map_or(deadline, |latest| deadline.min(latest));
         let mut grants = self.close_early(id).unwrap_or_else(|| Grants::new(id, transaction));
         grants.require_lease_ids(lease_ids);
         for checker in grants.drop_others(|checker| read_write_sets.contains_key(&checker)) {
@@ -564,6 +568,7 @@ mod tests {
             changes: Changes::default(),
             voids: 0,
             may_hurry: true,
+            latest_deadline: None,
             trace: Trace::default(),
         };
         let (mut attempts, mut context) =

@@ -11,6 +11,7 @@
 //! snapshot to the commit, the checkers answer for the guards.
 
 use crate::state::State;
+use crate::state::lease::Reliance;
 use crate::{Database, Error, Result, Transaction};
 use protocol::{Epoch, Key, TableId};
 use smallvec::SmallVec;
@@ -31,6 +32,7 @@ pub(crate) struct SchemaUse {
     pub has_own_changes: bool,
     /// How often the statement has been run again by [`Transaction::catch_up_with_schema`] without getting a newer schema.
     pub idle_catch_ups: u32,
+    pub reliance: Option<Reliance>,
 }
 
 /// A table whose definition the transaction has used.
@@ -76,6 +78,11 @@ impl Transaction {
     /// Must go with writing or locking rows of `table`. At any isolation level, the commit fails if its definition changes.
     pub fn guard_schema(&self, table: TableId) {
         self.guard(table, true);
+    }
+
+    /// The tables whose definitions it has used, and for each whether that was to write or lock.
+    pub fn used_tables(&self) -> Vec<(TableId, bool)> {
+        self.state().schema.guards.iter().map(|guard| (guard.table, guard.required)).collect()
     }
 
     /// Whether `table` may have changed between the caller's catalog and the snapshot, so that to use it would fail.

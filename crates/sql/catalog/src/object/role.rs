@@ -8,7 +8,7 @@
 //! that is not in the catalog has no rights, not even PUBLIC's.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::BitOr;
+use std::ops::{BitAnd, BitOr};
 use std::rc::Rc;
 
 use protocol::codec::is_default;
@@ -239,6 +239,14 @@ impl Privileges {
     }
 }
 
+impl BitAnd for Privileges {
+    type Output = Privileges;
+
+    fn bitand(self, other: Privileges) -> Privileges {
+        Privileges(self.0 & other.0)
+    }
+}
+
 impl BitOr for Privileges {
     type Output = Privileges;
 
@@ -394,11 +402,20 @@ impl Catalog {
     /// or in another database come and go with other sessions, and are left out.
     pub fn role_loses_rights_in(&self, role: Oid, later: &Catalog) -> bool {
         let mut groups = self.memberships(role).into_iter().filter_map(|group| self.role(group));
-        let is_lasting = |oid| match self.get(oid) {
+        !later.is_superuser(role)
+            && groups.any(|group| group.loses_rights_in(later, |oid| self.is_lasting(oid)))
+    }
+
+    /// The same for any role.
+    pub fn loses_lasting_rights_in(&self, later: &Catalog) -> bool {
+        self.roles().any(|role| role.loses_rights_in(later, |oid| self.is_lasting(oid)))
+    }
+
+    fn is_lasting(&self, oid: Oid) -> bool {
+        match self.get(oid) {
             Some(object) => !self.is_temporary(oid) && !self.is_temporary(object.identity().1),
             None => oid < crate::oids::FIRST_OID,
-        };
-        !later.is_superuser(role) && groups.any(|group| group.loses_rights_in(later, is_lasting))
+        }
     }
 
     /// Whether any role has lost a right between this catalog and `later`.

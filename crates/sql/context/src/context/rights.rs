@@ -2,9 +2,12 @@
 //!
 //! Invariant: a statement needs its rights twice: at its transaction's snapshot, and in a catalog that is
 //! no older than the statement. So neither an open transaction nor an imported snapshot outlives a REVOKE.
+//! As a rule a statement does not wait to hear of that second catalog: see [`deferred`].
 //!
 //! [`Context::role`] says who is acting, and [`Context::require`] whether it may. That role changes in two ways only:
 //! by the session's own [`Context::set_identity`], and for a while by [`Context::act_as_owner_of`].
+
+mod deferred;
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
@@ -14,6 +17,7 @@ use protocol::Epoch;
 use transaction::Transaction;
 use types::{Error, Result, code};
 
+use self::deferred::Deferred;
 use super::Context;
 use crate::failure::Outcome;
 use crate::settings::{Identity, NO_ROLE, Settings, is_limit, not_allowed_to_set};
@@ -29,6 +33,7 @@ pub struct Rights {
     has_news: Cell<bool>,
     /// How often either of those has happened.
     news_count: Cell<u64>,
+    deferred: RefCell<Option<Deferred>>,
     /// The committed catalog at the snapshot.
     at_snapshot: RefCell<Option<Rc<Catalog>>>,
     /// Present if some role has lost a right.
@@ -51,6 +56,7 @@ impl Rights {
     /// Notes whether the next statement may have been sent after the rights were last looked at.
     pub fn set_behind(&self, may_be_behind: bool) {
         self.may_be_behind.set(may_be_behind);
+        self.deferred.take();
         self.news_count.update(|count| count + 1);
     }
 
@@ -123,11 +129,17 @@ impl Context {
         self.settings().identity.current
     }
 
-    /// Whether the schema may have changed since the rights were last looked at. The founder cannot lose any.
+    /// The founder cannot.
+    #[inline]
+    fn can_lose_rights(&self) -> bool {
+        self.login != FOUNDER || self.role() != FOUNDER
+    }
+
+    /// Whether the schema may have changed since the rights were last looked at.
     #[inline]
     pub fn has_stale_rights(&self) -> bool {
-        (self.login != FOUNDER || self.role() != FOUNDER)
-            && (self.rights.may_be_behind.get()
+        self.can_lose_rights()
+            && (self.rights.may_be_behind.get() && !self.has_deferred_rights()
                 || self.services.database.newest_schema_version() > Some(self.rights.known_until.get()))
     }
 

@@ -26,6 +26,9 @@ impl Execution<'_> {
         if !matches!(effect, Effect::NextValue | Effect::RowId) {
             self.transaction.confirm_snapshot().await?;
         }
+        if !matches!(effect, Effect::NextValue | Effect::RowId | Effect::Notify | Effect::TransactionId) {
+            context.confirm_rights().await?;
+        }
         let tells_nothing_of_others = matches!(
             effect,
             Effect::NextValue

@@ -116,6 +116,9 @@ impl Session {
         }
         let Some(open) = &self.open else { return Ok(()) };
         let checked = async {
+            if open.transaction.leased_version().is_some() && self.commits_staged_work() {
+                Box::pin(self.interruptible(self.context.confirm_lease(&open.transaction))).await?;
+            }
             if self.context.has_obligations() {
                 let checks = executor::check_deferred(&self.context, &open.transaction, |_| false);
                 Box::pin(self.interruptible(checks)).await?;
@@ -151,6 +154,15 @@ impl Session {
                 committed => committed,
             },
         };
+        let open = self.open.as_ref().expect("it has not been rolled back");
+        let began = open.transaction.id().began;
+        let has_new_catalog = !Rc::ptr_eq(&open.before.catalog, &self.context.state.borrow().catalog);
+        let committed = match committed {
+            Ok(epoch) if has_new_catalog => {
+                Box::pin(self.context.enforce_revocations(&open.before.catalog)).await.map(|()| epoch)
+            }
+            committed => committed,
+        };
         if committed.as_ref().is_err_and(Failure::is_in_doubt) {
             self.is_in_doubt |= self.has_changed_itself();
         } else {
@@ -158,9 +170,8 @@ impl Session {
         }
         let epoch = committed.inspect_err(|_| self.rollback())?;
         self.context.abandon_positions(Some(&self.context.state.borrow().catalog));
-        let open = self.open.as_ref().expect("it has not been rolled back");
-        let seen = epoch.or_else(|| self.is_listening().then(|| open.transaction.id().began));
-        if !Rc::ptr_eq(&open.before.catalog, &self.context.state.borrow().catalog) {
+        let seen = epoch.or_else(|| self.is_listening().then_some(began));
+        if has_new_catalog {
             self.context.services.untidy.raise();
         }
         self.end();
@@ -168,6 +179,11 @@ impl Session {
             Box::pin(self.await_notifications(seen)).await;
         }
         Ok(())
+    }
+
+    fn commits_staged_work(&self) -> bool {
+        let staged = &self.context.state.borrow().staged;
+        staged.has_rows() || staged.has_changed_shares()
     }
 
     /// Whether the session would be in another state after a commit than after a rollback.

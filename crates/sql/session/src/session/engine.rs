@@ -82,6 +82,10 @@ impl Engine {
                 let (share, is_complete) = self.services.database.fullest_queue(epoch);
                 Answer::Unread { share, is_complete }
             }
+            &Question::Heed { change, .. } => {
+                self.services.database.heed_change(change);
+                Answer::Done
+            }
             Question::OldestSnapshot => Answer::OldestSnapshot(self.services.database.oldest_snapshot()),
             _ => self.sessions.answer(question),
         }

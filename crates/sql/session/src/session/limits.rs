@@ -142,7 +142,14 @@ impl Session {
         let committed = if self.context.state.borrow().staged.has_changed_shares() {
             Box::pin(ddl::commit_within_shares(&self.context, transaction, &stop, wait)).await?
         } else {
-            transaction.commit_unless(&mut None, &stop, wait).await
+            loop {
+                match transaction.commit_unless(&mut None, &stop, wait).await {
+                    Err(transaction::Error::LeaseBroken) => {
+                        Box::pin(self.context.confirm_lease(transaction)).await?
+                    }
+                    committed => break committed,
+                }
+            }
         };
         match committed {
             Err(transaction::Error::Interrupted) if !self.canceller.0.is_raised() => {

@@ -199,12 +199,16 @@ impl Session {
             || (self.status != Status::Idle && !self.context.state.borrow().read_only);
         let open = self.open.as_ref().expect("a statement runs in a transaction");
         open.transaction.announce_statement(if may_write { Class::Writer } else { Class::Reader });
+        self.context.defer_rights(&open.transaction);
         let types = call.prepared.map_or(&[][..], |prepared| &prepared.parameters);
         let mut tentative = self.begin_tentatively(call.statement, types).await?.then(|| self.context.mark());
         loop {
             match (self.plan_and_run(call, is_alone, sink).await, tentative.take()) {
                 (Err(failure), Some(mark)) if self.start_afresh_after(&failure) => {
                     self.context.go_back_to(&mark)
+                }
+                (done, _) if self.context.must_confirm_rights(done.as_ref().err()) => {
+                    return Box::pin(self.confirm_rights()).await.and(done);
                 }
                 (done, _) => return done,
             }
@@ -220,6 +224,9 @@ impl Session {
         let (transaction, program) = self.plan(call).await?;
         if let Some(prepared) = call.prepared.filter(|prepared| prepared.columns.is_some()) {
             prepared.check_columns(program.columns.as_ref())?;
+        }
+        if program.columns.is_some() {
+            self.context.expect_rows();
         }
         let may_pass = is_alone && program.without_deltas.is_some() && program.nesting.targets.len() <= 1;
         let is_read_committed = transaction.isolation() == Isolation::ReadCommitted;
@@ -393,6 +400,7 @@ pub(super) async fn stream(
         if holds_rows {
             memory.add_row(&row)?;
         } else if sink.is_full() {
+            context.confirm_rights().await?;
             sink.client.flush().await?;
             context.rights.note_news();
         }

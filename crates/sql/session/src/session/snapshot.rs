@@ -125,6 +125,13 @@ impl Session {
         Ok(transaction)
     }
 
+    /// Ends a statement that [must have its rights confirmed](Context::must_confirm_rights).
+    pub(super) async fn confirm_rights(&self) -> Outcome<()> {
+        let confirmed = self.interruptible(self.context.confirm_rights()).await;
+        self.context.stop_deferring_rights();
+        confirmed
+    }
+
     /// Loads the catalog for work that reads no rows: the transaction's, or else that of a provisional snapshot.
     pub(super) async fn preview_catalog(&mut self) -> Outcome<Rc<Transaction>> {
         if self.needs_new_snapshot() {

@@ -7,9 +7,10 @@ mod builds;
 mod loads;
 mod migrations;
 mod rewrites;
+mod rights;
 mod serials;
 
-use super::{Connection, Rows, engine_with};
+use super::{Connection, Engines, Rows, engine_with};
 use crate::workload::Client;
 use futures_util::FutureExt;
 use futures_util::future::{LocalBoxFuture, select};
@@ -73,6 +74,7 @@ enum Errand {
     Migrate,
     Load,
     NumberStubs,
+    VisitOrRevoke,
 }
 
 const ERRANDS: &[Errand] = {
@@ -103,11 +105,15 @@ pub struct Sale {
     /// What the buyers have been told about their orders: that it is placed, that it is not, or nothing.
     orders: RefCell<BTreeMap<i64, Option<bool>>>,
     numbers: serials::Shown,
+    guests: rights::Guests,
+    engines: Engines,
 }
 
 struct Buyer {
     client: Rc<Client>,
     engine: Rc<session::Engine>,
+    /// The surveys of its gateway reach all the others. Otherwise they reach none.
+    reaches_everyone: bool,
     connection: Connection,
     sale: Rc<Sale>,
 }
@@ -125,6 +131,14 @@ impl Sale {
         Sale { speciality: Some(Errand::NumberStubs), ..Sale::default() }
     }
 
+    pub fn among_guests() -> Sale {
+        Sale { speciality: Some(Errand::VisitOrRevoke), ..Sale::default() }
+    }
+
+    fn has_guests(&self) -> bool {
+        self.speciality == Some(Errand::VisitOrRevoke)
+    }
+
     pub fn has_serials(&self) -> bool {
         self.speciality == Some(Errand::NumberStubs)
     }
@@ -137,10 +151,15 @@ impl Sale {
     pub fn attend(self: &Rc<Sale>, clients: Vec<Client>) -> Vec<LocalBoxFuture<'static, ()>> {
         let first = &clients[0];
         let sizes = if self.has_loads() { loads::sizes(&mut first.dice()) } else { BulkSizes::default() };
-        let engine = engine_with(&first.database, first.stage.trace.clock.clone(), first.dice(), sizes);
+        let reaches_everyone = self.has_guests() && first.percent(30);
+        let peers = if reaches_everyone { self.engines.clone() } else { Engines::default() };
+        let engine =
+            engine_with(&first.database, first.stage.trace.clock.clone(), first.dice(), sizes, peers);
+        self.engines.borrow_mut().push(Rc::downgrade(&engine));
         let buyer = |client| Buyer {
             client: Rc::new(client),
             engine: engine.clone(),
+            reaches_everyone,
             connection: Connection::open(engine.clone()),
             sale: self.clone(),
         };
@@ -226,6 +245,7 @@ impl Buyer {
             Errand::GoOffDuty => self.go_off_duty().await,
             Errand::Till => self.till().await,
             Errand::NumberStubs => self.number_stubs().await,
+            Errand::VisitOrRevoke => self.visit_or_revoke().await,
             Errand::Migrate => self.migrate().await,
             Errand::Load if self.client.percent(25) => self.rewrite_beside_writers().await,
             Errand::Load => self.load().await,
@@ -451,9 +471,9 @@ impl Buyer {
         result
     }
 
-    /// Tells the session that it has waited for its client, as a gateway does. The order of numbers rests on that.
+    /// Tells the session that it has waited for its client, as a gateway does. Rights and the order of numbers rest on that.
     fn pause_session(&mut self) {
-        if self.sale.has_serials() {
+        if self.sale.has_serials() || self.sale.has_guests() {
             self.connection.session.pause();
         }
     }

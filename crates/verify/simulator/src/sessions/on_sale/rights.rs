@@ -1,0 +1,81 @@
+//! Guests lose their rights in the middle of a transaction. Once the REVOKE has returned, none may be shown a row or
+//! commit a further write. If every gateway was told, no statement may even succeed.
+
+use super::Buyer;
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use types::Result;
+
+const SCHEMA: &str = "CREATE TABLE vault (guest bigint PRIMARY KEY, visits int);
+    CREATE ROLE keyholders;
+    GRANT ALL ON vault TO keyholders";
+
+/// The guests whose rights nobody has set about revoking yet.
+#[derive(Default)]
+pub struct Guests(RefCell<Vec<Rc<Guest>>>);
+
+struct Guest {
+    number: i64,
+    /// Set once the REVOKE has returned: whether its gateway's surveys reach everybody.
+    revoked: Cell<Option<bool>>,
+}
+
+impl Buyer {
+    pub(super) async fn visit_or_revoke(&mut self) -> Result<()> {
+        if self.say("SELECT to_regclass('vault') IS NULL").await? == ["t"] {
+            return match self.say(SCHEMA).await {
+                Err(error) if ["42P07", "42710"].contains(&error.code.as_str()) => Ok(()),
+                created => created.map(drop),
+            };
+        }
+        let guest = self.client.percent(60).then(|| self.sale.guests.0.borrow_mut().pop()).flatten();
+        let Some(guest) = guest else {
+            return match self.visit().await {
+                Err(error) if error.code == "42501" => self.say("ROLLBACK").await.map(drop),
+                visited => visited,
+            };
+        };
+        self.say(&format!("DROP ROLE guest_{}", guest.number)).await?;
+        guest.revoked.set(Some(self.reaches_everyone));
+        Ok(())
+    }
+
+    async fn visit(&mut self) -> Result<()> {
+        let number = self.up_to(i64::MAX);
+        self.say(&format!("CREATE ROLE guest_{number} IN ROLE keyholders")).await?;
+        self.say(&format!("BEGIN; SET LOCAL ROLE guest_{number}; INSERT INTO vault VALUES ({number}, 0)"))
+            .await?;
+        let guest = Rc::new(Guest { number, revoked: Cell::new(None) });
+        self.sale.guests.0.borrow_mut().push(guest.clone());
+        let write = format!("UPDATE vault SET visits = 1 WHERE guest = {number}");
+        for _ in 0..self.up_to(40) {
+            if guest.revoked.get().is_some() {
+                break;
+            }
+            if self.client.percent(10) {
+                self.say(&write).await?;
+            }
+            self.client.stage.trace.clock.sleep(self.client.dice().millis(0..=100)).await;
+        }
+        let Some(was_told) = guest.revoked.get() else { return self.say("COMMIT").await.map(drop) };
+        self.client.stage.count("statements_after_a_revoke_total");
+        let query = match self.up_to(5) {
+            0 => format!("SELECT visits FROM vault WHERE guest = {number}"),
+            1 => format!("{write} RETURNING visits"),
+            2 => format!("UPDATE vault SET visits = ('secret ' || visits)::int WHERE guest = {number}"),
+            _ => {
+                self.say(&write).await?;
+                assert!(
+                    !was_told,
+                    "a revoked right works: guest {number} wrote at a gateway that had been told"
+                );
+                self.client.stage.count("writes_that_overlooked_a_revoke_total");
+                self.say("COMMIT").await?;
+                panic!("a revoked right works: guest {number} has committed");
+            }
+        };
+        // The error that quotes the row is none of those that a buyer expects.
+        let rows = self.say(&query).await?;
+        panic!("a revoked right works: guest {number} was shown {rows:?}");
+    }
+}
