@@ -47,6 +47,12 @@ def psql(url, *arguments):
     return call(*beside(url), "psql", "-XqAt", "-v", "ON_ERROR_STOP=1", "-v", "VERBOSITY=verbose", url, *arguments)
 
 
+def as_shop(urls):
+    """The same URLs, with an ordinary role in place of a superuser."""
+    lines = call(*beside(urls[0]), BENCHMARKS / "as-shop", *urls).split()
+    return [Remote(line, url.namespace) if isinstance(url, Remote) else line for line, url in zip(lines, urls, strict=True)]
+
+
 class Postgres:
     """PostgreSQL with three copies, started anew for each trial."""
 

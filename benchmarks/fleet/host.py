@@ -19,7 +19,6 @@ The leading host is the first that has a gateway. It prints the results, and the
   FLEET_OUT          where results go, for report.py (default: out)
   FLEET_HOST         this host's name in the plan (default: its host name)
   FLEET_CREDENTIALS  what `ledgerline certificates` made. Without it anyone can connect
-  FLEET_ROLE         the role that sells, which must have the first superuser's password (default: that superuser)
   FLEET_RUN          more options for `ledgerline run`
   FLEET_TCP          if set, the benchmark calls its gateway by TCP and not by its Unix socket
   LEDGERLINE         the binary (default: target/release/ledgerline)
@@ -85,8 +84,7 @@ def bench(command, *arguments):
     if NAME not in gateways:
         return 0
     selling = [] if command in ("load", "audit") else ["--save", summary, "--name", NAME]
-    role = os.environ.get("FLEET_ROLE") if selling else None
-    gateway = url(NAME, role or "ledgerline") + ("" if os.environ.get("FLEET_TCP") else f"?host={DATA}")
+    gateway = url(NAME) + ("" if os.environ.get("FLEET_TCP") else f"?host={DATA}")
     steer = lambda: "--steer=" + ",".join(f"{host}:{port('balancer')}" for host in gateways)
     options = [steer() if argument == "--steer" else argument for argument in arguments]
     status = run("bench", command, *options, *selling, f"--part={gateways.index(NAME)}/{len(gateways)}", gateway)

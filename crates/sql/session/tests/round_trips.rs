@@ -235,6 +235,7 @@ fn clerk_at_work() -> (World, Connection, Connection, NodeId) {
     let mut clerk = world.connect_as("clerk");
     let gateway = world.cluster.world.running().into_iter().find(|node| !others.contains(node));
     assert_eq!(world.ask(&mut clerk, "BEGIN; INSERT INTO notes VALUES (1, 'new')"), "BEGIN; INSERT 0 1");
+    assert_eq!(world.ask(&mut clerk, CHANGE), "UPDATE 1", "from now on it has the row's lock");
     (world, owner, clerk, gateway.expect("the connection has a gateway of its own"))
 }
 

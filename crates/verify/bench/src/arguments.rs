@@ -142,6 +142,9 @@ pub(crate) struct Client {
     /// Seconds to stay idle after the sale, before its orders are looked up, which is a load of its own
     #[arg(long, default_value_t = 0)]
     pub linger: u16,
+    /// Sell as the URLs' user although it is a superuser [default: make the ordinary role bench_shop, and sell as that]
+    #[arg(long)]
+    pub as_superuser: bool,
     /// Skip the closing audit
     #[arg(long)]
     pub no_audit: bool,

@@ -19,6 +19,7 @@ mod load;
 mod meeting;
 mod plan;
 mod record;
+mod role;
 mod sale;
 mod session;
 mod shop;

@@ -31,10 +31,11 @@ pub fn sell(client: &Client, course: impl Fn(&[Verdict]) -> Option<Plan>) -> Res
             meeting.announce(()).await?;
         }
         let catalogue = Catalogue::discover(client, &first, meeting).await?;
+        let seller = crate::role::as_seller(client, meeting.is_chair()).await?;
         if meeting.is_chair() {
             meeting.announce(()).await?;
         }
-        let mut driver = Driver::connect(client, catalogue, first.scenario).await?;
+        let mut driver = Driver::connect(&seller, catalogue, first.scenario).await?;
         meeting.report((), Duration::ZERO).await?;
         let rounds = run_rounds(client, meeting, &mut driver, course).await?;
         let closing = close(client, meeting, driver, &first).await?;

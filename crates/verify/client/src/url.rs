@@ -71,6 +71,15 @@ impl Url {
         Url { user: user.into(), password: Some(password.into()), ..self }
     }
 
+    /// Another user, with the same password.
+    pub fn with_role(self, user: &str) -> Url {
+        Url { user: user.into(), ..self }
+    }
+
+    pub fn password(&self) -> Option<&str> {
+        self.password.as_deref()
+    }
+
     pub fn with_setting(mut self, name: &'static str, value: &'static str) -> Url {
         self.settings.push((name, value));
         self

@@ -45,9 +45,11 @@ impl Buyer {
         self.say(&format!("CREATE ROLE guest_{number} IN ROLE keyholders")).await?;
         self.say(&format!("BEGIN; SET LOCAL ROLE guest_{number}; INSERT INTO vault VALUES ({number}, 0)"))
             .await?;
+        // Once it has the row's lock, it can write again while it is cut off.
+        let write = format!("UPDATE vault SET visits = 1 WHERE guest = {number}");
+        self.say(&write).await?;
         let guest = Rc::new(Guest { number, revoked: Cell::new(None) });
         self.sale.guests.0.borrow_mut().push(guest.clone());
-        let write = format!("UPDATE vault SET visits = 1 WHERE guest = {number}");
         for _ in 0..self.up_to(40) {
             if guest.revoked.get().is_some() {
                 break;
