@@ -21,6 +21,7 @@ A page tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITEC
 
 - [Keys and guards](keys-and-guards.md): where the hash goes, and schema changes as transactions
 - [Hot rows](hot-rows.md): from an abort storm to 14,000 commits a second on one row
+- [Deltas beside locks](deltas-beside-locks.md): keeping the order of the client's locks, and times that ride with a counter
 - [Claims](claims.md): on every write, and beside the read
 - [Precision locks](precision-locks.md): a scan depends on the rows that match, and checkers test new rows against its filters
 - [Intention locks](intention-locks.md): queueing at the read, for transactions that read a row and then write it

@@ -113,7 +113,11 @@ impl FromIterator<u16> for Columns {
     }
 }
 
-/// Amounts to add to the mantissas of some of a row's numbers.
+/// Marks the column of an amount as that of a *stamp*: an integer that replaces the cell, where any other is added to it.
+/// A checker cannot follow a counter past a stamp, so stamps are only for columns that are never counters.
+pub const STAMP: u16 = 1 << 15;
+
+/// Amounts to add to the mantissas of some of a row's numbers, and perhaps [stamps](STAMP) for others.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Delta<'a>(pub(crate) &'a [u8]);
 
@@ -127,8 +131,13 @@ impl<'a> Delta<'a> {
         Delta(buffer)
     }
 
-    /// Each column, with what is added to it.
+    /// Each column that changes, with what is added to it. A stamp adds nothing.
     pub fn amounts(self) -> impl Iterator<Item = (u16, i128)> + Clone + 'a {
+        self.parts()
+            .map(|(column, amount)| if column < STAMP { (column, amount) } else { (column - STAMP, 0) })
+    }
+
+    fn parts(self) -> impl Iterator<Item = (u16, i128)> + Clone + 'a {
         let mut rest = self.0;
         std::iter::from_fn(move || match (take_varint(&mut rest).ok()?, Cell::take(&mut rest).ok()?) {
             (column, Cell::Number { mantissa, .. }) => Some((column.try_into().ok()?, mantissa)),
@@ -137,19 +146,22 @@ impl<'a> Delta<'a> {
     }
 
     pub fn apply(self, row: &[u8]) -> Result<Vec<u8>, Malformed> {
-        add(row, self.amounts())
+        add(row, self.parts())
     }
 }
 
-/// `row` with each amount added to its column, which must hold a number.
+/// `row` with each amount added to its column, which must hold a number, and with each [stamp](STAMP) in its place.
 pub fn add(row: &[u8], amounts: impl Iterator<Item = (u16, i128)> + Clone) -> Result<Vec<u8>, Malformed> {
     let mut sum = Vec::with_capacity(row.len() + 2);
     let mut unapplied = amounts.clone().count();
     for (place, cell) in cells(row).enumerate() {
         let mut cell = cell?;
-        for (_, amount) in amounts.clone().filter(|(column, _)| usize::from(*column) == place) {
-            let Cell::Number { mantissa, .. } = &mut cell else { return Err(Malformed) };
-            *mantissa = mantissa.checked_add(amount).ok_or(Malformed)?;
+        for (column, amount) in amounts.clone().filter(|(column, _)| usize::from(column & !STAMP) == place) {
+            match &mut cell {
+                _ if column >= STAMP => cell = Cell::Number { mantissa: amount, scale: 0 },
+                Cell::Number { mantissa, .. } => *mantissa = mantissa.checked_add(amount).ok_or(Malformed)?,
+                _ => return Err(Malformed),
+            }
             unapplied -= 1;
         }
         cell.write(&mut sum);
@@ -215,6 +227,15 @@ mod tests {
             let row = from_cells(written);
             prop_assert_eq!(cells(&row).collect::<Result<Vec<_>, _>>(), Ok(written.to_vec()));
         }
+    }
+
+    #[test]
+    fn a_stamp_replaces_its_cell_and_counts_as_a_change_of_it() {
+        let buffer = &mut Vec::new();
+        let delta = Delta::encode([(0, -1), (STAMP | 1, 77)], buffer);
+        let row = delta.apply(&from_cells([Cell::integer(5), Cell::Null])).unwrap();
+        assert_eq!(row, from_cells([Cell::integer(4), Cell::integer(77)]));
+        assert_eq!(Vec::from_iter(delta.amounts()), [(0, -1), (1, 0)]);
     }
 
     #[test]

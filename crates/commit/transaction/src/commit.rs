@@ -88,6 +88,7 @@ impl Transaction {
         self.check_size()?;
         self.record_outcome();
         self.account_for_intention_locks();
+        self.use_up_turns();
         if !self.state().changes_anything() {
             if self.state().queue_entries.has_locks() {
                 Box::pin(self.confirm_locks_without_writes()).await?;
@@ -253,6 +254,7 @@ impl Transaction {
 
     /// Moves the snapshot past the replacement of a row. A position in its queue keeps it from being replaced again.
     async fn rebase_on(&self, key: Key, wait: Wait) -> Result<()> {
+        self.note_delta_met_lock(&key);
         let changed = self.queue_for_key(&key, QueueMode::Add, wait).await?;
         let epoch = changed.ok_or(Error::Conflict(key.clone()))?.epoch;
         self.refresh(key, epoch).await
@@ -262,6 +264,9 @@ impl Transaction {
     async fn queue_for(&self, key: Key, validated: bool, wait: Wait) -> Result<()> {
         let adds = self.state().writes.get(&key).is_some_and(|write| !write.access(validated).exclusive);
         let mode = if adds { QueueMode::Add } else { QueueMode::Exclusive };
+        if adds {
+            self.note_delta_met_lock(&key);
+        }
         // It was granted the lock and has lost it, and the rival may be waiting for its other rows. To queue again
         // would make a deadlock that is no fault of either.
         if self.state().queue_entries.holds(&key, mode) {

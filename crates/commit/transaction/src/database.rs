@@ -10,6 +10,7 @@ use crate::commit::attempts::{Attempt, Attempts, Fate};
 use crate::commit::journals::Journals;
 use crate::locks::backoff::Cycles;
 use crate::locks::checkers::Checkers;
+use crate::locks::earlier_deltas::Crossings;
 use crate::locks::intention::Contested;
 use crate::locks::lockers::Lockers;
 use crate::oneshot::{self, Receiver, Sender};
@@ -139,6 +140,7 @@ struct Parts {
     owners: Owners,
     contested: Contested,
     cycles: Cycles,
+    crossings: Crossings,
     attempts: Attempts,
     journals: Journals,
     scout: Scout,
@@ -203,6 +205,7 @@ impl Database {
             owners: Owners::default(),
             contested: Contested::default(),
             cycles: Cycles::default(),
+            crossings: Crossings::default(),
             attempts: Attempts::default(),
             journals: Journals::default(),
             scout: Scout::default(),
@@ -259,6 +262,10 @@ impl Database {
 
     pub(crate) fn cycles<T>(&self, work: impl FnOnce(&mut Cycles) -> T) -> T {
         work(&mut self.parts().cycles)
+    }
+
+    pub(crate) fn crossings<T>(&self, work: impl FnOnce(&mut Crossings) -> T) -> T {
+        work(&mut self.parts().crossings)
     }
 
     pub(crate) fn filtered_tables<T>(&self, work: impl FnOnce(&mut FilteredTables) -> T) -> T {
@@ -418,7 +425,16 @@ impl Database {
 
     /// It goes out with the next renewal, so no turn is asked for.
     pub(crate) fn set_chain(&self, transaction: TransactionId, chain: Vec<TransactionId>) {
-        self.parts().checkers.set_chain(transaction, chain);
+        // The end of a wait is told at once, so that nobody gives up for a cycle that is gone.
+        if chain.is_empty() && self.parts().checkers.has_chain(transaction) {
+            return self.announce_chain(transaction, chain);
+        }
+        self.parts().checkers.set_chain(transaction, chain, false);
+    }
+
+    /// As [`Self::set_chain`], for a transaction whose cycles are to be found quickly.
+    pub(crate) fn announce_chain(&self, transaction: TransactionId, chain: Vec<TransactionId>) {
+        self.parts_to_send().checkers.set_chain(transaction, chain, true);
     }
 
     pub(crate) fn attempts<T>(&self, with: impl FnOnce(&mut Attempts) -> T) -> T {

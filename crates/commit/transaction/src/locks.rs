@@ -6,6 +6,7 @@
 mod advisory;
 pub(crate) mod backoff;
 pub(crate) mod checkers;
+pub(crate) mod earlier_deltas;
 mod escalation;
 pub(crate) mod hand_over;
 pub(crate) mod intention;
@@ -42,6 +43,9 @@ impl Transaction {
     /// Says that the statement is about to read these rows, and to lock those that it wants. The
     /// lock request then travels beside the read, which saves a round trip.
     pub fn request_locks_ahead(&self, keys: &[Key], mode: LockMode) {
+        if !self.deltas_to_queue_for(keys).is_empty() {
+            return;
+        }
         self.settle_intention_locks(|key| keys.contains(key));
         let wanted = self.state().still_to_request(keys, mode.queue_mode(), mode == LockMode::Write);
         let backs_off = self.backs_off(keys);
@@ -76,6 +80,10 @@ impl Transaction {
     /// Queues for rows that the statement has read. Fails with [`Error::Rerun`] if one has
     /// changed and the snapshot could follow, so call it before the client sees any result.
     pub async fn lock(&self, keys: &[Key], mode: LockMode, wait: Wait) -> Result<()> {
+        let earlier = self.deltas_to_queue_for(keys);
+        if !earlier.is_empty() && !keys.is_empty() && wait != Wait::No {
+            Box::pin(self.queue_for_deltas(earlier, wait)).await?;
+        }
         let originals = self.state().staged.originals_of(keys);
         let keys = originals.as_deref().unwrap_or(keys);
         if originals.is_some() && self.locks_held() + keys.len() > MOST_LOCKS_OF_BULK_WORK {

@@ -846,6 +846,14 @@ impl Transaction {
         state.writes.add(key, additions, snapshot, row_bytes);
         state.check_size()
     }
+
+    /// Sets columns of a row to which it has just [added](Self::add), still without a lock. They must be stored in
+    /// the row, and be of a type that no counter has. Of several transactions' stamps, the last to commit stays.
+    pub fn stamp(&self, key: &Key, values: &[(u16, i128)]) {
+        if !values.is_empty() {
+            self.state().writes.stamp(key, values);
+        }
+    }
 }
 
 impl Drop for Transaction {

@@ -6,6 +6,7 @@ pub mod change_list;
 pub(crate) mod foreign;
 mod merge;
 pub(crate) mod mirror;
+mod stamp;
 pub(crate) mod unsteady;
 pub(crate) mod with_writes;
 
@@ -302,7 +303,11 @@ impl Execution<'_> {
             let addition = self.addition(counter, column, *place, &old[*place], &new[*place]).await?;
             additions.push(addition.ok_or(Failure::CounterMatters)?);
         }
-        Ok(Some(Change::Add { key, additions }))
+        let stamps = match update.stamps() {
+            [] => Box::default(),
+            _ => Box::pin(self.stamps(write, update, &key, &old, &new)).await?,
+        };
+        Ok(Some(Change::Add { key, additions, stamps }))
     }
 
     /// A row that was written before a column was added has no cell to add to.

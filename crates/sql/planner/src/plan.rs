@@ -543,13 +543,18 @@ pub struct Update {
     pub assignments: Vec<(usize, Expr)>,
     /// What a row must satisfy besides being found.
     pub condition: Vec<Expr>,
-    /// One for each assignment if the update is made with deltas, else none.
+    /// If the update is made with deltas, one for each of the first assignments. The rest are [`Self::stamps`].
     pub counters: Vec<Counter>,
     /// With deltas, the columns that the bounds and the rest of the statement depend on.
     pub looked_at: Columns,
 }
 
 impl Update {
+    /// The assignments of times that go with the deltas, and take no lock either.
+    pub fn stamps(&self) -> &[(usize, Expr)] {
+        if self.counters.is_empty() { &[] } else { &self.assignments[self.counters.len()..] }
+    }
+
     /// Whether the new value of a column of `table` is in its domain already, as it is if the column is not set.
     pub fn is_in_domain(&self, table: &catalog::Table, column: usize) -> bool {
         let assigned = self.assignments.iter().find(|assignment| assignment.0 == column);

@@ -4,6 +4,7 @@ mod advisory_locks;
 mod contention;
 mod crowds;
 mod databases;
+mod deltas;
 mod isolation;
 mod loads;
 mod lock_holders;

@@ -54,6 +54,8 @@ pub enum Scenario {
     Serials,
     /// That on-sale, among guests who lose their rights in the middle of a transaction
     Rights,
+    /// That on-sale, among deltas that set times or come before locks, and queries with a choice of indexes
+    Gates,
     /// One loss, with the settings as shipped: commits must resume within a second
     Failover,
     /// The same limit when two live machines cannot reach each other
@@ -88,6 +90,7 @@ pub fn simulate(scenario: Scenario, seed: u64, verbosity: Verbosity) -> Result<S
                 | Scenario::OnSale
                 | Scenario::Migrations
                 | Scenario::Loads
+                | Scenario::Gates
                 | Scenario::Serials
                 | Scenario::Rights => run.play(),
                 Scenario::Failover => run.fail_over(),
@@ -147,6 +150,7 @@ impl Run {
             | Scenario::Migrations
             | Scenario::Loads
             | Scenario::Serials
+            | Scenario::Gates
             | Scenario::Rights => {
                 plan.settings.journal.piece_bytes *= 40;
                 // SQL scans all buckets at once. Two such scans still overflow a shrunken queue.
@@ -179,6 +183,7 @@ impl Run {
                 Scenario::OnSale => Some(Rc::default()),
                 Scenario::Migrations => Some(Rc::new(Sale::among_migrations())),
                 Scenario::Loads => Some(Rc::new(Sale::among_loads())),
+                Scenario::Gates => Some(Rc::new(Sale::among_gates())),
                 Scenario::Serials => Some(Rc::new(Sale::among_serials())),
                 Scenario::Rights => Some(Rc::new(Sale::among_guests())),
                 _ => None,

@@ -94,6 +94,11 @@ fn a_revoked_right_stops_working_under_any_fault() {
 }
 
 #[test]
+fn stamps_and_rival_indexes_keep_the_books() {
+    check(Scenario::Gates, 0..12);
+}
+
+#[test]
 fn loads_are_whole_or_leave_nothing() {
     check(Scenario::Loads, 0..10);
 }

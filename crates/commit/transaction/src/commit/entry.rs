@@ -77,9 +77,7 @@ impl State {
                 Write::Delete => Operation::Delete,
                 Write::Touch => Operation::Touch,
                 Write::SharedTouch => Operation::SharedTouch,
-                Write::Add { counters, .. } => {
-                    Operation::Add(Delta::encode(counters.iter().map(|c| (c.column, c.amount)), &mut delta))
-                }
+                Write::Add { .. } => Operation::Add(Delta::encode(write.amounts(), &mut delta)),
             };
             builder.push(Change { key, attempt, operation });
         }

@@ -153,8 +153,16 @@ impl Checkers {
         }
     }
 
-    pub fn set_chain(&mut self, transaction: TransactionId, chain: Vec<TransactionId>) {
-        if let Some(lease) = self.leases.get_mut(&transaction) {
+    pub fn has_chain(&self, transaction: TransactionId) -> bool {
+        self.leases.get(&transaction).is_some_and(|lease| !lease.chain.is_empty())
+    }
+
+    /// Its checkers hear of a new chain with the next renewal, or `at_once`.
+    pub fn set_chain(&mut self, transaction: TransactionId, chain: Vec<TransactionId>, at_once: bool) {
+        if let Some(lease) = self.leases.get_mut(&transaction).filter(|lease| lease.chain != chain) {
+            for &checker in lease.checkers.iter().filter(|_| at_once) {
+                self.outbox.push((checker, ToChecker::Renew(vec![(transaction, chain.clone())])));
+            }
             lease.chain = chain;
         }
     }

@@ -140,7 +140,7 @@ impl State {
     fn query_behind(&self, key: &Key) -> Option<u64> {
         // Deltas pass each other, and must not be made to queue because some other column was read.
         let written: Columns = match self.writes.get(key) {
-            Some(Write::Add { counters, locked: false, .. }) => counters.iter().map(|it| it.column).collect(),
+            Some(delta @ Write::Add { locked: false, .. }) => delta.access(true).adds,
             _ => Columns::ALL,
         };
         let has_read = |query: &&Query| {
@@ -180,7 +180,8 @@ impl Transaction {
         state.intentions.wish.is_some_and(|wish| key.table() == Some(wish.table))
             && state.can_refresh()
             && !state.is_read_only()
-            && state.writes.get(key).is_none()
+            // To read a counter after adding to it makes the update an ordinary one, which had better queue.
+            && matches!(state.writes.get(key), None | Some(Write::Add { locked: false, .. }))
             // A lock would lapse with the hint.
             && !state.queue_entries.has_requested(key)
             && !state.queue_entries.holds(key, QueueMode::Hint)

@@ -25,10 +25,15 @@ use std::time::Duration;
 /// After giving way this often, a transaction fails with a conflict, so that two cannot swap rows for ever.
 const MOST_TIMES_TO_GIVE_WAY: u32 = limits::RETRIES;
 
+/// A transaction that holds rows and has made deltas may be in a cycle that PostgreSQL would not have. So it asks whom
+/// it waits for after this long, and then ever less often.
+const FIRST_LOOK_AFTER_DELTAS: Duration = Duration::from_millis(4);
+
 /// Why a wait is for another row than the client's own order of locking would have it.
 #[derive(Clone, Copy)]
 enum Disorder {
     /// The row was written earlier with no lock, as a delta or an insert is. Other rows have been locked since.
+    /// Or some other row was added to with no lock, at which the client may have meant its rivals to wait.
     LateLock,
     /// One statement's rows are locked in the order of their keys, which is not that of its `ORDER BY`.
     KeyOrder,
@@ -56,6 +61,8 @@ struct LockWait<'a> {
     paused: Duration,
     /// Then nobody waits for it but in this queue, and it can be in no deadlock that others will not find.
     holds_nothing: bool,
+    /// See [`FIRST_LOOK_AFTER_DELTAS`].
+    follows_deltas: bool,
     is_known_to_queue: bool,
     /// How long it had waited when it began to meet itself in its chain, which may be a deadlock.
     suspicious_from: Option<Duration>,
@@ -67,10 +74,20 @@ struct LockWait<'a> {
 
 impl LockWait<'_> {
     fn timeout(&self) -> Duration {
+        let step = match (self.follows_deltas, self.suspicious_from) {
+            (true, Some(_)) => FIRST_LOOK_AFTER_DELTAS,
+            (true, None) => (self.waited / 2).max(FIRST_LOOK_AFTER_DELTAS).min(self.config.ask_again_after),
+            (false, _) => self.config.ask_again_after,
+        };
         match self.wait {
-            Wait::For(limit) if self.waited < limit => self.config.ask_again_after.min(limit - self.waited),
-            _ => self.config.ask_again_after,
+            Wait::For(limit) if self.waited < limit => step.min(limit - self.waited),
+            _ => step,
         }
+    }
+
+    /// Whether it asks again each time that a patient request has been silent for [`Self::timeout`].
+    fn looks_often(&self) -> bool {
+        self.follows_deltas && (self.suspicious_from.is_some() || self.waited < self.config.ask_again_after)
     }
 
     /// How long to leave a question that was asked after waiting for `waited`. Deadlocks and losses are
@@ -208,13 +225,16 @@ impl Transaction {
             _ => WaitLimit::UntilGranted,
         };
         let has_presence = self.state().queue_entries.presence.is_some();
+        let holds_nothing = self.state().queue_entries.held() == 0 && !has_presence;
+        let follows_deltas = !holds_nothing && self.state().writes.has_deltas();
         let mut lock_wait = LockWait {
             config: self.database.config(),
             wait,
             waited: Duration::ZERO,
             unanswered: Duration::ZERO,
             paused: Duration::ZERO,
-            holds_nothing: self.state().queue_entries.held() == 0 && !has_presence,
+            holds_nothing,
+            follows_deltas,
             is_known_to_queue: changes_seen > 0,
             suspicious_from: None,
             gave_way_at: None,
@@ -343,6 +363,7 @@ impl Transaction {
                 self.stand_aside();
             }
             let is_due = lock_wait.waited >= asked_after + lock_wait.gap(asked_after, is_at_ease, database);
+            let is_due = is_due || is_patient && lock_wait.looks_often();
             if is_due || lock_wait.pending.has_moved(database) || lock_wait.is_over() && is_patient {
                 return Ok(None);
             }
@@ -358,7 +379,11 @@ impl Transaction {
         } else {
             // To wait for a key that it shares is an upgrade, which the client has asked for.
             let unlocked = state.writes.get(key).filter(|write| !matches!(write, Write::SharedTouch));
-            unlocked.map(|_| Disorder::LateLock)
+            let is_unlocked_delta = |(row, write): (&Key, &Write)| {
+                matches!(write, Write::Add { .. }) && !state.queue_entries.holds(row, QueueMode::Exclusive)
+            };
+            let follows_delta = state.writes.has_deltas() && state.writes.iter().any(is_unlocked_delta);
+            (unlocked.is_some() || follows_delta).then_some(Disorder::LateLock)
         }
     }
 
@@ -373,10 +398,16 @@ impl Transaction {
         let since = *lock_wait.gave_way_at.get_or_insert(lock_wait.waited);
         if !self.leave_all_but_locks_and_keep_waiting(&mut self.state(), key) {
             let steps = chain.iter().take_while(|&&other| other != self.id()).count() + 1;
-            if !lock_wait.has_outlasted_hearsay(since, steps) {
+            let has_locks = self.state().queue_entries.has_locks();
+            // A needless 40001 now and then costs less than to hold up everybody in the cycle.
+            let is_seen_again = has_locks && lock_wait.follows_deltas && lock_wait.waited > since;
+            if !is_seen_again && !lock_wait.has_outlasted_hearsay(since, steps) {
                 return Ok(());
             }
-            if self.state().queue_entries.has_locks() {
+            if has_locks {
+                if self.state().writes.get(key).is_none() {
+                    self.note_cycle_after_deltas();
+                }
                 return Err(Error::Conflict(key.clone()));
             }
             self.leave_queue(key);
@@ -408,7 +439,10 @@ impl Transaction {
             return Err(Error::Deadlock(key));
         }
         self.show_presence();
-        self.database.set_chain(self.id(), chain);
+        match lock_wait.follows_deltas {
+            true => self.database.announce_chain(self.id(), chain),
+            false => self.database.set_chain(self.id(), chain),
+        }
         Ok(())
     }
 }

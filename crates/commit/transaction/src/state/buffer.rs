@@ -38,20 +38,34 @@ pub enum Write {
     SharedTouch,
     Add {
         counters: Vec<Counter>,
+        stamps: Stamps,
         locked: bool,
         /// About the size of the row, which storage rewrites whole.
-        row_bytes: usize,
+        row_bytes: u32,
     },
 }
 
+/// The [stamps](row::STAMP) of a delta, by column. Few writes have any, so they take only a pointer's room.
+pub type Stamps = Option<Rc<BTreeMap<u16, i128>>>;
+
 impl Write {
+    /// A delta's amounts and stamps, as [`row::add`] takes them. Any other write has none.
+    pub fn amounts(&self) -> impl Iterator<Item = (u16, i128)> + Clone {
+        let (counters, stamps) = match self {
+            Write::Add { counters, stamps, .. } => (&counters[..], stamps.as_deref()),
+            _ => (&[][..], None),
+        };
+        let stamps = stamps.into_iter().flatten().map(|(column, value)| (row::STAMP | column, *value));
+        counters.iter().map(|counter| (counter.column, counter.amount)).chain(stamps)
+    }
+
     /// `validated` says whether all of the transaction's reads are checked with it. Only then may
     /// its deltas pass those of others.
     pub fn access(&self, validated: bool) -> Access {
         match self {
-            Write::Add { counters, locked, .. } => Access {
+            Write::Add { locked, .. } => Access {
                 reads: Columns::NONE,
-                adds: counters.iter().map(|counter| counter.column).collect(),
+                adds: self.amounts().map(|(column, _)| column & !row::STAMP).collect(),
                 exclusive: *locked || !validated,
             },
             Write::SharedTouch => SHARED,
@@ -64,18 +78,19 @@ impl Write {
             Write::Put(row) => Some(row.clone()),
             Write::Delete => None,
             Write::Touch | Write::SharedTouch => stored,
-            Write::Add { counters, .. } => {
-                Some(add(&stored?, counters.iter().map(|counter| (counter.column, counter.amount))))
-            }
+            Write::Add { .. } => Some(add(&stored?, self.amounts())),
         }
     }
 
-    fn size(&self) -> usize {
+    fn size(&self, key_bytes: usize) -> usize {
         const OVERHEAD: usize = 32;
         match self {
-            Write::Put(row) => OVERHEAD + row.len(),
-            Write::Add { counters, row_bytes, .. } => OVERHEAD * (1 + counters.len()) + row_bytes,
-            Write::Delete | Write::Touch | Write::SharedTouch => OVERHEAD,
+            Write::Put(row) => key_bytes + OVERHEAD + row.len(),
+            // A check repeats the key for each counter, and has to fit in a message too.
+            Write::Add { row_bytes, .. } => {
+                (key_bytes + OVERHEAD) * self.amounts().count() + OVERHEAD + *row_bytes as usize
+            }
+            Write::Delete | Write::Touch | Write::SharedTouch => key_bytes + OVERHEAD,
         }
     }
 }
@@ -132,7 +147,7 @@ impl Writes {
     pub fn bytes_by_table(&self) -> BTreeMap<TableId, usize> {
         let mut totals = BTreeMap::new();
         for (key, write) in &self.rows {
-            key.table().into_iter().for_each(|it| *totals.entry(it).or_default() += key.len() + write.size());
+            key.table().into_iter().for_each(|it| *totals.entry(it).or_default() += write.size(key.len()));
         }
         totals
     }
@@ -162,10 +177,15 @@ impl Writes {
     pub fn touch(&mut self, key: &Key) {
         match self.rows.get(key) {
             None | Some(Write::SharedTouch) => self.set(key.clone(), Write::Touch),
-            Some(Write::Add { counters, locked: false, row_bytes }) => {
+            Some(Write::Add { counters, stamps, locked: false, row_bytes }) => {
                 self.set(
                     key.clone(),
-                    Write::Add { counters: counters.clone(), locked: true, row_bytes: *row_bytes },
+                    Write::Add {
+                        counters: counters.clone(),
+                        stamps: stamps.clone(),
+                        locked: true,
+                        row_bytes: *row_bytes,
+                    },
                 );
             }
             Some(_) => {}
@@ -179,10 +199,10 @@ impl Writes {
     }
 
     pub fn add(&mut self, key: Key, additions: &[Addition], snapshot: Epoch, row_bytes: usize) {
-        let (mut counters, locked) = match self.rows.get(&key) {
-            None => (Vec::new(), false),
-            Some(Write::Touch | Write::SharedTouch) => (Vec::new(), true),
-            Some(Write::Add { counters, locked, .. }) => (counters.clone(), *locked),
+        let (mut counters, stamps, locked) = match self.rows.get(&key) {
+            None => (Vec::new(), None, false),
+            Some(Write::Touch | Write::SharedTouch) => (Vec::new(), None, true),
+            Some(Write::Add { counters, stamps, locked, .. }) => (counters.clone(), stamps.clone(), *locked),
             Some(Write::Delete) => panic!("a delta to {key:?}, which the transaction has deleted"),
             Some(Write::Put(row)) => {
                 let sum = add(row, additions.iter().map(|addition| (addition.column, addition.amount)));
@@ -203,7 +223,22 @@ impl Writes {
                 as_of: snapshot,
             });
         }
-        self.set(key, Write::Add { counters, locked, row_bytes });
+        self.set(key, Write::Add { counters, stamps, locked, row_bytes: row_bytes as u32 });
+    }
+
+    /// Must follow an [addition](Self::add) to the same row.
+    pub fn stamp(&mut self, key: &Key, values: &[(u16, i128)]) {
+        let mut write = self.rows[key].clone();
+        match &mut write {
+            Write::Add { stamps, .. } => {
+                Rc::make_mut(stamps.get_or_insert_default()).extend(values.iter().copied())
+            }
+            Write::Put(row) => {
+                *row = add(row, values.iter().map(|(column, value)| (row::STAMP | column, *value)))
+            }
+            other => panic!("a stamp for {key:?} follows {other:?}, and no delta"),
+        }
+        self.set(key.clone(), write);
     }
 
     /// Gives a row's deltas newer values to count from. An undo brings back the old ones, which is safe.
@@ -273,7 +308,7 @@ impl Writes {
     fn replace(&mut self, key: Key, write: Option<Write>) -> Option<Write> {
         let length = key.len();
         let weigh = |write: &Option<Write>| {
-            let bytes = write.as_ref().map_or(0, |write| length + write.size());
+            let bytes = write.as_ref().map_or(0, |write| write.size(length));
             (bytes, usize::from(matches!(write, Some(Write::Add { .. }))))
         };
         let new = weigh(&write);

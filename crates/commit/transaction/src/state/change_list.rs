@@ -427,9 +427,7 @@ impl Transaction {
         let found = match (found, old.as_ref().and_then(|key| writes.get(key))) {
             (Some(row), _) => Found::Own(row),
             (None, Some(Write::Put(row))) => Found::Own(row.clone()),
-            (None, Some(Write::Add { counters, .. })) => {
-                Found::Committed(counters.iter().map(|counter| (counter.column, counter.amount)).collect())
-            }
+            (None, Some(delta @ Write::Add { .. })) => Found::Committed(delta.amounts().collect()),
             (None, _) => Found::Committed(Vec::new()),
         };
         let step = match (old, new) {

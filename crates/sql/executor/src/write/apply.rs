@@ -37,7 +37,7 @@ pub struct Changes {
 #[derive(Clone)]
 pub enum Change {
     Row { old: Option<Vec<Value>>, new: Option<Vec<Value>> },
-    Add { key: Key, additions: Vec<Addition> },
+    Add { key: Key, additions: Vec<Addition>, stamps: Box<[(u16, i128)]> },
 }
 
 /// Computes a new row's generated columns, and tests it against NOT NULL and CHECK.
@@ -229,8 +229,9 @@ pub async fn write(
         pace(1);
         let (old, new) = match change {
             Change::Row { old, new } => (old.as_deref(), new.as_deref()),
-            Change::Add { key, additions } => {
+            Change::Add { key, additions, stamps } => {
                 transaction.add(key.clone(), additions)?;
+                transaction.stamp(key, stamps);
                 continue;
             }
         };

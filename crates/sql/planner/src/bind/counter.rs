@@ -3,6 +3,9 @@
 //! Invariant: an update becomes deltas only if, for every value of each counter within its bounds,
 //! the statement would do and return exactly the same. So a counter may appear in its own
 //! assignment and in linear comparisons, and nowhere else.
+//!
+//! Beside its counters an update may set *stamps*: times such as `updated_at`, on whose old values nothing in the
+//! statement depends. No counter has such a type, so a stamp never meets another transaction's delta to its column.
 
 use types::Type;
 
@@ -20,18 +23,33 @@ pub fn make_deltas(
     outputs: &[Output],
 ) -> Option<()> {
     let slots: Vec<Slot> = update.assignments.iter().map(|(place, _)| first + place).collect();
-    let reads_counter = |expr: &Expr| expr.reads(|slot| slots.contains(&slot));
+    let reads_assigned = |expr: &Expr| expr.reads(|slot| slots.contains(&slot));
     let indexed = layout.indexes.iter().flat_map(|index| index.keys.iter().chain(&index.predicate));
     let mut structural = indexed.chain(layout.generated.iter().map(|(_, value)| value));
     let mut referring = layout.table.foreign_keys.iter().flat_map(|key| &key.columns);
-    if structural.any(|expr| reads_counter(&expr.shifted(first)))
+    if structural.any(|expr| reads_assigned(&expr.shifted(first)))
         || referring.any(|place| slots.contains(&(first + place)))
-        || outputs.iter().any(|output| reads_counter(&output.value))
+        || outputs.iter().any(|output| reads_assigned(&output.value))
     {
         return None;
     }
+    let (stamps, sums): (Vec<_>, Vec<_>) =
+        update.assignments.iter().cloned().partition(|(place, _)| is_time(layout.table.columns[*place].ty));
     let mut read = Slots::new();
-    for ((place, value), &slot) in update.assignments.iter().zip(&slots) {
+    for (place, value) in &stamps {
+        // Two updates that each keep a check of several columns could break it together.
+        let ties_it = |check: &Expr| check.reads(|it| it == *place) && check.reads(|it| it != *place);
+        let is_tested =
+            filter.iter().chain(&update.condition).any(|it| it.reads(|slot| slot == first + place));
+        if is_tested || layout.checks.iter().any(ties_it) || !is_steady(value, &slots) {
+            return None;
+        }
+        value.add_slots_to(&mut read);
+    }
+    let summed = Vec::from_iter(sums.iter().map(|(place, _)| first + place));
+    summed.first()?;
+    let reads_counter = |expr: &Expr| expr.reads(|slot| summed.contains(&slot));
+    for ((place, value), &slot) in sums.iter().zip(&summed) {
         // The cast back to the column's type becomes part of the bounds. Any other has limits of its own.
         let column = &layout.table.columns[*place];
         let sum = match &value.op {
@@ -43,13 +61,13 @@ pub fn make_deltas(
         offsets(sum, slot, &slots).filter(|terms| is_exact(sum.ty) && terms.len() == 1)?;
         value.add_slots_to(&mut read);
     }
-    let mut counters = vec![Counter::default(); slots.len()];
+    let mut counters = vec![Counter::default(); summed.len()];
     let checks = layout.checks.iter().flat_map(|check| check.shifted(first).into_conjuncts());
     let guards = filter.iter().chain(&update.condition).cloned();
     for (test, before) in guards.map(|guard| (guard, true)).chain(checks.map(|check| (check, false))) {
         if reads_counter(&test) {
-            let (place, bound) = (0..slots.len())
-                .find_map(|place| Some((place, bound(&test, slots[place], &slots, before)?)))?;
+            let (place, bound) = (0..summed.len())
+                .find_map(|place| Some((place, bound(&test, summed[place], &slots, before)?)))?;
             counters[place].bounds.push(bound);
         }
         if before || reads_counter(&test) {
@@ -61,6 +79,7 @@ pub fn make_deltas(
     update.looked_at = looked_at.map(|slot| (slot - first) as u16).collect();
     update.condition.extend(filter.extract_if(.., |guard| reads_counter(guard)));
     update.counters = counters;
+    update.assignments = [sums, stamps].concat();
     Some(())
 }
 
@@ -100,5 +119,14 @@ fn offsets(sum: &Expr, counter: Slot, counters: &[Slot]) -> Option<Vec<(bool, Ex
 
 fn is_independent(expr: &Expr, counters: &[Slot]) -> bool {
     let is_number = expr.ty.is_integer() || expr.ty == Type::NUMERIC;
-    is_number && !expr.reads(|slot| counters.contains(&slot)) && !expr.is_volatile() && !expr.waits()
+    is_number && is_steady(expr, counters)
+}
+
+/// Whether `expr` would come out the same after another transaction's change of the `assigned` columns.
+fn is_steady(expr: &Expr, assigned: &[Slot]) -> bool {
+    !expr.reads(|slot| assigned.contains(&slot)) && !expr.is_volatile() && !expr.waits()
+}
+
+fn is_time(ty: Type) -> bool {
+    matches!(ty, Type::TIMESTAMPTZ | Type::TIMESTAMP | Type::DATE)
 }

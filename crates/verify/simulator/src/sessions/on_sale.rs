@@ -4,6 +4,7 @@
 //! rows. What only SQL knows is checked here, by queries that must find nothing at any snapshot.
 
 mod builds;
+mod gates;
 mod loads;
 mod migrations;
 mod rewrites;
@@ -75,6 +76,7 @@ enum Errand {
     Load,
     NumberStubs,
     VisitOrRevoke,
+    Gates,
 }
 
 const ERRANDS: &[Errand] = {
@@ -137,6 +139,10 @@ impl Sale {
 
     fn has_guests(&self) -> bool {
         self.speciality == Some(Errand::VisitOrRevoke)
+    }
+
+    pub fn among_gates() -> Sale {
+        Sale { speciality: Some(Errand::Gates), ..Sale::default() }
     }
 
     pub fn has_serials(&self) -> bool {
@@ -226,7 +232,8 @@ impl Buyer {
             Err(error) if error.code == "42P01" => {}
             found => return found.map(drop),
         }
-        match self.say(SCHEMA).await {
+        let gates = if self.sale.speciality == Some(Errand::Gates) { gates::SCHEMA } else { "" };
+        match self.say(&format!("{gates}{SCHEMA}")).await {
             Err(error) if error.code == "42P07" => Ok(()),
             created => created.map(drop),
         }
@@ -246,6 +253,7 @@ impl Buyer {
             Errand::Till => self.till().await,
             Errand::NumberStubs => self.number_stubs().await,
             Errand::VisitOrRevoke => self.visit_or_revoke().await,
+            Errand::Gates => self.tend_gates().await,
             Errand::Migrate => self.migrate().await,
             Errand::Load if self.client.percent(25) => self.rewrite_beside_writers().await,
             Errand::Load => self.load().await,
