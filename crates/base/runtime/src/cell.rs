@@ -3,6 +3,7 @@
 //! A circuit is a stream of bytes between two nodes. It has a number on each line that it crosses.
 //! A node, or the switch with the smaller id, gives out the even numbers, and the other end the odd ones.
 
+use crate::beat::Traffic;
 use crate::frame::invalid;
 use std::io;
 
@@ -13,11 +14,15 @@ pub const MAX_DATA_BYTES: usize = u16::MAX as usize;
 pub enum Cell<'a> {
     /// The sender is the node at this `host:port`.
     Name(&'a str),
-    /// The sender would like at least this many microseconds between packets. Each packet ends with one,
+    /// The sender would like a beat of at least this many microseconds. Each packet ends with one,
     /// so that they can be counted. Counting reads will not do: the longer packets queue, the more one read gets.
     Pace(u64),
-    /// A new circuit, to the node at this address.
-    Open(u64, &'a str),
+    /// The sender's clock as the packet leaves, in microseconds.
+    Clock(u64),
+    /// The last [`Cell::Clock`] that the sender got, plus the time since. It is behind the receiver's clock by one round trip.
+    Echo(u64),
+    /// A new circuit, to the node at this address, and what its opener will send.
+    Open(u64, &'a str, Traffic),
     Data(u64, &'a [u8]),
     /// The reader has made room for one more instalment.
     Credit(u64),
@@ -33,12 +38,15 @@ impl<'a> Cell<'a> {
         let (kind, number, body): (u8, u64, &[u8]) = match self {
             Cell::Name(name) => (0, 0, name.as_bytes()),
             Cell::Pace(micros) => (1, micros, &[]),
-            Cell::Open(circuit, address) => (2, circuit, address.as_bytes()),
+            Cell::Open(circuit, address, Traffic::Paced) => (2, circuit, address.as_bytes()),
             Cell::Data(circuit, bytes) => (3, circuit, bytes),
             Cell::Credit(circuit) => (4, circuit, &[]),
             Cell::Close(circuit) => (5, circuit, &[]),
             Cell::Break(circuit) => (6, circuit, &[]),
             Cell::Alive => (7, 0, &[]),
+            Cell::Open(circuit, address, _) => (8, circuit, address.as_bytes()),
+            Cell::Clock(micros) => (9, micros, &[]),
+            Cell::Echo(micros) => (10, micros, &[]),
         };
         out.push(kind);
         out.extend_from_slice(&number.to_le_bytes());
@@ -57,12 +65,15 @@ impl<'a> Cell<'a> {
         Ok(Some(match kind {
             0 => Cell::Name(text()?),
             1 => Cell::Pace(number),
-            2 => Cell::Open(number, text()?),
+            2 => Cell::Open(number, text()?, Traffic::Paced),
             3 => Cell::Data(number, body),
             4 => Cell::Credit(number),
             5 => Cell::Close(number),
             6 => Cell::Break(number),
             7 => Cell::Alive,
+            8 => Cell::Open(number, text()?, Traffic::Requests),
+            9 => Cell::Clock(number),
+            10 => Cell::Echo(number),
             _ => return Err(invalid(format!("there is no cell of kind {kind}"))),
         }))
     }

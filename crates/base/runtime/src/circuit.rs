@@ -3,6 +3,7 @@
 //! Invariant: a circuit has at most [`WINDOW_BYTES`] on their way in each direction. So a reader that
 //! is frozen holds up only its own writer, and a huge message lets others pass between its pieces.
 
+use crate::beat::Traffic;
 use crate::cell::{Cell, MAX_DATA_BYTES};
 use crate::connection::{Connection, KEPT_BUFFER_BYTES};
 use crate::frame::invalid;
@@ -72,14 +73,14 @@ impl Shared {
 
 impl Line {
     /// Whether anyone is at `address` shows only when the circuit is read.
-    pub fn open(&self, address: &str) -> io::Result<Circuit> {
+    pub fn open(&self, address: &str, traffic: Traffic) -> io::Result<Circuit> {
         let mut shared = self.0.borrow_mut();
         if shared.silence.is_too_long() {
             return Err(BROKEN.into());
         }
         shared.last_number += 2;
         let number = shared.last_number;
-        shared.send(Cell::Open(number, address));
+        shared.send(Cell::Open(number, address, traffic));
         drop(shared);
         Ok(self.attach(number))
     }
@@ -126,10 +127,10 @@ impl Line {
         self.0.borrow_mut().silence.end();
         let update = |number, change: &dyn Fn(&mut End)| self.0.borrow_mut().update(number, change);
         match cell {
-            Cell::Open(number, _) if number % 2 == 0 || self.0.borrow().ends.contains_key(&number) => {
+            Cell::Open(number, ..) if number % 2 == 0 || self.0.borrow().ends.contains_key(&number) => {
                 return Err(invalid("the switch opens a number that is not free"));
             }
-            Cell::Open(number, _) => accept(self.attach(number)),
+            Cell::Open(number, ..) => accept(self.attach(number)),
             Cell::Data(number, bytes) => update(number, &|end| {
                 end.is_closed |= end.unread.len() + bytes.len() > WINDOW_BYTES;
                 if !end.is_closed {
@@ -144,7 +145,9 @@ impl Line {
             Cell::Close(number) => update(number, &|end| end.is_closed = true),
             Cell::Break(number) => self.0.borrow_mut().break_off(number),
             Cell::Alive => {}
-            Cell::Name(_) | Cell::Pace(_) => return Err(invalid("the switch takes us for another switch")),
+            Cell::Name(_) | Cell::Pace(_) | Cell::Clock(_) | Cell::Echo(_) => {
+                return Err(invalid("the switch takes us for another switch"));
+            }
         }
         Ok(())
     }

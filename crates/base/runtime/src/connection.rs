@@ -177,8 +177,6 @@ pub struct Connection {
     sent: usize,
     /// Nothing has been written since the last read.
     only_listening: bool,
-    /// How long the greeting took, if we made the call.
-    pub round_trip: Option<Duration>,
     _older_peer: Option<OlderPeer>,
 }
 
@@ -192,7 +190,6 @@ impl Connection {
             output: Vec::new(),
             sent: 0,
             only_listening: false,
-            round_trip: None,
             _older_peer: None,
         }
     }
@@ -209,9 +206,8 @@ impl Connection {
             hello.write(&mut stream).await?;
             hello.expect(Hello::read(&mut stream).await?)
         };
-        let began = std::time::Instant::now();
         timeout(GREETING_TIME, exchange).await??;
-        Ok(Connection { round_trip: Some(began.elapsed()), ..Connection::new(stream) })
+        Ok(Connection::new(stream))
     }
 
     /// Reads once, and delivers the messages that this completes. If it has read a piece of a long answer, it first

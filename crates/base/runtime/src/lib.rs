@@ -6,6 +6,7 @@
 
 mod access;
 mod alarm;
+mod beat;
 mod call;
 mod cell;
 mod circuit;

@@ -5,6 +5,7 @@
 //!
 //! A link whose way through the switches is broken takes a *bypass*, a connection of its own, until that way is whole again.
 
+use crate::beat::Traffic;
 use crate::circuit::Line;
 use crate::connection::{Connection, Hello, Offer};
 use crate::tasks::Tasks;
@@ -251,7 +252,8 @@ impl Tender {
     }
 
     async fn dial_by_switches(&self, address: &str, hello: Hello) -> io::Result<Connection> {
-        let circuit = self.network.line.borrow().open(address)?;
+        let traffic = if self.network.me.is_visitor() { Traffic::Requests } else { Traffic::Paced };
+        let circuit = self.network.line.borrow().open(address, traffic)?;
         Connection::greet(Box::new(circuit), hello).await
     }
 

@@ -6,6 +6,7 @@
 //! The budget is a guess, and a fast network can take many times as much. So the gap is also held to a few of
 //! the network's own round trips: where those are short, hardly anything waits.
 
+use crate::beat::Waits;
 use protocol::{Time, timing};
 use std::time::Duration;
 
@@ -14,38 +15,29 @@ const REVIEW_INTERVAL: Duration = timing::RETRY_INTERVAL;
 pub const LEAST_GAP: Duration = Duration::from_micros(100);
 /// Beyond this the budget gives way.
 pub const WIDEST_GAP: Duration = Duration::from_millis(4);
-/// It also gives way beyond this many of the shortest round trip that has been seen.
+/// It also gives way beyond this many of the wire's round trips.
 const ROUND_TRIPS_IN_WIDEST_GAP: u32 = 3;
 
+#[derive(Default)]
 pub struct Pace {
     per_second: u32,
-    widest_gap: Duration,
     pub gap: Duration,
     reviewed: Time,
     /// Since the review.
     pub sent: u32,
     pub received: u32,
+    pub round_trips: Waits,
     /// Up to the review.
     pub all_sent: u64,
     pub all_received: u64,
+    pub all_round_trips: Waits,
+    /// How long each kind of traffic has waited to be written.
+    pub held: [Waits; 3],
 }
 
 impl Pace {
     pub fn new(per_second: u32) -> Pace {
-        Pace {
-            per_second,
-            widest_gap: WIDEST_GAP,
-            gap: Duration::ZERO,
-            reviewed: Time::ZERO,
-            sent: 0,
-            received: 0,
-            all_sent: 0,
-            all_received: 0,
-        }
-    }
-
-    pub fn note_round_trip(&mut self, time: Duration) {
-        self.widest_gap = self.widest_gap.min(ROUND_TRIPS_IN_WIDEST_GAP * time);
+        Pace { per_second, ..Pace::default() }
     }
 
     pub fn review(&mut self, now: Time) {
@@ -54,7 +46,11 @@ impl Pace {
             return;
         }
         let used = f64::from(self.sent + self.received) / f64::from(self.per_second) / elapsed.as_secs_f64();
-        let gap = self.gap.max(LEAST_GAP).mul_f64(used.min(1.5)).min(self.widest_gap);
+        let Waits { count, micros } = std::mem::take(&mut self.round_trips);
+        self.all_round_trips.add(count, micros);
+        let round_trip = micros.checked_div(count).map_or(WIDEST_GAP, Duration::from_micros);
+        let widest_gap = WIDEST_GAP.min(ROUND_TRIPS_IN_WIDEST_GAP * round_trip);
+        let gap = self.gap.max(LEAST_GAP).mul_f64(used.min(1.5)).min(widest_gap);
         self.gap = if gap > LEAST_GAP { gap } else { Duration::ZERO };
         self.all_sent += u64::from(self.sent);
         self.all_received += u64::from(self.received);
@@ -87,7 +83,9 @@ mod tests {
     #[test]
     fn a_fast_network_is_hardly_slowed_whatever_the_budget() {
         let mut pace = Pace::new(1);
-        [900, 50, 2000].into_iter().for_each(|micros| pace.note_round_trip(Duration::from_micros(micros)));
-        assert_eq!(settle(&mut pace, 1000), Duration::from_micros(150));
+        assert_eq!(settle(&mut pace, 1000), WIDEST_GAP);
+        (pace.sent, pace.round_trips) = (1000, Waits { count: 10, micros: 500 });
+        pace.review(pace.reviewed + REVIEW_INTERVAL);
+        assert_eq!(pace.gap, Duration::from_micros(150));
     }
 }

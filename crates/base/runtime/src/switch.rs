@@ -11,6 +11,7 @@
 //! new ones are refused, and their nodes dial each other directly.
 
 use crate::alarm::Alarm;
+use crate::beat::{Schedule, Traffic, Waits};
 use crate::cell::Cell;
 use crate::connection::{Caller, Connection, Hello, Offer};
 use crate::frame::invalid;
@@ -152,7 +153,7 @@ struct State {
     last_line: LineId,
     trunk_pace: Pace,
     local_pace: Pace,
-    /// Lines with something to write, and when they may. Each is here once at most.
+    /// Lines with something to write, and when they may. An entry is stale if its line has written sooner.
     resting: BinaryHeap<Reverse<(Time, LineId)>>,
     timekeeper: Option<Waker>,
     /// Those that could not be made count too.
@@ -168,11 +169,13 @@ struct Line {
     /// While we dial, this takes the peer's own call.
     rival: Option<oneshot::Sender<Offer>>,
     queue: Vec<u8>,
-    /// Where each circuit on it goes on: another line, and its number there.
-    circuits: HashMap<u64, (LineId, u64)>,
+    /// Where each circuit on it goes on: another line and its number there. And what comes in on it.
+    circuits: HashMap<u64, (LineId, u64, Traffic)>,
     last_number: u64,
-    written: Time,
-    is_resting: bool,
+    schedule: Schedule,
+    resting_until: Option<Time>,
+    /// The other switch's clock less ours, as its last packet arrived. It wraps around.
+    clock_offset_micros: Option<u64>,
     /// The queue holds a credit. Were that to wait, a circuit would carry only one window for each gap.
     has_credit: bool,
     /// What the other switch has asked of us.
@@ -200,9 +203,20 @@ impl Line {
             self.silence.expect_answer();
         }
         self.has_credit |= matches!(cell, Cell::Credit(_));
-        if !self.is_resting || self.is_urgent() {
-            self.task.take().into_iter().for_each(Waker::wake);
+        if self.resting_until.is_none() || self.is_urgent() {
+            self.wake();
         }
+    }
+
+    fn send_data(&mut self, circuit: u64, bytes: &[u8], traffic: Traffic, now: Time) {
+        self.send(Cell::Data(circuit, bytes));
+        if self.schedule.queue(traffic, circuit, now) {
+            self.wake();
+        }
+    }
+
+    fn wake(&mut self) {
+        self.task.take().into_iter().for_each(Waker::wake);
     }
 
     fn is_urgent(&self) -> bool {
@@ -226,7 +240,7 @@ impl State {
         self.lines.iter().filter(|(_, line)| is_wanted(line)).map(|(id, _)| *id).max()
     }
 
-    fn close(&mut self, (line, number): (LineId, u64)) {
+    fn close(&mut self, (line, number, _): (LineId, u64, Traffic)) {
         let line = self.line(line);
         line.circuits.remove(&number);
         line.send(Cell::Close(number));
@@ -234,7 +248,7 @@ impl State {
 
     /// Ends the circuits of a trunk, at both of their ends.
     fn break_circuits(&mut self, trunk: LineId) {
-        for (number, (node, onward)) in std::mem::take(&mut self.line(trunk).circuits) {
+        for (number, (node, onward, _)) in std::mem::take(&mut self.line(trunk).circuits) {
             self.line(trunk).send(Cell::Close(number));
             self.line(node).circuits.remove(&onward);
             self.line(node).send(Cell::Break(onward));
@@ -269,19 +283,25 @@ impl State {
             return false;
         }
         pace.review(now);
-        let due = line.written + pace.gap.max(line.their_gap);
+        let beat = pace.gap.max(line.their_gap);
+        let due = line.schedule.due(beat);
         if now + ALARM_SLACK < due && !line.is_urgent() {
-            if !std::mem::replace(&mut line.is_resting, true) {
+            if line.resting_until.replace(due) != Some(due) {
                 self.resting.push(Reverse((due, id)));
                 self.timekeeper.take().into_iter().for_each(Waker::wake);
             }
             return false;
         }
         if line.is_trunk() {
+            Cell::Clock(now.micros).put(&mut line.queue);
+            if let Some(offset) = line.clock_offset_micros.take() {
+                Cell::Echo(now.micros.wrapping_add(offset)).put(&mut line.queue);
+            }
             Cell::Pace(pace.gap.as_micros() as u64).put(&mut line.queue);
         }
         pace.sent += 1;
-        (line.written, line.has_credit) = (now, false);
+        line.schedule.write(beat, now, &mut pace.held);
+        (line.resting_until, line.has_credit) = (None, false);
         true
     }
 
@@ -298,9 +318,18 @@ impl State {
             ("trunks_lost_total", self.trunks_lost),
             ("queued_bytes", self.lines.values().map(|line| line.queue.len() as u64).sum()),
         ];
-        let own = own.into_iter().map(|(name, value)| (name.to_owned(), value));
+        let mut own = Vec::from(own.map(|(name, value)| (name.to_owned(), value)));
+        let mut add = |stage: &str, Waits { count, micros }| {
+            own.push((format!("waits_total{{stage=\"{stage}\"}}"), count));
+            own.push((format!("wait_microseconds_total{{stage=\"{stage}\"}}"), micros));
+        };
+        add("wire", self.trunk_pace.all_round_trips);
+        for (traffic, name) in Traffic::ALL {
+            add(name, self.trunk_pace.held[traffic as usize]);
+            add(&format!("local_{name}"), self.local_pace.held[traffic as usize]);
+        }
         let of_process = crate::metrics::of_process().filter(|(name, _)| name.starts_with("process_"));
-        own.chain(of_process).map(|(name, value)| (format!("switch_{name}"), value)).collect()
+        own.into_iter().chain(of_process).map(|(name, value)| (format!("switch_{name}"), value)).collect()
     }
 }
 
@@ -313,14 +342,14 @@ impl Board {
         let (mut state, now) = (self.state.borrow_mut(), self.now());
         state.timekeeper = Some(context.waker().clone());
         while let Some(&Reverse((due, id))) = state.resting.peek() {
-            if due > now + ALARM_SLACK {
-                return alarm.wake_by(due, now, context);
+            if let Some(line) = state.lines.get_mut(&id).filter(|line| line.resting_until == Some(due)) {
+                if due > now + ALARM_SLACK {
+                    return alarm.wake_by(due, now, context);
+                }
+                line.resting_until = None;
+                line.wake();
             }
             state.resting.pop();
-            if let Some(line) = state.lines.get_mut(&id) {
-                line.is_resting = false;
-                line.task.take().into_iter().for_each(Waker::wake);
-            }
         }
         Ok(())
     }
@@ -378,11 +407,7 @@ impl Board {
                 biased;
                 Ok(offer) = &mut offered, if peer < me => offer,
                 dialled = Connection::dial(&address, &board.setting.access, hello) => match dialled {
-                    Ok(connection) => {
-                        let pace = &mut board.state.borrow_mut().trunk_pace;
-                        connection.round_trip.into_iter().for_each(|time| pace.note_round_trip(time));
-                        return Ok(connection);
-                    }
+                    Ok(connection) => return Ok(connection),
                     Err(error) => offered.try_recv().map_err(|_| error)?,
                 }
             };
@@ -408,10 +433,10 @@ impl Board {
         connection: &mut Connection,
         context: &mut Context,
     ) -> Poll<io::Result<Infallible>> {
-        let state = &mut *self.state.borrow_mut();
+        let (state, now) = (&mut *self.state.borrow_mut(), self.now());
         // A line that is blocked writes nothing, and so must not use up the others' budget.
         let is_clear = connection.poll_send(context, &mut Vec::new())?.is_ready();
-        if is_clear && state.take_turn(id, self.now()) {
+        if is_clear && state.take_turn(id, now) {
             let _ = connection.poll_send(context, &mut state.line(id).queue)?;
         }
         let line = state.line(id);
@@ -420,14 +445,15 @@ impl Board {
         }
         line.task.get_or_insert_with(|| context.waker().clone());
         loop {
-            ready!(connection.poll_receive_cells(context, |cell| self.forward(cell, id, state)))?;
+            ready!(connection.poll_receive_cells(context, |cell| self.forward(cell, id, state, now)))?;
         }
     }
 
-    fn forward(self: &Rc<Self>, cell: Cell, from: LineId, state: &mut State) -> io::Result<()> {
+    fn forward(self: &Rc<Self>, cell: Cell, from: LineId, state: &mut State, now: Time) -> io::Result<()> {
+        let own_gap = state.trunk_pace.gap;
         let line = state.line(from);
         line.silence.end();
-        line.is_owed_answer |= !matches!(cell, Cell::Alive | Cell::Pace(_));
+        line.is_owed_answer |= !matches!(cell, Cell::Alive | Cell::Pace(_) | Cell::Clock(_) | Cell::Echo(_));
         match cell {
             Cell::Alive => {}
             Cell::Break(_) => return Err(invalid("the peer takes us for a node")),
@@ -436,19 +462,24 @@ impl Board {
                 line.their_gap = Duration::from_micros(micros).min(WIDEST_GAP);
                 state.trunk_pace.received += 1;
             }
-            Cell::Open(number, _)
+            Cell::Clock(micros) => line.clock_offset_micros = Some(micros.wrapping_sub(now.micros)),
+            Cell::Echo(micros) => state.trunk_pace.round_trips.add(1, now.micros.saturating_sub(micros)),
+            Cell::Open(number, ..)
                 if number % 2 == line.last_number % 2 || line.circuits.contains_key(&number) =>
             {
                 return Err(invalid("the peer opens a number that is not free"));
             }
-            Cell::Open(number, address) => self.open((from, number), address, state),
+            Cell::Open(number, address, traffic) => self.open((from, number, traffic), address, state),
             Cell::Data(number, bytes) => {
-                if let Some(&(to, number)) = line.circuits.get(&number) {
-                    state.line(to).send(Cell::Data(number, bytes));
+                if let Some(&(to, onward, traffic)) = line.circuits.get(&number) {
+                    if traffic == Traffic::Requests && line.is_trunk() {
+                        line.schedule.hear_request(number, own_gap.max(line.their_gap), now);
+                    }
+                    state.line(to).send_data(onward, bytes, traffic, now);
                 }
             }
             Cell::Credit(number) => {
-                if let Some(&(to, number)) = line.circuits.get(&number) {
+                if let Some(&(to, number, _)) = line.circuits.get(&number) {
                     state.line(to).send(Cell::Credit(number));
                 }
             }
@@ -459,7 +490,12 @@ impl Board {
         Ok(())
     }
 
-    fn open(self: &Rc<Self>, (from, number): (LineId, u64), address: &str, state: &mut State) {
+    fn open(
+        self: &Rc<Self>,
+        (from, number, traffic): (LineId, u64, Traffic),
+        address: &str,
+        state: &mut State,
+    ) {
         let to = if state.line(from).is_trunk() {
             let node = state.newest(|line| !line.is_trunk() && line.name == address);
             let Some(node) = node else { return state.line(from).send(Cell::Close(number)) };
@@ -474,8 +510,8 @@ impl Board {
         }
         line.last_number += 2;
         let onward = line.last_number;
-        line.circuits.insert(onward, (from, number));
-        line.send(Cell::Open(onward, address));
-        state.line(from).circuits.insert(number, (to, onward));
+        line.circuits.insert(onward, (from, number, traffic.opposite()));
+        line.send(Cell::Open(onward, address, traffic));
+        state.line(from).circuits.insert(number, (to, onward, traffic));
     }
 }
