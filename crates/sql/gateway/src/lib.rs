@@ -160,6 +160,12 @@ struct Member {
     review_at: Time,
 }
 
+impl Member {
+    fn workers_reports(&self) -> Vec<Report> {
+        self.crew.statuses().map(|status| status.report.clone()).collect()
+    }
+}
+
 impl Node for Member {
     fn receive(&mut self, from: NodeId, message: Message, context: &mut Context) {
         match message {
@@ -192,7 +198,7 @@ impl Node for Member {
         }
         let rest = Duration::from_millis(if self.crew.is_stopping() { 10 } else { 1000 });
         let next_survey = self.surveyor.tick(&self.topology(), context);
-        let next_probe = self.weight.borrow_mut().tick(&self.topology(), context);
+        let next_probe = self.weight.borrow_mut().tick(&self.topology(), || self.workers_reports(), context);
         let next_round = self.reach.borrow_mut().tick(&self.topology(), context);
         Ok(self.proxy.tick(context)?.min(next_survey).min(next_probe).min(next_round).min(context.now + rest))
     }
@@ -207,7 +213,7 @@ impl Node for Member {
     }
 
     fn report(&self) -> Report {
-        let reports: Vec<_> = self.crew.statuses().map(|status| status.report.clone()).collect();
+        let reports = self.workers_reports();
         let mut metrics = BTreeMap::from([("gateway_connections".to_owned(), self.crew.clients() as u64)]);
         metrics.insert("gateway_allocated_bytes".to_owned(), governor::process_bytes() as u64);
         metrics.extend(self.weight.borrow().metrics().chain([self.reach.borrow().metric()]));

@@ -1,6 +1,7 @@
 //! The command line.
 
 use std::num::{NonZeroU32, NonZeroUsize};
+use std::ops::Range;
 use std::path::PathBuf;
 use std::str::FromStr;
 
@@ -126,6 +127,13 @@ pub(crate) struct Client {
     /// part's gateway, in order, with its port for balancers [default: evenly]
     #[arg(long, value_name = "HOST:PORT,…", value_delimiter = ',')]
     pub steer: Vec<String>,
+    /// Make two pools of gateways: the first N parts take all the buyers, and the others all the readers
+    /// [default: each part takes both]
+    #[arg(long, value_name = "N")]
+    pub buyers: Option<NonZeroU32>,
+    /// Which idle connection a fan gets
+    #[arg(long, value_enum, default_value_t = PoolOrder::Fifo)]
+    pub pool: PoolOrder,
     /// What the list of the slowest hosts calls this part [default: the host of its first URL]
     #[arg(long)]
     pub name: Option<String>,
@@ -159,6 +167,33 @@ pub(crate) struct Client {
     pub quiet: bool,
     #[arg(required = true)]
     pub urls: Vec<Url>,
+}
+
+impl Client {
+    /// The indexes of the parts that serve readers, or else of those that serve buyers.
+    pub fn parts_for(&self, reads: bool) -> Range<u32> {
+        match self.buyers {
+            None => 0..self.company.part.count,
+            Some(buyers) if reads => buyers.get()..self.company.part.count,
+            Some(buyers) => 0..buyers.get(),
+        }
+    }
+
+    /// This part among those, if it is one of them.
+    pub fn part_for(&self, reads: bool) -> Option<Part> {
+        let (parts, index) = (self.parts_for(reads), self.company.part.index);
+        parts.contains(&index).then(|| Part { index: index - parts.start, count: parts.len() as u32 })
+    }
+}
+
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+pub(crate) enum PoolOrder {
+    /// The one that has been idle for longest, so that every URL gets the same traffic
+    Fifo,
+    // It is off by default because at a low rate it leaves most URLs without traffic, and so hides their faults.
+    // journal/two-weights.md has what it gains.
+    /// The one that was used last, as most pools do. That saves processor time where a part has thousands, to one URL
+    Lifo,
 }
 
 #[derive(Debug, Args)]

@@ -2,17 +2,18 @@
 //!
 //! The threads keep their connections from round to round. They share the stock, and a flag that stops a round.
 
+mod pool;
 mod worker;
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use tokio::sync::mpsc;
 
 use crate::arguments::Client;
-use crate::plan::{Plan, Scenario};
+use crate::plan::Plan;
 use crate::record::{Record, Second};
 use crate::steering::Steering;
 use crate::stock::Catalogue;
@@ -67,7 +68,18 @@ impl Run {
 }
 
 impl Driver {
-    pub async fn connect(client: &Client, catalogue: Catalogue, scenario: Scenario) -> Result<Driver> {
+    pub async fn connect(client: &Client, catalogue: Catalogue, plan: &Plan) -> Result<Driver> {
+        let scenario = plan.scenario;
+        if let Some(buyers) = client.buyers {
+            ensure!(
+                buyers.get() < client.company.part.count,
+                "--buyers must leave some parts for the readers"
+            );
+            ensure!(
+                plan.is_open_loop() && scenario.mix().reads > 0.0,
+                "--buyers is for peak or cold, with --rate"
+            );
+        }
         let (cores, connections) =
             (std::thread::available_parallelism().map_or(1, usize::from), client.connections as usize);
         let count = client.threads.map_or(cores.div_ceil(4), usize::from).min(connections / 2);

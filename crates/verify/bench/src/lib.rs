@@ -11,6 +11,7 @@
 mod arguments;
 mod arrivals;
 pub mod audit;
+mod breakdown;
 mod course;
 mod driver;
 mod histogram;

@@ -10,6 +10,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::audit::Findings;
+use crate::breakdown::{Breakdown, Laps};
 use crate::histogram::Histogram;
 use crate::plan::Plan;
 
@@ -110,6 +111,8 @@ pub struct Record {
     pub is_steered: bool,
     pub started_at_ms: u64,
     pub timeline: Vec<Second>,
+    /// Of commits, refusals and reads, after the warm-up.
+    pub breakdowns: [Breakdown; 3],
     pub gateways: Vec<Gateway>,
     /// Every error that a client saw, retried or not, by SQLSTATE.
     pub errors: BTreeMap<String, u64>,
@@ -135,6 +138,7 @@ impl Record {
             is_steered: false,
             started_at_ms: 0,
             timeline: Vec::new(),
+            breakdowns: Default::default(),
             gateways: gateways.map(|name| Gateway { name, ..Gateway::default() }).collect(),
             errors: BTreeMap::new(),
             stopped_at_ms: None,
@@ -175,6 +179,17 @@ impl Record {
         }
     }
 
+    pub fn note_laps(&mut self, outcome: Outcome, arrival: Duration, laps: &Laps) {
+        let [commits, refusals, reads] = &mut self.breakdowns;
+        match outcome {
+            _ if arrival.as_secs() < self.plan.warm_up_seconds.into() => {}
+            Outcome::Checkout | Outcome::Refund => commits.record(laps),
+            Outcome::Refusal => refusals.record(laps),
+            Outcome::Read => reads.record(laps),
+            Outcome::FailedWrite | Outcome::FailedRead => {}
+        }
+    }
+
     pub fn second(&mut self, at: Duration) -> &mut Second {
         grown(&mut self.timeline, at.as_secs() as usize)
     }
@@ -201,6 +216,7 @@ impl Record {
         for (index, second) in other.timeline.iter().enumerate() {
             grown(&mut self.timeline, index).absorb(second);
         }
+        self.breakdowns.iter_mut().zip(&other.breakdowns).for_each(|(own, other)| own.absorb(other));
         for gateway in other.gateways {
             match self.gateways.iter_mut().find(|known| known.name == gateway.name) {
                 Some(known) => {

@@ -35,7 +35,7 @@ pub fn sell(client: &Client, course: impl Fn(&[Verdict]) -> Option<Plan>) -> Res
         if meeting.is_chair() {
             meeting.announce(()).await?;
         }
-        let mut driver = Driver::connect(&seller, catalogue, first.scenario).await?;
+        let mut driver = Driver::connect(&seller, catalogue, &first).await?;
         meeting.report((), Duration::ZERO).await?;
         let rounds = run_rounds(client, meeting, &mut driver, course).await?;
         let closing = close(client, meeting, driver, &first).await?;

@@ -2,6 +2,8 @@
 
 use client::{Connection, Error, Statement};
 
+use crate::breakdown::{Laps, Stage};
+
 pub const BEGIN: Statement = "BEGIN";
 pub const COMMIT: Statement = "COMMIT";
 pub const ROLLBACK: Statement = "ROLLBACK";
@@ -82,7 +84,7 @@ impl From<Error> for Failure {
 type Result<T> = std::result::Result<T, Failure>;
 
 impl Request {
-    pub async fn send(self, connection: &mut Connection) -> Result<Answer> {
+    pub async fn send(self, connection: &mut Connection, laps: &mut Laps) -> Result<Answer> {
         match self {
             Request::SeatMap { event, first_seat } => {
                 expect(connection, SEAT_MAP, &[event, first_seat, first_seat + 9], 10).await?;
@@ -93,32 +95,42 @@ impl Request {
                 let mut left = None;
                 connection.execute(TICKETS_LEFT, &[event], |row| left = row.integer(0)).await?;
                 if left.ok_or_else(|| wrong(TICKETS_LEFT, 0))? == 0 {
+                    laps.finish(Stage::First);
                     return Ok(Answer::SoldOut);
                 }
             }
             Request::Checkout { purchase, first_seat } => {
-                return checkout(connection, purchase, first_seat).await;
+                return checkout(connection, laps, purchase, first_seat).await;
             }
-            Request::BestAvailable { purchase } => return best_available(connection, purchase).await,
-            Request::Refund { first_seat } => return refund(connection, first_seat).await,
+            Request::BestAvailable { purchase } => return best_available(connection, laps, purchase).await,
+            Request::Refund { first_seat } => return refund(connection, laps, first_seat).await,
         }
+        laps.finish(Stage::First);
         Ok(Answer::Seen)
     }
 }
 
-async fn checkout(connection: &mut Connection, purchase: Purchase, first_seat: i64) -> Result<Answer> {
+async fn checkout(
+    connection: &mut Connection,
+    laps: &mut Laps,
+    purchase: Purchase,
+    first_seat: i64,
+) -> Result<Answer> {
     expect(connection, BEGIN, &[], 0).await?;
+    laps.finish(Stage::Begin);
+    laps.is_contested = purchase.event == 0;
     let mut total = 0;
     let parameters = [purchase.order, purchase.event, first_seat, first_seat + 1];
     match connection.execute(TAKE_PAIR, &parameters, |row| total += row.integer(0).unwrap_or(0)).await? {
-        0 => refuse(connection).await,
-        2 => pay(connection, purchase, total).await,
+        0 => refuse(connection, laps).await,
+        2 => pay(connection, laps, purchase, total).await,
         rows => Err(wrong(TAKE_PAIR, rows)),
     }
 }
 
-async fn best_available(connection: &mut Connection, purchase: Purchase) -> Result<Answer> {
+async fn best_available(connection: &mut Connection, laps: &mut Laps, purchase: Purchase) -> Result<Answer> {
     expect(connection, BEGIN, &[], 0).await?;
+    laps.finish(Stage::Begin);
     let (mut seats, mut total) = ([0; 2], 0);
     let parameters = [purchase.event];
     let found = connection.execute(FIND_BEST, &parameters, |row| {
@@ -126,46 +138,55 @@ async fn best_available(connection: &mut Connection, purchase: Purchase) -> Resu
         total += row.integer(1).unwrap_or(0);
     });
     if found.await? < 2 {
-        return refuse(connection).await;
+        return refuse(connection, laps).await;
     }
     expect(connection, TAKE_BEST, &[purchase.order, purchase.event, seats[0], seats[1]], 2).await?;
-    pay(connection, purchase, total).await
+    pay(connection, laps, purchase, total).await
 }
 
-async fn pay(connection: &mut Connection, purchase: Purchase, total: i64) -> Result<Answer> {
+async fn pay(connection: &mut Connection, laps: &mut Laps, purchase: Purchase, total: i64) -> Result<Answer> {
     let Purchase { order, account, event } = purchase;
+    laps.finish(Stage::First);
     expect(connection, PAY, &[total, account], 1).await?;
     expect(connection, PLACE_ORDER, &[order, account, event, total], 1).await?;
     expect(connection, COUNT_DOWN, &[event], 1).await?;
-    commit(connection).await?;
+    commit(connection, laps).await?;
     Ok(Answer::Bought { order })
 }
 
-async fn refund(connection: &mut Connection, first_seat: i64) -> Result<Answer> {
+async fn refund(connection: &mut Connection, laps: &mut Laps, first_seat: i64) -> Result<Answer> {
     expect(connection, BEGIN, &[], 0).await?;
+    laps.finish(Stage::Begin);
+    laps.is_contested = true;
     let mut holder = None;
     connection.execute(FIND_HOLDER, &[first_seat], |row| holder = row.integer(0)).await?;
     let order = holder.ok_or_else(|| wrong(FIND_HOLDER, 0))?;
     if order == 0 {
-        return refuse(connection).await;
+        return refuse(connection, laps).await;
     }
+    laps.finish(Stage::First);
     expect(connection, FREE_PAIR, &[first_seat, first_seat + 1], 2).await?;
     let mut payment = None;
     connection.execute(CANCEL_ORDER, &[order], |row| payment = row.integer(0).zip(row.integer(1))).await?;
     let (account, total) = payment.ok_or_else(|| wrong(CANCEL_ORDER, 0))?;
     expect(connection, PAY_BACK, &[total, account], 1).await?;
     expect(connection, COUNT_UP, &[], 1).await?;
-    commit(connection).await?;
+    commit(connection, laps).await?;
     Ok(Answer::Refunded { order })
 }
 
-async fn refuse(connection: &mut Connection) -> Result<Answer> {
+async fn refuse(connection: &mut Connection, laps: &mut Laps) -> Result<Answer> {
+    laps.finish(Stage::First);
     expect(connection, ROLLBACK, &[], 0).await?;
+    laps.finish(Stage::End);
     Ok(Answer::Refused)
 }
 
-async fn commit(connection: &mut Connection) -> Result<()> {
-    match connection.execute(COMMIT, &[], |_| {}).await {
+async fn commit(connection: &mut Connection, laps: &mut Laps) -> Result<()> {
+    laps.finish(Stage::Middle);
+    let outcome = connection.execute(COMMIT, &[], |_| {}).await;
+    laps.finish(Stage::End);
+    match outcome {
         Ok(_) => Ok(()),
         Err(error) if error.leaves_doubt() => Err(Failure::InDoubt(error)),
         Err(error) => Err(Failure::Aborted(error)),

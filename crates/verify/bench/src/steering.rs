@@ -1,7 +1,9 @@
 //! Shares the fans among the parts by their gateways' published weights, as a load balancer in front of the
 //! application's machines would.
 //!
-//! Every part asks every gateway, and works out its own share. Invariant: a fan belongs to the part by the share
+//! Every part asks every gateway of its pool, and works out its own shares of the buyers and of the readers.
+//!
+//! Invariant: a fan belongs to the part by the share
 //! that was in force when he meant to arrive, so a part cannot shed a backlog. The parts learn of a change at
 //! slightly different times, so the total offered is right only on average.
 
@@ -16,13 +18,13 @@ use tokio::net::TcpStream;
 use crate::arguments::Client;
 
 /// The most that one part takes, in equal shares. It draws that many times its arrivals, and keeps some.
-pub const MAX_SHARE: f64 = 4.0;
+pub const MAX_SHARE: f64 = 2.0;
 const ASK_EVERY: Duration = Duration::from_millis(500);
 /// A gateway that takes longer to answer has no weight.
 const TIMEOUT: Duration = Duration::from_secs(1);
 
-/// This part's share of the fans from each moment on, oldest first. An equal share is 1.
-pub struct Steering(RwLock<Vec<(Instant, f64)>>);
+/// This part's shares of the readers and of the buyers from each moment on, oldest first. An equal share is 1.
+pub struct Steering(RwLock<Vec<(Instant, [f64; 2])>>);
 
 impl Steering {
     /// `None` without `--steer`. The gateways are asked for as long as the result is kept.
@@ -36,26 +38,32 @@ impl Steering {
             "--steer takes one gateway for each part, and each part one URL"
         );
         let own = &gateways[part.index as usize];
-        weight(own).await.with_context(|| format!("asking {own} for its weight"))?;
+        weights(own).await.with_context(|| format!("asking {own} for its weight"))?;
         let steering = Arc::new(Steering(RwLock::default()));
-        tokio::spawn(follow(Arc::downgrade(&steering), gateways, part.index as usize));
+        let pool = client.parts_for(client.part_for(true).is_some());
+        let gateways = gateways[pool.start as usize..pool.end as usize].to_vec();
+        tokio::spawn(follow(Arc::downgrade(&steering), gateways, (part.index - pool.start) as usize));
         Ok(Some(steering))
     }
 
     /// The chance that an arrival which was drawn for this moment is kept.
-    pub fn chance(&self, arrival: Instant) -> f64 {
+    pub fn chance(&self, reads: bool, arrival: Instant) -> f64 {
         let shares = self.0.read().expect("no thread panics");
         let earlier = &shares[..shares.partition_point(|(since, _)| *since <= arrival)];
-        earlier.last().map_or(1.0, |(_, share)| *share) / MAX_SHARE
+        earlier.last().map_or(1.0, |(_, shares)| shares[usize::from(!reads)]) / MAX_SHARE
     }
 }
 
 async fn follow(steering: Weak<Steering>, gateways: Vec<String>, own: usize) {
     while let Some(steering) = steering.upgrade() {
-        let ask = async |gateway: &String| weight(gateway).await.unwrap_or(0.0);
-        let weights = join_all(gateways.iter().map(ask)).await;
-        steering.0.write().expect("no thread panics").push((Instant::now(), share(&weights, own)));
-        tokio::time::sleep(ASK_EVERY).await;
+        // The questions are spread over time, since a burst of connections would hold up the sale's own packets.
+        let ask = async |(index, gateway): (usize, &String)| {
+            tokio::time::sleep(ASK_EVERY * (index as u32 + 1) / gateways.len() as u32).await;
+            weights(gateway).await.unwrap_or_default()
+        };
+        let answers = join_all(gateways.iter().enumerate().map(ask)).await;
+        let shares = [0, 1].map(|kind| share(&Vec::from_iter(answers.iter().map(|both| both[kind])), own));
+        steering.0.write().expect("no thread panics").push((Instant::now(), shares));
     }
 }
 
@@ -64,13 +72,15 @@ fn share(weights: &[f64], own: usize) -> f64 {
     if mean > 0.0 { (weights[own] / mean).min(MAX_SHARE) } else { 1.0 }
 }
 
-async fn weight(gateway: &str) -> Result<f64> {
+/// For readers, and for writers.
+async fn weights(gateway: &str) -> Result<[f64; 2]> {
     let ask = async {
         let (mut socket, mut response) = (TcpStream::connect(gateway).await?, String::new());
-        socket.write_all(b"GET /ready HTTP/1.0\r\n\r\n").await?;
+        socket.write_all(b"GET /weights HTTP/1.0\r\n\r\n").await?;
         socket.read_to_string(&mut response).await?;
         let (_, body) = response.split_once("\r\n\r\n").context("the answer is not HTTP")?;
-        Ok(body.trim().parse::<u8>()?.into())
+        let (readers, writers) = body.trim().split_once(' ').unwrap_or((body.trim(), body.trim()));
+        Ok([readers.parse::<u8>()?.into(), writers.parse::<u8>()?.into()])
     };
     tokio::time::timeout(TIMEOUT, ask).await?
 }
@@ -90,7 +100,11 @@ mod tests {
     #[test]
     fn a_fan_who_has_arrived_is_not_steered_away_later() {
         let (start, second) = (Instant::now(), Duration::from_secs(1));
-        let steering = Steering(RwLock::new(vec![(start + second, 2.0), (start + 3 * second, 0.0)]));
-        assert_eq!([0, 2, 4].map(|at| steering.chance(start + at * second) * MAX_SHARE), [1.0, 2.0, 0.0]);
+        let steering =
+            Steering(RwLock::new(vec![(start + second, [1.0, 2.0]), (start + 3 * second, [1.0, 0.0])]));
+        assert_eq!(
+            [0, 2, 4].map(|at| steering.chance(false, start + at * second) * MAX_SHARE),
+            [1.0, 2.0, 0.0]
+        );
     }
 }

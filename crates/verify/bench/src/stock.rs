@@ -61,6 +61,7 @@ pub struct Catalogue {
     pub seats_on_sale: i64,
     /// For events 1 and up, this part's next place in the order of sale.
     next_places: Vec<AtomicI64>,
+    /// Those that serve buyers.
     parts: i64,
 }
 
@@ -72,14 +73,15 @@ impl Catalogue {
         ensure!(accounts > 0, "there are no wallets: run `bench load`");
         let part = i64::from(client.company.part.index);
         let guess: Vec<_> = pairs_sold(&events).map(|sold| sold + part).collect();
-        let known: Option<Vec<i64>> = meeting.recall(pairs_sold(&events).sum()).await?;
+        let parts = client.parts_for(false).len() as i64;
+        let known: Option<Vec<i64>> = meeting.recall(memo_subject(&events, parts)).await?;
         let places = known.filter(|places| places.len() == guess.len()).unwrap_or(guess);
         let mut catalogue = Catalogue {
             accounts,
             event_on_sale: 0,
             seats_on_sale: plan.seats.unwrap_or(SEATS_PER_EVENT),
             next_places: places.into_iter().map(AtomicI64::new).collect(),
-            parts: plan.parts.into(),
+            parts,
         };
         if let Some(seats) = plan.seats {
             catalogue.event_on_sale = unsold_stadium(&mut session, &events, seats).await?;
@@ -91,7 +93,7 @@ impl Catalogue {
     /// Once every part has stopped selling.
     pub async fn leave_off(&self, urls: &[Url], meeting: &mut Meeting<'_>) -> Result<()> {
         let events = Session::new(urls, 0, &[]).persist(read_events).await?;
-        meeting.remember(pairs_sold(&events).sum(), &self.next_places).await
+        meeting.remember(memo_subject(&events, self.parts), &self.next_places).await
     }
 
     /// Those besides the one on sale. Their ids start at 1.
@@ -135,6 +137,11 @@ impl Catalogue {
         );
         Ok(())
     }
+}
+
+/// Where a part left off holds only while nothing more has been sold, and as many parts sell.
+fn memo_subject(events: &[Event], parts: i64) -> i64 {
+    pairs_sold(events).sum::<i64>() << 16 | parts
 }
 
 /// For events 1 and up, without the stadiums.

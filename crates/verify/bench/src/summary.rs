@@ -115,7 +115,7 @@ pub struct Round {
     pub record: Record,
     /// After the warm-up.
     figures: Figures,
-    /// The hosts of the parts with the highest p99 of any kind, and that p99.
+    /// The parts' hosts, and the highest p99 of any kind at each, slowest first.
     slowest: Vec<(String, f64)>,
 }
 
@@ -127,7 +127,7 @@ impl Round {
         let p99 = |part| Figures::measured(part).p99s().into_iter().fold(0.0, f64::max);
         let mut slowest: Vec<_> = parts.iter().map(|part| (part.host.clone(), p99(part))).collect();
         slowest.sort_by(|one, other| other.1.total_cmp(&one.1));
-        slowest.truncate(if parts.len() > 1 { SLOWEST_SHOWN } else { 0 });
+        slowest.retain(|_| parts.len() > 1);
         let record = Record::merged(parts);
         Round { figures: Figures::measured(&record), record, slowest }
     }
@@ -161,7 +161,10 @@ impl fmt::Display for Round {
         if !self.record.is_whole() {
             write!(formatter, "  ONLY {} OF {} PARTS", self.record.parts.len(), self.record.plan.parts)?;
         }
-        self.slowest.iter().try_for_each(|(host, p99)| write!(formatter, "  {host}:{p99:.0}"))
+        self.slowest
+            .iter()
+            .take(SLOWEST_SHOWN)
+            .try_for_each(|(host, p99)| write!(formatter, "  {host}:{p99:.0}"))
     }
 }
 
@@ -208,6 +211,8 @@ pub struct Summary {
     /// Every round, if there were several.
     ramp: Vec<Figures>,
     slowest_hosts_p99_ms: Vec<(String, f64)>,
+    /// Where the time went, for requests such as `commit_p99`.
+    breakdown: BTreeMap<String, BTreeMap<&'static str, f64>>,
     /// Of all rounds, as is the timeline.
     errors: BTreeMap<String, u64>,
     longest_gap: Gaps,
@@ -244,6 +249,10 @@ impl Summary {
             everywhere.reads.absorb(&gateway.reads);
         }
         let gaps = |gateway: &Gateway| Gaps::of(gateway, record, &window_ms);
+        let kinds = ["commit", "refusal", "read"].into_iter().zip(&record.breakdowns);
+        let breakdown = kinds.flat_map(|(kind, breakdown)| {
+            [50, 99].map(|rank| (format!("{kind}_p{rank}"), breakdown.around(f64::from(rank) / 100.0)))
+        });
         Summary {
             scenario: plan.scenario,
             parts: record.parts.len(),
@@ -253,6 +262,7 @@ impl Summary {
             figures: figures.clone(),
             ramp: rounds.iter().filter(|_| rounds.len() > 1).map(|round| round.figures.clone()).collect(),
             slowest_hosts_p99_ms: slowest.clone(),
+            breakdown: breakdown.filter_map(|(name, means)| Some((name, means?))).collect(),
             errors,
             longest_gap: gaps(&everywhere),
             longest_gap_by_gateway: record.gateways.iter().map(|one| (one.name.clone(), gaps(one))).collect(),

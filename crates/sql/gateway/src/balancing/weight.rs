@@ -1,7 +1,14 @@
-//! A gateway's weight, which falls when its round trips are delayed far more than other gateways' are.
+//! A gateway's two weights, for clients that read and for clients that write. Each falls for two reasons:
 //!
-//! Invariant: a gateway that is delayed no more than the median of those it hears heads for full weight. So where
+//! - **Starvation.** Its [probes](super::probe) are delayed far more than other gateways'. That may take all the weight.
+//!   Writers leave sooner, because others wait for their locks.
+//! - **Load.** Its [own requests](super::load) wait longer than other gateways'. Weight then ebbs until they no longer do.
+//!
+//! Invariant: a gateway that is no slower than the median of those it hears heads for full weight. So where
 //! all are starved alike nobody moves, and about half of the gateways always keep their clients.
+//!
+//! Invariant: the gateways that one hears give up a quarter of their weight at most, or one gateway's if that is more.
+//! So nobody gets much over a third more than an equal share, and steering does not topple the calm ones.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -9,45 +16,126 @@ use std::time::Duration;
 use protocol::message::admin::Admin;
 use protocol::{Context, NodeId, Report, Role, Time, Topology, timing};
 
+use super::load::RecentWaits;
 use super::probe::Prober;
 
 const DELAY_METRIC: &str = "gateway_probe_delay_microseconds";
 /// How many other gateways one compares itself with, however many there are.
 const PEERS: usize = 8;
-const ASK_EVERY: Duration = timing::RENEWAL_INTERVAL;
+const REVIEW_EVERY: Duration = Duration::from_millis(500);
 /// A peer's answer counts for this long.
 const MEMORY: Duration = timing::LEASE;
 /// A gateway probes and asks its peers only for this long after a balancer has wanted its weight.
 const ATTENTION_SPAN: Duration = Duration::from_secs(60);
-/// A delay of twice the median is tolerated, or this if it is more. At one and a half times that, the weight is nil.
+/// This much delay is always tolerated, and so is a wait that is this much over the median.
 const HARMLESS_DELAY: Duration = Duration::from_millis(1);
-/// From no weight to all. It may have been its clients that starved a gateway, so they return slowly.
-const RISE_TIME: Duration = Duration::from_secs(20);
+/// After starvation, weight returns over as long as that lasted, up to this. It may have been its clients that starved it.
+const MAX_RISE_TIME: Duration = Duration::from_secs(20);
+/// Waits of this multiple of the median neither take weight nor give it back.
+const TOLERATED_WAIT: f64 = 1.15;
+/// The weight that is lost in a second, for each unit by which waits exceed that. Clients follow a weight about a second
+/// later, so much more than this would overshoot.
+const LOAD_GAIN: f64 = 0.5;
+/// One odd sample, as when a sale begins, moves the weight no faster than this excess would.
+const MAX_EXCESS: f64 = 0.3;
+/// Its clients may simply ask for more, or be further from the data, so load alone never takes more than this.
+const MAX_LOAD_PENALTY: f64 = 0.5;
+const MAX_WITHHELD: f64 = 0.25;
 
-/// Works out the weight, on the gateway's first thread.
+/// Whom a weight is for.
+#[derive(Clone, Copy)]
+pub enum Clients {
+    /// Also those of a pool that both reads and writes.
+    Readers,
+    Writers,
+}
+
+impl Clients {
+    pub const BOTH: [Clients; 2] = [Clients::Readers, Clients::Writers];
+
+    /// A probe's delay of this multiple of the median is tolerated. At one and a half times that, the weight is nil.
+    fn tolerated_delay(self) -> f64 {
+        [2.0, 1.6][self as usize]
+    }
+
+    fn metric(self, name: &str) -> String {
+        format!("gateway_{name}{{clients=\"{}\"}}", ["readers", "writers"][self as usize])
+    }
+}
+
+/// What a gateway tells its peers. Pairs are indexed by [`Clients`].
+#[derive(Clone, Copy, Default)]
+struct Figures {
+    delay: Option<Duration>,
+    waits: [Option<Duration>; 2],
+    /// The part of the full weight that it would withhold if no other gateway withheld any, from 0 to 1.
+    penalties: [f64; 2],
+}
+
+/// Why one of the weights is not full. Both parts are from 0 to 1.
+#[derive(Default)]
+struct Penalty {
+    starvation: f64,
+    load: f64,
+    /// What the probes deserved at the last review.
+    last_deserved: f64,
+    /// For how long they have deserved anything, since the weight was last full.
+    starved_for: Duration,
+}
+
+impl Penalty {
+    fn follow_probes(&mut self, deserved: f64, elapsed: Duration) {
+        // It takes two reviews in a row, because a step of load may reach one gateway's figure before its peers'.
+        let deserved = deserved.min(std::mem::replace(&mut self.last_deserved, deserved));
+        if deserved > 0.0 {
+            self.starved_for = (self.starved_for + elapsed).min(MAX_RISE_TIME);
+        }
+        let regained = elapsed.div_duration_f64(self.starved_for.max(REVIEW_EVERY));
+        self.starvation = deserved.max(self.starvation - regained);
+        if self.starvation == 0.0 {
+            // A gateway that is starved again as soon as its clients are back returns more slowly each time.
+            self.starved_for = self.starved_for.saturating_sub(elapsed / 4);
+        }
+    }
+
+    fn follow_waits(&mut self, excess: f64, elapsed: Duration) {
+        let change = excess.clamp(-MAX_EXCESS, MAX_EXCESS) * LOAD_GAIN * elapsed.as_secs_f64();
+        self.load = (self.load + change).clamp(0.0, MAX_LOAD_PENALTY);
+    }
+}
+
+/// Works out the weights, on the gateway's first thread.
 #[derive(Default)]
 pub struct Weight {
     prober: Prober,
-    /// The delay of each peer that was ready, and when it said so.
-    peers: BTreeMap<NodeId, (Duration, Time)>,
-    ask_at: Time,
+    recent_waits: [RecentWaits; 2],
+    /// As of when the peers were last asked.
+    own: Figures,
+    /// What each peer that was ready said, and when.
+    peers: BTreeMap<NodeId, (Figures, Time)>,
+    penalties: [Penalty; 2],
+    /// The part of each full weight that is withheld, from 0 to 1.
+    withheld: [f64; 2],
     /// A balancer has asked since the last turn.
     is_wanted: bool,
     wanted_until: Time,
-    /// The part of the full weight that is withheld, from 0 to 1.
-    penalty: f64,
-    reviewed_at: Time,
+    review_at: Time,
 }
 
 impl Weight {
-    /// The weight in per cent, for a balancer.
-    pub fn publish(&mut self) -> u8 {
+    /// A weight in per cent, for a balancer.
+    pub fn publish(&mut self, clients: Clients) -> u8 {
         self.is_wanted = true;
-        self.percent()
+        self.percent(clients)
     }
 
-    /// Returns when it wants its next turn.
-    pub fn tick(&mut self, topology: &Topology, context: &mut Context) -> Time {
+    /// `workers` gives their reports. Returns when it wants its next turn.
+    pub fn tick(
+        &mut self,
+        topology: &Topology,
+        workers: impl Fn() -> Vec<Report>,
+        context: &mut Context,
+    ) -> Time {
         if std::mem::take(&mut self.is_wanted) {
             self.wanted_until = context.now + ATTENTION_SPAN;
         }
@@ -55,102 +143,215 @@ impl Weight {
             *self = Weight::default();
             return Time::NEVER;
         }
-        if context.now >= self.ask_at {
-            self.ask_at = context.now + ASK_EVERY;
+        if context.now >= self.review_at {
+            self.review_at = context.now + REVIEW_EVERY;
+            self.review(context.now);
+            let workers = workers();
+            self.own.delay = self.prober.delay();
+            self.own.waits = Clients::BOTH.map(|it| self.recent_waits[it as usize].sample(it, &workers));
             peers(topology, context.me).for_each(|peer| context.send(peer, Admin::Inspect));
         }
-        self.prober.tick(topology, context).min(self.ask_at)
+        self.prober.tick(topology, context).min(self.review_at)
     }
 
     /// Takes an answer to a probe.
     pub fn hear_pong(&mut self, ping: u64, context: &mut Context) {
         self.prober.hear(ping, context);
-        if let Some(delay) = self.prober.delay() {
-            self.review(delay, context.now);
-        }
     }
 
     /// Takes what another gateway says of itself.
     pub fn hear_peer(&mut self, peer: NodeId, report: &Report, now: Time) {
         self.peers.remove(&peer);
-        if let Some(micros) = report.metric(DELAY_METRIC).filter(|_| report.ready) {
-            self.peers.insert(peer, (Duration::from_micros(micros), now));
+        let of_both = |name| Clients::BOTH.map(|clients| report.metric(&clients.metric(name)));
+        let figures = Figures {
+            delay: report.metric(DELAY_METRIC).map(Duration::from_micros),
+            waits: of_both("recent_wait_microseconds").map(|micros| micros.map(Duration::from_micros)),
+            penalties: of_both("penalty_percent").map(|percent| percent.unwrap_or(0) as f64 / 100.0),
+        };
+        if report.ready {
+            self.peers.insert(peer, (figures, now));
         }
     }
 
-    pub fn metrics(&self) -> impl Iterator<Item = (String, u64)> {
-        let delay = self.prober.delay().map(|delay| (DELAY_METRIC.to_owned(), delay.as_micros() as u64));
-        delay.into_iter().chain([("gateway_weight_percent".to_owned(), self.percent().into())])
+    pub fn metrics(&self) -> impl Iterator<Item = (String, u64)> + use<> {
+        let micros = |time: Option<Duration>| time.map(|time| time.as_micros() as u64);
+        let mut metrics = vec![
+            (DELAY_METRIC.to_owned(), micros(self.prober.delay().or(self.own.delay))),
+            ("gateway_weight_percent".to_owned(), Some(self.percent(Clients::Readers).into())),
+            ("gateway_writers_weight_percent".to_owned(), Some(self.percent(Clients::Writers).into())),
+        ];
+        for clients in Clients::BOTH {
+            let penalty = (self.own.penalties[clients as usize] * 100.0).round() as u64;
+            metrics.push((clients.metric("penalty_percent"), Some(penalty)));
+            metrics
+                .push((clients.metric("recent_wait_microseconds"), micros(self.own.waits[clients as usize])));
+        }
+        metrics.into_iter().filter_map(|(name, value)| Some((name, value?)))
     }
 
-    fn percent(&self) -> u8 {
-        ((1.0 - self.penalty) * 100.0).round() as u8
+    fn percent(&self, clients: Clients) -> u8 {
+        ((1.0 - self.withheld[clients as usize]) * 100.0).round() as u8
     }
 
-    fn review(&mut self, delay: Duration, now: Time) {
+    /// Compares the peers' answers with our own figures from the moment of asking.
+    fn review(&mut self, now: Time) {
         self.peers.retain(|_, (_, heard)| now - *heard < MEMORY);
-        let mut delays: Vec<_> = self.peers.values().map(|(delay, _)| *delay).chain([delay]).collect();
-        delays.sort_unstable();
-        let median = delays[(delays.len() - 1) / 2];
-        let tolerated = (median * 2).max(HARMLESS_DELAY);
-        let deserved = (2.0 * (delay.div_duration_f64(tolerated) - 1.0)).clamp(0.0, 1.0);
-        let penalty = deserved.max(self.penalty - (now - self.reviewed_at).div_duration_f64(RISE_TIME));
-        if penalty > 0.0 && self.penalty == 0.0 {
-            tracing::info!(
-                ?delay,
-                ?median,
-                "lowering the gateway's weight, since others are delayed far less"
-            );
-        } else if penalty == 0.0 && self.penalty > 0.0 {
-            tracing::info!(?delay, ?median, "the gateway has its full weight again");
+        let all: Vec<_> = self.peers.values().map(|(figures, _)| *figures).chain([self.own]).collect();
+        let delays = self.own.delay.zip(median(all.iter().map(|it| it.delay)));
+        let was_starved = self.penalties[Clients::Readers as usize].starvation > 0.0;
+        for clients in Clients::BOTH {
+            let (index, penalty) = (clients as usize, &mut self.penalties[clients as usize]);
+            let deserved = delays.map_or(0.0, |(delay, median)| {
+                let tolerated = median.mul_f64(clients.tolerated_delay()).max(HARMLESS_DELAY);
+                (2.0 * (delay.div_duration_f64(tolerated) - 1.0)).clamp(0.0, 1.0)
+            });
+            penalty.follow_probes(deserved, REVIEW_EVERY);
+            let waits = self.own.waits[index].zip(median(all.iter().map(|it| it.waits[index])));
+            let excess = waits.map_or(-MAX_EXCESS, |(wait, median)| {
+                wait.div_duration_f64(median.mul_f64(TOLERATED_WAIT).max(median + HARMLESS_DELAY)) - 1.0
+            });
+            penalty.follow_waits(excess, REVIEW_EVERY);
+
+            let wanted = penalty.starvation.max(penalty.load);
+            let by_all = wanted + self.peers.values().map(|(it, _)| it.penalties[index]).sum::<f64>();
+            let allowed = (MAX_WITHHELD * all.len() as f64).max(1.0);
+            self.own.penalties[index] = wanted;
+            self.withheld[index] = wanted * allowed / by_all.max(allowed);
         }
-        (self.penalty, self.reviewed_at) = (penalty, now);
+        match (was_starved, self.penalties[Clients::Readers as usize].starvation > 0.0, delays) {
+            (false, true, Some((delay, median))) => {
+                tracing::info!(
+                    ?delay,
+                    ?median,
+                    "lowering the gateway's weight, since others are delayed far less"
+                )
+            }
+            (true, false, _) => tracing::info!("the gateway has its full weight again"),
+            _ => {}
+        }
     }
+}
+
+fn median(times: impl Iterator<Item = Option<Duration>>) -> Option<Duration> {
+    let mut times: Vec<_> = times.flatten().collect();
+    times.sort_unstable();
+    times.get(times.len().checked_sub(1)? / 2).copied()
 }
 
 /// The gateways with which `me` compares itself.
 pub fn peers(topology: &Topology, me: NodeId) -> impl Iterator<Item = NodeId> + use<> {
     let mut peers: Vec<_> = topology.nodes_in(Role::Gateway).filter(|it| *it != me).collect();
     peers.sort_by_key(|peer| (*peer < me, *peer));
-    peers.into_iter().take(PEERS)
+    // They are spread over all, so that some are in the same pool, however the pools were drawn.
+    let stride = (peers.len() / PEERS).max(1);
+    peers.into_iter().step_by(stride).take(PEERS)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    fn among(peers_micros: &[u64]) -> Weight {
-        let mut weight = Weight::default();
-        for (peer, &micros) in (1..).zip(peers_micros) {
-            let metrics = vec![(DELAY_METRIC.to_owned(), micros)];
-            weight.hear_peer(NodeId(peer), &Report { ready: true, metrics, ..Report::default() }, Time::ZERO);
+    /// Gateways that all hear each other, behind a balancer that follows their weights a second late.
+    struct Fleet {
+        gateways: Vec<Weight>,
+        /// At each review, each gateway's weight for writers.
+        history: Vec<Vec<u8>>,
+    }
+
+    impl Fleet {
+        fn of(count: usize) -> Fleet {
+            Fleet {
+                gateways: (0..count).map(|_| Weight::default()).collect(),
+                history: vec![vec![100; count]; 3],
+            }
         }
-        weight
+
+        /// `figures` turns a gateway's index and share into its probes' delay and its requests' wait, in ms.
+        fn run(&mut self, reviews: usize, figures: impl Fn(usize, f64) -> (f64, f64)) -> &[u8] {
+            for _ in 0..reviews {
+                let now = Time::ZERO + REVIEW_EVERY * self.history.len() as u32;
+                let followed = &self.history[self.history.len() - 3];
+                let mean = followed.iter().copied().map(f64::from).sum::<f64>() / followed.len() as f64;
+                let mut reports = Vec::new();
+                for (index, gateway) in self.gateways.iter_mut().enumerate() {
+                    let (delay, wait) = figures(index, f64::from(followed[index]) / mean);
+                    let [delay, wait] = [delay, wait].map(|ms| Some(Duration::from_secs_f64(ms / 1e3)));
+                    (gateway.own.delay, gateway.own.waits) = (delay, [wait; 2]);
+                    reports.push(Report {
+                        ready: true,
+                        metrics: gateway.metrics().collect(),
+                        ..Report::default()
+                    });
+                }
+                for (index, gateway) in self.gateways.iter_mut().enumerate() {
+                    let others = reports.iter().enumerate().filter(|(other, _)| *other != index);
+                    others.for_each(|(other, report)| gateway.hear_peer(NodeId(other as u64), report, now));
+                    gateway.review(now);
+                }
+                self.history.push(self.gateways.iter().map(|it| it.percent(Clients::Writers)).collect());
+            }
+            self.history.last().unwrap()
+        }
     }
 
     #[test]
     fn a_gateway_loses_weight_only_if_others_are_much_calmer() {
-        for (own, peers, expected) in [
-            (900, &[50, 50, 50, 50][..], 100),
-            (2500, &[900, 900, 1000, 1100], 50),
-            (3000, &[900, 900, 1000, 1100], 0),
-            (3000, &[100], 0),
-            (3000, &[100, 2000, 2000, 4000], 100),
-            (3000, &[], 100),
+        for (delays, expected) in [
+            (&[0.9, 0.05, 0.05, 0.05, 0.05][..], [100, 100]),
+            (&[2.0, 0.9, 0.9, 1.0, 1.1], [100, 50]),
+            (&[2.5, 0.9, 0.9, 1.0, 1.1], [50, 0]),
+            (&[3.0, 0.9, 0.9, 1.0, 1.1], [0, 0]),
+            (&[3.0, 0.1], [0, 0]),
+            (&[3.0, 0.1, 2.0, 2.0, 4.0], [100, 100]),
+            (&[3.0], [100, 100]),
         ] {
-            let mut weight = among(peers);
-            weight.review(Duration::from_micros(own), Time::ZERO);
-            assert_eq!(weight.publish(), expected, "{own} among {peers:?}");
+            let mut fleet = Fleet::of(delays.len());
+            fleet.run(2, |index, _| (delays[index], 5.0));
+            assert_eq!(Clients::BOTH.map(|it| fleet.gateways[0].publish(it)), expected, "{delays:?}");
         }
     }
 
     #[test]
-    fn weight_returns_slowly_and_also_when_the_calm_peers_fall_silent() {
-        let mut weight = among(&[100, 100]);
-        let weights = [0, 2, 4, 12, 30].map(|second| {
-            weight.review(Duration::from_millis(5), Time::ZERO + Duration::from_secs(second));
-            weight.publish()
-        });
-        assert_eq!(weights, [0, 0, 10, 50, 100]);
+    fn weight_returns_as_quickly_as_the_starvation_was_short() {
+        for (starved_reviews, expected) in [(3, [100, 100, 100]), (60, [10, 50, 100])] {
+            let mut fleet = Fleet::of(3);
+            assert_eq!(fleet.run(starved_reviews, |index, _| ([5.0, 0.1, 0.1][index], 5.0)), [0, 100, 100]);
+            assert_eq!([4, 16, 20].map(|reviews| fleet.run(reviews, |_, _| (0.1, 5.0))[0]), expected);
+        }
+    }
+
+    #[test]
+    fn weight_returns_when_the_calm_peers_fall_silent() {
+        let mut fleet = Fleet::of(3);
+        assert_eq!(fleet.run(4, |index, _| ([5.0, 0.1, 0.1][index], 5.0))[0], 0);
+        (8..20).for_each(|review| fleet.gateways[0].review(Time::ZERO + REVIEW_EVERY * review));
+        assert_eq!(fleet.gateways[0].percent(Clients::Writers), 100);
+    }
+
+    #[test]
+    fn a_step_of_load_that_some_gateways_see_first_moves_hardly_anybody() {
+        let mut fleet = Fleet::of(9);
+        fleet.run(4, |_, _| (0.5, 3.0));
+        fleet.run(1, |index, _| if index < 3 { (3.0, 9.0) } else { (0.5, 3.0) });
+        assert_eq!(fleet.run(4, |_, _| (3.0, 9.0)), [100; 9]);
+        assert!(fleet.history.iter().flatten().all(|weight| *weight >= 90), "{:?}", fleet.history);
+    }
+
+    #[test]
+    fn a_slower_machine_settles_at_a_smaller_share() {
+        // A queue whose server is 60% busy at an equal share, or 85% on the slow machine.
+        let queue = |index, share: f64| (1.0, 3.0 / (1.0 - share * if index == 0 { 0.85 } else { 0.6 }));
+        let mut fleet = Fleet::of(9);
+        fleet.run(120, queue);
+        for weights in &fleet.history[30..] {
+            assert!((75..=79).contains(&weights[0]) && weights[1..] == [100; 8], "{weights:?}");
+        }
+    }
+
+    #[test]
+    fn many_starved_gateways_do_not_topple_the_rest() {
+        let mut fleet = Fleet::of(9);
+        let weights = fleet.run(6, |index, _| (if index < 4 { 9.0 } else { 1.0 }, 5.0));
+        assert_eq!(weights, [44, 44, 44, 44, 100, 100, 100, 100, 100]);
     }
 }

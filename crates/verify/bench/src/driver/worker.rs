@@ -17,8 +17,10 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tokio::sync::mpsc;
 
+use super::pool::Pool;
 use super::{Run, Task};
 use crate::arrivals::Arrivals;
+use crate::breakdown::Laps;
 use crate::plan::Scenario;
 use crate::record::Outcome;
 use crate::session::Session;
@@ -31,12 +33,6 @@ const TRIAL_BACKLOG_MAX: Duration = Duration::from_secs(3);
 const BACKOFF_MS_MAX: u64 = 64;
 /// A database that is wrong in many ways is reported for the first few.
 const PROBLEMS_MAX: usize = 8;
-
-/// Idle connections line up at the lock, which is fair. The first sleeps until the next arrival is due.
-struct Lane {
-    reads: bool,
-    arrivals: tokio::sync::Mutex<Arrivals>,
-}
 
 struct Worker<'a> {
     run: &'a Run,
@@ -87,66 +83,73 @@ async fn all(tasks: impl Iterator<Item = impl Future<Output = ()>>) {
 
 impl Worker<'_> {
     async fn open_loop(&self, sessions: &mut [Session<'_>], random: &mut SmallRng) {
-        let (mix, threads) = (self.run.plan.scenario.mix(), self.run.records.len());
-        let part = self.run.client.company.part;
-        let share = (
-            u64::from(part.index) * threads as u64 + self.thread as u64,
-            u64::from(part.count) * threads as u64,
-        );
+        let (mix, threads) = (self.run.plan.scenario.mix(), self.run.records.len() as u64);
         let drawn = if self.run.steering.is_some() { MAX_SHARE } else { 1.0 };
-        let lanes = [(false, mix.checkouts + mix.refunds), (true, mix.reads)].map(|(reads, weight)| {
-            let arrivals = Arrivals::new(&self.run.plan, weight * drawn, share, SmallRng::from_rng(random));
-            Lane { reads, arrivals: arrivals.into() }
-        });
-        let writers = if mix.reads > 0.0 { sessions.len() / 2 } else { sessions.len() };
-        let lane_of = |place| &lanes[usize::from(place >= writers)];
-        all(sessions.iter_mut().enumerate().map(|(place, session)| self.serve(lane_of(place), session)))
-            .await;
-        for lane in lanes.into_iter().filter(|_| !self.run.is_stopped()) {
-            let unserved = lane.arrivals.into_inner().filter(|arrival| self.is_ours(*arrival));
-            unserved.for_each(|arrival| self.turn_away(lane.reads, arrival));
+        let mut lanes = Vec::new();
+        for (reads, weight) in [(false, mix.checkouts + mix.refunds), (true, mix.reads)] {
+            if let Some(part) = self.run.client.part_for(reads).filter(|_| weight > 0.0) {
+                let share =
+                    (u64::from(part.index) * threads + self.thread as u64, u64::from(part.count) * threads);
+                lanes.push((
+                    reads,
+                    Arrivals::new(&self.run.plan, weight * drawn, share, SmallRng::from_rng(random)),
+                ));
+            }
         }
+        let sessions = sessions.chunks_mut(sessions.len().div_ceil(lanes.len()));
+        all(lanes.into_iter().zip(sessions).map(async |((reads, arrivals), sessions)| {
+            let pool = Pool::new(self.run.client.pool);
+            let serving = all(sessions.iter_mut().map(|session| self.serve(reads, &pool, session)));
+            tokio::join!(biased; self.dispatch(reads, arrivals, &pool), serving);
+        }))
+        .await;
     }
 
-    async fn serve(&self, lane: &Lane, session: &mut Session<'_>) {
-        while self.start.elapsed() < self.duration() + self.timeout && !self.run.is_stopped() {
+    /// Gives each fan of a lane to a connection, once he has arrived and one is idle.
+    async fn dispatch(&self, reads: bool, arrivals: Arrivals, pool: &Pool) {
+        let is_trial = self.run.plan.is_trial && TRIAL_BACKLOG_MAX <= self.timeout;
+        let longest_wait = if is_trial { TRIAL_BACKLOG_MAX } else { self.timeout };
+        'fans: for arrival in arrivals {
+            if self.start.elapsed() < arrival {
+                tokio::time::sleep_until((self.start + arrival).into()).await;
+            }
+            if !self.is_ours(reads, arrival) {
+                continue;
+            }
+            loop {
+                let has_given_up = self.start.elapsed() >= arrival + longest_wait;
+                if self.run.is_stopped() || (has_given_up && is_trial) {
+                    self.stop(arrival);
+                    break 'fans;
+                } else if has_given_up {
+                    break self.turn_away(reads, arrival);
+                } else if pool.hand_over(arrival) {
+                    break;
+                }
+                let deadline = self.start + arrival + longest_wait;
+                let _ = tokio::time::timeout_at(deadline.into(), pool.until_one_returns()).await;
+            }
+        }
+        pool.close();
+    }
+
+    async fn serve(&self, reads: bool, pool: &Pool, session: &mut Session<'_>) {
+        while pool.is_open() {
             if !session.tidy().await {
                 continue;
             }
-            let Some(arrival) = self.next_arrival(lane).await else { return };
+            let Some(arrival) = pool.next_fan().await else { return };
             match self.run.plan.scenario {
-                Scenario::Rush => self.fan(session, arrival).await,
-                _ if lane.reads => self.read(session, arrival).await,
+                Scenario::Rush => Box::pin(self.fan(session, arrival)).await,
+                _ if reads => self.read(session, arrival).await,
                 _ => self.write(session, arrival).await,
             }
         }
-        if let Some(arrival) = self.next_arrival(lane).await {
-            self.turn_away(lane.reads, arrival);
-        }
-    }
-
-    async fn next_arrival(&self, lane: &Lane) -> Option<Duration> {
-        for arrival in &mut *lane.arrivals.lock().await {
-            let waited = self.start.elapsed().checked_sub(arrival);
-            if self.run.is_stopped() || (self.run.plan.is_trial && waited > Some(TRIAL_BACKLOG_MAX)) {
-                self.stop(arrival);
-                return None;
-            }
-            if waited.is_none() {
-                tokio::time::sleep_until((self.start + arrival).into()).await;
-            }
-            match waited {
-                _ if !self.is_ours(arrival) => {}
-                Some(waited) if waited > self.timeout => self.turn_away(lane.reads, arrival),
-                _ => return Some(arrival),
-            }
-        }
-        None
     }
 
     /// Whether a fan who has arrived is this part's to serve, and not steered to another.
-    fn is_ours(&self, arrival: Duration) -> bool {
-        let chance = self.run.steering.as_ref().map(|steering| steering.chance(self.start + arrival));
+    fn is_ours(&self, reads: bool, arrival: Duration) -> bool {
+        let chance = self.run.steering.as_ref().map(|steering| steering.chance(reads, self.start + arrival));
         chance.is_none_or(|chance| self.traffic.borrow_mut().random.random_bool(chance))
     }
 
@@ -158,8 +161,7 @@ impl Worker<'_> {
             let now = self.start.elapsed();
             if self.run.plan.scenario == Scenario::BestAvailable {
                 let request = self.traffic.borrow_mut().best_available();
-                let answer = self.ask(session, request).await;
-                self.conclude(session, answer, Outcome::FailedWrite, now);
+                let answer = self.perform(session, request, Outcome::FailedWrite, now).await;
                 if answer == Some(Answer::Refused) {
                     return;
                 }
@@ -173,8 +175,7 @@ impl Worker<'_> {
 
     async fn read(&self, session: &mut Session<'_>, arrival: Duration) {
         let request = self.traffic.borrow_mut().read();
-        let answer = self.ask(session, request).await;
-        self.conclude(session, answer, Outcome::FailedRead, arrival);
+        self.perform(session, request, Outcome::FailedRead, arrival).await;
     }
 
     async fn write(&self, session: &mut Session<'_>, arrival: Duration) {
@@ -182,8 +183,20 @@ impl Worker<'_> {
             self.complain("the stock is exhausted: load afresh, with more events".into());
             return self.stop(arrival);
         };
-        let answer = self.ask(session, request).await;
-        self.conclude(session, answer, Outcome::FailedWrite, arrival);
+        self.perform(session, request, Outcome::FailedWrite, arrival).await;
+    }
+
+    async fn perform(
+        &self,
+        session: &mut Session<'_>,
+        request: Request,
+        failure: Outcome,
+        arrival: Duration,
+    ) -> Option<Answer> {
+        let mut laps = Laps::since(self.start + arrival);
+        let answer = self.ask(session, request, &mut laps).await;
+        self.conclude(session, answer, failure, arrival, &laps);
+        answer
     }
 
     /// Any wait for a connection is charged both to the fan's first read and to the checkout.
@@ -191,44 +204,47 @@ impl Worker<'_> {
         let (reads, tries) = self.traffic.borrow_mut().fan();
         let (queued, mut since) = (self.start.elapsed().saturating_sub(arrival), arrival);
         for request in reads {
-            let answer = self.ask(session, request).await;
-            since = self.conclude(session, answer, Outcome::FailedRead, since);
+            let mut laps = Laps::since(self.start + since);
+            let answer = self.ask(session, request, &mut laps).await;
+            since = self.conclude(session, answer, Outcome::FailedRead, since, &laps);
             if answer != Some(Answer::Seen) {
                 return;
             }
         }
-        let mut answer = Some(Answer::Refused);
+        let since = since.saturating_sub(queued);
+        let (mut answer, mut laps) = (Some(Answer::Refused), Laps::since(self.start + since));
         for request in tries {
             if answer == Some(Answer::Refused) {
-                answer = self.ask(session, request).await;
+                answer = self.ask(session, request, &mut laps).await;
             }
         }
-        self.conclude(session, answer, Outcome::FailedWrite, since.saturating_sub(queued));
+        self.conclude(session, answer, Outcome::FailedWrite, since, &laps);
     }
 
     /// `None` if the request timed out, ended in doubt, or failed for good.
-    async fn ask(&self, session: &mut Session<'_>, request: Request) -> Option<Answer> {
-        tokio::time::timeout(self.timeout, self.insist(session, request)).await.unwrap_or_else(|_| {
+    async fn ask(&self, session: &mut Session<'_>, request: Request, laps: &mut Laps) -> Option<Answer> {
+        tokio::time::timeout(self.timeout, self.insist(session, request, laps)).await.unwrap_or_else(|_| {
             session.hang_up();
             self.count_error("timeout");
             None
         })
     }
 
-    async fn insist(&self, session: &mut Session<'_>, request: Request) -> Option<Answer> {
+    async fn insist(&self, session: &mut Session<'_>, request: Request, laps: &mut Laps) -> Option<Answer> {
         // The first retry is immediate. Later ones wait a random time, with a limit that doubles.
         let mut backoff_ms = 0;
         loop {
-            let (error, in_doubt) = match async { request.send(session.connection().await?).await }.await {
-                Ok(answer) => return Some(answer),
-                Err(Failure::Aborted(error)) => (error, false),
-                Err(Failure::InDoubt(error)) => (error, true),
-                Err(Failure::Wrong(problem)) => {
-                    self.complain(problem);
-                    session.hang_up();
-                    return None;
-                }
-            };
+            let (error, in_doubt) =
+                match async { request.send(session.connection().await?, laps).await }.await {
+                    Ok(answer) => return Some(answer),
+                    Err(Failure::Aborted(error)) => (error, false),
+                    Err(Failure::InDoubt(error)) => (error, true),
+                    Err(Failure::Wrong(problem)) => {
+                        self.complain(problem);
+                        session.hang_up();
+                        return None;
+                    }
+                };
             self.count_error(error.code());
             Box::pin(session.recover(&error)).await;
             if in_doubt {
@@ -244,6 +260,7 @@ impl Worker<'_> {
                 tokio::time::sleep(Duration::from_millis(pause)).await;
             }
             backoff_ms = (2 * backoff_ms).clamp(1, BACKOFF_MS_MAX);
+            laps.start_again();
         }
     }
 
@@ -254,6 +271,7 @@ impl Worker<'_> {
         answer: Option<Answer>,
         failure: Outcome,
         since: Duration,
+        laps: &Laps,
     ) -> Duration {
         let now = self.start.elapsed();
         let mut latency = now.saturating_sub(since);
@@ -271,7 +289,9 @@ impl Worker<'_> {
                 failure
             }
         };
-        self.run.record(self.thread).note(outcome, session.gateway, since..now, latency);
+        let mut record = self.run.record(self.thread);
+        record.note(outcome, session.gateway, since..now, latency);
+        record.note_laps(outcome, since, laps);
         now
     }
 
