@@ -44,11 +44,11 @@ def keep(kind, text):
         results.write(text)
 
 
-def run(*arguments):
+def run(*arguments, binary=BINARY):
     """Runs the binary. What it prints is kept in the results too."""
     password = {"PGPASSWORD": Path(CREDENTIALS, "password").read_text().strip()} if CREDENTIALS else {}
     pipes = dict(stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
-    with subprocess.Popen([BINARY, *arguments], env=os.environ | password, **pipes) as process:
+    with subprocess.Popen([binary, *arguments], env=os.environ | password, **pipes) as process:
         remember(arguments[0], process.pid)
         with open(OUT / f"{NAME}.txt", "a", buffering=1) as transcript:
             print(f"$ {time.time():.0f}", *sys.argv[1:], file=transcript)

@@ -20,6 +20,7 @@ The leading host is the first that has a gateway. It prints the results, and the
   FLEET_HOST         this host's name in the plan (default: its host name)
   FLEET_CREDENTIALS  what `ledgerline certificates` made. Without it anyone can connect
   FLEET_RUN          more options for `ledgerline run`
+  FLEET_BENCH        another binary for the benchmark, to compare two releases under one load generator
   FLEET_TCP          if set, the benchmark calls its gateway by TCP and not by its Unix socket
   LEDGERLINE         the binary (default: target/release/ledgerline)
 """
@@ -87,7 +88,8 @@ def bench(command, *arguments):
     gateway = url(NAME) + ("" if os.environ.get("FLEET_TCP") else f"?host={DATA}")
     steer = lambda: "--steer=" + ",".join(f"{host}:{port('balancer')}" for host in gateways)
     options = [steer() if argument == "--steer" else argument for argument in arguments]
-    status = run("bench", command, *options, *selling, f"--part={gateways.index(NAME)}/{len(gateways)}", gateway)
+    options += [*selling, f"--part={gateways.index(NAME)}/{len(gateways)}"]
+    status = run("bench", command, *options, gateway, binary=os.environ.get("FLEET_BENCH") or BINARY)
     if summary.exists():
         keep("bench", json.dumps({"command": " ".join((command, *arguments))} | json.loads(summary.read_text())) + "\n")
         summary.unlink()

@@ -5,7 +5,7 @@ import argparse
 import csv
 import json
 import zlib
-from collections import defaultdict
+from collections import Counter, defaultdict
 from pathlib import Path
 from statistics import fmean as mean, median
 
@@ -13,6 +13,7 @@ P99_MS_MAX = 100
 # A fault is over once so many seconds in a row are within that.
 CALM_SECONDS = 3
 SHOWN = 4
+ROLES = ("gateway", "storage", "checker", "router", "journal", "sequencer")
 LATENCIES = ("commit", "refusal", "read")
 MEASURES = {"busy": "busy %", "steal": "steal %", "lateness": "lateness, us", "packets": "packets/s", "gap": "switch's gap, us"}
 
@@ -103,6 +104,45 @@ def usage(samples, window, commits_per_s):
     return {"roles": dict(sorted(roles.items(), key=lambda item: -item[1]["cores"])), "hosts": hosts, "waits": waits}
 
 
+def counts(samples, window):
+    """The rate of each counter of each role, over all hosts."""
+    totals = defaultdict(lambda: defaultdict(float))
+    for lines in samples.values():
+        seconds = [lines[at].get("counts", {}) for at in window if at in lines]
+        for role in {role for second in seconds for role in second}:
+            pages = [second[role] for second in seconds if role in second]
+            for name, rate in (item for page in pages for item in page.items()):
+                totals[role][name] += rate / len(pages)
+    return {role: {name: round(rate) for name, rate in sorted(rates.items())} for role, rates in totals.items()}
+
+
+def round_trip(samples, window):
+    """The mean parts of a lookup in ms. What is left of it is the work of the nodes, and their waits for a core or a turn."""
+
+    def wait_ms(role, stage):
+        hosts = [lines for lines in samples.values() if any(role in lines[at]["processes"] for at in window if at in lines)]
+        waits = [lines[at]["waits"].get(stage, [0, 0]) for lines in hosts for at in window if at in lines]
+        return sum(micros for _, micros in waits) / max(1, sum(count for count, _ in waits)) / 1000
+
+    parts = {
+        "beat": wait_ms("gateway", "switch/requests"),
+        "wire": wait_ms("storage", "switch/wire"),
+        "stream": wait_ms("storage", "stream"),
+        "gathering answers": wait_ms("storage", "switch/answers"),
+        "local gaps": wait_ms("storage", "switch/local_requests") + wait_ms("gateway", "switch/local_answers"),
+    }
+    return parts | {"nodes and hand-offs": wait_ms("gateway", "lookup") - sum(parts.values())}
+
+
+def layout(samples, window):
+    """How many hosts there were of each kind."""
+    kinds = Counter()
+    for line in filter(None, (next((lines[at] for at in window if at in lines), None) for lines in samples.values())):
+        roles = [f"{len(line['processes'][role])} {role}" for role in ROLES if role in line["processes"]]
+        kinds[f"{line['cores']} cores: {', '.join(roles)}"] += 1
+    return dict(kinds)
+
+
 def describe(run, figures, used, faults, pauses):
     hosts, commits = used["hosts"], figures["commits_per_s"]
     latencies = ", ".join(f"{kind} {p99(figures, kind):.1f}" for kind in LATENCIES if p99(figures, kind))
@@ -122,8 +162,12 @@ def describe(run, figures, used, faults, pauses):
             yield f"{label}: median {median(host[name] for host in hosts.values()):.0f}; {worst}"
     if used["echo_ms"]:
         yield "a bare echo: p50 {p50:.1f} ms, p99 {p99:.1f} ms".format(**used["echo_ms"])
-    for stage, it in used["waits"].items():
-        yield f"wait for {stage:10}{it['per_s']:9.0f}/s {it['mean_ms']:6.2f} ms; at worst {it['worst_ms']:.2f} ms on {it['host']}"
+    for stage, it in sorted(used["waits"].items(), key=lambda item: ("/" in item[0], item[0])):
+        yield f"wait for {stage:22}{it['per_s']:9.0f}/s {it['mean_ms']:6.2f} ms; at worst {it['worst_ms']:.2f} ms on {it['host']}"
+    yield "a lookup, in ms: " + ", ".join(f"{part} {ms:.2f}" for part, ms in used["lookup_ms"].items())
+    for kind, means in sorted(run.get("breakdown", {}).items()) if start_of(figures) == start_of(run) else []:
+        stages = ", ".join(f"{stage} {means[f'{stage}_ms']}" for stage in ("queue", "begin", "first", "middle", "end", "retries"))
+        yield f"{kind}, in ms: {stages}; {means['contested_percent']:.0f}% contested"
     if pauses and "journal" in used["roles"]:
         share = sum(pauses) / 1000 / figures["seconds"] / used["roles"]["journal"]["processes"]
         yield f"journal replicas were paused {len(pauses)} times, for {share:.2%} of their time"
@@ -208,6 +252,7 @@ def main():
     first, last = start_of(figures), start_of(figures) + figures["seconds"]
     window = range(int(first) + 1, int(last))
     used = usage(samples, window, figures["commits_per_s"]) | {"echo_ms": echo_ms(options.directories, window)}
+    used |= {"lookup_ms": round_trip(samples, window), "layout": layout(samples, window), "counts": counts(samples, window)}
 
     events = [event for events in read(options.directories, "events").values() for event in events]
     events += [{"at": float(at), "event": what} for at, what in options.fault]
@@ -227,7 +272,7 @@ def main():
             table.writerows(rows)
         summary = {name: value for name, value in run.items() if name not in ("timeline", "longest_gap_by_gateway")}
         summary = {"commit": options.commit, "report": lines, **summary, "faults": faults, "roles": used["roles"]}
-        summary["echo_ms"] = used["echo_ms"]
+        summary |= {name: used[name] for name in ("echo_ms", "lookup_ms", "layout", "counts")}
         Path(f"{options.out}.json").write_text(json.dumps(summary, indent=1) + "\n")
         marks = [(fault["at"] - run["began"], fault["event"]) for fault in faults]
         draw(rows, marks, run["command"], f"{options.out}.svg")

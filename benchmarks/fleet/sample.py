@@ -1,8 +1,9 @@
 """Adds a line to this host's results each second: what the machine did in it, and what each process did.
 
-Processor time is in hundredths of a core. A line takes a few hundred bytes at most, compressed.
+Processor time is in hundredths of a core. A line takes under a kilobyte, compressed.
 """
 
+import contextlib
 import gzip
 import json
 import os
@@ -18,10 +19,13 @@ PAGE_INTERVAL_S = 4
 GAUGES = {
     "machine_lateness_microseconds": "lateness",
     "gateway_weight_percent": "weight",
+    "gateway_writers_weight_percent": "writers_weight",
     "gateway_probe_delay_microseconds": "delay",
 }
 # Kept as running totals, so that any two lines give the latencies between them.
 HISTOGRAMS = {"gateway_read_microseconds_bucket": "reads", "gateway_commit_microseconds_bucket": "commits"}
+# Every other counter is kept as a rate, summed over the host's processes of each role.
+UNCOUNTED = ("gateway_wait_", "gateway_statement_", "gateway_row_", "process_", "placement_copy_")
 
 
 def machine():
@@ -31,6 +35,35 @@ def machine():
     packets = max((int(device[2]) + int(device[10]) for device in devices if device[0] != "lo"), default=0)
     busy = user + nice + system + irq + softirq
     return {"busy": busy * PERCENT_PER_TICK, "steal": steal * PERCENT_PER_TICK, "packets": packets}
+
+
+def run_queue(pid, role):
+    """Microseconds for which a process was ready to run and had no core, and how often it got one."""
+    micros = turns = 0
+    # The other roles serve requests on their first thread.
+    for path in Path(f"/proc/{pid}").glob("task/*/schedstat" if role in ("gateway", "bench") else "schedstat"):
+        with contextlib.suppress(OSError):
+            _, waited_ns, count = map(int, path.read_text().split())
+            micros, turns = micros + waited_ns // 1000, turns + count
+    return turns, micros
+
+
+def switches(known=set()):
+    """The process id of the switch, which is looked for only when the last has ended."""
+    if not any(map(stat, known)):
+        supervisors = [[str(pid)] for pid in started("supervisor")]
+        known.clear()
+        known.update(int(pid) for pid in os.listdir("/proc") if pid.isdigit() and stat(pid)[1:2] in supervisors and is_switch(pid))
+    return known
+
+
+def is_switch(pid):
+    with contextlib.suppress(OSError):
+        return "switch" in Path(f"/proc/{pid}/cmdline").read_text().split("\0")
+
+
+def add_waits(line, stage, rates):
+    line["waits"][stage] = [total + rate for total, rate in zip(line["waits"].get(stage, [0, 0]), rates)]
 
 
 class Rates:
@@ -47,17 +80,20 @@ class Rates:
 
 
 def sample(metrics, rates):
-    line = {"at": int(time.time()) - 1, "cores": os.cpu_count(), "processes": {}, "messages": {}, "waits": {}}
+    line = {"at": int(time.time()) - 1, "cores": os.cpu_count(), "processes": {}, "messages": {}, "waits": {}, "counts": {}}
     line |= {name: rates.of(name, count) for name, count in machine().items()}
     others = {pid: name for name in ("supervisor", "bench", "faults", "sampler") for pid in started(name)}
-    for pid, role in (nodes() | others).items():
+    for pid, role in (nodes() | others | dict.fromkeys(switches(), "switch")).items():
         if fields := stat(pid):
             cpu = rates.of(pid, (int(fields[11]) + int(fields[12])) * PERCENT_PER_TICK)
             line["processes"].setdefault(role, []).append([cpu, int(fields[21]) * PAGE_BYTES >> 20])
+            if role not in ("supervisor", "sampler", "faults"):
+                add_waits(line, f"core/{role}", [rates.of((pid, unit), it) for unit, it in enumerate(run_queue(pid, role))])
     switch = metrics.read(metrics.switch)
     if switch:
-        cpu = rates.of("switch", switch["switch_process_cpu_microseconds_total", ""] / 10_000)
-        line["processes"]["switch"] = [[cpu, switch["switch_process_resident_bytes", ""] >> 20]]
+        for stage in (stage for name, stage in switch if name == "switch_waits_total"):
+            keys = [("switch_waits_total", stage), ("switch_wait_microseconds_total", stage)]
+            add_waits(line, f"switch/{stage}", [rates.of(key, switch[key]) for key in keys])
         line["gap"] = switch["switch_gap_microseconds", ""]
     for port, role in metrics.roles.items():
         page = metrics.read(port) if role == "gateway" or line["at"] % PAGE_INTERVAL_S == 0 else {}
@@ -71,6 +107,11 @@ def sample(metrics, rates):
             elif name == "gateway_waits_total":
                 keys = [(name, stage), ("gateway_wait_microseconds_total", stage)]
                 line["waits"][stage] = [rates.of(key, page[key]) for key in keys]
+            elif name == "storage_read_wait_microseconds_total":
+                add_waits(line, "stream", [rates.of((port, "stream", it), page[it, ""]) for it in ("storage_reads_total", name)])
+            elif name.endswith("_total") and not name.startswith(UNCOUNTED) and (rate := rates.of((port, name), page[name, stage])):
+                counts = line["counts"].setdefault(role, {})
+                counts[name] = counts.get(name, 0) + rate
     return line
 
 

@@ -608,6 +608,7 @@ impl<E: Engine> Node for Storage<E> {
             ("storage_flushes_total", self.flusher.flushes),
             ("storage_reads_total", counters.reads),
             ("storage_reads_waited_total", counters.waited),
+            ("storage_read_wait_microseconds_total", counters.waited_micros),
             ("storage_reads_sent_elsewhere_total", counters.elsewhere),
             ("storage_reads_ahead_total", counters.ahead),
             ("storage_reads_too_old_total", counters.too_old),

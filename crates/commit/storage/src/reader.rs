@@ -113,6 +113,9 @@ struct Waiting {
 pub struct Counters {
     pub reads: u64,
     pub waited: u64,
+    /// For how long all those have waited, up to `waits_summed_at`.
+    pub waited_micros: u64,
+    waits_summed_at: Time,
     pub ahead: u64,
     pub elsewhere: u64,
     pub too_old: u64,
@@ -192,6 +195,8 @@ impl Reader {
     ) -> Result<Time> {
         let now = context.now;
         while self.huge_answers.pop_front_if(|(sent, _)| now - *sent >= HUGE_ANSWER_TRAVELS).is_some() {}
+        let elapsed = now - std::mem::replace(&mut self.counters.waits_summed_at, now);
+        self.counters.waited_micros += self.waiting_count as u64 * elapsed.as_micros() as u64;
         let mut due = std::mem::take(&mut self.arrived);
         let foreseen = ahead.map_or(store.applied(), |ahead| ahead.through);
         let is_early = |(asker, subject): &mut (Asker, _)| {

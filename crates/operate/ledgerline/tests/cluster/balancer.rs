@@ -15,12 +15,12 @@ fn checks_address(fleet: &Fleet, number: u8) -> String {
 }
 
 /// Starts HAProxy at the address of a fourth machine.
-fn start_haproxy(fleet: &Fleet) -> Process {
-    let shipped = include_str!("../../../../../deploy/haproxy.cfg");
+fn start_haproxy(fleet: &Fleet, shipped: &str) -> Process {
     let named =
         (1..=3).fold(shipped.to_owned(), |text, n| text.replace(&format!("db{n}:"), &(fleet.host(n) + ":")));
     let config = named
         .replace("bind :", &format!("bind {}:", fleet.host(4)))
+        .replace(":5433\n", &format!(":{}\n", fleet.port - 1))
         .replace(":5432", &format!(":{}", fleet.port))
         .replace("port 8433", &format!("port {}", fleet.port - 1))
         .replace("maxconn 8000", "maxconn 200");
@@ -80,7 +80,7 @@ fn starve(pid: Value) -> std::sync::mpsc::Sender<()> {
 #[test]
 fn a_pool_behind_haproxy_leaves_a_starved_gateway_and_comes_back() {
     let (fleet, _machines) = Fleet::start();
-    let _haproxy = start_haproxy(&fleet);
+    let _haproxy = start_haproxy(&fleet, include_str!("../../../../../deploy/haproxy.cfg"));
     let status: Value = serde_json::from_str(&fleet.command("status --json", 1).succeeds()).unwrap();
     let victim = status["processes"].as_array().unwrap().iter().find(|it| it["role"] == "gateway").unwrap();
     let (node, balanced) = (victim["node"].as_i64().unwrap(), fleet.url(4).parse().unwrap());
@@ -91,6 +91,26 @@ fn a_pool_behind_haproxy_leaves_a_starved_gateway_and_comes_back() {
         use_until(&mut pool, &balanced, |gateways| !gateways.contains(&node)).await;
         drop(starvation);
         use_until(&mut pool, &balanced, |gateways| gateways.contains(&node)).await;
+    });
+}
+
+#[test]
+fn writers_and_readers_keep_to_their_pools_and_writers_leave_a_starved_gateway() {
+    let (fleet, _machines) = Fleet::start();
+    let _haproxy = start_haproxy(&fleet, include_str!("../../../../../deploy/haproxy-two-pools.cfg"));
+    let status: Value = serde_json::from_str(&fleet.command("status --json", 1).succeeds()).unwrap();
+    let mut gateways = status["processes"].as_array().unwrap().iter().filter(|it| it["role"] == "gateway");
+    let gateways: [_; 3] = std::array::from_fn(|_| gateways.next().unwrap());
+    let [victim, other, browsing] = gateways.map(|gateway| gateway["node"].as_i64().unwrap());
+    let for_writers = fleet.url(4);
+    let for_readers = for_writers.replace(&format!(":{}", fleet.port), &format!(":{}", fleet.port - 1));
+    let [for_writers, for_readers] = [for_writers, for_readers].map(|url| url.parse().unwrap());
+    let [mut writers, mut readers] = [(); 2].map(|()| Vec::from_iter((0..20).map(|_| None)));
+    runtime::block_on(async {
+        use_until(&mut readers, &for_readers, |gateways| gateways == [browsing; 20]).await;
+        use_until(&mut writers, &for_writers, |it| it.contains(&victim) && !it.contains(&browsing)).await;
+        let _starvation = starve(gateways[0]["pid"].clone());
+        use_until(&mut writers, &for_writers, |gateways| gateways == [other; 20]).await;
     });
 }
 
@@ -133,11 +153,24 @@ fn only_sessions_with_nothing_to_lose_are_shed() {
 
 #[test]
 fn a_steered_sale_says_so_and_is_audited() {
+    sell_in_two_steered_parts("");
+}
+
+#[test]
+fn two_pools_serve_all_the_fans() {
+    let summary = sell_in_two_steered_parts("--buyers 1 --pool lifo");
+    let seconds = summary["timeline"].as_array().unwrap();
+    let reads: f64 = seconds.iter().map(|second| second["reads_per_s"].as_f64().unwrap()).sum();
+    assert!((300.0..500.0).contains(&reads), "{summary}");
+    assert!(summary["breakdown"]["commit_p50"]["end_ms"].as_f64() > Some(0.0), "{summary}");
+}
+
+fn sell_in_two_steered_parts(options: &str) -> Value {
     let (fleet, _machines) = Fleet::start();
     ledgerline(&format!("bench load --accounts 1000 --events 2 {}", fleet.url(1))).succeeds();
     let steer = [1, 2].map(|number| checks_address(&fleet, number)).join(",");
     let sale = format!(
-        "bench peak --rate 40 --seconds 1 --warm-up 0 --connections 8 --json --patience 180 --steer {steer}"
+        "bench peak --rate 40 --seconds 1 --warm-up 0 --connections 8 --json --patience 180 --steer {steer} {options}"
     );
     let parts = [1, 2].map(|number| {
         let mut part = ledgerline(&format!("{sale} --part {}/2 {}", number - 1, fleet.url(number)));
@@ -147,4 +180,5 @@ fn a_steered_sale_says_so_and_is_audited() {
     let summary: Value = serde_json::from_str(&summary).unwrap();
     assert_eq!((&summary["steered"], &summary["acknowledged_and_lost"]), (&true.into(), &0.into()));
     assert!(summary["acknowledged_and_found"].as_u64() > Some(0), "{summary}");
+    summary
 }

@@ -35,9 +35,9 @@ const MAX_RISE_TIME: Duration = Duration::from_secs(20);
 const TOLERATED_WAIT: f64 = 1.15;
 /// The weight that is lost in a second, for each unit by which waits exceed that. Clients follow a weight about a second
 /// later, so much more than this would overshoot.
-const LOAD_GAIN: f64 = 0.5;
+const LOAD_GAIN: f64 = 0.15;
 /// One odd sample, as when a sale begins, moves the weight no faster than this excess would.
-const MAX_EXCESS: f64 = 0.3;
+const MAX_EXCESS: f64 = 0.5;
 /// Its clients may simply ask for more, or be further from the data, so load alone never takes more than this.
 const MAX_LOAD_PENALTY: f64 = 0.5;
 const MAX_WITHHELD: f64 = 0.25;
