@@ -203,6 +203,8 @@ pub struct Summary {
     scenario: Scenario,
     parts: usize,
     steered: bool,
+    /// That of the fans' connections.
+    role: String,
     seed: u64,
     started_at_ms: u64,
     /// The last round that was no trial. Failing that, the fastest that passed, or else the first.
@@ -228,7 +230,7 @@ pub struct Summary {
 
 impl Summary {
     /// `closing` has what was found out after the `rounds`.
-    pub fn of(rounds: &[Round], closing: Record) -> Summary {
+    pub fn of(rounds: &[Round], closing: Record, role: &str) -> Summary {
         let passed = rounds.iter().filter(|round| round.verdict().passed);
         let Round { record, figures, slowest } = (rounds.iter().rfind(|round| round.verdict().is_hold))
             .or(passed.max_by_key(|round| round.verdict().rate as u64))
@@ -257,6 +259,7 @@ impl Summary {
             scenario: plan.scenario,
             parts: record.parts.len(),
             steered: record.is_steered,
+            role: role.to_owned(),
             seed: record.seed,
             started_at_ms: record.started_at_ms,
             figures: figures.clone(),

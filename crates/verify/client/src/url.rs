@@ -12,7 +12,7 @@ use std::str::FromStr;
 pub struct Url {
     pub host: String,
     pub port: u16,
-    pub(crate) user: String,
+    pub user: String,
     pub(crate) password: Option<String>,
     pub(crate) database: String,
     /// If the URL says.
