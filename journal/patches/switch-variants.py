@@ -19,7 +19,7 @@ for variant in range(variants):
     seconds = [it for it in run["timeline"] if first <= start_of(it) <= last and 0.3 <= start_of(it) % (3 * variants) - 3 * variant <= 2.1]
     window = [at for at in range(int(first) + 1, int(last)) if at // 3 % variants == variant and at % 3]
     used = usage(samples, window, run["commits_per_s"])
-    row = {"variant": variant, "seconds": len(seconds)}
+    row: dict[str, float] = {"variant": variant, "seconds": len(seconds)}
     row |= {f"{kind}_{rank}": median(it[f"{kind}_ms"][rank] for it in seconds) for kind in ("commit", "read") for rank in ("p50", "p99")}
     row |= {stage: used["waits"][stage]["mean_ms"] for stage in ("snapshot", "claim", "receipt", "lookup", "switch/paced")}
     row |= round_trip(samples, window) | {"echo": echo_ms(directories, window)["p50"]}
