@@ -48,6 +48,8 @@ A page tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITEC
 - [A short run queue](a-short-run-queue.md): one limiter, and why commits fell during a surge
 - [A few base times](a-few-base-times.md): fewer tuned constants, how they are counted, and the mechanisms that went
 - [Losing a machine](losing-a-machine.md): five waits that ran one after the other
+- [Losing a zone](losing-a-zone.md): stand-ins that go home, ranges that wait, and a second fault
+- [Slow is worse than dead](slow-is-worse-than-dead.md): a stalling gateway, a vanished client and a slow disk
 - [One way around a slow peer](one-way-around-a-slow-peer.md): one selector, credit, token bucket and back-off, and a count of what is left
 - [Levelling off](levelling-off.md): why memory and disk kept growing, and what still does
 - [Cut links](cut-links.md): going around by way of a third machine

@@ -42,6 +42,22 @@ groups:
         annotations:
           summary: "A {{ $labels.role }} group has lacked a replica for ten minutes."
           runbook: docs/runbook.md#replace-a-machine
+      - alert: LedgerlineSinglePoint
+        expr: >-
+          min by (job) (ledgerline_cluster_single_points) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The loss of one machine or zone would stop {{ $labels.job }}. `ledgerline status` names it."
+          runbook: docs/runbook.md#lose-a-zone
+      - alert: LedgerlineSlowDisk
+        expr: >-
+          min by (job) (ledgerline_cluster_slow_disks) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "A log of {{ $labels.job }} is on a slow disk, and there is no machine to move it to."
+          runbook: docs/runbook.md#replace-a-machine
       - alert: LedgerlineLaggard
         expr: >-
           min by (job, node, role, machine) (ledgerline_lag_milliseconds) > 2000

@@ -44,9 +44,9 @@ taken running or stopped, and some were started late.
 | All machines with data went back, and those of gateways, routers and checkers did not. The cluster was healthy, `verify` passed, and no write committed | Their topology files had a version that the sequencer used again. A later difference would also have been applied to the wrong topology | Fixed. A topology names its timeline, and each supervisor shows the one from its disk. `a_machine_with_a_topology_of_a_lost_history_is_named.py` |
 | A machine learned a topology of the lost history from a peer, and deleted stores that the images needed | A supervisor believed the highest version that it heard of | Fixed. It deletes only once the leader has confirmed the topology. `a_topology_of_a_lost_history_erases_no_store.py` |
 | Later journals had their lost entries committed after a cold start, with no alarm | A generation is an epoch, so two starts from one image can draw the same: 3 of 10 did once, and under load it took 22 starts. The totals agreed in that run, but nothing kept the entries' order | Covered by the first fix, since a journal's machine has the lost topology. When the generation was repeated again, the cluster stopped. It has no test, as that needs minutes of luck |
-| Two of three machines go back to before their last start. All three stay *rejoining*, as on e0bd83f0 | Two speak for nobody, and the third waits for them | Open. `two_old_images_beside_a_whole_machine_recover_or_say_why_not.py` |
-| All of a range's storage is older than the journals' start. It stays *catching up* | Nobody notices that all three have the same gap | Open. `storage_that_is_older_than_the_journals_start_says_so.py` |
-| After the three faults, the dead machine returns. The alarm is right, but its sequencer stops by an assertion in `History::push` | Raft takes its log for the leader's | Left, since it must stop anyway |
+| Two of three machines go back to before their last start. All three stay *rejoining*, as on e0bd83f0 | Two speak for nobody, and the third waits for them | [`status` says so](two-stops-that-status-did-not-explain.md). `two_old_images_beside_a_whole_machine_recover_or_say_why_not.py` |
+| All of a range's storage is older than the journals' start. It stays *catching up* | Nobody notices that all three have the same gap | Likewise. `storage_that_is_older_than_the_journals_start_says_so.py` |
+| After the three faults, the dead machine returns. The alarm is right, but its sequencer stops by an assertion in `History::push` | Raft takes its log for the leader's | [Fixed](a-returning-sequencer-panicked.md) |
 
 The simulator has no supervisor, so the two fixes have no mutant. A supervisor that stops between a node's leaving and the leader's answer leaves that node's directory behind.
 

@@ -2,7 +2,6 @@
 
 Each store skips to the present, and waits for a peer to fill the gap. Nobody notices that all three have the same one.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 import time
 

@@ -3,7 +3,6 @@
 `force-rejoin` refuses the two, and does not help the third. e0bd83f0 does the same. Images that were taken since the last start do catch up.
 The two know that their disks are old, so they speak for nobody, and the third cannot tell that its own is not.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 from _images import cut_power, put_back, start, take_images
 from _machines import THREE, answer_at, fleet

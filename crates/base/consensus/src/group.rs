@@ -12,6 +12,7 @@ mod membership;
 mod peer;
 mod recovery;
 mod rollback_counter;
+mod sync_timer;
 mod tally;
 
 pub use incarnation::{PUT_BACK, REPLACED, SUPERSEDED};
@@ -57,6 +58,7 @@ pub struct Group {
     /// Since when something has waited for the disk, with no sync finishing.
     syncing_since: Option<Time>,
     disk_hangs: bool,
+    sync_timer: sync_timer::SyncTimer,
     /// The latest incarnation that our peers know of this replica.
     successor: Incarnation,
     rollback_counter: rollback_counter::RollbackCounter,
@@ -114,6 +116,7 @@ impl Group {
             rejoined_at: 0,
             syncing_since: None,
             disk_hangs: false,
+            sync_timer: Default::default(),
             successor: Incarnation::default(),
             rollback_counter: Default::default(),
             timers: Default::default(),
@@ -359,7 +362,9 @@ impl Group {
             self.run_timers(context);
             self.send_raft_messages(context);
         }
-        self.counters.syncs += u64::from(self.raft.mut_store().submit(&context.waker));
+        let has_begun_sync = self.raft.mut_store().submit(&context.waker);
+        self.counters.syncs += u64::from(has_begun_sync);
+        self.sync_timer.observe(has_begun_sync, self.log().unsynced_bytes() > 0, context.now);
         self.recovery.as_ref().map_or(self.timers.next, |recovery| recovery.ask_at)
     }
 
@@ -537,7 +542,9 @@ impl Group {
             ("raft_voters", self.voters().len() as u64),
             ("raft_recovering", self.recovery.is_some().into()),
             ("raft_forgotten", self.has_forgotten().into()),
+            ("raft_awaiting_peers_seconds", self.recovery.as_ref().map_or(0, |it| it.awaited.as_secs())),
             (Report::DISK_HANGS, self.disk_hangs.into()),
+            (Report::SYNC_TIME, self.sync_timer.mean().as_micros() as u64),
             ("raft_last_index", self.last().index),
             ("raft_syncs_total", self.counters.syncs),
             ("raft_written_bytes_total", self.log().written()),

@@ -1,6 +1,6 @@
 //! The shape of every role: a state machine that real sockets and the simulator drive alike.
 
-use crate::{Epoch, Message, NodeId, Topology, timing};
+use crate::{Epoch, Message, NodeId, RangeId, Topology, timing};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use serde::{Deserialize, Serialize};
@@ -139,6 +139,10 @@ impl Report {
     pub const LATENESS: &str = "machine_lateness_microseconds";
     /// The metric that is 1 while a replica's disk does not finish a sync.
     pub const DISK_HANGS: &str = "raft_disk_hangs";
+    /// The metric that says how long a replica's syncs have lately taken, on average.
+    pub const SYNC_TIME: &str = "raft_sync_microseconds";
+    /// The metric that says how often the process has lately stood still for longer than [`timing::STALL`].
+    pub const STALLS: &str = "process_recent_stalls";
     /// The metric that says how many of a node's processes in a row have ended unasked, each before it had settled.
     pub const CRASHES: &str = "process_recent_crashes";
     /// The metric that says which [version](crate::ClusterVersion) the cluster has, as far as the process knows.
@@ -153,6 +157,19 @@ impl Report {
     pub const MOST_CRASHES: u32 = 8;
     /// A machine that is this late is *starved*: its host has too little processor time for it.
     pub const STARVED: Duration = Duration::from_micros(400);
+
+    /// The metric by which a storage node says that it needs the first keys of `range` from a peer.
+    pub fn missing_range(range: RangeId) -> String {
+        format!("storage_range_missing{{range=\"{}\"}}", range.0)
+    }
+
+    /// Whether a replica with this [`Self::SYNC_TIME`] has a slow disk, given those of its peers. They hide it only
+    /// until one of them fails.
+    pub fn is_disk_slow(micros: u64, of_peers: impl IntoIterator<Item = u64>) -> bool {
+        const CONTRAST: u64 = 10;
+        Duration::from_micros(micros) >= timing::HEARTBEAT
+            && of_peers.into_iter().max().is_some_and(|slowest| micros / CONTRAST >= slowest)
+    }
 
     /// The value of the metric with this name.
     pub fn metric(&self, name: &str) -> Option<u64> {

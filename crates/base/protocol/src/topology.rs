@@ -69,6 +69,10 @@ pub struct Topology {
     pub slots: BTreeMap<String, Slot>,
     /// The highest ids of all earlier versions, so that none is used again.
     pub spent: (NodeId, JournalId),
+    /// Each node that stands in for a dead one of another zone, and its *relief*: a node without work in that zone,
+    /// which takes over once it runs.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub stand_ins: BTreeMap<NodeId, NodeId>,
     #[serde(skip)]
     pub lineage: Lineage,
 }
@@ -234,6 +238,7 @@ impl Topology {
             maintenance: BTreeMap::new(),
             slots: BTreeMap::new(),
             spent: Default::default(),
+            stand_ins: BTreeMap::new(),
             lineage: Lineage::default(),
         }
     }
@@ -313,6 +318,15 @@ impl Topology {
         let rank =
             |spec: &NodeSpec| (spec.draining, spec.role != Role::Checker, spec.role != Role::Sequencer);
         here.min_by_key(|(_, spec)| rank(spec)).map(|(id, _)| *id)
+    }
+
+    /// Whether `node` waits to take over from one of the [stand-ins](Self::stand_ins).
+    pub fn is_relief(&self, node: NodeId) -> bool {
+        self.stand_ins.values().any(|relief| *relief == node)
+    }
+
+    pub fn zone_of(&self, node: NodeId) -> Option<&str> {
+        self.nodes.get(&node)?.zone.as_deref()
     }
 
     pub fn nodes_in(&self, role: Role) -> impl Iterator<Item = NodeId> {

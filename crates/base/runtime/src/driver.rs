@@ -169,6 +169,7 @@ impl<N: Node> Driver<N> {
         self.network.driver.set(None);
         self.network.tasks.run_ready(task);
         self.context.now = Time::ZERO + self.started.elapsed();
+        crate::stalls::note(self.context.now - self.due);
         // After a stall, what arrived during it is read before any peer is judged silent.
         if self.context.now - std::mem::replace(&mut self.due, Time::NEVER) > STALL_TIME {
             self.recovered = self.context.now + RECOVERY_TIME;
@@ -358,6 +359,7 @@ fn report(node: &impl Node, of_visitor: &SharedMetrics) -> Report {
     let mut report = node.report();
     report.metrics.extend_from_slice(&of_visitor.lock().expect("a panic ends the process"));
     report.metrics.extend(metrics::of_process());
+    report.metrics.push((Report::STALLS.to_owned(), crate::stalls::count()));
     report
         .metrics
         .push((Report::CLUSTER_VERSION.to_owned(), node.topology().cluster_version.format().into()));

@@ -26,9 +26,11 @@ mod pace;
 mod protocols;
 mod security;
 pub mod silence;
+mod stalls;
 mod switch;
 mod tasks;
 mod transport;
+mod vanished;
 
 pub use access::{Access, Loopback, Route, direct_peers};
 pub use call::Call;
@@ -41,6 +43,7 @@ pub use protocols::NoCommonProtocol;
 pub use security::{Security, tls_for_clients};
 pub use switch::{Switch, SwitchAddress};
 pub use transport::Transport;
+pub use vanished::hang_up_if_vanished;
 
 use protocol::timing;
 use std::time::Instant;

@@ -576,6 +576,7 @@ impl Node for Checker {
             ("checker_grants_total", self.grants),
             ("checker_refusals_total", self.refusals),
             ("checker_claims_waited_total", self.lock_table.waits),
+            ("checker_waiters_passed_total", self.lock_table.slow_gateways.passes),
             ("checker_sequence_draws_total", self.sequences.draws),
             ("checker_seats", self.ranges.len() as u64),
             ("checker_intents", self.intents.len() as u64),

@@ -1,11 +1,12 @@
 //! Fair queues for contested rows.
 //!
 //! A queue entry is granted when no conflicting entry is ahead of it and no pending attempt could still change the row.
-//! Entries are queued in the order of arrival, with three exceptions: see [`Queue::overtake`],
-//! [`Queue::put_hints_last`] and [`Queue::advance_sharer`]. A queue entry goes when its gateway gives it back, or else as
+//! Entries are queued in the order of arrival, with four exceptions: see [`Queue::overtake`],
+//! [`Queue::put_hints_last`], [`Queue::advance_sharer`] and [`slow_gateways`]. A queue entry goes when its gateway gives it back, or else as
 //! [`lease_id`] says.
 
 mod lease_id;
+mod slow_gateways;
 pub mod tables;
 
 use crate::history::History;
@@ -65,6 +66,7 @@ pub struct LockTable {
     /// How many queue entries those had at the last sweep who have very many.
     pub entries_in_bulk: u32,
     pub waits: u64,
+    pub slow_gateways: slow_gateways::SlowGateways,
 }
 
 #[derive(Default)]
@@ -472,6 +474,7 @@ impl LockTable {
             next_sweep: Time::ZERO,
             entries_in_bulk: 0,
             waits: 0,
+            slow_gateways: Default::default(),
         }
     }
 
@@ -496,8 +499,9 @@ impl LockTable {
 
     fn admit(&mut self, id: u64, transaction: TransactionId, now: Time) -> &mut Requester {
         self.silent.remove(&transaction);
-        let newcomer = || Requester { lease_id: self.lease_id, ..Requester::default() };
+        let newcomer = || Requester { lease_id: self.lease_id, renewed: now, ..Requester::default() };
         let requester = self.requesters.entry(transaction).or_insert_with(newcomer);
+        self.slow_gateways.hear(transaction, requester.renewed, now);
         (requester.renewed, requester.last_question) = (now, id.max(requester.last_question));
         requester
     }
@@ -565,6 +569,7 @@ impl LockTable {
         preview: Box<Preview>,
         context: &mut Context,
     ) {
+        self.pass_if_slow(waiter);
         let Some(requester) = self.requesters.get_mut(&waiter) else { return };
         let Some(waiting) = requester.waiting.take_if(|waiting| waiting.0 == id) else { return };
         let (_, request, wait) = &*waiting;
@@ -666,6 +671,7 @@ impl LockTable {
     }
 
     fn leave(&mut self, transaction: TransactionId, slot: &Rc<Slot>) {
+        self.pass_slow_waiters(slot);
         slot.queue.borrow_mut().leave(transaction);
         self.stir(slot);
     }
@@ -695,6 +701,7 @@ impl LockTable {
     pub fn renew(&mut self, leases: Vec<(TransactionId, Vec<TransactionId>)>, now: Time) {
         for (transaction, chain) in leases {
             if let Some(requester) = self.requesters.get_mut(&transaction) {
+                self.slow_gateways.hear(transaction, requester.renewed, now);
                 (requester.renewed, requester.chain) = (now, chain);
                 self.silent.remove(&transaction);
             }
@@ -707,6 +714,7 @@ impl LockTable {
         if now >= self.next_sweep {
             self.next_sweep = now + self.lease / 4;
             self.sweep(intents, now);
+            self.slow_gateways.forgive(now);
         }
         self.go_on_leaving();
         while let Some(slot) = self.stirred.pop() {

@@ -1,4 +1,4 @@
-//! One checker, told stories. Transactions are letters, and an earlier letter is older.
+//! One checker, told stories. Transactions are letters, and an earlier letter is older. Capitals are at a second gateway.
 //!
 //! | step | meaning |
 //! |---|---|
@@ -739,6 +739,36 @@ fn the_next_in_line_may_go_on_from_a_preview_before_the_stream_has_the_commit() 
 }
 
 #[test]
+fn the_waiters_of_a_gateway_that_was_late_are_passed() {
+    check(
+        "
+        claim a@10 x    => a turn
+        claim S@10 x    =>
+        wait 300        =>
+        claim S@10 x    =>
+        claim b@10 x    =>
+        release a       => b turn
+        release b       => S turn
+    ",
+    );
+}
+
+#[test]
+fn but_not_one_that_has_been_promised_the_row() {
+    check(
+        "
+        claim a@10 x    => a turn
+        claim S@10 x    => a wanted by S
+        preview S a x   => S is heir
+        wait 300        =>
+        claim S@10 y    => S turn
+        claim b@10 x    => a wanted by b
+        release a       => S turn, S wanted by b
+    ",
+    );
+}
+
+#[test]
 fn a_holder_is_asked_for_previews_only_on_behalf_of_the_first_in_a_long_queue() {
     check(
         "
@@ -870,7 +900,7 @@ impl World {
         }
         let (name, snapshot) = words[1].split_once('@').unwrap_or((words[1], "0"));
         let (attempt, snapshot) = (attempt(name), Epoch(snapshot.parse().unwrap()));
-        let transaction = TransactionId { began: Epoch(0), number: attempt.number, gateway: GATEWAY };
+        let transaction = TransactionId { began: Epoch(0), number: attempt.number, gateway: attempt.gateway };
         let (deadline, is_early) = (Epoch(100), words[0] == "foresee");
         let check = |revision, read_write_set| Check {
             attempt,
@@ -947,7 +977,8 @@ impl World {
             }
             "abandon" => ToChecker::Abandon(attempt),
             "preview" => {
-                let holder = TransactionId { number: words[2].as_bytes()[0].into(), ..transaction };
+                let AttemptId { gateway, number } = self::attempt(words[2]);
+                let holder = TransactionId { gateway, number, ..transaction };
                 let (journal, position) = (JournalId(0), Position::default());
                 let entry = Appended { journal, position, deadline: Epoch(100), generation: GENERATION };
                 let rows = words[3..].iter().map(|name| (key(name), None)).collect();
@@ -960,7 +991,7 @@ impl World {
                 ToChecker::Check(check(u32::from(words[0] == "revise"), read_write_set))
             }
         };
-        Some((GATEWAY, message.into()))
+        Some((attempt.gateway, message.into()))
     }
 
     fn cut(&mut self, through: Epoch, names: &[&str]) -> FromRouter {
@@ -1008,7 +1039,8 @@ impl World {
 }
 
 fn attempt(name: &str) -> AttemptId {
-    AttemptId { gateway: GATEWAY, number: name.as_bytes()[0].into() }
+    let gateway = if name.starts_with(char::is_uppercase) { NodeId(GATEWAY.0 - 1) } else { GATEWAY };
+    AttemptId { gateway, number: name.as_bytes()[0].into() }
 }
 
 fn key(name: &str) -> Key {

@@ -80,6 +80,9 @@ pub struct Sequencer {
     seen: CutsSeen,
     /// Its disk could have been an old copy when it started, and it has not seen a leader make a cut since.
     is_cold: bool,
+    /// The leader's log has come from another history, and Raft has taken it for ours since the terms agree. This
+    /// replica then takes no further part, and only keeps up the alarm.
+    has_diverged: bool,
     /// Requests for old cuts. One is answered in each turn, so that they hold up no new cut.
     questions: VecDeque<(NodeId, u64, Epoch)>,
     /// Requests for snapshots, all answered at the end of the turn.
@@ -107,6 +110,7 @@ impl Sequencer {
             alarm: Alarm::default(),
             seen: CutsSeen::default(),
             is_cold: !group.has_rejoined(),
+            has_diverged: false,
             config,
             group,
             topology: seed,
@@ -221,6 +225,11 @@ impl Sequencer {
             self.history = Some(History::beginning_with(State { cut, topology, timelines: Vec::new() }));
             return;
         };
+        if !cut.follows(&history.newest.cut) {
+            self.alarm.losses.note_cut(context.me, history.newest.cut.epoch);
+            (self.has_diverged, self.leader) = (true, None);
+            return;
+        }
         // A replica that is catching up has no news.
         if index + MOST_CUTS_IN_FLIGHT >= self.group.committed() {
             self.audience.publish(&cut, context);
@@ -248,6 +257,9 @@ fn as_pong(message: &Message) -> Option<bool> {
 
 impl Node for Sequencer {
     fn receive(&mut self, from: NodeId, message: Message, context: &mut Context) {
+        if self.has_diverged {
+            return;
+        }
         if let (Some(is_behind), Some(leader)) = (as_pong(&message), &mut self.leader) {
             leader.clock.advance(context.now);
             return leader.hear_pong(from, is_behind);
@@ -297,10 +309,17 @@ impl Node for Sequencer {
     }
 
     fn tick(&mut self, context: &mut Context) -> Result<Time, Fatal> {
+        if self.has_diverged {
+            self.alarm.tick(&self.topology.sequencer, context);
+            return Ok(context.now + self.config.timing.heartbeat);
+        }
         self.group.poll(context)?;
         self.leader.take_if(|leader| Some(leader.term) != self.group.leading());
         while let Some(event) = self.group.next_event()? {
             self.apply(event, context)?;
+            if self.has_diverged {
+                return Ok(context.now);
+            }
         }
         self.answer_snapshot_requests(context)?;
         self.alarm.tick(&self.topology.sequencer, context);
@@ -355,7 +374,7 @@ impl Node for Sequencer {
         ];
         let metrics = metrics.into_iter().map(|(name, value)| (name.to_owned(), value));
         Report {
-            ready: self.group.is_ready(),
+            ready: self.group.is_ready() && !self.has_diverged,
             leader: self.leader.is_some(),
             epoch: newest.map(|cut| cut.epoch),
             metrics: metrics.chain(self.group.metrics()).chain(self.alarm.losses.metrics()).collect(),

@@ -3,6 +3,9 @@
 //! Invariant: history is unneeded only once two replicas of every range have made it durable. Both
 //! rules look at a range's second best replica, so no single laggard holds anybody back. A range with
 //! extra replicas gives one up only once two of those that stay have made all that history durable.
+//!
+//! Throttling lets busy replicas catch up, and does nothing for those that are away. So a range that has lost two goes
+//! on at the pace of the third, until the journals, which keep all that the two have missed, are full.
 
 use crate::{Config, proposal};
 use protocol::message::stream::RangeReport;
@@ -20,7 +23,8 @@ pub struct Verdict {
 
 #[derive(Clone, Copy)]
 struct Replica {
-    lag: Duration,
+    /// `None` if it is silent, or has yet to copy the range.
+    lag: Option<Duration>,
     durable: Epoch,
     /// It has been behind for so long that it had better fetch what it missed from another replica.
     is_given_up: bool,
@@ -33,6 +37,15 @@ struct Report {
     ranges: Vec<RangeReport>,
     /// When it was last heard to keep up.
     kept_up: Epoch,
+    /// The least that it has been behind since it was last away. Only what it loses beyond that counts as lag.
+    backlog: Duration,
+}
+
+impl Report {
+    /// Reports are rare, so this takes a while.
+    fn is_silent(&self, config: &Config, now: Epoch) -> bool {
+        now.since(self.heard) > 2 * config.most_storage_lag
+    }
 }
 
 pub struct Retention {
@@ -50,7 +63,10 @@ impl Retention {
         ranges.sort_by(|left, right| left.keys.cmp(&right.keys));
         let is_behind = ranges.iter().any(|range| now.since(range.applied) > config.most_storage_lag);
         let kept_up = self.reports.get(&node).filter(|_| is_behind).map_or(now, |last| last.kept_up);
-        self.reports.insert(node, Report { heard: now, ranges, kept_up });
+        let behind = ranges.iter().map(|range| now.since(range.applied)).max().unwrap_or_default();
+        let last = self.reports.get(&node).filter(|last| !last.is_silent(config, now));
+        let backlog = last.map_or(behind, |last| last.backlog.min(behind));
+        self.reports.insert(node, Report { heard: now, ranges, kept_up, backlog });
     }
 
     pub fn judge(&self, topology: &Topology, config: &Config, now: Epoch) -> Verdict {
@@ -67,7 +83,9 @@ impl Retention {
             let last = replicas.len() - 1;
             replicas.sort_by_key(|replica| replica.lag);
             // Of only two replicas, the second best is the lone laggard.
-            if replicas[(last / 2).min(1)].lag > config.most_storage_lag {
+            let pace = replicas.iter().filter_map(|replica| replica.lag).take((last / 2).min(1) + 1).last();
+            // A new leader may have heard from none yet.
+            if pace.unwrap_or(now.since(self.since) / 2) > config.most_storage_lag {
                 lagging.push(keys.clone());
             }
             replicas.sort_by_key(|replica| Reverse(replica.durable));
@@ -127,15 +145,16 @@ impl Retention {
     }
 
     fn replica(&self, node: NodeId, keys: &KeyRange, config: &Config, now: Epoch) -> Replica {
-        // Reports are rare, so some silence is not yet lag.
-        let overdue = |heard: Epoch| now.since(heard).saturating_sub(config.most_storage_lag);
-        let known = self.reports.get(&node).and_then(|Report { heard, ranges, kept_up }| {
-            let (applied, durable) = least_progress(ranges, keys)?;
-            // One that is a little slower than the writes would take far longer to fall that far behind.
-            let is_given_up = now.since(*kept_up) > config.most_retention;
-            Some(Replica { lag: heard.since(applied) + overdue(*heard), durable, is_given_up })
-        });
-        known.unwrap_or(Replica { lag: overdue(self.since), durable: Epoch(0), is_given_up: false })
+        let known =
+            self.reports.get(&node).and_then(|report @ Report { heard, ranges, kept_up, backlog }| {
+                let (applied, durable) = least_progress(ranges, keys)?;
+                // One that is a little slower than the writes would take far longer to fall that far behind.
+                let is_given_up = now.since(*kept_up) > config.most_retention;
+                let lag =
+                    (!report.is_silent(config, now)).then(|| heard.since(applied).saturating_sub(*backlog));
+                Some(Replica { lag, durable, is_given_up })
+            });
+        known.unwrap_or(Replica { lag: None, durable: Epoch(0), is_given_up: false })
     }
 }
 
@@ -182,6 +201,37 @@ mod tests {
         assert_eq!(narrow(&[50, 50, 50, 100, 100], 0, 100), 5);
         assert_eq!(narrow(&[50, 50, 100, 100, 100], 0, 100), 5);
         assert_eq!(narrow(&[50, 100, 100, 150, 150], 0, 100), 3);
+    }
+
+    /// Whether writes are throttled after each of these steps of half a second. A step has each replica's lag in
+    /// milliseconds, unless it is silent.
+    fn throttles(steps: &[[Option<u64>; 3]]) -> Vec<bool> {
+        let (mut retention, config) = (Retention::new(Epoch(0)), Config::default());
+        let step = |(number, lags): (u64, &[Option<u64>; 3])| {
+            let now = Epoch(100_000 + 500 * number);
+            for (node, lag) in (0..).zip(lags).filter_map(|(node, lag)| Some((NodeId(node), (*lag)?))) {
+                let report =
+                    RangeReport { keys: KeyRange::all(), applied: Epoch(now.0 - lag), durable: Epoch(0) };
+                retention.hear(node, vec![report], &config, now);
+            }
+            !retention.judge(&with_replicas(3), &config, now).throttled.is_empty()
+        };
+        (0..).zip(steps).map(step).collect()
+    }
+
+    #[test]
+    fn two_busy_replicas_throttle_writes() {
+        let (well, behind) = ([Some(0); 3], [Some(0), Some(1_500), Some(1_500)]);
+        assert_eq!(throttles(&[well, behind, well]), [false, true, false]);
+        assert_eq!(throttles(&[[Some(0), Some(0), None], [Some(0), Some(1_500), None]]), [false, true]);
+    }
+
+    #[test]
+    fn two_that_have_been_away_do_so_only_if_they_fall_further_behind() {
+        let mut steps = vec![[Some(0); 3]];
+        steps.extend([[Some(0), None, None]; 20]);
+        steps.extend([10_000, 6_000, 6_500, 7_500].map(|lag| [Some(0), Some(lag), Some(lag)]));
+        assert_eq!(throttles(&steps).iter().position(|it| *it), Some(steps.len() - 1));
     }
 
     #[test]

@@ -634,6 +634,7 @@ impl<E: Engine> Node for Storage<E> {
             ]
         });
         let metrics = metrics.into_iter().chain(disk).map(|(name, value)| (name.into(), value));
+        let metrics = metrics.chain(store.missing_ranges(self.subscriber.topology()));
         Report {
             ready: self.is_ready,
             leader: false,

@@ -46,6 +46,8 @@ pub struct Config {
     pub snapshot_spacing: Duration,
     pub checker_report_interval: Duration,
     pub storage_report_interval: Duration,
+    /// For a visitor: the member in whose process it runs, and whose zone it shares.
+    pub host: Option<NodeId>,
 }
 
 impl Default for Config {
@@ -58,6 +60,7 @@ impl Default for Config {
             snapshot_spacing: Duration::from_micros(500),
             checker_report_interval: timing::HEARTBEAT,
             storage_report_interval: Duration::from_millis(400),
+            host: None,
         }
     }
 }

@@ -44,10 +44,13 @@ impl Routers {
         self.of_shard(key).iter().copied().filter(stays)
     }
 
-    /// The router of `key` that `me` uses when all is well. Neighbouring ids, such as the replicas
-    /// of one range, get different ones.
+    /// The router of `key` that `me` uses when all is well: one in its own zone, if there is any. Otherwise
+    /// neighbouring ids, such as the replicas of one range, get different ones.
     pub fn home(&self, key: &[u8], me: NodeId) -> Option<NodeId> {
-        let mut staying = self.staying(key);
+        let zone = self.topology.zone_of(self.config.host.unwrap_or(me));
+        let is_near = |router: &NodeId| zone.is_some() && self.topology.zone_of(*router) == zone;
+        let has_near = self.staying(key).any(|router| is_near(&router));
+        let mut staying = self.staying(key).filter(|router| !has_near || is_near(router));
         match staying.clone().count() as u64 {
             0 => self.of_shard(key).first().copied(),
             count => staying.nth((me.0 % count) as usize),

@@ -13,6 +13,10 @@ use std::cell::Cell;
 use std::fmt;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
+
+const RETRY_PAUSES: [Duration; 3] =
+    [Duration::from_millis(50), Duration::from_millis(250), Duration::from_secs(1)];
 
 /// A directory, or `s3://BUCKET/PREFIX` with the usual `AWS_*` variables.
 #[derive(Clone)]
@@ -91,11 +95,21 @@ impl Store<'_> {
         put.map(drop).map_err(|error| self.failure("write", name, error))
     }
 
-    /// Returns false, and changes nothing, if there is such a file already.
+    /// Returns false, and changes nothing, if there is such a file already, with other bytes. One with the same bytes
+    /// may be from a request of ours whose answer was lost.
     pub(crate) async fn put_new(&self, name: &str, bytes: Vec<u8>) -> Result<bool> {
-        match self.objects.put_opts(&name.into(), bytes.into(), PutMode::Create.into()).await {
-            Err(object_store::Error::AlreadyExists { .. }) => Ok(false),
-            put => put.map(|_| true).map_err(|error| self.failure("write", name, error)),
+        let (bytes, mut pauses) = (Bytes::from(bytes), RETRY_PAUSES.into_iter());
+        loop {
+            match self.objects.put_opts(&name.into(), bytes.clone().into(), PutMode::Create.into()).await {
+                Ok(_) => return Ok(true),
+                Err(object_store::Error::AlreadyExists { .. }) => {
+                    return Ok(self.get(name).await? == Some(bytes));
+                }
+                // The library does not repeat a conditional write whose connection broke.
+                Err(error) => {
+                    tokio::time::sleep(pauses.next().ok_or_else(|| self.failure("write", name, error))?).await
+                }
+            }
         }
     }
 

@@ -5,9 +5,11 @@ mod losses;
 mod metrics;
 mod monitor;
 mod server;
+mod single_points;
 mod status;
 mod warnings;
 
 pub use monitor::{Monitor, Scope};
 pub use server::{Guard, Passwords, serve};
+pub use single_points::single_points;
 pub use status::{Condition, Process, Status};

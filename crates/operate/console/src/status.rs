@@ -1,9 +1,9 @@
 //! The cluster at one moment, and what is wrong with it.
 
-use crate::Monitor;
 use crate::losses::losses;
 use crate::monitor::{State, Word};
 use crate::warnings::warnings;
+use crate::{Monitor, single_points};
 use protocol::{ClusterVersion, Epoch, NodeId, REPLICAS, Report, Role, Topology};
 use serde::Serialize;
 use std::cmp::Reverse;
@@ -16,6 +16,8 @@ const MAX_LAG_MS: u64 = 2000;
 /// The sequencer holds back writes to a range whose second best replica is this far behind.
 const THROTTLING_LAG_MS: u64 = 1000;
 const MAX_NAMED: usize = 4;
+/// A process with this many [recent stalls](Report::STALLS) is slow, and has not just been paused.
+const MANY_STALLS: u64 = 10;
 
 #[derive(Serialize)]
 pub struct Status {
@@ -24,10 +26,13 @@ pub struct Status {
     pub problems: Vec<String>,
     /// Those of the problems which say that commits have been forgotten. Only an operator can end them.
     pub losses: Vec<String>,
-    /// The machines that their hosts starve, the worst first. They are slow, but not unhealthy.
+    /// The machines that their hosts starve, the worst first, and the processes that keep stalling. They are slow, but
+    /// not unhealthy.
     pub starved: Vec<String>,
-    /// Disks that are filling up, long snapshots, slots that are behind, maintenance and unfinished upgrades.
+    /// Disks that are slow or filling up, long snapshots, slots that are behind, maintenance and unfinished upgrades.
     pub warnings: Vec<String>,
+    /// The zones and machines whose loss alone would now stop the cluster.
+    pub single_points: Vec<String>,
     pub console: Option<String>,
     pub cluster_version: ClusterVersion,
     pub topology_version: u64,
@@ -96,8 +101,7 @@ impl Monitor {
         let topology = &state.topology;
         let mut processes: BTreeMap<_, _> =
             topology.nodes.keys().map(|&it| (it, process(&state, it))).collect();
-        let losses = losses(&processes);
-        let mut problems = losses.clone();
+        let mut problems = Vec::new();
         for (name, replicas) in groups(topology) {
             for node in replicas {
                 processes.entry(*node).and_modify(|process| process.group = Some(name.clone()));
@@ -108,6 +112,8 @@ impl Monitor {
                 problems.push(format!("{name} has only {} replicas", replicas.len()));
             }
         }
+        let losses = losses(topology, &processes);
+        problems.splice(..0, losses.clone());
         for range in topology.ranges.values() {
             for node in &range.replicas {
                 processes.entry(*node).and_modify(|process| process.ranges.push(range.id.to_string()));
@@ -126,13 +132,15 @@ impl Monitor {
         }
         problems.extend(unwell.values().map(|alike| describe(alike)));
         problems.extend(processes.values().filter(|it| !it.is_spare(topology)).filter_map(crashing));
+        let single_points = single_points(topology, |node| processes.get(&node).is_some_and(|it| it.ready));
         let processes: Vec<_> = processes.into_values().collect();
         let epoch = processes.iter().filter_map(|process| process.epoch).max();
         Status {
             healthy: problems.is_empty(),
             problems,
             losses,
-            starved: starved(&state),
+            starved: starved(&state).into_iter().chain(processes.iter().filter_map(stalling)).collect(),
+            single_points,
             warnings: warnings(topology, epoch.unwrap_or_default(), &processes),
             console: None,
             cluster_version: topology.cluster_version,
@@ -152,7 +160,7 @@ impl Process {
     /// Nothing depends on it. It may be new, or on a dead machine that has been relieved.
     pub(crate) fn is_spare(&self, topology: &Topology) -> bool {
         match self.role {
-            Role::Gateway | Role::Checker => self.draining,
+            Role::Gateway | Role::Checker => self.draining || topology.is_relief(self.node),
             Role::Journal | Role::Sequencer => self.group.is_none(),
             Role::Router => !topology.shards.values().any(|routers| routers.contains(&self.node)),
             Role::Storage => self.ranges.is_empty(),
@@ -180,6 +188,16 @@ fn describe(alike: &[&Process]) -> String {
 fn crashing(Process { role, node, machine, metrics, .. }: &Process) -> Option<String> {
     let crashes = metrics.get(Report::CRASHES).filter(|count| **count >= Report::MOST_CRASHES.into())?;
     Some(format!("{role} {node} on {machine} keeps crashing: {crashes} times in a row"))
+}
+
+fn stalling(Process { role, node, machine, metrics, .. }: &Process) -> Option<String> {
+    let stalls = metrics.get(Report::STALLS).filter(|count| **count >= MANY_STALLS)?;
+    let effect = if *role == Role::Gateway {
+        ", so its clients wait behind all others for contested rows"
+    } else {
+        ""
+    };
+    Some(format!("{role} {node} on {machine} is slow: it has stalled {stalls} times in ten seconds{effect}"))
 }
 
 /// Names the ranges whose writes the sequencer holds back.

@@ -25,7 +25,28 @@ pub fn warnings(topology: &Topology, epoch: Epoch, processes: &[Process]) -> Vec
     });
     let upgrade = mixed_releases(processes).or_else(|| unraised_version(topology, processes));
     let rest = old_snapshot(processes).into_iter().chain(upgrade);
-    maintenance.chain(disks.into_values()).chain(slots).chain(rest).collect()
+    maintenance.chain(disks.into_values()).chain(slow_disks(processes)).chain(slots).chain(rest).collect()
+}
+
+/// One line for each replica of a log whose disk is far slower than those of its peers.
+pub fn slow_disks(processes: &[Process]) -> Vec<String> {
+    let mut groups = BTreeMap::<_, Vec<_>>::new();
+    for process in processes {
+        if let Some((group, micros)) = process.group.as_ref().zip(process.metrics.get(Report::SYNC_TIME)) {
+            groups.entry(group).or_default().push((process, *micros));
+        }
+    }
+    let line = |mut replicas: Vec<(&Process, u64)>| {
+        replicas.sort_by_key(|(_, micros)| *micros);
+        let (Process { role, node, machine, .. }, micros) = replicas.pop()?;
+        Report::is_disk_slow(micros, replicas.iter().map(|(_, micros)| *micros)).then(|| {
+            format!(
+                "{role} {node} on {machine} has a slow disk: a sync takes {} ms, and commits would wait for it if a peer failed",
+                micros / 1000
+            )
+        })
+    };
+    groups.into_values().filter_map(line).collect()
 }
 
 fn mixed_releases(processes: &[Process]) -> Option<String> {

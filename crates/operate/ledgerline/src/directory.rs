@@ -8,6 +8,7 @@
 //! founder              only from `init` until the cluster is founded
 //! replaced             only once the cluster has gone on without this directory
 //! running.json         what the supervisor runs, for its children and for the other commands
+//! running.spare        the same as of the last start, synced, in case a loss of power has emptied the other
 //! unfinished-restore   only while a backup is being loaded
 //! restore-keys/        the credentials of the cluster that loads it
 //! .s.PGSQL.5432        a gateway's Unix socket
@@ -270,12 +271,17 @@ impl Directory {
     }
 
     pub fn running(&self) -> Result<Running> {
-        let read = || anyhow::Ok(serde_json::from_slice(&fs::read(self.root.join("running.json"))?)?);
+        let spare = || anyhow::Ok(serde_json::from_slice(&fs::read(self.root.join("running.spare"))?)?);
+        let read = || serde_json::from_slice(&fs::read(self.root.join("running.json"))?).or_else(|_| spare());
         read().with_context(|| format!("no cluster has been started in {}", self.root.display()))
     }
 
     pub fn save_running(&self, running: &Running) -> Result<()> {
         self.replace("running.json", &serde_json::to_vec_pretty(running)?, |_| Ok(()))
+    }
+
+    pub fn save_spare_of_running(&self, running: &Running) -> Result<()> {
+        self.replace("running.spare", &serde_json::to_vec_pretty(running)?, File::sync_all)
     }
 
     fn replace(&self, name: &str, bytes: &[u8], sync: fn(&File) -> std::io::Result<()>) -> Result<()> {
@@ -300,8 +306,16 @@ fn is_data(name: &str) -> bool {
 fn is_our_entry(name: &str) -> bool {
     let is_role = |text| ["gateway", "checker", "journal", "sequencer", "router", "storage"].contains(&text);
     let is_node = name.rsplit_once('-').is_some_and(|(role, id)| is_role(role) && id.parse::<u64>().is_ok());
-    let files =
-        ["lock", "machine.json", "founder", "replaced", "running.json", "unfinished-restore", "restore-keys"];
+    let files = [
+        "lock",
+        "machine.json",
+        "founder",
+        "replaced",
+        "running.json",
+        "running.spare",
+        "unfinished-restore",
+        "restore-keys",
+    ];
     is_node || files.iter().chain(&TOPOLOGY_FILES).any(|file| *file == name.trim_end_matches(".new"))
 }
 

@@ -75,6 +75,13 @@ fn serve(me: NodeId, directory: &Directory) -> Result<Fatal> {
                     .inspect_err(|error| tracing::warn!("for load balancers: {error:#}"))
                     .ok()
             });
+            let mut transactions = transaction::Config {
+                machine: switch.map(|it| it.host),
+                gateway: Some(me),
+                proxy: Some(me),
+                ..Default::default()
+            };
+            transactions.subscriber.host = Some(me);
             gateway::run(gateway::Config {
                 guard: site.credentials.map(|it| it.gateway_guard(&seed)).transpose()?,
                 seed,
@@ -91,12 +98,7 @@ fn serve(me: NodeId, directory: &Directory) -> Result<Fatal> {
                 max_sessions: within_file_limit(site.tuning.max_connections),
                 // The switch has the first.
                 first_core: site.tuning.pin.then_some(1),
-                transactions: transaction::Config {
-                    machine: switch.map(|it| it.host),
-                    gateway: Some(me),
-                    proxy: Some(me),
-                    ..Default::default()
-                },
+                transactions,
             })
         }
         Role::Checker => drive(checker::Checker::new(seed, rand::random(), Default::default()), endpoint),

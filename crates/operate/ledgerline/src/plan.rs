@@ -2,7 +2,8 @@
 
 use crate::cluster_file::{ClusterFile, Machine, Ports};
 use anyhow::{Context, Result, bail};
-use protocol::{BUCKETS, NodeId, REPLICAS, ROUTERS_PER_SHARD, Role, Topology};
+use console::single_points;
+use protocol::{BUCKETS, REPLICAS, ROUTERS_PER_SHARD, Role};
 use serde::Deserialize;
 use std::collections::{BTreeMap, BTreeSet};
 use std::str::FromStr;
@@ -26,7 +27,8 @@ pub struct Arguments {
 /// How large a cluster is to be. What is left out is chosen to fit, or stays as it is.
 #[derive(Clone, Copy, Default, PartialEq, clap::Args)]
 pub struct Counts {
-    /// Gateways, which serve SQL [default: as it is; in a new cluster one, or one for every three hosts]
+    /// Gateways, which serve SQL [default: as it is; in a new cluster one, or one for every three hosts, and
+    /// as many in each zone]
     #[arg(long, value_parser = between(1, 1000))]
     pub gateways: Option<usize>,
     /// Journals, of three processes each [default: as it is; in a new cluster one for every 16 cores]
@@ -127,45 +129,20 @@ fn most_per_machine(role: Role, total: usize) -> usize {
 
 pub fn run(arguments: Arguments) -> Result<()> {
     let file = plan(arguments)?;
-    zone_warnings(&file.first_topology()?).iter().for_each(|warning| eprintln!("warning: {warning}"));
+    single_points(&file.first_topology()?, |_| true)
+        .iter()
+        .for_each(|warning| eprintln!("warning: {warning}"));
     crate::say(file.to_text().trim_end())
-}
-
-/// One line for each zone whose loss would stop something, because it holds a quorum of it.
-fn zone_warnings(topology: &Topology) -> Vec<String> {
-    let journals = topology.journals.values().map(|journal| &journal.replicas);
-    let ranges = topology.ranges.values().map(|range| &range.replicas);
-    let kinds: [(&str, Vec<&Vec<NodeId>>); 4] = [
-        ("the sequencer", vec![&topology.sequencer]),
-        ("journals", journals.collect()),
-        ("router shards", topology.shards.values().collect()),
-        ("storage ranges", ranges.collect()),
-    ];
-    let zones: BTreeSet<_> = topology.nodes.values().filter_map(|node| node.zone.as_ref()).collect();
-    let warning = |zone: &String| {
-        let is_in_zone = |node: &&NodeId| topology.nodes[node].zone.as_ref() == Some(zone);
-        let has_quorum = |group: &&&Vec<NodeId>| 2 * group.iter().filter(is_in_zone).count() > group.len();
-        let at_risk =
-            kinds.iter().filter_map(|(kind, groups)| match groups.iter().filter(has_quorum).count() {
-                0 => None,
-                _ if *kind == kinds[0].0 => Some((*kind).to_owned()),
-                count => Some(format!("{count} of {} {kind}", groups.len())),
-            });
-        let at_risk = at_risk.collect::<Vec<_>>().join(", ");
-        (!at_risk.is_empty()).then(|| {
-            format!(
-                "zone {zone} holds a quorum of {at_risk}, so the cluster would not survive its loss; \
-                 give each role hosts in three zones"
-            )
-        })
-    };
-    zones.into_iter().filter_map(warning).collect()
 }
 
 fn plan(Arguments { mut hosts, mut counts, ports, cluster }: Arguments) -> Result<ClusterFile> {
     let naming = |hosts: &[Host], role| hosts.iter().filter(|host| host.roles.contains(&role)).count();
     let for_gateways = naming(&hosts, Role::Gateway);
-    counts.gateways.get_or_insert(if for_gateways > 0 { for_gateways } else { hosts.len().div_ceil(3) });
+    let for_anything = hosts.iter().filter(|host| host.roles.is_empty());
+    let zones = BTreeSet::from_iter(for_anything.clone().map(|host| &host.machine.zone)).len().max(1);
+    let least = hosts.len().div_ceil(3);
+    let usual = least.next_multiple_of(zones).min(for_anything.count()).max(least);
+    counts.gateways.get_or_insert(if for_gateways > 0 { for_gateways } else { usual });
     let cores = hosts.iter().map(|host| host.cores).sum();
     // Across a network, a router's packets to its subscribers are what limits it.
     counts.shards.get_or_insert(counts.processes_for(cores)[&Role::Storage].div_ceil(40).min(BUCKETS));
@@ -291,11 +268,22 @@ mod tests {
     fn a_zone_that_would_hold_a_quorum_is_warned_of() {
         let warnings = |zones: usize| {
             let hosts = (0..6).map(|index| format!("h{index},zone=z{}", index % zones));
-            zone_warnings(&plan_for(hosts, 2, 6).unwrap().first_topology().unwrap()).join("\n")
+            single_points(&plan_for(hosts, 2, 6).unwrap().first_topology().unwrap(), |_| true).join("\n")
         };
-        assert!(warnings(1).starts_with("zone z0 holds a quorum of the sequencer, 2 of 2 journals, "));
-        assert!(warnings(2).contains("holds a quorum of the sequencer"));
+        let of_everything =
+            "zone z0, which would cost it a quorum of the sequencer, a quorum of 2 of 2 journals, ";
+        assert!(warnings(1).contains(of_everything), "{}", warnings(1));
+        assert!(warnings(2).contains("a quorum of the sequencer"));
         assert_eq!(warnings(3), "");
+    }
+
+    #[test]
+    fn three_zones_have_no_single_point_by_default() {
+        for hosts in 3..30 {
+            let file =
+                plan_for((0..hosts).map(|index| format!("h{index},zone=z{}", index % 3)), 4, 12).unwrap();
+            assert_eq!(single_points(&file.first_topology().unwrap(), |_| true), [""; 0], "{hosts} hosts");
+        }
     }
 
     #[test]

@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 const MAX_PROBLEMS_SHOWN: usize = 12;
+const MAX_SINGLE_POINTS_SHOWN: usize = 3;
 /// When every node is silent at once, it is more likely that this machine has stalled than that they are gone.
 const STALL_TIMEOUT: Duration = Duration::from_secs(20);
 
@@ -92,6 +93,10 @@ fn add_local_knowledge(status: &mut Status, directory: &Directory) -> Result<()>
             Place::Machine { client_port, .. } => Some(machine::url(&process.machine, client_port)),
         };
     }
+    if matches!(running.site.place, Place::Loopback(_)) {
+        // Its machines are only pretended, and all of them are lost with this one.
+        status.single_points.clear();
+    }
     status.console = Some(running.console);
     Ok(())
 }
@@ -104,6 +109,10 @@ fn summary(status: &Status) -> Vec<String> {
         lines.push(format!("  ! and {} more", status.problems.len() - MAX_PROBLEMS_SHOWN));
     }
     lines.extend(status.starved.iter().chain(&status.warnings).map(|line| format!("  ~ {line}")));
+    lines.extend(status.single_points.iter().take(MAX_SINGLE_POINTS_SHOWN).map(|line| format!("  ~ {line}")));
+    if status.single_points.len() > MAX_SINGLE_POINTS_SHOWN {
+        lines.push(format!("  ~ nor that of {} more", status.single_points.len() - MAX_SINGLE_POINTS_SHOWN));
+    }
     if status.healthy {
         let absent = status.processes.iter().filter(|process| process.pid.is_none());
         let machines: BTreeSet<_> = absent.map(|process| &process.machine).collect();

@@ -97,6 +97,11 @@ impl Supervisor {
             }
             saved => saved?,
         }
+        if supervisor.running.site.switch().is_some()
+            && let Err(error) = supervisor.directory.save_spare_of_running(&supervisor.running)
+        {
+            tracing::warn!("{error:#}");
+        }
         Ok(supervisor)
     }
 

@@ -3,17 +3,19 @@
 //! Invariant: a Raft group has one member replaced at a time, and only while the others answer.
 //! The member that leaves stays in the topology, draining, until its group has moved on without it.
 
-use crate::Config;
 use crate::node::Steps;
-use crate::sites::{crowding, recruit};
+use crate::sites::{crowding, recruit, recruit_in_zone};
 use crate::survey::Survey;
+use crate::{Config, stand_ins};
 use protocol::{BUCKETS, HashSet, NodeId, RangeMap, Role, Topology};
 
 pub fn plan(topology: &mut Topology, survey: &Survey, config: &Config, steps: &mut Steps) {
+    stand_ins::review(topology, survey, steps);
     let mut planner = Planner { topology, survey, steps };
     planner.remove_drained(config);
     planner.open_and_close_journals();
     planner.replace_members();
+    planner.replace_checkers();
     planner.reshape_shards();
     planner.reshape_partitions();
 }
@@ -37,7 +39,12 @@ pub fn members(topology: &Topology, role: Role) -> Vec<NodeId> {
 /// The nodes of a role that have no place, and could be given one.
 pub fn spares(topology: &Topology, role: Role) -> impl Iterator<Item = NodeId> {
     let members: HashSet<_> = members(topology, role).into_iter().collect();
-    topology.nodes_in(role).filter(move |node| !members.contains(node) && !topology.nodes[node].draining)
+    in_service(topology, role).filter(move |node| !members.contains(node))
+}
+
+/// The nodes of a role that are neither on their way out, nor kept for a stand-in's place.
+fn in_service(topology: &Topology, role: Role) -> impl Iterator<Item = NodeId> {
+    topology.nodes_in(role).filter(|node| !topology.nodes[node].draining && !topology.is_relief(*node))
 }
 
 /// A third of the checkers stand by, and at least one. So losing any one neither stops commits nor
@@ -51,7 +58,7 @@ pub fn partitions_for(checkers: usize) -> usize {
 }
 
 pub fn wanted_partitions(topology: &Topology) -> usize {
-    partitions_for(topology.nodes_in(Role::Checker).filter(|node| !topology.nodes[node].draining).count())
+    partitions_for(in_service(topology, Role::Checker).count())
 }
 
 struct Planner<'a> {
@@ -142,13 +149,19 @@ impl Planner<'_> {
                 *self.topology.shards.values_mut().nth(index).expect("counted above") = routers;
             }
         }
-        let dead = |node: &NodeId| self.survey.is_dead(*node) && !self.is_draining(*node);
-        for checker in self.topology.nodes_in(Role::Checker).filter(dead).collect::<Vec<_>>() {
-            let others: Vec<_> = self.topology.nodes_in(Role::Checker).collect();
-            let mut recruit = |others| recruit(self.topology, self.survey, checker, others);
-            if recruit(&others).or_else(|| recruit(&[])).is_some() {
-                self.topology.drain(checker);
-                self.steps.count("members_replaced");
+    }
+
+    fn replace_checkers(&mut self) {
+        for checker in in_service(self.topology, Role::Checker).collect::<Vec<_>>() {
+            if let Some(relief) = stand_ins::ready_relief(self.topology, self.survey, checker) {
+                self.retire(checker, relief, "members_returned");
+            } else if self.survey.is_dead(checker) {
+                let others: Vec<_> =
+                    self.topology.nodes_in(Role::Checker).filter(|it| *it != checker).collect();
+                let mut recruit = |others| recruit(self.topology, self.survey, checker, others);
+                if let Some(successor) = recruit(&others).or_else(|| recruit(&[])) {
+                    self.retire(checker, successor, "members_replaced");
+                }
             }
         }
     }
@@ -157,7 +170,7 @@ impl Planner<'_> {
     fn mended(&mut self, role: Role, mut group: Vec<NodeId>) -> Vec<NodeId> {
         let dead = group.iter().position(|node| self.survey.is_dead(*node));
         let Some(place) = dead.or_else(|| group.iter().position(|node| self.is_draining(*node))) else {
-            return group;
+            return self.improved(group);
         };
         let leaver = group.remove(place);
         let may_go = match dead {
@@ -173,12 +186,41 @@ impl Planner<'_> {
             None => group.iter().all(|node| self.survey.is_ready(*node)),
         };
         let successor = may_go.then(|| self.successor(role, &group, leaver)).flatten();
-        if successor.is_some() {
-            self.topology.drain(leaver);
-            self.steps.count("members_replaced");
-        }
+        successor.into_iter().for_each(|successor| self.retire(leaver, successor, "members_replaced"));
         group.insert(place, successor.unwrap_or(leaver));
         group
+    }
+
+    /// A whole group, with one stand-in relieved or one slow disk left, if that can be done.
+    fn improved(&mut self, mut group: Vec<NodeId>) -> Vec<NodeId> {
+        if !group.iter().all(|node| self.survey.is_ready(*node)) {
+            return group;
+        }
+        stand_ins::untangle(self.topology, &group);
+        for (place, leaver) in group.clone().into_iter().enumerate() {
+            let others: Vec<_> = group.iter().copied().filter(|node| *node != leaver).collect();
+            let is_apart =
+                |node: &NodeId| crowding(self.topology, &self.topology.nodes[node], &others).is_some();
+            let (successor, step) =
+                match stand_ins::ready_relief(self.topology, self.survey, leaver).filter(is_apart) {
+                    None if self.survey.has_slow_disk(leaver) => {
+                        (recruit_in_zone(self.topology, self.survey, leaver, &others), "members_replaced")
+                    }
+                    relief => (relief, "members_returned"),
+                };
+            if let Some(successor) = successor {
+                self.retire(leaver, successor, step);
+                group[place] = successor;
+                break;
+            }
+        }
+        group
+    }
+
+    fn retire(&mut self, leaver: NodeId, successor: NodeId, step: &'static str) {
+        stand_ins::note_succession(self.topology, self.survey, leaver, successor);
+        self.topology.drain(leaver);
+        self.steps.count(step);
     }
 
     fn successor(&mut self, role: Role, others: &[NodeId], leaver: NodeId) -> Option<NodeId> {
@@ -226,7 +268,7 @@ impl Planner<'_> {
 
     /// Makes the right number of partitions, and leaves it to the sequencer to assign them.
     fn reshape_partitions(&mut self) {
-        let staying = self.topology.nodes_in(Role::Checker).filter(|node| !self.is_draining(*node));
+        let staying = in_service(self.topology, Role::Checker);
         let (wanted, are_sound) =
             (wanted_partitions(self.topology), { staying }.all(|node| self.survey.is_sound(node)));
         if are_sound && wanted != self.topology.checkers.pieces().len() {

@@ -15,7 +15,9 @@ mod node;
 mod partitions;
 mod ranges;
 mod sites;
+mod stand_ins;
 mod survey;
+mod zones;
 
 pub use groups::{checkers_for, partitions_for, spares};
 pub use node::Placement;
@@ -28,6 +30,8 @@ pub struct Config {
     pub round: Duration,
     /// A node is dead once it has been silent for this many rounds. Anything shorter is a pause.
     pub rounds_until_dead: u32,
+    /// Storage that falls silent with most of its zone is waited for this much longer.
+    pub rounds_until_zone_is_lost: u32,
     /// A node must be hot for this many rounds in a row before anything is done about it.
     pub rounds_until_hot: u32,
     /// A range must be cool for this many before it gives back replicas or is merged. A machine that was
@@ -59,6 +63,7 @@ impl Default for Config {
         Config {
             round: timing::RENEWAL_INTERVAL,
             rounds_until_dead: 30,
+            rounds_until_zone_is_lost: 1800,
             rounds_until_hot: 2,
             rounds_until_cool: 60,
             glance: timing::REVIEW_INTERVAL,

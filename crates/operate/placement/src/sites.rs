@@ -12,12 +12,33 @@ pub fn crowding(topology: &Topology, candidate: &NodeSpec, others: &[NodeId]) ->
 }
 
 /// Adds a node like `leaver` on a sound machine that has none of `others`. The machine's supervisor
-/// starts it. Prefers a zone of its own, then a machine meant for such work, then an empty one.
+/// starts it. Prefers a zone of its own, then the leaver's, then a machine meant for such work, then an empty one.
 pub fn recruit(
     topology: &mut Topology,
     survey: &Survey,
     leaver: NodeId,
     others: &[NodeId],
+) -> Option<NodeId> {
+    recruit_where(topology, survey, leaver, others, |_| true)
+}
+
+/// As [`recruit`], but only on another machine of the leaver's zone.
+pub fn recruit_in_zone(
+    topology: &mut Topology,
+    survey: &Survey,
+    leaver: NodeId,
+    others: &[NodeId],
+) -> Option<NodeId> {
+    let left = topology.nodes[&leaver].clone();
+    recruit_where(topology, survey, leaver, others, |it| it.zone == left.zone && it.machine != left.machine)
+}
+
+fn recruit_where(
+    topology: &mut Topology,
+    survey: &Survey,
+    leaver: NodeId,
+    others: &[NodeId],
+    is_allowed: impl Fn(&NodeSpec) -> bool,
 ) -> Option<NodeId> {
     let role = topology.nodes[&leaver].role;
     // A third copy is worth even a machine that is being left, perhaps only for having once been silent.
@@ -30,15 +51,31 @@ pub fn recruit(
         let is_left = nodes.iter().all(|(_, node)| node.draining);
         // A node that was recruited in this very round has not been asked anything yet.
         let is_sound = nodes.iter().any(|(id, node)| (is_urgent || !node.draining) && survey.is_sound(*id))
-            && nodes.iter().all(|(id, _)| !survey.is_dead(*id));
+            && nodes.iter().all(|(id, _)| !survey.is_dead(*id) && !survey.has_slow_disk(*id));
         let runs = |role| nodes.iter().any(|(_, node)| node.role == role);
-        let crowding = crowding(topology, nodes[0].1, others).filter(|_| is_sound)?;
-        Some((is_left, crowding, !runs(role), runs(Role::Sequencer), !runs(Role::Storage), nodes.len()))
+        let crowding =
+            crowding(topology, nodes[0].1, others).filter(|_| is_sound && is_allowed(nodes[0].1))?;
+        let is_abroad = nodes[0].1.zone != topology.nodes[&leaver].zone;
+        Some((
+            is_left,
+            crowding,
+            is_abroad,
+            !runs(role),
+            runs(Role::Sequencer),
+            !runs(Role::Storage),
+            nodes.len(),
+        ))
     };
-    let (_, nodes) =
-        machines.values().filter_map(|nodes| Some((rank(nodes)?, nodes))).min_by_key(|it| it.0)?;
-    let ports = nodes.iter().filter_map(|(_, node)| node.address.rsplit_once(':')?.1.parse::<u16>().ok());
-    let (neighbour, port) = (nodes[0].1, ports.max().unwrap_or(0).checked_add(1)?);
+    let (_, machine) = machines.iter().filter_map(|(machine, nodes)| Some((rank(nodes)?, *machine))).min()?;
+    let machine = machine.to_owned();
+    add_on(topology, &machine, role)
+}
+
+/// Adds a node to a machine that has some already.
+pub fn add_on(topology: &mut Topology, machine: &str, role: Role) -> Option<NodeId> {
+    let mut nodes = topology.nodes.values().filter(|node| node.machine == machine);
+    let ports = nodes.clone().filter_map(|node| node.address.rsplit_once(':')?.1.parse::<u16>().ok());
+    let (neighbour, port) = (nodes.next()?, ports.max().unwrap_or(0).checked_add(1)?);
     let address = format!("{}:{port}", neighbour.machine);
     Some(topology.add_node(NodeSpec { role, address, draining: false, ..neighbour.clone() }))
 }

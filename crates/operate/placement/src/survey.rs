@@ -2,6 +2,7 @@
 //!
 //! Silence is counted in rounds and not in time, so a pause or a leaping clock here condemns nobody.
 
+use crate::zones::Zones;
 use crate::{Config, groups};
 use protocol::message::load::Load;
 use protocol::{Epoch, HashSet, KeyRange, NodeId, NodeSpec, Report, Role, Slot, Topology};
@@ -31,6 +32,12 @@ struct Contact {
     rounds_of_process: u32,
     /// It answers, but its disk does not.
     disk_hangs: bool,
+    /// How long its log's syncs have lately taken, in microseconds.
+    sync_micros: u64,
+    /// Like `suspicion`, for the rounds in which those were far slower than its peers'.
+    slow_disk_rounds: u32,
+    /// For how many rounds in a row it has answered.
+    answered_rounds: u32,
     draining_rounds: u32,
     relieved_rounds: u32,
     /// For a storage node that keeps no range: an epoch by which that was so. Its row log ends there or before.
@@ -43,6 +50,7 @@ pub struct Survey {
     rounds_until_dead: u32,
     most_lag: Duration,
     contacts: BTreeMap<NodeId, Contact>,
+    pub zones: Zones,
     /// The sequencer's newest, when it was asked.
     pub epoch: Epoch,
     /// The furthest that any row log has been trimmed past a slot.
@@ -50,11 +58,12 @@ pub struct Survey {
 }
 
 impl Survey {
-    pub fn new(&Config { rounds_until_dead, most_lag, .. }: &Config) -> Survey {
+    pub fn new(config @ &Config { rounds_until_dead, most_lag, .. }: &Config) -> Survey {
         Survey {
             rounds_until_dead,
             most_lag,
             contacts: BTreeMap::new(),
+            zones: Zones::new(config),
             epoch: Epoch(0),
             row_log_overrun: Epoch(0),
         }
@@ -80,6 +89,7 @@ impl Survey {
         let &Report { ready, leader, epoch, .. } = report;
         let Some(contact) = self.contacts.get_mut(&node) else { return };
         contact.word = Some(Word::Report { ready, leader, epoch });
+        contact.sync_micros = report.metric(Report::SYNC_TIME).unwrap_or(0);
         contact.disk_hangs = report.metric(Report::DISK_HANGS) == Some(1);
     }
 
@@ -115,7 +125,14 @@ impl Survey {
         }
         self.epoch = epoch;
         let replicas: HashSet<_> = topology.ranges.values().flat_map(|range| range.all_replicas()).collect();
+        let answers = |node| self.contacts.get(&node).is_some_and(|contact| contact.word.is_some());
+        self.zones.observe(topology, &replicas, answers);
+        self.compare_disks(topology);
         for (node, contact) in &mut self.contacts {
+            let is_awaited = replicas.contains(node)
+                && topology.zone_of(*node).is_some_and(|it| self.zones.is_awaited(it));
+            contact.answered_rounds =
+                contact.word.as_ref().map_or(0, |_| contact.answered_rounds.saturating_add(1));
             contact.relieved_by = contact.relieved_by.or(Some(epoch)).filter(|_| !replicas.contains(node));
             contact.relieved_rounds =
                 contact.relieved_by.map_or(0, |_| contact.relieved_rounds.saturating_add(1));
@@ -127,10 +144,28 @@ impl Survey {
                 _ if contact.restarts >= Report::MOST_CRASHES => self.rounds_until_dead,
                 Some(_) if !contact.disk_hangs => contact.suspicion.saturating_sub(2),
                 _ if contact.is_in_maintenance => 0,
+                None if is_awaited => contact.suspicion.max(1),
                 _ => self.rounds_until_dead.min(contact.suspicion + 1),
             };
         }
         true
+    }
+
+    fn compare_disks(&mut self, topology: &Topology) {
+        for group in topology.journals.values().map(|it| &it.replicas).chain([&topology.sequencer]) {
+            for node in group {
+                let micros = |node: &NodeId| self.word(*node).map(|_| self.contacts[node].sync_micros);
+                let of_peers = group.iter().filter(|peer| *peer != node).filter_map(micros);
+                let is_slow = micros(node).is_some_and(|own| Report::is_disk_slow(own, of_peers));
+                if let Some(Contact { slow_disk_rounds: rounds, .. }) = self.contacts.get_mut(node) {
+                    *rounds = if is_slow {
+                        self.rounds_until_dead.min(*rounds + 1)
+                    } else {
+                        rounds.saturating_sub(2)
+                    };
+                }
+            }
+        }
     }
 
     /// Whether most of the machines that have one of these `nodes` do.
@@ -153,6 +188,16 @@ impl Survey {
     /// Whether it answers, and has done so for long enough to be given work.
     pub fn is_sound(&self, node: NodeId) -> bool {
         self.contacts.get(&node).is_some_and(|contact| contact.word.is_some() && contact.suspicion == 0)
+    }
+
+    /// Whether it has answered for as long as a node that was dead needs to become sound.
+    pub fn has_lasted(&self, node: NodeId) -> bool {
+        self.is_sound(node) && self.contacts[&node].answered_rounds >= self.rounds_until_dead / 2
+    }
+
+    /// Whether its disk has been far slower than its peers' for as long as it takes a silent node to be dead.
+    pub fn has_slow_disk(&self, node: NodeId) -> bool {
+        self.contacts.get(&node).is_some_and(|contact| contact.slow_disk_rounds >= self.rounds_until_dead)
     }
 
     pub fn leads(&self, node: NodeId) -> bool {

@@ -19,7 +19,9 @@ pub type Published = Arc<Mutex<Report>>;
 /// Gives the workers that `config` will start a cache. Also returns where the feeder says why it has stopped.
 pub fn start(config: &mut Config, published: Published) -> std::io::Result<oneshot::Receiver<Fatal>> {
     let capacity_bytes = config.cache_bytes.unwrap_or((config.memory_bytes / MEMORY_SHARE).min(MOST_BYTES));
-    let cache = Cache::new(cache::Config { capacity_bytes, ..cache::Config::default() });
+    let mut settings = cache::Config { capacity_bytes, ..cache::Config::default() };
+    settings.subscriber.host = config.transactions.subscriber.host;
+    let cache = Cache::new(settings);
     config.transactions.cache = (capacity_bytes > 0).then(|| cache.clone());
     let (seed, endpoint) = (config.seed.clone(), config.endpoint.sibling());
     let ((failed, failure), span) = (oneshot::channel(), tracing::Span::current());

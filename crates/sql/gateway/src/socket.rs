@@ -36,7 +36,7 @@ const COPY_PIECE_BYTES: usize = 4 * FULL_BYTES;
 /// How long answers that nobody has asked for yet are kept back, while the rest of their pipeline is awaited.
 const TIMEOUT_FOR_THE_REST: Duration = timing::STALL;
 /// A client whose machine has vanished is noticed after about four of these.
-const PROBE_EVERY: Duration = timing::IDLE_TIMEOUT;
+pub const PROBE_EVERY: Duration = timing::IDLE_TIMEOUT;
 
 /// A connection that no thread has taken up yet.
 pub enum Caller {
@@ -61,6 +61,11 @@ pub struct Stream(Rc<RefCell<Box<dyn Transport>>>);
 impl Stream {
     pub fn has_hung_up(&self) -> bool {
         self.0.borrow().has_hung_up()
+    }
+
+    /// Keepalives find a vanished client only while it has acknowledged all that was sent to it. This finds the rest.
+    pub fn hang_up_if_vanished(&self) {
+        self.0.borrow().tcp().inspect(|socket| runtime::hang_up_if_vanished(socket, 3 * PROBE_EVERY));
     }
 }
 

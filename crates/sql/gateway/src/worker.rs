@@ -238,6 +238,8 @@ struct Listing {
     canceller: Canceller,
     stream: Stream,
     hung_up: bool,
+    /// Counted from a random start.
+    sweeps: u64,
 }
 
 impl Worker {
@@ -351,7 +353,13 @@ impl Worker {
 
     /// An idle session sees a hang-up for itself. This finds the busy ones, at no cost to a statement.
     fn sweep(&self) {
+        // To ask the kernel takes a system call, so the sessions take turns.
+        let turns = (crate::socket::PROBE_EVERY.as_millis() / SWEEP_EVERY.as_millis()) as u64;
         for listing in self.sessions.borrow_mut().values_mut() {
+            listing.sweeps += 1;
+            if listing.sweeps % turns == 0 {
+                listing.stream.hang_up_if_vanished();
+            }
             if listing.hung_up {
                 listing.canceller.cancel();
             }
@@ -360,9 +368,10 @@ impl Worker {
     }
 
     pub fn list(&self, process_id: i32, canceller: Canceller, stream: Stream, shedding: Rc<Shedding>) {
-        self.sessions
-            .borrow_mut()
-            .insert(process_id, Listing { shedding, canceller, stream, hung_up: false });
+        self.sessions.borrow_mut().insert(
+            process_id,
+            Listing { shedding, canceller, stream, hung_up: false, sweeps: rand::random::<u16>().into() },
+        );
     }
 
     pub fn unlist(&self, process_id: i32) {

@@ -47,6 +47,32 @@ impl Run {
         self.time_recovery(&[], LIMIT);
     }
 
+    /// The gateways of the other zones must go on through the loss, the replacements, and the way back.
+    pub fn lose_each_zone(&mut self) {
+        self.get_busy();
+        for zone in 0..crate::nemesis::zones::ZONES {
+            let mut victims = self.lose_zone(zone, Time::NEVER);
+            (0..7).for_each(|_| self.watch(&victims));
+            let voters = &self.cluster.topology().sequencer;
+            assert!(
+                !voters.iter().any(|id| victims.contains(id)),
+                "no progress: {voters:?} has a lost member"
+            );
+            let survivors = Vec::from_iter(self.gateways.keys().copied());
+            self.mend_everything();
+            victims.extend(self.gateways.keys().filter(|id| !survivors.contains(id)));
+            while !self.unsettled().is_empty() {
+                self.watch(&victims);
+            }
+            self.await_spread();
+        }
+    }
+
+    fn watch(&mut self, victims: &[NodeId]) {
+        assert!(self.now() < Time::ZERO + 120 * LIMIT, "no progress: {:?} never settle", self.unsettled());
+        self.time_recovery(victims, LIMIT);
+    }
+
     fn get_busy(&mut self) {
         self.open();
         self.recover();

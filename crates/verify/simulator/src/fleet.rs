@@ -4,6 +4,7 @@
 //! second it splits, moves and merges all the time, and takes most faults for deaths.
 
 use crate::dice::Dice;
+use crate::nemesis::Repair;
 use crate::run::Run;
 use protocol::message::admin::Admin;
 use protocol::message::stream::ToRouter;
@@ -25,8 +26,9 @@ impl Node for Inspectable {
     fn receive(&mut self, from: NodeId, message: Message, context: &mut Context) {
         match message {
             Message::Admin(Admin::Inspect) => {
-                let metrics = vec![(Report::LATENESS.to_owned(), self.lateness.get().as_micros() as u64)];
-                let report = Report { metrics, ..self.node.report() };
+                let mut report = self.node.report();
+                report.metrics.retain(|(name, _)| name == Report::SYNC_TIME);
+                report.metrics.push((Report::LATENESS.to_owned(), self.lateness.get().as_micros() as u64));
                 context
                     .send(from, Admin::Report { report, pid: 0, topology_version: self.topology().version });
             }
@@ -96,7 +98,10 @@ impl Run {
         }
         for (&id, spec) in topology.nodes.iter().filter(|(id, _)| !before.nodes.contains_key(id)) {
             self.note(format_args!("{id} is added: {spec:?}"));
-            self.cluster.start_node(id);
+            match self.lost_until.get(&spec.machine).filter(|until| **until > self.now()) {
+                Some(until) => self.repairs.push((*until, Repair::Restart(id))),
+                None => self.cluster.start_node(id),
+            }
         }
     }
 
@@ -105,9 +110,13 @@ impl Run {
         let mut next = Topology::clone(&self.cluster.topology());
         let (dice, mut machines) = (&mut self.dice, self.cluster.plan.machines.clone());
         dice.shuffle(&mut machines);
+        let plan = &self.cluster.plan;
         let mut add = |next: &mut Topology, role| {
             let machine = machines.pop().expect("there are three machines");
-            next.add_node(NodeSpec::new(role, format!("{machine}:0"), machine))
+            next.add_node(NodeSpec {
+                zone: plan.zone_of(&machine),
+                ..NodeSpec::new(role, format!("{machine}:0"), machine)
+            })
         };
         match dice.between(0..=8) {
             0 | 1 => (0..dice.between(1..=3)).for_each(|_| _ = add(&mut next, Role::Storage)),
@@ -172,7 +181,7 @@ impl Run {
         let draining = topology.nodes.iter().filter(|(_, spec)| spec.draining).map(|(id, _)| *id);
         let joining = topology.ranges.values().flat_map(|range| &range.joining).map(|join| join.node);
         let unopened = topology.journals.values().filter(|it| !it.open).map(|journal| journal.replicas[0]);
-        draining.chain(joining).chain(unopened).collect()
+        draining.chain(joining).chain(unopened).chain(topology.stand_ins.keys().copied()).collect()
     }
 }
 
@@ -197,7 +206,7 @@ fn replace_one(topology: &mut Topology, dice: &mut Dice) {
 }
 
 /// The replicas of each range, of each journal and of the sequencer.
-fn groups(topology: &Topology) -> impl Iterator<Item = &Vec<NodeId>> {
+pub fn groups(topology: &Topology) -> impl Iterator<Item = &Vec<NodeId>> {
     let ranges = topology.ranges.values().map(|range| &range.replicas);
     let journals = topology.journals.values().map(|journal| &journal.replicas);
     ranges.chain(journals).chain([&topology.sequencer])

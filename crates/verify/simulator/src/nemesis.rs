@@ -7,6 +7,7 @@
 mod ambush;
 mod last_copies;
 mod switches;
+pub mod zones;
 
 use crate::cluster::{feeder_of, metric, planner_of};
 use crate::dice::Dice;
@@ -62,6 +63,9 @@ pub enum Repair {
     MendDisk(NodeId),
     MendClock(NodeId),
     Resume(NodeId),
+    /// Pauses a gateway that keeps stalling once more.
+    Relapse(NodeId),
+    QuickenDisk(NodeId),
     Calm {
         machine: String,
     },
@@ -447,6 +451,7 @@ impl Run {
         let now = self.now();
         self.cluster.world.network.mend();
         self.cluster.world.switches.mend();
+        self.lost_until.clear();
         self.repairs.iter_mut().for_each(|(time, _)| *time = now);
         self.supervise();
     }
@@ -479,6 +484,8 @@ impl Run {
             Repair::MendDisk(id) => self.cluster.disks[&id].mend(),
             Repair::MendClock(id) => self.cluster.world.adjust_clock(id, Duration::ZERO, 100),
             Repair::Resume(id) => self.cluster.world.pause(id, false),
+            Repair::Relapse(id) => self.cluster.world.pause(id, true),
+            Repair::QuickenDisk(id) => _ = self.cluster.world.slow_disks.remove(&id),
             Repair::Calm { machine } => self.cluster.lateness[&machine].set(Duration::ZERO),
             Repair::Rush => self.rush(),
         }

@@ -435,6 +435,7 @@ impl Shrinker {
             rounds_until_hot: dice.between(1..=3),
             rounds_until_cool: dice.spread(2..=20) as u32,
             rounds_of_grace: 1,
+            rounds_until_zone_is_lost: 40,
             most_lag: dice.millis(200..=2_000),
             most_range_bytes: dice.spread(500..=50_000),
             least_node_bytes: dice.spread(500..=50_000),

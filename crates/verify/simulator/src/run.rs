@@ -56,12 +56,16 @@ pub enum Scenario {
     Rights,
     /// That on-sale, among deltas that set times or come before locks, and queries with a choice of indexes
     Gates,
+    /// Three zones: outages, slow disks and slow gateways, after which all must be spread again. Then the storm
+    Zones,
     /// One loss, with the settings as shipped: commits must resume within a second
     Failover,
     /// The same limit when two live machines cannot reach each other
     CutLink,
     /// The same limit when a switch is killed, paused or cut, and when it is back
     LostSwitch,
+    /// The same limit while each of three zones in turn is lost, replaced and taken back
+    LostZone,
     /// Disks are restored from images of different moments: the cluster must stop, and show no part of a transaction
     SecondHistory,
     /// Garbled messages, which no node may panic at
@@ -89,6 +93,7 @@ pub fn simulate(scenario: Scenario, seed: u64, verbosity: Verbosity) -> Result<S
                 Scenario::Storm
                 | Scenario::OnSale
                 | Scenario::Migrations
+                | Scenario::Zones
                 | Scenario::Loads
                 | Scenario::Gates
                 | Scenario::Serials
@@ -96,6 +101,7 @@ pub fn simulate(scenario: Scenario, seed: u64, verbosity: Verbosity) -> Result<S
                 Scenario::Failover => run.fail_over(),
                 Scenario::CutLink => run.go_around(),
                 Scenario::LostSwitch => run.do_without_a_switch(),
+                Scenario::LostZone => run.lose_each_zone(),
                 Scenario::SecondHistory => run.forget_commits(),
                 Scenario::Nonsense => run.talk_nonsense(),
                 Scenario::Twins => run.question_twins(),
@@ -127,6 +133,8 @@ pub struct Run {
     pub supervised: Arc<Topology>,
     /// `None` if clients use transactions directly, without SQL.
     pub sale: Option<Rc<Sale>>,
+    /// The machines of lost zones, whose supervisors start no new node until then.
+    pub lost_until: BTreeMap<String, Time>,
     gateways_started: u64,
     /// The copies that have been looked for on their disks.
     copies_found: BTreeSet<(NodeId, KeyRange)>,
@@ -155,6 +163,13 @@ impl Run {
                 plan.settings.journal.piece_bytes *= 40;
                 // SQL scans all buckets at once. Two such scans still overflow a shrunken queue.
                 plan.settings.storage.most_queued_disk_reads += protocol::BUCKETS;
+            }
+            Scenario::Zones => plan = Plan::draw_in_zones(dice.between(1..=3), &mut dice.fork()),
+            Scenario::LostZone => {
+                (plan, mix) = (Plan::draw_in_zones(3, &mut dice.fork()), Mix::steady());
+                // As shipped, but that a death takes three seconds and not thirty.
+                let placement = Some(placement::Config { rounds_until_dead: 3, ..Default::default() });
+                plan.settings = crate::plan::Settings { placement, ..Default::default() };
             }
             Scenario::SecondHistory => plan.settings = crate::second_history::settings(),
             Scenario::Gibberish | Scenario::Twins => plan = Plan::ordinary(),
@@ -188,6 +203,7 @@ impl Run {
                 Scenario::Rights => Some(Rc::new(Sale::among_guests())),
                 _ => None,
             },
+            lost_until: BTreeMap::new(),
             gateways_started: 0,
             copies_found: BTreeSet::new(),
         }
@@ -204,6 +220,9 @@ impl Run {
         let inspector = Inspector::idle(self.cluster.oracle.clone(), self.dice.fork());
         let inspector = self.visit(Box::new(inspector));
         let follower = self.dice.percent(40).then(|| self.start_follower());
+        if self.supervised.nodes.values().any(|spec| spec.zone.is_some()) {
+            self.strike_zones();
+        }
         self.storm();
         self.cluster.world.kill(inspector, true);
         self.recover();

@@ -39,6 +39,8 @@ pub struct World {
     pub counters: BTreeMap<String, u64>,
     pub turns: u64,
     pub sync_micros: u64,
+    /// How much longer each sync of these nodes takes.
+    pub slow_disks: BTreeMap<NodeId, Duration>,
     /// What a checker spends on each message to or from a gateway. All other work takes no time.
     pub checker_message_cost: Duration,
     dice: Dice,
@@ -114,6 +116,7 @@ impl World {
             turns: 0,
             sync_micros,
             checker_message_cost: Duration::ZERO,
+            slow_disks: BTreeMap::new(),
             dice,
             wiretap,
             processes: HashMap::default(),
@@ -317,6 +320,7 @@ impl World {
         (process.busy_until, process.context.last_turn) = (done, done - now);
         if process.sync_ends == Time::NEVER && process.device.as_ref().is_some_and(|disk| disk.is_syncing()) {
             let ends = now + self.dice.micros(self.sync_micros..=self.sync_micros * 4);
+            let ends = ends + self.slow_disks.get(&id).copied().unwrap_or_default();
             process.sync_ends = ends;
             self.schedule(ends, Event::Synced(id));
         }

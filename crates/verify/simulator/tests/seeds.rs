@@ -129,6 +129,16 @@ fn commits_resume_within_a_second_of_any_one_lost_switch() {
 }
 
 #[test]
+fn zones_slow_disks_and_slow_gateways_break_no_promise() {
+    check(Scenario::Zones, 0..30);
+}
+
+#[test]
+fn commits_resume_within_a_second_while_each_zone_is_lost_in_turn() {
+    check(Scenario::LostZone, 0..4);
+}
+
+#[test]
 fn a_second_history_stops_the_cluster() {
     check(Scenario::SecondHistory, (0..40).chain([51, 147, 216, 368, 413, 637]));
 }

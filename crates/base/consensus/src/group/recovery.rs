@@ -22,6 +22,7 @@ use protocol::message::replication::{Base, Body, Incarnation, Raft, Status, Tran
 use protocol::{Context, NodeId, Position, Time};
 use rand::Rng;
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 /// A source that leaves this many rounds of probes unanswered is left for another.
 const SOURCE_TIMEOUT: u64 = 4;
@@ -43,6 +44,8 @@ pub struct Recovery {
     /// The end of each peer's log in its latest answer, and the round of probes in which that came.
     latest: BTreeMap<NodeId, (Position, u64)>,
     round: u64,
+    /// For how long the answers have been too few, or from too few sound disks.
+    pub awaited: Duration,
     source: Option<NodeId>,
     highest_term: u64,
     /// Our log is believed to match the one that we copy up to here.
@@ -240,6 +243,11 @@ impl Group {
             let timing = self.config.timing;
             recovery.ask_at = context.now + if yields { timing.election } else { timing.heartbeat };
             recovery.round += 1;
+            recovery.awaited = if has_heard_enough {
+                Duration::ZERO
+            } else {
+                recovery.awaited + (recovery.ask_at - context.now)
+            };
             if yields && recovery.has_heard_enough(me, &own, has_forgotten) {
                 recovery.rounds_yielded += 1;
                 recovery.answers.clear();

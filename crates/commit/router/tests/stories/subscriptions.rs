@@ -141,11 +141,14 @@ fn a_dead_subscriber_does_not_stop_trimming_and_is_told_so() {
 }
 
 #[test]
-fn with_two_replicas_behind_commits_are_throttled_and_nothing_is_trimmed() {
+fn with_two_replicas_away_nothing_is_trimmed_and_with_three_commits_are_throttled() {
     let mut cluster = with_small_routers();
     cluster.frozen.extend(&STORAGE[..2]);
     cluster.sell_for(1000);
     cluster.run_for(15_000);
+    assert!(cluster.listener(GATEWAY).subscriber.throttled().is_empty());
+    cluster.frozen.insert(STORAGE[2]);
+    cluster.run_for(3_000);
     assert!(!cluster.listener(GATEWAY).subscriber.throttled().is_empty());
     cluster.frozen.clear();
     wait_until_storage_agrees(&mut cluster, 1000);

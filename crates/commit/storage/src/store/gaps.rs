@@ -13,7 +13,7 @@ use crate::engine::{Engine, Result, Snapshot};
 use crate::fold::bring_up_to_date;
 use crate::record::Record;
 use protocol::message::probe::{Changed, Finding, LogPosition};
-use protocol::{Changes, Epoch, HashSet, Key, KeyRange, KeySet};
+use protocol::{Changes, Epoch, HashSet, Key, KeyRange, KeySet, Report, Topology};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
@@ -22,6 +22,8 @@ use std::ops::ControlFlow;
 const LOG_KEYS_PER_ROW: usize = 32;
 /// To empty a table takes a key in every bucket, none of which has a row to fetch. An answer has room for one table's.
 const FREE_EMPTYINGS: usize = 256;
+/// A report names no more ranges than this. Those that a peer can fill soon make room for the rest.
+const MOST_REPORTED: usize = 16;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Gap {
@@ -59,6 +61,13 @@ impl Gaps {
 impl<E: Engine> Store<E> {
     pub fn gaps(&self) -> &Gaps {
         &self.gaps
+    }
+
+    /// Names the ranges whose first keys are not held. If all replicas lack those, there is nobody to fetch them from.
+    pub fn missing_ranges(&self, topology: &Topology) -> impl Iterator<Item = (String, u64)> {
+        let starts = self.replicas.iter().map(|replica| &replica.keys.start);
+        let missing = starts.filter(|start| self.held.around(start).is_none()).take(MOST_REPORTED);
+        missing.map(|start| (Report::missing_range(topology.ranges.get(start).1.id), 1))
     }
 
     pub(super) fn set_gaps(&mut self, gaps: Vec<Gap>) {

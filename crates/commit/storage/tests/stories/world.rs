@@ -125,6 +125,7 @@ impl World {
             maintenance: BTreeMap::new(),
             slots: BTreeMap::new(),
             spent: Default::default(),
+            stand_ins: BTreeMap::new(),
             nodes: [(ROUTER, router)].into(),
             sequencer: Vec::new(),
             journals: BTreeMap::new(),

@@ -13,6 +13,8 @@ use std::collections::{BTreeMap, BTreeSet};
 /// `machines` say.
 pub fn reconcile(topology: &Topology, machines: &[Machine], ports: Ports) -> Result<Topology> {
     let mut next = topology.clone();
+    // The machines that are wanted say anew where each process belongs.
+    next.stand_ins.clear();
     // Placement cannot balance a machine whose old and new processes disagree about its zone.
     for spec in next.nodes.values_mut() {
         if let Some(machine) = machines.iter().find(|machine| machine.host == spec.machine) {

@@ -52,6 +52,8 @@ pub struct Fleet {
     pub unready: Vec<NodeId>,
     /// Nodes that say that their disks hang, and storage nodes that restart every third second.
     pub ailing: Vec<NodeId>,
+    /// Machines on which a sync takes a fifth of a second.
+    pub slow_disks: BTreeSet<String>,
     /// The others all say that they lead.
     pub followers: Vec<NodeId>,
     /// How late each machine wakes, in microseconds. The others do not say.
@@ -229,6 +231,7 @@ impl Fleet {
             Message::Admin(Admin::Inspect) => {
                 let lateness = self.lateness.get(&self.topology().nodes[&node].machine);
                 let lateness = if self.calm_tenths.contains(&self.tenth) { Some(&0) } else { lateness };
+                let is_slow = self.slow_disks.contains(&self.topology().nodes[&node].machine);
                 let report = Report {
                     ready: !self.unready.contains(&node),
                     leader: !self.followers.contains(&node),
@@ -237,6 +240,7 @@ impl Fleet {
                         .map(|micros| (Report::LATENESS.to_owned(), *micros))
                         .into_iter()
                         .chain(self.ailing.contains(&node).then(|| (Report::DISK_HANGS.to_owned(), 1)))
+                        .chain([(Report::SYNC_TIME.to_owned(), if is_slow { 200_000 } else { 1_000 })])
                         .collect(),
                 };
                 Some(Admin::Report { report, pid: 0, topology_version: self.topology().version }.into())

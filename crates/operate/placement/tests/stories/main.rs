@@ -2,6 +2,7 @@
 
 mod fleet;
 mod partitions;
+mod zones;
 
 use fleet::{Fleet, spec};
 use protocol::{Epoch, Join, JournalId, NodeId, NodeSpec, Role, Topology};
@@ -348,7 +349,10 @@ fn storage_is_started_on_another_machine_if_no_other_has_any() {
 #[test]
 fn a_lost_zone_is_covered_for_and_used_again_when_it_returns() {
     let mut fleet = Fleet::new(12, 1, 3);
+    let before = fleet.topology().clone();
     fleet.silent.extend(["m2", "m5", "m8", "m11"].map(String::from));
+    fleet.run(1800);
+    assert!(fleet.topology().ranges == before.ranges, "its ranges wait for half an hour");
     fleet.run(30);
     fleet.settle(30);
     assert!(!uses(&fleet, "m5"));

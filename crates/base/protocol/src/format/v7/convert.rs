@@ -80,6 +80,7 @@ impl TryFrom<v7::Topology> for Topology {
             maintenance: each(old.maintenance, |(machine, until)| (machine, Epoch(until))),
             slots: each(old.slots, |(name, slot)| (name, slot.into())),
             spent: (NodeId(old.spent_node), JournalId(old.spent_journal)),
+            stand_ins: Default::default(),
             lineage: Default::default(),
         })
     }

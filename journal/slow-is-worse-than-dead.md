@@ -1,0 +1,27 @@
+# Slow is worse than dead
+
+Every timeout in the cluster looks for silence. Three faults stayed just short of that, or beyond its reach.
+
+## A gateway that keeps stalling
+
+One that is stopped for 300 ms of every 305 keeps its locks, which lapse after 400. It also kept its turns, each of which closed the row for most of a second. The other gateway fell from 185 commits a second to 12.
+
+| option | why not |
+|---|---|
+| A shorter lease for a gateway that has been late | Its holders would get 40001, and a gateway that is only busy would lose locks that it keeps today |
+| One turn in many | Each such turn is a gap of up to a second for everybody |
+| **Its waiters go behind all others, until it has been prompt for a second** | Chosen. No lock is taken away. Its clients starve at a row that others want without a break, but only while it is slow |
+
+A checker knows that a gateway is late from the gaps between its renewals, so nothing new is sent. If the checker itself stalls, all seem late, and nobody is passed.
+In the reproduction the sound gateway went from 62 commits a second to 111, and its longest gap was 0.49 s. That was a lightly optimized build on three cores.
+
+## A client that vanishes
+
+TCP sends no keepalives while data is unacknowledged, as a waiter's answer is. `TCP_USER_TIMEOUT` is the usual cure, but it also ends the connection of a client that has only stopped reading, such as a pager.
+So each session's `TCP_INFO` is read every ten seconds. It is closed if three transmissions in a row have gone unanswered, and nothing has been heard for 30 s. The row was free after 30 s.
+
+## A slow disk
+
+Each replica of a log reports the mean time of its recent syncs, counting one that is under way. Only the comparison with its own group counts, so where all disks are slow, nothing moves.
+It is replaced within its zone or not at all. In another zone it would be a stand-in, whose relief would take it straight back to the slow disk.
+A machine's slowness is forgotten once its last log has left, so a later repair may put one there again, for 30 s.
