@@ -13,7 +13,7 @@ BAD = {
     "case": "BEGIN CASE n WHEN 1 THEN NULL; WHEN length(current_query()) THEN NULL; END CASE; END",
     "handler": "BEGIN NULL; EXCEPTION WHEN OTHERS THEN RAISE 'no' USING DETAIL = sqlerrm || current_query(); END",
     "declare": "DECLARE a text := current_query(); BEGIN END",
-    "type": "DECLARE a tsvector; BEGIN END",
+    "type": "DECLARE a macaddr; BEGIN END",
     "loop": "DECLARE r record; BEGIN FOR r IN SELECT * FROM orders LOOP PERFORM to_char(r.at, 'TMDay'); END LOOP; END",
     "cursor": "DECLARE c refcursor; BEGIN OPEN c FOR SELECT 1; END",
     "execute": "BEGIN EXECUTE 'SELECT to_char($1, ''RN'')' USING n; END",
@@ -53,7 +53,7 @@ SCHEMA = """
                          good_default text DEFAULT to_char(now(), 'YYYY'), CONSTRAINT bad_check CHECK (to_char(id, 'RN') <> ''));
     ALTER TABLE orders ADD CONSTRAINT bad_lax_check CHECK (to_char(id, 'RN') <> '') NOT VALID;
     INSERT INTO orders VALUES (1);
-    CREATE TABLE bad_documents (words tsvector);
+    CREATE TABLE bad_documents (words macaddr);
     CREATE TABLE bad_generated (a text, b bool GENERATED ALWAYS AS (a ~ 'a(?=b)') STORED);
     CREATE INDEX bad_index ON orders (id) WHERE note ~ 'a(?=b)';
     CREATE DOMAIN bad_domain AS text DEFAULT to_char(now(), 'TMDay');

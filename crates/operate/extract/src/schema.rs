@@ -65,6 +65,7 @@ impl Schema {
             }),
             Type::REGTYPE if catalog.domains(Some(oid)).next().is_some() => object(oid),
             Type::REGTYPE => type_name(Type::from_oid(oid)?),
+            Type::REGCONFIG | Type::REGDICTIONARY => catalog.search_object_name(kind, oid, &[]),
             Type::REGNAMESPACE | Type::REGROLE => {
                 catalog.get(oid).map(|it| it.identity().2).or(system_schema(oid)).map(quote_identifier)
             }

@@ -15,6 +15,7 @@ mod operator_class;
 mod password;
 pub mod system;
 pub mod table_event;
+mod text_search;
 mod weight;
 
 use std::any::Any;
@@ -26,9 +27,10 @@ use parser::Name;
 use protocol::TableId;
 use types::{Collation, Error, Result, code};
 
+pub use self::text_search::{SearchConfiguration, SearchObject};
 pub use object::*;
 pub use oids::*;
-pub use operator_class::{GIN_EXTENSION, OperatorClass};
+pub use operator_class::OperatorClass;
 pub use password::Verifier;
 
 pub const CATALOG: TableId = TableId::CATALOG;
@@ -262,16 +264,23 @@ impl Catalog {
         self.reachable_schema(name).ok_or_else(missing)
     }
 
+    fn own_schemas(&self) -> impl Iterator<Item = &Schema> {
+        let oids = self.names.get(&0).into_iter().flat_map(BTreeMap::values);
+        oids.filter_map(
+            |&oid| if let Object::Schema(schema) = self.get(oid)? { Some(&**schema) } else { None },
+        )
+    }
+
     /// Each extension of this database, with its schema.
     pub fn extensions(&self) -> impl Iterator<Item = (&Schema, &InstalledExtension)> {
-        let schemas = self.names.get(&0).into_iter().flat_map(BTreeMap::values).filter_map(|&oid| match self
-            .get(
-            oid,
-        )? {
-            Object::Schema(schema) => Some(&**schema),
-            _ => None,
-        });
-        schemas.flat_map(|schema| schema.extensions.iter().map(move |extension| (schema, extension)))
+        self.own_schemas()
+            .flat_map(|schema| schema.extensions.iter().map(move |extension| (schema, extension)))
+    }
+
+    /// What must come before the name of something of this extension's: its schema and a dot, unless `path` has that.
+    pub fn extension_prefix(&self, extension: Option<&str>, path: &[String]) -> String {
+        let home = extension.and_then(|it| self.extension(it)).filter(|(home, _)| !path.contains(&home.name));
+        home.map(|(home, _)| types::quote_identifier(&home.name) + ".").unwrap_or_default()
     }
 
     pub fn extension(&self, name: &str) -> Option<(&Schema, &InstalledExtension)> {

@@ -93,6 +93,8 @@ pub struct Schema {
     pub extensions: Vec<InstalledExtension>,
     #[serde(default, skip_serializing_if = "is_default")]
     pub comment: Option<String>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub search_configurations: Vec<crate::SearchConfiguration>,
 }
 
 /// One of [`types::Extension::ALL`]. Its functions are built in, and all that this does is to make them known.
@@ -468,7 +470,14 @@ impl Schema {
     }
 
     pub fn new(oid: Oid, database: Oid, name: &str) -> Schema {
-        Schema { oid, database, name: name.into(), extensions: Vec::new(), comment: None }
+        Schema {
+            oid,
+            database,
+            name: name.into(),
+            extensions: Vec::new(),
+            comment: None,
+            search_configurations: Vec::new(),
+        }
     }
 }
 

@@ -6,11 +6,10 @@ use std::sync::LazyLock;
 
 use types::{Category, Error, Result, Type, code};
 
-use crate::{Catalog, IndexMethod, Oid};
+use crate::{Catalog, Column, Index, IndexMethod, Object, Oid};
 
-/// The classes from this oid on exist only where [`GIN_EXTENSION`] is installed.
-const FIRST_OF_EXTENSION: Oid = 12_900;
-pub const GIN_EXTENSION: &str = "btree_gin";
+/// The classes from each of these oids on exist only where that extension is installed.
+const EXTENSIONS: [(Oid, &str); 3] = [(12_900, "btree_gin"), (12_960, "citext"), (12_970, "pg_trgm")];
 
 pub struct OperatorClass {
     pub method: IndexMethod,
@@ -31,6 +30,10 @@ static ALL: LazyLock<Vec<OperatorClass>> = LazyLock::new(|| {
 });
 
 impl OperatorClass {
+    pub fn extension(&self) -> Option<&'static str> {
+        EXTENSIONS.iter().rfind(|(first, _)| self.oid >= *first).map(|it| it.1)
+    }
+
     fn parse(line: &'static str) -> Option<OperatorClass> {
         let [method, name, oid, input, stored_type, family, family_name, is_default] =
             Vec::from_iter(line.split(' ')).try_into().ok()?;
@@ -47,14 +50,6 @@ impl OperatorClass {
 
     /// A class also takes the types that PostgreSQL casts to its own implicitly and without a change of representation.
     fn accepts(&self, ty: Type) -> bool {
-        const OIDS: [Type; 6] = [
-            Type::REGPROC,
-            Type::REGPROCEDURE,
-            Type::REGCLASS,
-            Type::REGTYPE,
-            Type::REGNAMESPACE,
-            Type::REGROLE,
-        ];
         ty == self.input
             || match self.input {
                 Type::ANYARRAY => ty.category() == Category::Array,
@@ -62,24 +57,49 @@ impl OperatorClass {
                 Type::ANYRANGE => Type::RANGES.iter().any(|[_, range, _]| ty == *range),
                 Type::ANYMULTIRANGE => Type::RANGES.iter().any(|[.., multirange]| ty == *multirange),
                 Type::RECORD => ty.is_record(),
+                Type::TEXT if ty == Type::CITEXT => self.method != IndexMethod::Btree,
                 Type::TEXT | Type::VARCHAR | Type::BPCHAR => matches!(ty, Type::TEXT | Type::VARCHAR),
                 Type::BIT | Type::VARBIT => ty.category() == Category::BitString,
-                Type::OID => ty == Type::INT4 || OIDS.contains(&ty),
+                Type::OID => ty == Type::INT4 || ty.is_object_name(),
                 _ => false,
             }
+    }
+}
+
+impl Index {
+    /// Those that bring the classes which its keys name.
+    pub fn extensions(&self) -> impl Iterator<Item = &'static str> {
+        let named =
+            |name: &str| ALL.iter().find(|it| it.method == self.method && it.name == name)?.extension();
+        self.keys.iter().filter_map(move |key| named(key.operator_class.as_deref()?))
+    }
+}
+
+impl Object {
+    /// The extensions that bring the types of its columns or parameters, or the classes that its indexes name.
+    pub fn extensions(&self) -> Vec<&'static str> {
+        let of_columns =
+            |columns: &[Column]| Vec::from_iter(columns.iter().filter_map(|it| it.ty.extension()));
+        match self {
+            Object::Table(table) => {
+                table.indexes.iter().flat_map(Index::extensions).chain(of_columns(&table.columns)).collect()
+            }
+            Object::View(view) => of_columns(&view.columns),
+            Object::Type(ty) => of_columns(ty.parts()),
+            Object::Routine(it) => {
+                it.parameters.iter().map(|it| it.ty).chain([it.result]).filter_map(Type::extension).collect()
+            }
+            _ => Vec::new(),
+        }
     }
 }
 
 impl Catalog {
     /// Each with the oid of its schema.
     pub fn operator_classes(&self) -> impl Iterator<Item = (&'static OperatorClass, Oid)> {
-        let extension =
-            std::cell::LazyCell::new(|| self.extension(GIN_EXTENSION).map(|(schema, _)| schema.oid));
-        ALL.iter().filter_map(move |class| {
-            Some((
-                class,
-                if class.oid < FIRST_OF_EXTENSION { crate::system::PG_CATALOG } else { (*extension)? },
-            ))
+        ALL.iter().filter_map(|class| match class.extension() {
+            Some(extension) => Some((class, self.extension(extension)?.0.oid)),
+            None => Some((class, crate::system::PG_CATALOG)),
         })
     }
 
@@ -91,7 +111,7 @@ impl Catalog {
         declared: Option<&str>,
     ) -> Result<&'static OperatorClass> {
         let exists = |class: &&OperatorClass| {
-            class.oid < FIRST_OF_EXTENSION || self.extension(GIN_EXTENSION).is_some()
+            class.extension().is_none_or(|extension| self.extension(extension).is_some())
         };
         let (classes, method) = (ALL.iter().filter(move |class| class.method == method), method.name());
         let undefined = |message: String| {

@@ -63,6 +63,14 @@ impl Environment for Context {
         Some(self.catalog().get(ty.composite_id()?)?.fields()?.map(attribute).collect())
     }
 
+    fn database_collation(&self) -> Result<types::Collation> {
+        self.catalog().default_collation()
+    }
+
+    fn search_configuration(&self, oid: Oid) -> Option<types::SearchMapping> {
+        self.catalog().search_configuration(oid)
+    }
+
     fn check_domain(&self, domain: Oid, value: &Value) -> Result<()> {
         planner::bind::Binder::new(self, &self.catalog()).check_domain(domain, value)
     }

@@ -19,12 +19,16 @@ enum Kind {
     /// The default or any of these, which are shown as they are set.
     OneOf(&'static [&'static str]),
     Boolean,
+    /// A number from 0 to 1.
+    Fraction,
     Text,
 }
 
 /// What READ COMMITTED means in a database: `snapshot` isolation, or what it does in `postgresql`. One writer at
 /// the weaker level can overwrite anybody's update, so it is set only for a whole database.
 pub const READ_COMMITTED: &str = "ledgerline.read_committed";
+
+const TEXT_SEARCH: &str = "default_text_search_config";
 
 /// Each with its default.
 const DEFINITIONS: &[(&str, &str, Kind)] = &[
@@ -43,6 +47,7 @@ const DEFINITIONS: &[(&str, &str, Kind)] = &[
     ("default_statistics_target", "100", Kind::Text),
     ("default_table_access_method", "heap", Kind::Only(&[])),
     ("default_tablespace", "", Kind::Only(&[])),
+    (TEXT_SEARCH, "pg_catalog.english", Kind::Text),
     ("default_transaction_deferrable", "off", Kind::Boolean),
     ("default_transaction_isolation", "read committed", Kind::Text),
     ("default_transaction_read_only", "off", Kind::Boolean),
@@ -112,6 +117,9 @@ const DEFINITIONS: &[(&str, &str, Kind)] = &[
     ("parallel_leader_participation", "on", Kind::Boolean),
     ("parallel_setup_cost", "1000", Kind::Text),
     ("parallel_tuple_cost", "0.1", Kind::Text),
+    ("pg_trgm.similarity_threshold", "0.3", Kind::Fraction),
+    ("pg_trgm.strict_word_similarity_threshold", "0.5", Kind::Fraction),
+    ("pg_trgm.word_similarity_threshold", "0.6", Kind::Fraction),
     ("plan_cache_mode", "auto", Kind::OneOf(&["force_custom_plan", "force_generic_plan"])),
     ("random_page_cost", "4", Kind::Text),
     ("role", NO_ROLE, Kind::Text),
@@ -319,7 +327,7 @@ impl Settings {
 
     /// Whether they agree in all that a query's values commonly depend on.
     pub fn give_the_answers_of(&self, other: &Settings) -> bool {
-        let is_own = |setting: &(&String, &String)| setting.0.contains('.');
+        let is_own = |setting: &(&String, &String)| setting.0.contains('.') || setting.0 == TEXT_SEARCH;
         self.for_plans == other.for_plans
             && self.values.iter().filter(is_own).eq(other.values.iter().filter(is_own))
     }
@@ -396,6 +404,14 @@ impl Settings {
                 return Err(Error::unsupported(format_args!("{name} = {value}")));
             }
             Some((.., Kind::Boolean)) => on_or_off(boolean(&name, value)?),
+            Some((.., Kind::Fraction)) => match value.trim().parse::<f64>() {
+                Ok(fraction @ 0.0..=1.0) => fraction.to_string(),
+                _ => {
+                    let message =
+                        format!("{value} is outside the valid range for parameter \"{name}\" (0 .. 1)");
+                    return Err(Error::new(code::INVALID_PARAMETER_VALUE, message));
+                }
+            },
             Some((.., Kind::Text)) => value.to_owned(),
         };
         let mut timeout = || {

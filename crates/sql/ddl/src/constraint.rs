@@ -123,14 +123,6 @@ impl Editor<'_> {
     }
 
     fn add_index(&mut self, table: &mut Table, index: Index) {
-        if !index.has_entries() {
-            let message = format!(
-                "the GIN index \"{}\" holds no entries, so queries scan the table instead",
-                index.name
-            );
-            self.context.notice(message);
-            return table.indexes.push(index);
-        }
         self.tasks.push(Task::Fill { table: table.oid, index: index.oid, replaces: None });
         table.indexes.push(Index { ready: !self.online, ..index });
     }

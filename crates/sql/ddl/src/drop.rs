@@ -107,6 +107,7 @@ impl Editor<'_> {
             ObjectType => "DROP TYPE",
             ObjectDomain => "DROP DOMAIN",
             ObjectExtension => return self.drop_extensions(drop),
+            ObjectTsconfiguration => return self.drop_search_configurations(drop),
             ObjectSchema => "DROP SCHEMA",
             // Migrations tidy up what may be there. None of these can be.
             _ if drop.missing_ok
@@ -143,7 +144,7 @@ impl Editor<'_> {
         let what = object.description();
         // It goes first, since what depends on it may be among what it depends on.
         self.catalog.remove(oid);
-        let (mut dependants, mut oids, mut extensions) = (Vec::new(), vec![oid], &[][..]);
+        let (mut dependants, mut oids) = (Vec::new(), vec![oid]);
         let contents = governor::paced(self.catalog.objects()).filter(|other| other.identity().1 == oid);
         dependants.extend(contents.map(Object::oid));
         let routines = governor::paced(self.catalog.routines())
@@ -171,8 +172,11 @@ impl Editor<'_> {
                 self.drop_columns(&what, is_of_type, cascade)?;
             }
             Object::Schema(schema) => {
-                extensions = &schema.extensions;
-                for extension in extensions {
+                for configuration in &schema.search_configurations {
+                    depended_on(cascade, &what, &super::text_search::description(configuration))?;
+                    oids.push(configuration.oid);
+                }
+                for extension in &schema.extensions {
                     depended_on(cascade, &what, &format!("extension {}", extension.name))?;
                 }
             }
@@ -183,10 +187,13 @@ impl Editor<'_> {
             | Object::Publication(_) => {}
         }
         self.drop_dependants(&what, dependants, cascade, doomed)?;
-        let uses_it = |sql: &Sql| {
-            sql.foundations().iter().any(|it| oids.contains(it))
-                || extensions.iter().any(|it| sql.extensions().any(|used| used == it.name))
-        };
+        if let Object::Schema(schema) = &object {
+            schema
+                .extensions
+                .iter()
+                .try_for_each(|it| self.drop_users_of_extension(&it.name, cascade, doomed))?;
+        }
+        let uses_it = |sql: &Sql| sql.foundations().iter().any(|it| oids.contains(it));
         self.drop_uses(&what, &uses_it, cascade, doomed)?;
         let owned = self.owned_sequences(oid, None);
         self.cascaded.extend(owned.iter().map(|sequence| sequence.oid));
@@ -247,7 +254,13 @@ impl Editor<'_> {
         Ok(())
     }
 
-    fn drop_holder(&mut self, what: &str, mut table: Table, holder: Holder, cascade: bool) -> Result<()> {
+    pub(super) fn drop_holder(
+        &mut self,
+        what: &str,
+        mut table: Table,
+        holder: Holder,
+        cascade: bool,
+    ) -> Result<()> {
         match holder {
             Holder::Default(place) => {
                 let column = format!("column {} of table {}", table.columns[place].name, table.name);
@@ -281,7 +294,7 @@ impl Editor<'_> {
         Ok(())
     }
 
-    fn drop_dependants(
+    pub(super) fn drop_dependants(
         &mut self,
         what: &str,
         dependants: Vec<Oid>,
@@ -325,7 +338,12 @@ impl Editor<'_> {
         Ok(())
     }
 
-    fn drop_columns(&mut self, what: &str, depends: impl Fn(&Column) -> bool, cascade: bool) -> Result<()> {
+    pub(super) fn drop_columns(
+        &mut self,
+        what: &str,
+        depends: impl Fn(&Column) -> bool,
+        cascade: bool,
+    ) -> Result<()> {
         for oid in self.catalog.tables().map(|table| table.oid).collect::<Vec<_>>() {
             // One column may take another with it.
             while let Some(Object::Table(table)) = self.catalog.get(oid)

@@ -1,6 +1,6 @@
 //! CREATE EXTENSION and DROP EXTENSION, for those that are built in.
 
-use catalog::{InstalledExtension, Object, Schema};
+use catalog::{Holder, InstalledExtension, Object, Oid, Schema, Table};
 use parser::{Name, ast, refuse, text_option, unpack};
 use types::{Error, Extension, Result, code};
 
@@ -73,11 +73,39 @@ impl Editor<'_> {
                 }
                 Err(missing) => return Err(missing),
             }
-            let (what, cascade) =
-                (format!("extension {name}"), drop.behavior() == ast::DropBehavior::DropCascade);
-            self.drop_uses(&what, &|sql| sql.extensions().any(|used| used == name), cascade, &[])?;
+            self.drop_users_of_extension(&name, drop.behavior() == ast::DropBehavior::DropCascade, &[])?;
         }
         Ok("DROP EXTENSION")
+    }
+
+    /// What is `doomed` anyway is no obstacle.
+    pub(super) fn drop_users_of_extension(
+        &mut self,
+        name: &str,
+        cascade: bool,
+        doomed: &[Oid],
+    ) -> Result<()> {
+        let what = format!("extension {name}");
+        let users = self
+            .catalog
+            .objects()
+            .filter(|it| !matches!(it, Object::Table(_)) && it.extensions().contains(&name));
+        let users = Vec::from_iter(users.map(Object::oid));
+        let has_field =
+            users.iter().filter_map(|&oid| self.catalog.user_type(oid)).any(|it| it.domain().is_none());
+        refuse([(cascade && has_field, "dropping a field's type")])?;
+        self.drop_dependants(&what, users, cascade, doomed)?;
+        self.drop_columns(&what, |column| column.ty.extension() == Some(name), cascade)?;
+        let indexes =
+            self.catalog.tables().flat_map(|table| table.indexes.iter().map(|index| (table.oid, index)));
+        let indexes = indexes.filter(|(_, index)| index.extensions().any(|it| it == name));
+        for (table, index) in Vec::from_iter(indexes.map(|(table, index)| (table, index.oid))) {
+            self.drop_holder(&what, Table::clone(self.catalog.table(table)), Holder::Index(index), cascade)?;
+        }
+        if name == "unaccent" {
+            self.drop_users_of_unaccent(&what, cascade)?;
+        }
+        self.drop_uses(&what, &|sql| sql.extensions().any(|used| used == name), cascade, doomed)
     }
 
     pub(super) fn comment_on_extension(&mut self, name: &str, text: Option<String>) -> Result<()> {

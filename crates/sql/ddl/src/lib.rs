@@ -31,6 +31,7 @@ mod task;
 mod template;
 mod temporary;
 mod text;
+mod text_search;
 mod trigger;
 mod user_type;
 mod widening;
@@ -179,6 +180,10 @@ pub async fn run(
         Syntax::CreatedbStmt(create) => Box::pin(editor.create_database(create, is_alone)).await?,
         Syntax::DropdbStmt(drop) => Box::pin(editor.drop_database(drop, is_alone)).await?,
         Syntax::CreateExtensionStmt(create) => editor.create_extension(create)?,
+        Syntax::DefineStmt(create) if create.kind() == ast::ObjectType::ObjectTsconfiguration => {
+            editor.create_search_configuration(create)?
+        }
+        Syntax::AlterTsconfigurationStmt(alter) => editor.alter_search_mapping(alter)?,
         Syntax::CreateRoleStmt(create) => Box::pin(editor.create_role(create)).await?,
         Syntax::AlterRoleStmt(alter) => editor.alter_role(alter)?,
         Syntax::AlterRoleSetStmt(alter) => editor.set_role_default(alter)?,

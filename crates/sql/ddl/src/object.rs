@@ -154,6 +154,8 @@ impl Editor<'_> {
         let mut parts = object_name(subject)?;
         if statement.objtype() == ast::ObjectType::ObjectExtension {
             return self.comment_on_extension(&parts.concat(), text).map(|()| "COMMENT");
+        } else if statement.objtype() == ast::ObjectType::ObjectTsconfiguration {
+            return self.comment_on_configuration(Name::from_parts(&parts)?, text).map(|()| "COMMENT");
         }
         let (kind, part) = match statement.objtype() {
             ast::ObjectType::ObjectColumn | ast::ObjectType::ObjectTabconstraint => {

@@ -6,7 +6,7 @@
 //! Invariant: an index serves queries and keeps its keys unique throughout. One commit gives it the entries of its
 //! stand-in, and removes that.
 
-use catalog::{Index, Object, Oid, Table, undefined_relation};
+use catalog::{Index, IndexEncoding, Object, Oid, Table, undefined_relation};
 use parser::{Name, ast, refuse};
 use types::Result;
 
@@ -32,7 +32,7 @@ impl Replaced {
 }
 
 impl Editor<'_> {
-    /// An index here does not bloat, so only one whose entries are computed can be the better for being rebuilt.
+    /// An index here does not bloat, so only one whose entries are computed or missing can be the better for being rebuilt.
     pub(super) fn reindex(&mut self, reindex: &ast::ReindexStmt) -> Result<()> {
         use ast::ReindexObjectType::*;
         let name = reindex.relation.as_ref().map(Name::of);
@@ -64,7 +64,10 @@ impl Editor<'_> {
         }
         tables.retain(|table| self.require_own(table.oid).is_ok());
         for table in tables {
-            let computed = table.indexes.iter().filter(|index| index.ready && index.sql().next().is_some());
+            let computed = table
+                .indexes
+                .iter()
+                .filter(|index| index.ready && (index.sql().next().is_some() || !index.has_entries()));
             let wanted = computed.filter(|index| only.is_none_or(|name| name == index.name));
             let wanted: Vec<_> = wanted.map(|index| index.oid).collect();
             if self.online {
@@ -79,12 +82,13 @@ impl Editor<'_> {
 
     fn add_stand_ins(&mut self, old: &Table, indexes: &[Oid]) -> Result<()> {
         let mut table = old.clone();
-        for index in old.indexes.iter().filter(|it| indexes.contains(&it.oid) && it.has_entries()) {
+        for index in old.indexes.iter().filter(|it| indexes.contains(&it.oid)) {
             let (oid, storage) = (self.catalog.allocate_oid(), self.catalog.allocate_oid());
             let name = self.invent_name(&table, &[&index.name], "ccnew");
             table.indexes.push(Index {
                 oid,
                 storage,
+                encoding: IndexEncoding::for_new(index.method),
                 name,
                 ready: false,
                 comment: None,

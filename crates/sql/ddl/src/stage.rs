@@ -128,11 +128,13 @@ impl<'a> Stage<'a> {
             Layout::write_entry(&layout.row_key(row, &mut self.scratch), &mut self.pointer);
         }
         for index in self.indexes.clone() {
-            let Some(entry) = layout.entry(index, row, self.context, &mut self.scratch)? else { continue };
-            let value = if index == 0 { Layout::write_row(row, &mut self.scratch) } else { &self.pointer };
-            let is_unique = entry.unique && layout.table.indexes[index].kind != IndexKind::RowId;
-            let place = (index == 0 && self.are_rows_new).then_some(self.rows);
-            self.buffer.push(Record { key: &entry.key, value, is_unique, place });
+            for entry in layout.entries(index, row, self.context, &mut self.scratch)? {
+                let value =
+                    if index == 0 { Layout::write_row(row, &mut self.scratch) } else { &self.pointer };
+                let is_unique = entry.unique && layout.table.indexes[index].kind != IndexKind::RowId;
+                let place = (index == 0 && self.are_rows_new).then_some(self.rows);
+                self.buffer.push(Record { key: &entry.key, value, is_unique, place });
+            }
         }
         self.rows += 1;
         let room = self.context.services.bulk.buffer_bytes;

@@ -310,20 +310,33 @@ impl Task {
         let reading =
             if loaded_index.is_some() { Reading::Required(Columns::ALL) } else { Reading::Untracked };
         let mut reader = self.reader(&layout, reading);
+        let inverted = match *self {
+            Task::Fill { index, .. } => {
+                Some(place_of_index(&layout.table, index)).filter(|&it| layout.indexes[it].is_inverted())
+            }
+            _ => None,
+        };
+        let takes_few = is_contested || inverted.is_some();
         let batches = match loaded_index {
-            _ if is_contested || context.services.must_be_gentle() => Batches::Gentle,
+            _ if takes_few || context.services.must_be_gentle() => Batches::Gentle,
             Some(_) => Batches::Large,
             None => Batches::Usual,
         };
         if let Some(so_far) = so_far.filter(|so_far| so_far.premise == premise) {
             reader.resume(&so_far.unscanned, batches);
-        } else if is_contested {
+        } else if takes_few {
             let start = reader.position().clone();
             reader.resume(&start, batches);
         }
-        let rows = reader.next(transaction, &layout).await?.unwrap_or_default();
+        let mut rows = reader.next(transaction, &layout).await?.unwrap_or_default();
         // Another part of the scan may have put its own there meanwhile.
         context.state.borrow_mut().catalog = catalog;
+        if let Some(index) = inverted {
+            let later = rows.split_off(rows_for_one_commit(context, &layout, index, &rows)?);
+            reader
+                .position()
+                .splice(..0, later.iter().map(|row| KeyRange::only(layout.row_key(row, &mut Vec::new()))));
+        }
         match loaded_index {
             Some(index) => load_entries(context, transaction, &layout, index, &rows)?,
             None => self.batch(context, transaction, &layout, &rows).await?,
@@ -418,7 +431,9 @@ async fn fill(
     for row in rows {
         pace(1);
         let stored = Layout::encode_entry(&layout.row_key(row, &mut scratch));
-        entries.extend(layout.entry(index, row, context, &mut scratch)?.map(|entry| (entry, stored, row)));
+        entries.extend(
+            layout.entries(index, row, context, &mut scratch)?.map(|entry| (entry, stored.clone(), row)),
+        );
     }
     let unique = || entries.iter().filter(|(entry, ..)| entry.unique);
     let keys: Vec<_> = unique().map(|(entry, ..)| entry.key.clone()).collect();
@@ -434,6 +449,24 @@ async fn fill(
     Ok(governor::paced(entries).try_for_each(|(entry, stored, _)| transaction.put(entry.key, stored))?)
 }
 
+/// How many of the rows have their entries in an inverted index committed together. A long text has thousands.
+fn rows_for_one_commit(
+    context: &Context,
+    layout: &Layout,
+    index: usize,
+    rows: &[Vec<Value>],
+) -> Outcome<usize> {
+    const ENOUGH_ENTRIES: usize = 1 << 15;
+    let mut entries = 0;
+    for (place, row) in rows.iter().enumerate() {
+        if entries >= ENOUGH_ENTRIES {
+            return Ok(place);
+        }
+        entries += layout.inverted_keys(index, row, context)?.len();
+    }
+    Ok(rows.len())
+}
+
 /// Adds entries to an index that is not unique, for `rows` that the transaction requires to stay unchanged.
 fn load_entries(
     context: &Context,
@@ -445,9 +478,10 @@ fn load_entries(
     let (mut scratch, mut pointer, mut entries) = (Vec::new(), Vec::new(), Buffer::default());
     for row in rows {
         pace(1);
-        let Some(entry) = layout.entry(index, row, context, &mut scratch)? else { continue };
         Layout::write_entry(&layout.row_key(row, &mut scratch), &mut pointer);
-        entries.push(Record { key: &entry.key, value: &pointer, is_unique: false, place: None });
+        for entry in layout.entries(index, row, context, &mut scratch)? {
+            entries.push(Record { key: &entry.key, value: &pointer, is_unique: false, place: None });
+        }
     }
     transaction.guard_schema(TableId(layout.table.oid));
     Ok(transaction.load(&entries.take_batch(usize::MAX).expect("none is unique").rows)?)

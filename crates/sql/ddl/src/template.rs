@@ -172,6 +172,7 @@ impl Renumbering<'_> {
                 let schema = Rc::make_mut(schema);
                 self.oids([&mut schema.oid, &mut schema.database]);
                 self.oids(schema.extensions.iter_mut().map(|extension| &mut extension.oid));
+                self.oids(schema.search_configurations.iter_mut().map(|it| &mut it.oid));
             }
             Object::Table(table) => self.table(Rc::make_mut(table)),
             Object::View(view) => {

@@ -228,11 +228,12 @@ impl Editor<'_> {
     /// Gives these indexes new storage, and has their entries computed again.
     pub(super) fn refill(&mut self, table: Oid, indexes: &[Oid]) -> Result<()> {
         let mut table = Table::clone(self.catalog.table(table));
-        let is_wanted = |index: &&mut Index| indexes.contains(&index.oid) && index.has_entries();
+        let is_wanted = |index: &&mut Index| indexes.contains(&index.oid);
         let tasks_before = self.tasks.len();
         for index in table.indexes.iter_mut().filter(is_wanted) {
             refuse([(!index.ready, "changing the meaning of an index that is being built")])?;
             index.storage = self.catalog.allocate_oid();
+            index.encoding = catalog::IndexEncoding::for_new(index.method);
             self.tasks.push(Task::Fill { table: table.oid, index: index.oid, replaces: None });
         }
         if self.tasks.len() > tasks_before {

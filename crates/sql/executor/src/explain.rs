@@ -182,9 +182,18 @@ impl<'a> Printer<'a> {
             parts.extend(range.pattern.iter().map(|pattern| format!("{key} LIKE {}", self.expr(pattern))));
             details.push(("Index Cond", parts.join(" AND ")));
         }
+        let search = scan.search();
+        let tests = search.iter().flat_map(|search| search.tests());
+        let searched =
+            std::collections::BTreeSet::from_iter(tests.map(|test| table.indexes[test.index].name.as_str()));
+        details.push(("Inverted Index", Vec::from_iter(searched).join(", ")));
         details.push(("Filter", self.list(&scan.filter, " AND ")));
         if access.index == 0 && access.ranges.is_empty() && !access.ordered {
-            return format!("Seq Scan on {}", table.name);
+            return format!(
+                "{} on {}",
+                if search.is_some() { "Index Search" } else { "Seq Scan" },
+                table.name
+            );
         }
         let direction = if access.reverse { " Backward" } else { "" };
         format!("Index Scan{direction} using {} on {}", table.indexes[access.index].name, table.name)

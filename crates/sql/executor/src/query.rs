@@ -5,6 +5,7 @@ mod effect;
 pub(crate) mod first_key;
 mod group;
 mod hash_join;
+mod inverted;
 mod join;
 pub(crate) mod memory;
 mod operators;

@@ -164,11 +164,11 @@ impl CatalogView<'_> {
                 key.collation.map(|collation| format!(" COLLATE {}", quote_identifier(&collation.name()))),
             );
             let class = key.operator_class.as_ref().and_then(|_| self.operator_class(table, index, key));
-            text.extend(
-                class
-                    .filter(|class| key.operator_class.as_deref() == Some(class.name))
-                    .map(|class| format!(" {}", class.name)),
-            );
+            text.extend(class.filter(|class| key.operator_class.as_deref() == Some(class.name)).map(
+                |class| {
+                    format!(" {}{}", self.catalog.extension_prefix(class.extension(), &self.path), class.name)
+                },
+            ));
             clause(&mut text, key.descending, "DESC");
             clause(
                 &mut text,

@@ -32,6 +32,12 @@ impl CatalogView<'_> {
 
     /// What columns, fields and parameters are made of.
     pub(super) fn pg_depend_on_types(&self, rows: &mut Rows) {
+        for ty in self.types() {
+            let Some((_, extension)) = ty.extension().and_then(|it| self.catalog.extension(it)) else {
+                continue;
+            };
+            row!(rows; classid: PG_TYPE, objid: ty.oid(), refclassid: PG_EXTENSION, refobjid: extension.oid, deptype: "e");
+        }
         let types = |columns: &[Column]| columns.iter().flat_map(Column::user_types).collect::<Vec<_>>();
         for object in self.catalog.objects() {
             let (own, foundations) = match object {

@@ -195,7 +195,7 @@ impl CatalogView<'_> {
             }
             _ if array_element(ty).is_some() => row!(rows + data_type: "ARRAY"),
             Type::BIT | Type::VARBIT => row!(rows + character_maximum_length: limit),
-            _ if ty.user_id().is_some() => row!(rows + data_type: "USER-DEFINED"),
+            _ if ty.user_id().is_some() || ty.extension().is_some() => row!(rows + data_type: "USER-DEFINED"),
             _ => {}
         }
     }

@@ -99,6 +99,11 @@ impl CatalogView<'_> {
             "pg_type_is_visible" if let Some((ty, _)) = self.domain(oid()) => {
                 self.is_visible(catalog::Among::Types, ty.schema, &ty.name).into()
             }
+            "pg_type_is_visible" if let Some(extension) = Type::from_oid(oid()).and_then(Type::extension) => {
+                self.catalog.extension_prefix(Some(extension), &self.path).is_empty().into()
+            }
+            "pg_ts_config_is_visible" => self.is_search_object_visible(Type::REGCONFIG, oid()).into(),
+            "pg_ts_dict_is_visible" => self.is_search_object_visible(Type::REGDICTIONARY, oid()).into(),
             "pg_type_is_visible" => {
                 let identity = Type::from_oid(oid()).map(|ty| self.type_identity(ty.element_or_self()));
                 identity.map(|(schema, name)| self.is_visible(catalog::Among::Types, schema, &name)).into()

@@ -16,6 +16,7 @@ mod privileges;
 mod replication;
 mod roles;
 mod routines;
+mod text_search;
 
 use std::rc::Rc;
 

@@ -44,7 +44,7 @@ impl CatalogView<'_> {
         match (self.definer_of(ty).map(Object::identity), array_element(ty)) {
             (Some((_, schema, name)), _) => self.short_name(Among::Types, schema, name),
             (_, Some(element)) => self.format_type(element, modifier) + "[]",
-            _ => ty.format(modifier),
+            _ => self.catalog.extension_prefix(ty.extension(), &self.path) + &ty.format(modifier),
         }
     }
 
@@ -71,6 +71,7 @@ impl CatalogView<'_> {
             Type::REGNAMESPACE => {
                 self.schemas().find(|schema| schema.0 == oid).map(|schema| quote_identifier(schema.1))
             }
+            Type::REGCONFIG | Type::REGDICTIONARY => self.catalog.search_object_name(kind, oid, &self.path),
             Type::REGROLE => self.role_name(oid).map(|name| quote_identifier(&name)),
             _ if let Some(routine) = self.catalog.routine(oid) => {
                 Some(self.routine_name(routine, kind == Type::REGPROCEDURE))
@@ -94,6 +95,9 @@ impl CatalogView<'_> {
         let binder = Binder::new(self.context, &self.catalog);
         let (found, code, what) = match kind {
             Type::REGCLASS => return self.relation_named(text),
+            Type::REGCONFIG | Type::REGDICTIONARY => {
+                return self.catalog.search_object_oid(kind, text, &self.path);
+            }
             Type::REGTYPE => return binder.type_oid(text),
             Type::REGNAMESPACE => (
                 self.schemas().find(|schema| schema.1 == name).map(|schema| schema.0),

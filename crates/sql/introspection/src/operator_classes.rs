@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use catalog::{FOUNDER, GIN_EXTENSION, Index, IndexKey, IndexMethod, KeySource, OperatorClass, Table};
+use catalog::{FOUNDER, Index, IndexKey, IndexMethod, KeySource, OperatorClass, Table};
 use planner::bind::Binder;
 
 use super::pg_catalog::PG_EXTENSION;
@@ -30,8 +30,10 @@ impl CatalogView<'_> {
 
     /// Without these rows, pg_dump would take an extension's classes for a user's and try to dump them.
     pub(super) fn pg_depend_of_operator_classes(&self, rows: &mut Rows) {
-        let Some((home, extension)) = self.catalog.extension(GIN_EXTENSION) else { return };
-        for (class, _) in self.catalog.operator_classes().filter(|(_, schema)| *schema == home.oid) {
+        for (class, _) in self.catalog.operator_classes() {
+            let Some((_, extension)) = class.extension().and_then(|it| self.catalog.extension(it)) else {
+                continue;
+            };
             for (table, oid) in [(PG_OPCLASS, class.oid), (PG_OPFAMILY, class.family.0)] {
                 row!(rows; classid: table, objid: oid, refclassid: PG_EXTENSION, refobjid: extension.oid, deptype: "e");
             }

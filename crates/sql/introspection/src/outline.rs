@@ -252,7 +252,8 @@ impl CatalogView<'_> {
             Object::Type(ty) => ty.domain().is_none().then(|| ty.ty()),
             _ => object.fields().map(|_| Type::composite(object.oid())),
         });
-        let elements = Type::BUILTIN.iter().copied().chain(defined);
+        let exists = |ty: &Type| ty.extension().is_none_or(|it| self.catalog.extension(it).is_some());
+        let elements = Type::BUILTIN.iter().copied().filter(exists).chain(defined);
         elements.flat_map(|ty| [Some(ty), ty.array()]).flatten()
     }
 
@@ -260,6 +261,9 @@ impl CatalogView<'_> {
     pub(super) fn type_identity(&self, ty: Type) -> (Oid, String) {
         let (prefix, element) = array_element(ty).map_or(("", ty), |element| ("_", element));
         match self.definer_of(element).map(Object::identity) {
+            None if let Some((home, _)) = ty.extension().and_then(|it| self.catalog.extension(it)) => {
+                (home.oid, format!("{prefix}{}", element.name()))
+            }
             Some((_, schema, name)) => (schema, format!("{prefix}{name}")),
             None => (super::PG_CATALOG, format!("{prefix}{}", element.name())),
         }

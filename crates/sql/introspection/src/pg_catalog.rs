@@ -10,6 +10,7 @@ use types::{Category, Collation, Extension, Type, Value};
 use super::names::PROCEDURES;
 use super::outline::{Relation, Rule, action_names, array_element};
 use super::routines::{PG_PROC, PG_TRIGGER, pg_language};
+use super::text_search::PG_TS_CONFIG;
 use super::{CatalogView, PG_CATALOG, Rows, row};
 
 pub const PG_TYPE: Oid = 1247;
@@ -90,6 +91,7 @@ impl CatalogView<'_> {
                 self.pg_depend_on_types(rows);
                 self.pg_depend_of_operator_classes(rows);
                 self.pg_depend_of_sql(rows);
+                self.pg_depend_of_text_search(rows);
             }
             "pg_enum" => self.pg_enum(rows),
             "pg_index" => self.indexes().for_each(|(table, index)| pg_index(self, table, index, rows)),
@@ -128,6 +130,7 @@ impl CatalogView<'_> {
                 let (setting, unit) = context::settings::in_base_unit(name, setting);
                 row!(rows; name: name, setting: setting, unit: unit);
             }),
+            name if name.starts_with("pg_ts_") => self.text_search(rows),
             name if name.starts_with("pg_publication") => self.publications(rows),
             "pg_roles" | "pg_user" | "pg_auth_members" => self.roles(rows),
             "pg_tables" | "pg_views" | "pg_indexes" | "pg_statio_all_tables" => {
@@ -325,6 +328,9 @@ impl CatalogView<'_> {
                 Object::Schema(schema) => {
                     all.push((PG_NAMESPACE, schema.oid, 0, &schema.comment));
                     all.extend(schema.extensions.iter().map(|it| (PG_EXTENSION, it.oid, 0, &it.comment)));
+                    all.extend(
+                        schema.search_configurations.iter().map(|it| (PG_TS_CONFIG, it.oid, 0, &it.comment)),
+                    );
                 }
                 Object::Routine(routine) => all.push((PG_PROC, routine.oid, 0, &routine.comment)),
                 Object::Type(ty) => all.push((PG_TYPE, ty.type_oid(), 0, &ty.comment)),

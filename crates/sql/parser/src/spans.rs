@@ -55,6 +55,19 @@ impl<'a> Tokens<'a> {
         Ok(start..self.end(self.last_of_name(self.place(start)?))?)
     }
 
+    /// The operator that starts here, which may be `OPERATOR(…)` or a word after NOT.
+    pub fn operator(&self, start: usize) -> Result<Range<usize>> {
+        let first = self.place(start)?;
+        let last = if self.is(first, Token::Operator) { self.last_of_list(first) } else { first };
+        Ok(start..self.end(last + usize::from(self.is(first, Token::Not)))?)
+    }
+
+    /// The list in parentheses that starts here.
+    pub fn list(&self, start: usize) -> Result<Range<usize>> {
+        let before = self.place(start)?.checked_sub(1).ok_or_else(malformed)?;
+        Ok(start..self.end(self.last_of_list(before))?)
+    }
+
     /// A relation's name and its alias, and if asked for, the aliases of its columns.
     pub fn aliased_name(&self, start: usize, with_columns: bool) -> Result<Range<usize>> {
         let mut last = self.last_of_name(self.place(start)?) + 1;

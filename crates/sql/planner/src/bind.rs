@@ -11,6 +11,7 @@ mod declared;
 mod domain;
 mod dry_run;
 mod expression;
+mod extension;
 mod from;
 mod grouping;
 mod implication;

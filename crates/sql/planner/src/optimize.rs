@@ -416,6 +416,8 @@ fn guess_rows(node: &Node, input_rows: f64) -> f64 {
             Some(&Value::Int(count)) => input_rows.min(count as f64),
             _ => input_rows.min(100.0),
         },
+        // As in `FROM events, to_tsquery(…) query`, where each event should be looked up by that one query.
+        Node::Functions { calls, .. } if calls.iter().all(|it| it.call.ty == types::Type::TSQUERY) => 1.0,
         Node::System { .. } | Node::Functions { .. } | Node::CteScan { .. } | Node::Recursive { .. } => 100.0,
         _ => input_rows,
     }

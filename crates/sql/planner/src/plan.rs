@@ -4,6 +4,7 @@
 //! their slots, so a join copies nothing, and a correlated subquery simply reads the outer row.
 
 pub mod expression;
+mod inverted;
 mod layout;
 mod parts;
 mod pinned;
@@ -20,6 +21,7 @@ use protocol::{LockMode, Reading};
 use types::{Collation, Function, Text, Type};
 
 use self::expression::{Comparison, Expr, Slot};
+pub use self::inverted::Search;
 pub use self::layout::{Entry, IndexLayout, Layout, MAX_KEY_BYTES};
 pub use self::pinned::{Calendar, Pinned, PinnedSettings};
 pub use self::routine::{Callee, Nesting};

@@ -65,6 +65,8 @@ pub fn parse_binary(ty: Type, mut bytes: &[u8], environment: &dyn Environment) -
         Type::PG_LSN => take::<8>(input)?[..].into(),
         Type::UUID => take::<16>(input)?[..].into(),
         Type::INET => Inet::from_binary(std::mem::take(input)).ok_or_else(malformed)?.into(),
+        Type::TSVECTOR => Value::of_vector(&search::Vector::receive(input)?)?,
+        Type::TSQUERY => Value::of_query(&search::Query::receive(input)?)?,
         Type::BYTEA => std::mem::take(input).into(),
         Type::BIT | Type::VARBIT => crate::bits::read(input)?,
         _ if ty.subtype().is_some() => crate::range::read(ty, input, environment)?,
@@ -156,6 +158,8 @@ pub fn write_binary(value: &Value, ty: Type, environment: &dyn Environment, out:
         Value::Float(number) => out.extend(number.to_be_bytes()),
         Value::Numeric(number) => write_numeric(number, out),
         Value::Bytes(_) if ty == Type::INET => out.extend(Inet::of(value).to_binary()),
+        Value::Bytes(_) if ty == Type::TSVECTOR => value.vector()?.send(out),
+        Value::Bytes(_) if ty == Type::TSQUERY => value.query()?.send(out),
         Value::Bytes(bytes) => out.extend_from_slice(bytes),
         Value::Interval(interval) => {
             out.extend(interval.micros.to_be_bytes());
@@ -179,7 +183,7 @@ pub fn write_binary(value: &Value, ty: Type, environment: &dyn Environment, out:
         }
         Value::Text(letter) if ty == Type::CHAR && letter.is_empty() => out.push(0),
         Value::Text(bits) if matches!(ty, Type::BIT | Type::VARBIT) => crate::bits::write(bits, out),
-        Value::Null | Value::Int(_) | Value::Text(_) | Value::Char(_) => {
+        Value::Null | Value::Int(_) | Value::Text(_) | Value::Char(_) | Value::Caseless(_) => {
             write_text(value, ty, environment, out)?
         }
     }

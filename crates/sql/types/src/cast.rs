@@ -196,6 +196,10 @@ fn route(from: Type, to: Type) -> Option<(Coercion, Option<Convert>)> {
         (Type::UNKNOWN | Type::VARCHAR | Type::NAME | Type::CHAR, Type::TEXT) => Some((Implicit, None)),
         (Type::UNKNOWN | Type::TEXT, Type::VARCHAR) => Some((Implicit, None)),
         (Type::UNKNOWN, _) => by(Implicit, through_text),
+        (Type::CITEXT, Type::TEXT | Type::VARCHAR) => by(Implicit, |text, _, _| Ok(text.text().into())),
+        (Type::BPCHAR, Type::CITEXT) => {
+            by(Assignment, |text, cast, environment| parse_text(cast.to, unpadded(text.text()), environment))
+        }
         (Type::BIT, Type::VARBIT) | (Type::VARBIT, Type::BIT) => Some((Implicit, None)),
         (Type::INT4 | Type::INT8, Type::BIT) => by(Explicit, |number, cast, _| {
             crate::bits::from_integer(number.int(), cast.modifier.max(1) as usize)
@@ -218,12 +222,12 @@ fn route(from: Type, to: Type) -> Option<(Coercion, Option<Convert>)> {
         (Type::XID8, Type::XID) => by(Explicit, |id, _, _| Ok((id.int() as u32).into())),
         (Type::INT4, Type::BOOL) => by(Explicit, |number, _, _| Ok((number.int() != 0).into())),
         (Type::BOOL, Type::INT4) => by(Explicit, |truth, _, _| Ok(i64::from(truth.bool()).into())),
-        (Type::BOOL, Type::TEXT | Type::VARCHAR | Type::BPCHAR) => {
+        (Type::BOOL, Type::TEXT | Type::VARCHAR | Type::BPCHAR | Type::CITEXT) => {
             by(Assignment, |truth, cast, environment| {
                 parse_text(cast.to, &truth.bool().to_string(), environment)
             })
         }
-        (Type::INET, Type::TEXT | Type::VARCHAR | Type::BPCHAR) => {
+        (Type::INET, Type::TEXT | Type::VARCHAR | Type::BPCHAR | Type::CITEXT) => {
             by(Assignment, |inet, cast, environment| {
                 parse_text(cast.to, &format!("{:#}", Inet::of(&inet)), environment)
             })

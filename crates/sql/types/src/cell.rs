@@ -20,7 +20,7 @@ impl Value {
         match self {
             Value::Null => Cell::Null,
             Value::Int(number) => Cell::Number { mantissa: (*number).into(), scale: 0 },
-            Value::Text(text) | Value::Char(text) => Cell::Bytes(text.as_bytes()),
+            Value::Text(text) | Value::Char(text) | Value::Caseless(text) => Cell::Bytes(text.as_bytes()),
             Value::Bytes(bytes) => Cell::Bytes(bytes),
             Value::Numeric(number) if let Some((mantissa, scale @ ..=255)) = number.to_parts() => {
                 Cell::Number { mantissa, scale: scale as u8 }
@@ -99,7 +99,7 @@ fn load(mut bytes: &[u8], ty: Type) -> Option<Value> {
     if ty.element().is_none() {
         let stored_as = match ty {
             Type::FLOAT4 => Type::FLOAT8,
-            Type::INET => Type::BYTEA,
+            Type::INET | Type::TSVECTOR | Type::TSQUERY => Type::BYTEA,
             Type::ACLITEM => Type::TEXT,
             _ => ty,
         };

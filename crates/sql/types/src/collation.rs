@@ -176,6 +176,7 @@ impl Collation {
                 let text = text.to_owned();
                 governor::offload(8 * text.len(), move || weighed(&collator, &text)).into()
             }
+            Value::Caseless(text) => self.sort_key(&crate::value::folded(text).into())?,
             Value::Json(json) => self.json_key(json)?.into(),
             Value::Array(_) => array::map(value, &mut |element| self.sort_key(element))?,
             Value::Record(fields) => {

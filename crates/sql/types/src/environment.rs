@@ -50,6 +50,16 @@ pub trait Environment {
         Ok(())
     }
 
+    /// Its letters are those of text search and of trigrams.
+    fn database_collation(&self) -> Result<crate::Collation> {
+        Ok(crate::Collation::DEFAULT)
+    }
+
+    /// A user's text search configuration.
+    fn search_configuration(&self, _oid: u32) -> Option<crate::SearchMapping> {
+        None
+    }
+
     /// The name that a `regclass`, `regtype` or the like prints as.
     fn object_name(&self, _type: Type, _oid: u32) -> Option<String> {
         None

@@ -159,6 +159,7 @@ pub mod code {
     pub const STRING_DATA_RIGHT_TRUNCATION: &str = "22001";
     pub const NUMERIC_VALUE_OUT_OF_RANGE: &str = "22003";
     pub const NULL_VALUE_NOT_ALLOWED: &str = "22004";
+    pub const ZERO_LENGTH_CHARACTER_STRING: &str = "2200F";
     pub const ERROR_IN_ASSIGNMENT: &str = "22005";
     pub const INVALID_DATETIME_FORMAT: &str = "22007";
     pub const DATETIME_FIELD_OVERFLOW: &str = "22008";

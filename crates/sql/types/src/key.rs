@@ -5,7 +5,7 @@
 //! type here. NULL is last.
 
 use crate::numeric::float_order;
-use crate::value::{dimensions, unpadded};
+use crate::value::{dimensions, folded, unpadded};
 use crate::{Error, Interval, Json, Numeric, Result, Type, Value, calendar, code, range};
 
 /// No other encoding starts with this byte.
@@ -22,6 +22,7 @@ pub fn encode(value: &Value, out: &mut Vec<u8>) {
         Value::Int(number) => encode_integer(*number, out),
         Value::Text(text) => encode_text(text, out),
         Value::Char(text) => encode_text(unpadded(text), out),
+        Value::Caseless(text) => encode_text(&folded(text), out),
         Value::Bool(truth) => out.push((*truth).into()),
         Value::Numeric(number) => encode_numeric(number, out),
         Value::Float(number) => {
@@ -84,7 +85,7 @@ fn encode_numeric(number: &Numeric, out: &mut Vec<u8>) {
     }
 }
 
-fn encode_json(json: &Json, out: &mut Vec<u8>) {
+pub(crate) fn encode_json(json: &Json, out: &mut Vec<u8>) {
     governor::work(1);
     out.push(json.rank());
     match json {
@@ -217,6 +218,7 @@ impl Reader<'_, '_> {
                 self.text()?.into()
             }
             Type::BPCHAR => Value::Char(self.text()?.into()),
+            Type::CITEXT => Value::Caseless(self.text()?.into()),
             Type::BIT | Type::VARBIT | Type::ACLITEM => self.text()?.into(),
             Type::BOOL => (self.byte()? != 0).into(),
             Type::NUMERIC => self.numeric()?.into(),
@@ -224,7 +226,7 @@ impl Reader<'_, '_> {
                 let order = self.word(0, 1 + 8)?;
                 f64::from_bits(if order >> 63 == 1 { order ^ 1 << 63 } else { !order }).into()
             }
-            Type::BYTEA | Type::UUID | Type::INET | Type::PG_LSN => {
+            Type::BYTEA | Type::UUID | Type::INET | Type::PG_LSN | Type::TSVECTOR | Type::TSQUERY => {
                 self.byte().and_then(|_| self.bytes())?.into()
             }
             Type::INTERVAL => {

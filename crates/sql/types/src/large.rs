@@ -66,7 +66,7 @@ impl Value {
     #[inline]
     pub(crate) fn string_bytes(&self) -> usize {
         match self {
-            Value::Text(text) | Value::Char(text) => text.len(),
+            Value::Text(text) | Value::Char(text) | Value::Caseless(text) => text.len(),
             Value::Bytes(bytes) => bytes.len(),
             _ => 0,
         }
@@ -151,6 +151,14 @@ impl Environment for Detached {
 
     fn check_domain(&self, _: u32, _: &crate::Value) -> crate::Result<()> {
         self.guess(Ok(()))
+    }
+
+    fn database_collation(&self) -> Result<crate::Collation> {
+        self.guess(Ok(crate::Collation::DEFAULT))
+    }
+
+    fn search_configuration(&self, _: u32) -> Option<crate::SearchMapping> {
+        self.guess(None)
     }
 
     fn object_name(&self, _: Type, _: u32) -> Option<String> {

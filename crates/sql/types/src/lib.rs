@@ -29,7 +29,9 @@ mod network;
 mod numeric;
 mod pack;
 mod range;
+mod terms;
 mod text;
+mod text_search;
 mod types;
 mod value;
 
@@ -46,6 +48,8 @@ pub use json::Json;
 pub use large::stopped;
 pub use lsn::Lsn;
 pub use numeric::Numeric;
+pub use search::Configuration as SearchMapping;
+pub use terms::{Terms, Wanted};
 pub use text::{parse_text, quote_identifier, quote_literal, to_text, utf8, write_text};
 pub use types::{Category, NO_MODIFIER, Type};
 pub use value::{Field, Value};

@@ -7,7 +7,7 @@ use protocol::row::Cell;
 use crate::{Error, Field, Result, Type, Value, code};
 
 /// A scalar starts with its place in this list, and is then stored as a column of that type would be.
-const SCALARS: [Type; 9] = [
+const SCALARS: [Type; 10] = [
     Type::INT8,
     Type::BOOL,
     Type::FLOAT8,
@@ -17,6 +17,7 @@ const SCALARS: [Type; 9] = [
     Type::BYTEA,
     Type::INTERVAL,
     Type::JSONB,
+    Type::CITEXT,
 ];
 const ARRAY: u8 = SCALARS.len() as u8;
 const RECORD: u8 = ARRAY + 1;
@@ -32,6 +33,7 @@ impl Value {
             Value::Numeric(_) => Type::NUMERIC,
             Value::Text(_) => Type::TEXT,
             Value::Char(_) => Type::BPCHAR,
+            Value::Caseless(_) => Type::CITEXT,
             Value::Bytes(_) => Type::BYTEA,
             Value::Interval(_) => Type::INTERVAL,
             Value::Json(_) => Type::JSONB,

@@ -266,7 +266,7 @@ pub(crate) fn write_text(
         // Of all that a bound's text can hold, only the space in a date or time needs quotes.
         let [lower, upper] = [&start, &end].map(|edge| {
             let text = crate::to_text(edge.value(), subtype(ty), environment)?;
-            Result::Ok(if text.contains(' ') { format!("\"{text}\"") } else { text })
+            Result::<_>::Ok(if text.contains(' ') { format!("\"{text}\"") } else { text })
         });
         let brackets = (if start.is_before() { '[' } else { '(' }, if end.is_after() { ']' } else { ')' });
         texts.push(format!("{}{},{}{}", brackets.0, lower?, upper?, brackets.1));

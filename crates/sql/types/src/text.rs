@@ -49,6 +49,9 @@ fn parse_text_here(ty: Type, input: &str, environment: &dyn Environment) -> Resu
         Type::XID | Type::XID8 => parse_transaction_id(ty, input)?,
         Type::TEXT | Type::VARCHAR | Type::UNKNOWN | Type::VOID => input.into(),
         Type::BPCHAR => Value::Char(input.into()),
+        Type::CITEXT => parse_caseless(input, environment)?,
+        Type::TSVECTOR => Value::of_vector(&search::Vector::parse(input)?)?,
+        Type::TSQUERY => Value::of_query(&search::Query::parse(input, search::Dialect::Strict, None)?)?,
         Type::NAME => truncate_name(input).into(),
         Type::CHAR => input
             .get(..input.len().min(1))
@@ -94,6 +97,17 @@ fn parse_text_here(ty: Type, input: &str, environment: &dyn Environment) -> Resu
             None => return Err(Error::unsupported(format_args!("input of type {ty}"))),
         },
     })
+}
+
+/// Values are compared without their database at hand, and so by Unicode's cases.
+fn parse_caseless(input: &str, environment: &dyn Environment) -> Result<Value> {
+    let letters = crate::text_search::alphabet(environment)?;
+    if letters != crate::collation::Letters::Unicode && letters.lower(input) != crate::value::folded(input) {
+        return Err(Error::unsupported(
+            "a citext with a capital that the database's locale has its own rule for",
+        ));
+    }
+    Ok(Value::Caseless(input.into()))
 }
 
 fn input_out_of_range(ty: Type, input: &str) -> Error {
@@ -213,7 +227,9 @@ pub fn write_text(value: &Value, ty: Type, environment: &dyn Environment, out: &
             out.extend_from_slice(itoa::Buffer::new().format(*number).as_bytes())
         }
         Value::Int(number) => display(out, counted_text(*number, ty, environment)?),
-        Value::Text(text) | Value::Char(text) => out.extend_from_slice(text.as_bytes()),
+        Value::Text(text) | Value::Char(text) | Value::Caseless(text) => {
+            out.extend_from_slice(text.as_bytes())
+        }
         Value::Bool(truth) => out.push(if *truth { b't' } else { b'f' }),
         Value::Float(number) => display(out, float_text(*number, ty)),
         Value::Numeric(number) => display(out, number),
@@ -222,6 +238,8 @@ pub fn write_text(value: &Value, ty: Type, environment: &dyn Environment, out: &
         }
         Value::Interval(interval) => display(out, interval),
         Value::Json(json) => display(out, json),
+        Value::Bytes(_) if ty == Type::TSVECTOR => display(out, value.vector()?),
+        Value::Bytes(_) if ty == Type::TSQUERY => display(out, value.query()?),
         Value::Bytes(_) if ty == Type::PG_LSN => display(out, crate::Lsn::of(value)),
         Value::Bytes(_) if ty == Type::INET => display(out, Inet::of(value)),
         Value::Bytes(bytes) if ty == Type::UUID => {

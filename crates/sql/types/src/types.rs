@@ -114,6 +114,10 @@ builtins! {
     UUID 2950 2951 "uuid" "uuid" 16 Other;
     PG_LSN 3220 3221 "pg_lsn" "pg_lsn" 8 Other;
     ANYENUM 3500 0 "anyenum" "anyenum" 4 Pseudo;
+    TSVECTOR 3614 3643 "tsvector" "tsvector" -1 Other;
+    TSQUERY 3615 3645 "tsquery" "tsquery" -1 Other;
+    REGCONFIG 3734 3735 "regconfig" "regconfig" 4 Number;
+    REGDICTIONARY 3769 3770 "regdictionary" "regdictionary" 4 Number;
     JSONB 3802 3807 "jsonb" "jsonb" -1 Other;
     ANYRANGE 3831 0 "anyrange" "anyrange" -1 Pseudo;
     INT4RANGE 3904 3905 "int4range" "int4range" -1 Range;
@@ -135,6 +139,7 @@ builtins! {
     XID8 5069 271 "xid8" "xid8" 8 Other;
     ANYCOMPATIBLE 5077 0 "anycompatible" "anycompatible" 4 Pseudo;
     ANYCOMPATIBLEARRAY 5078 0 "anycompatiblearray" "anycompatiblearray" -1 Pseudo;
+    CITEXT 12800 12801 "citext" "citext" -1 String;
 }
 
 impl Type {
@@ -203,8 +208,22 @@ impl Type {
 
     /// Finds a built-in type by its name in `pg_type`, such as `int4` or `_text`.
     pub fn from_name(name: &str) -> Option<Type> {
+        Self::named(name).filter(|ty| ty.extension().is_none())
+    }
+
+    /// Likewise a type that a database has only with its [extension](Self::extension).
+    pub fn of_extension(name: &str) -> Option<Type> {
+        Self::named(name).filter(|ty| ty.extension().is_some())
+    }
+
+    /// The name of the extension that brings this type or its elements.
+    pub fn extension(self) -> Option<&'static str> {
+        (self.element_or_self() == Type::CITEXT).then_some("citext")
+    }
+
+    pub(crate) fn named(name: &str) -> Option<Type> {
         match name.strip_prefix('_') {
-            Some(element) => Self::from_name(element)?.array(),
+            Some(element) => Self::named(element)?.array(),
             None => Self::BUILTIN.iter().copied().find(|ty| ty.name() == name),
         }
     }

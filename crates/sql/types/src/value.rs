@@ -30,7 +30,9 @@ pub enum Value {
     Text(Text),
     /// `char(n)`, whose trailing spaces do not count.
     Char(Text),
-    /// `bytea`, `uuid`, `inet` and `pg_lsn`.
+    /// `citext`, whose case does not count.
+    Caseless(Text),
+    /// `bytea`, `uuid`, `inet`, `pg_lsn`, `tsvector` and `tsquery`.
     Bytes(Arc<[u8]>),
     Interval(Interval),
     /// `jsonb`.
@@ -89,7 +91,7 @@ impl Value {
         int -> i64 { Value::Int(value) => *value }
         float -> f64 { Value::Float(value) => *value }
         numeric -> &Numeric { Value::Numeric(value) => value }
-        text -> &str { Value::Text(value) | Value::Char(value) => value }
+        text -> &str { Value::Text(value) | Value::Char(value) | Value::Caseless(value) => value }
         bytes -> &[u8] { Value::Bytes(value) => value }
         interval -> Interval { Value::Interval(value) => *value }
         json -> &Json { Value::Json(value) => value }
@@ -147,7 +149,7 @@ impl Value {
     pub fn size_bytes(&self) -> usize {
         size_of::<Value>()
             + match self {
-                Value::Text(text) | Value::Char(text) => text.len(),
+                Value::Text(text) | Value::Char(text) | Value::Caseless(text) => text.len(),
                 Value::Bytes(bytes) => bytes.len(),
                 Value::Json(json) => json.size_bytes(),
                 Value::Array(elements) => paced(elements.iter()).map(Value::size_bytes).sum(),
@@ -173,7 +175,8 @@ impl Value {
             Value::Json(_) => 8,
             Value::Array(_) => 9,
             Value::Record(_) => 10,
-            Value::Null => 11,
+            Value::Caseless(_) => 11,
+            Value::Null => 12,
         }
     }
 }
@@ -204,6 +207,20 @@ pub(crate) fn unpadded(text: &str) -> &str {
     text.trim_end_matches(' ')
 }
 
+/// What a `citext` is compared as.
+pub(crate) fn folded(text: &str) -> String {
+    crate::collation::Letters::Unicode.lower(text)
+}
+
+#[inline(never)]
+fn cmp_folded(left: &str, right: &str) -> Ordering {
+    if left.is_ascii() && right.is_ascii() {
+        let [left, right] = [left, right].map(|side| side.as_bytes().iter().map(u8::to_ascii_lowercase));
+        return left.cmp(right);
+    }
+    folded(left).cmp(&folded(right))
+}
+
 impl Ord for Value {
     #[inline]
     fn cmp(&self, other: &Self) -> Ordering {
@@ -215,6 +232,7 @@ impl Ord for Value {
             (Value::Float(left), Value::Float(right)) => float_order(*left).cmp(&float_order(*right)),
             (Value::Numeric(left), Value::Numeric(right)) => left.cmp(right),
             (Value::Char(left), Value::Char(right)) => unpadded(left).cmp(unpadded(right)),
+            (Value::Caseless(left), Value::Caseless(right)) => cmp_folded(left, right),
             (Value::Bytes(left), Value::Bytes(right)) => left.cmp(right),
             (Value::Interval(left), Value::Interval(right)) => left.span().cmp(&right.span()),
             (Value::Json(left), Value::Json(right)) => left.cmp_documents(right),
@@ -257,6 +275,7 @@ impl Hash for Value {
             Value::Numeric(value) => value.hash(state),
             Value::Text(value) => value.hash(state),
             Value::Char(value) => unpadded(value).hash(state),
+            Value::Caseless(value) => folded(value).hash(state),
             Value::Bytes(value) => value.hash(state),
             Value::Interval(value) => value.span().hash(state),
             Value::Json(value) => value.hash(state),

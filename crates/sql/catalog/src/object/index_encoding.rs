@@ -13,8 +13,10 @@ pub enum IndexEncoding {
     /// One entry for each row, with every key ascending and nulls last. It leads to its row, and has no included column.
     /// This also answers what a hash or a BRIN index can.
     AscendingKeys,
-    /// Writers add nothing, so no query may use it.
+    /// Writers add nothing, so no query may use it. Format 7 stored its GIN indexes so.
     NoEntries,
+    /// One entry for each [term](types::Terms) of each key of each row.
+    Inverted,
 }
 
 impl IndexEncoding {
@@ -22,7 +24,7 @@ impl IndexEncoding {
     pub fn for_new(method: IndexMethod) -> IndexEncoding {
         match method {
             IndexMethod::Btree | IndexMethod::Hash | IndexMethod::Brin => IndexEncoding::AscendingKeys,
-            IndexMethod::Gin => IndexEncoding::NoEntries,
+            IndexMethod::Gin => IndexEncoding::Inverted,
         }
     }
 }
@@ -41,6 +43,7 @@ impl Index {
                     && self.keys.iter().all(|key| !key.descending && !key.nulls_first)
             }
             IndexEncoding::NoEntries => false,
+            IndexEncoding::Inverted => true,
         }
     }
 }

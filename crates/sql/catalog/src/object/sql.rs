@@ -104,6 +104,17 @@ pub enum Meaning {
     Results(Results),
     /// The catalog's access lists are `aclitem[]` throughout the text. Without this they are `text[]`.
     AccessItems,
+    /// Something that the extension of this name brings, other than a function whose name tells so.
+    OfExtension(String, ExtensionPart),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ExtensionPart {
+    /// A type or a function.
+    Named(String),
+    Operator(String),
+    /// The `IN` or `NOT IN` before a list, with the operator that it applies.
+    List(String),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -227,9 +238,10 @@ impl Sql {
         self.meanings().filter_map(|it| if let Meaning::Routine(oid) = it { Some(*oid) } else { None })
     }
 
-    pub fn extensions(&self) -> impl Iterator<Item = &'static str> {
+    pub fn extensions(&self) -> impl Iterator<Item = &str> {
         self.meanings().filter_map(|meaning| match meaning {
             Meaning::BuiltIn(name) => Some(Extension::providing(name)?.name),
+            Meaning::OfExtension(extension, _) => Some(extension.as_str()),
             _ => None,
         })
     }

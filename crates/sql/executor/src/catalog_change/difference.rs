@@ -114,7 +114,15 @@ impl Difference {
             None => {}
             // Others rely only on these being there under their names.
             Some(Object::Role(_)) => _ = self.role_rows.insert(object_key(oid)),
-            Some(Object::Schema(_) | Object::Database(_)) => _ = self.contested_rows.insert(object_key(oid)),
+            Some(Object::Schema(old)) => {
+                self.contested_rows.insert(object_key(oid));
+                let changed = old
+                    .search_configurations
+                    .iter()
+                    .filter(|old| after.search_configurations().all(|new| new.1 != *old));
+                self.altered.extend(changed.map(|it| configuration_key(it.oid)));
+            }
+            Some(Object::Database(_)) => _ = self.contested_rows.insert(object_key(oid)),
             Some(old) => {
                 self.altered.extend(key_of_name(before, oid));
                 if let Object::Routine(routine) = old {
@@ -182,12 +190,20 @@ impl Difference {
     /// Notes what the object's SQL names.
     pub fn note_mentions(&mut self, object: &Object, catalog: &Catalog) {
         let is_temporary = catalog.is_temporary(object.identity().1);
+        let extensions = object.extensions().into_iter().map(|name| extension_key(catalog, name));
+        if is_temporary { &mut self.glanced_at } else { &mut self.mentioned }.extend(extensions);
         for (_, sql) in object.sql() {
             let mut names = BTreeSet::new();
             for oid in sql.foundations() {
                 let has_index = |table: &&Rc<Table>| table.indexes.iter().any(|index| index.oid == oid);
                 let table = || key_of_name(catalog, catalog.tables().find(has_index)?.oid);
                 names.extend(key_of_name(catalog, oid).or_else(table));
+                names.extend(
+                    catalog
+                        .search_configurations()
+                        .find(|it| it.1.oid == oid)
+                        .map(|_| configuration_key(oid)),
+                );
             }
             names.extend(sql.extensions().map(|name| extension_key(catalog, name)));
             let path = sql.conditions().iter().flat_map(|it| &it.search_path).copied().collect::<Vec<_>>();
@@ -348,6 +364,10 @@ pub(crate) fn publishing_key(member: Oid) -> Key {
 fn members(object: &Object) -> BTreeSet<Oid> {
     let Object::Publication(it) = object else { return BTreeSet::new() };
     it.tables.iter().chain(&it.schemas).copied().chain(it.has_all_tables.then_some(it.database)).collect()
+}
+
+fn configuration_key(configuration: Oid) -> Key {
+    name_key(configuration, "\0text search configuration")
 }
 
 /// No schema can have a name that starts so.

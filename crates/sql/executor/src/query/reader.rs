@@ -215,11 +215,7 @@ impl Reader {
 
     /// An entry does not have the table's columns. All of it matters, since it says which row is meant.
     fn reading_of_index(&self) -> Reading {
-        match self.reading {
-            Reading::Columns(_) if self.indirect => Reading::Columns(Columns::ALL),
-            Reading::Required(_) if self.indirect => Reading::Required(Columns::ALL),
-            reading => reading,
-        }
+        if self.indirect { super::inverted::in_full(self.reading) } else { self.reading }
     }
 
     fn release(&mut self) {

@@ -141,6 +141,9 @@ impl Execution<'_> {
         if let Some(statement) = self.repeated_statement() {
             Box::pin(self.read_as_at_first(statement, scan, &mut reader)).await?;
         }
+        if reader.ranges.len() >= WIDE_RANGES && reader.renewal.is_none() {
+            Box::pin(self.narrow_by_search(scan, &mut reader)).await?;
+        }
         // A statement that writes or locks may move on to a later snapshot, at which an entry's row could be gone.
         reader.may_put_off = !self.program.writes
             && scan.locks.is_none()

@@ -237,6 +237,13 @@ pub async fn write(
         };
         let mut row_keys = [None, None];
         for (index, definition) in layout.table.indexes.iter().enumerate() {
+            if layout.indexes[index].is_inverted() {
+                let [gone, added] = layout.inverted_changes(index, [old, new], context)?;
+                gone.into_iter().try_for_each(|key| transaction.delete(key))?;
+                let entry = row_keys[1].as_ref().map(Layout::encode_entry).unwrap_or_default();
+                puts.extend(added.into_iter().map(|key| (key, entry.clone())));
+                continue;
+            }
             let mut entry = |row: Option<&[Value]>| {
                 row.map_or(Ok(None), |row| layout.entry(index, row, context, &mut scratch))
             };

@@ -11,6 +11,7 @@ use super::Binder;
 use super::operator::types_of;
 use super::query::sort_key;
 use super::scope::{AGGREGATES_ARGUMENTS, Allows};
+use super::typing::bytes_of_empty_letter;
 use super::typing::check_comparable;
 use crate::plan::expression::{AdvisoryRequest as Request, Effect, Expr, Op, SizeOf};
 use crate::plan::{AggregateCall, SetCall};
@@ -207,11 +208,11 @@ impl Binder<'_> {
         }
         if call.over.is_some() {
             refuse([(call.agg_within_group, "WITHIN GROUP with OVER")])?;
-            return self.window_call(name, call);
+            return self.window_call(name, call).inspect(|it| self.note_extension_overload(call, name, it));
         }
         let kind = Function::kind_of(name);
         if kind == Some(Kind::Aggregate) || call.agg_within_group {
-            return self.aggregate(name, call);
+            return self.aggregate(name, call).inspect(|it| self.note_extension_overload(call, name, it));
         }
         if call.agg_star || call.agg_distinct || call.agg_filter.is_some() || !call.agg_order.is_empty() {
             let code =
@@ -224,6 +225,7 @@ impl Binder<'_> {
             call.args.iter().zip(&arguments).for_each(|(node, value)| self.note_bare_operand(node, value));
         }
         let expr = self.function(name, arguments)?;
+        self.note_extension_overload(call, name, &expr);
         if kind == Some(Kind::Set) { self.set_call(name, expr, sets_before) } else { Ok(expr) }
     }
 
@@ -361,6 +363,19 @@ impl Binder<'_> {
             (Ok(mut function), _) if name == "acldefault" => {
                 function.result = self.type_from_catalog(function.result);
                 self.apply(function, arguments)
+            }
+            (Ok(function), _)
+                if name == "octet_length"
+                    && let Some(bytes) = bytes_of_empty_letter(&arguments[0]) =>
+            {
+                let length = Expr::new(Op::Operand, Vec::new(), Type::INT4);
+                let is_empty = self.operator("=", vec![length.clone(), Expr::constant(0, Type::INT4)])?;
+                let case = Expr::new(
+                    Op::Case,
+                    vec![is_empty, Expr::constant(bytes, Type::INT4), length],
+                    Type::INT4,
+                );
+                Ok(Expr::new(Op::Let, vec![self.apply(function, arguments)?, case], Type::INT4))
             }
             (Ok(function), _) => self.apply(function, arguments),
             // `field(row)` is another way to write `(row).field`.
@@ -610,6 +625,7 @@ impl Binder<'_> {
             None => {
                 matches!(name.schema, None | Some("pg_catalog" | "information_schema"))
                     || name.name == "gen_random_uuid" && is_in("pgcrypto")
+                    || Extension::OVERLOADED_BY_CITEXT.contains(&name.name) && is_in("citext")
             }
         }
     }

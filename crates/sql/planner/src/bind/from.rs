@@ -546,8 +546,9 @@ impl<'a> Binder<'a> {
             return false;
         }
         let level = self.level();
-        let matters = matches!(ty, Type::NUMERIC | Type::FLOAT8 | Type::BPCHAR | Type::INTERVAL)
-            || level.grouping == Grouping::Sets;
+        let matters =
+            matches!(ty, Type::NUMERIC | Type::FLOAT8 | Type::BPCHAR | Type::CITEXT | Type::INTERVAL)
+                || level.grouping == Grouping::Sets;
         let is_shown = match level.right_sides {
             RightSides::Nowhere => false,
             RightSides::WhereItMatters => matters,

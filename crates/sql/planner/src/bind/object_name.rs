@@ -59,6 +59,9 @@ impl Environment for ObjectNames<'_> {
             Type::REGCLASS => return system::relation_oid(binder.catalog, &binder.search_path, text),
             Type::REGTYPE => return binder.type_oid(text),
             Type::REGNAMESPACE => return binder.catalog.schema_oid(&name),
+            Type::REGCONFIG | Type::REGDICTIONARY => {
+                return binder.catalog.search_object_oid(kind, text, &binder.search_path);
+            }
             Type::REGROLE => binder.catalog.role_named(&name).map(|role| role.oid),
             _ => binder.routine_oid(text)?,
         };

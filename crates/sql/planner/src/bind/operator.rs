@@ -11,8 +11,14 @@ use crate::plan::expression::{Comparison, Expr, Op, SubqueryKind};
 
 impl Binder<'_> {
     pub(super) fn operation(&mut self, operation: &ast::AExpr) -> Result<Expr> {
+        let name = Name::from_nodes(&operation.name)?.name;
+        let bound = self.named_operation(name, operation)?;
+        self.note_extension_operator(operation, name, &bound).map(|()| bound)
+    }
+
+    fn named_operation(&mut self, name: &str, operation: &ast::AExpr) -> Result<Expr> {
         use ast::AExprKind::*;
-        let (name, kind) = (Name::from_nodes(&operation.name)?.name, operation.kind());
+        let kind = operation.kind();
         let Some(left) = &operation.lexpr else {
             let operand = self.operand(&operation.rexpr)?;
             return self.operator(name, vec![operand]);
@@ -49,7 +55,7 @@ impl Binder<'_> {
 
     pub(super) fn operator(&mut self, name: &str, operands: Vec<Expr>) -> Result<Expr> {
         let given = types_of(&operands);
-        let function = Function::operator(name, &given)?;
+        let function = self.resolve_operator(name, &given)?;
         if function.result == Type::BOOL {
             self.check_alike(&operands)?;
         }
@@ -277,7 +283,7 @@ impl Binder<'_> {
         let element = element.ok_or_else(|| {
             Error::new(code::WRONG_OBJECT_TYPE, "op ANY/ALL (array) requires array on right side")
         })?;
-        let function = predicate(name, value.ty, element)?;
+        let function = predicate(self, name, value.ty, element)?;
         if function.arguments[1].element().is_some() {
             return Err(Error::unsupported("ANY or ALL with an operator on arrays"));
         }
@@ -315,7 +321,7 @@ impl Binder<'_> {
         let query = self.subselect(link)?;
         let (test, value, output) = match (&left[..], &query.values()[..]) {
             ([value], [output]) => {
-                let function = predicate(name, value.ty, output.ty)?;
+                let function = predicate(self, name, value.ty, output.ty)?;
                 let value = self.coerce_for(&function, value.clone(), function.arguments[0])?;
                 let output = self.coerce(output.clone(), function.arguments[1])?;
                 let (test, [value, output]) = self.collated_test(function, [value, output])?;
@@ -338,7 +344,9 @@ impl Binder<'_> {
         let ty = array_of(output.ty)?;
         let set = self.subquery(SubqueryKind::Set, query, output, ty);
         let all = link.sub_link_type() == ast::SubLinkType::AllSublink;
-        Ok(Expr::test(Op::Quantified { test: Box::new(test), all, sorted: true }, vec![value, set]))
+        let bound = Expr::test(Op::Quantified { test: Box::new(test), all, sorted: true }, vec![value, set]);
+        self.note_extension_quantifier(link, name, &bound);
+        Ok(bound)
     }
 }
 
@@ -346,8 +354,8 @@ pub fn types_of(values: &[Expr]) -> Vec<Type> {
     values.iter().map(|value| value.ty).collect()
 }
 
-fn predicate(name: &str, left: Type, right: Type) -> Result<Function> {
-    let function = Function::operator(name, &[left, right])?;
+fn predicate(binder: &Binder, name: &str, left: Type, right: Type) -> Result<Function> {
+    let function = binder.resolve_operator(name, &[left, right])?;
     if function.result != Type::BOOL {
         return Err(Error::new(code::WRONG_OBJECT_TYPE, "op ANY/ALL requires operator to yield boolean"));
     }
@@ -358,7 +366,8 @@ fn predicate(name: &str, left: Type, right: Type) -> Result<Function> {
 fn operator_op(function: Function) -> Op {
     let is_text = |ty: Type| ty.category() == Category::String && ty != Type::BPCHAR;
     let alike = |left: Type, right: Type| {
-        left == right
+        // Two queries that differ only in their weights are equal, although their bytes are not.
+        left == right && left != Type::TSQUERY
             || [Type::is_integer, Type::is_float, is_text].iter().any(|kind| kind(left) && kind(right))
     };
     match (Comparison::from_symbol(function.name), &function.arguments[..]) {

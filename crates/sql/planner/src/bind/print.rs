@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use catalog::{
-    Among, Column, ColumnState, Meaning, Object, Oid, Reference, Results, Source, Sql, Table, literal_value,
-    system,
+    Among, Column, ColumnState, ExtensionPart, Meaning, Object, Oid, Reference, Results, Source, Sql, Table,
+    literal_value, system,
 };
 use parser::{Name, Tokens, replace_spans, split_identifiers};
 use types::{Extension, NO_MODIFIER, Type, quote_identifier, quote_literal};
@@ -53,7 +53,13 @@ impl Binder<'_> {
         let names = references().filter_map(|it| Some((it.span.clone(), printer.spell(it)?)));
         replace_spans(
             &sql.text,
-            names.chain(references().filter_map(|it| printer.refit_row(it)).flatten()).collect(),
+            names
+                .chain(
+                    references()
+                        .filter_map(|it| printer.refit_row(it).or_else(|| printer.qualify_list(it)))
+                        .flatten(),
+                )
+                .collect(),
         )
     }
 }
@@ -89,6 +95,20 @@ impl Printer<'_> {
                 Some(self.qualified(!is_plain, routine.schema, &routine.name))
             }
             (Meaning::BuiltIn(name), _) => self.built_in(name, written),
+            (Meaning::OfExtension(extension, part), _) => {
+                let prefix = catalog.extension_prefix(Some(extension), &self.binder.search_path);
+                match part {
+                    ExtensionPart::Named(name) => Some(prefix + name),
+                    ExtensionPart::Operator(symbol) if !prefix.is_empty() => Some(format!(
+                        "OPERATOR({prefix}{symbol}){}",
+                        if written == "IN" { " ANY" } else { "" }
+                    )),
+                    ExtensionPart::Operator(symbol) if written.ends_with(')') => {
+                        Some(format!("OPERATOR({}{symbol})", catalog.extension_prefix(Some(extension), &[])))
+                    }
+                    _ => None,
+                }
+            }
             (Meaning::Type(oid), _) => self.type_name(*oid),
             (Meaning::Field { of, place, .. }, _) if !written.is_empty() => {
                 let (_, field) = catalog.get(*of)?.placed_fields()?.find(|(own, _)| own == place)?;
@@ -102,12 +122,34 @@ impl Printer<'_> {
                     reshaped(catalog, self.sql.references(), &literal_value(*ty, cell).ok()?, *ty).ok()?;
                 let text = types::to_text(&value, *ty, self.binder.context).ok()?;
                 let is_cast = self.sql.text[reference.span.end..].starts_with("::");
-                let shows_type = !is_cast && (self.shows_types || *ty == Type::REGCLASS);
+                let shows_type =
+                    !is_cast && (self.shows_types || matches!(*ty, Type::REGCLASS | Type::REGCONFIG));
                 let cast = if shows_type { format!("::{}", self.format_type(*ty)?) } else { String::new() };
                 Some(quote_literal(&text) + &cast)
             }
             _ => None,
         }
+    }
+
+    /// The edits that turn an IN into an ANY or an ALL, which alone can name the schema of an extension's operator.
+    fn qualify_list(&self, reference: &Reference) -> Option<Vec<(Range<usize>, String)>> {
+        let Meaning::OfExtension(extension, ExtensionPart::List(symbol)) = &reference.meaning else {
+            return None;
+        };
+        let prefix = self.binder.catalog.extension_prefix(Some(extension), &self.binder.search_path);
+        let list = Tokens::of(&self.sql.text)
+            .ok()
+            .filter(|_| !prefix.is_empty())?
+            .list(reference.span.end + 1)
+            .ok()?;
+        let quantifier = if symbol == "=" { "ANY" } else { "ALL" };
+        Some(vec![
+            (
+                reference.span.start..list.start + 1,
+                format!("OPERATOR({prefix}{symbol}) {quantifier} (ARRAY["),
+            ),
+            (list.end - 1..list.end, format!("]::{}[])", self.format_type(Type::CITEXT)?)),
+        ])
     }
 
     /// The edits that give a `ROW(…)` one value for each field that its type has by now. `None` if it needs none.
@@ -170,7 +212,12 @@ impl Printer<'_> {
     }
 
     fn format_type(&self, ty: Type) -> Option<String> {
-        let Some(oid) = ty.user_id() else { return Some(ty.format(NO_MODIFIER)) };
+        let Some(oid) = ty.user_id() else {
+            return Some(
+                self.binder.catalog.extension_prefix(ty.extension(), &self.binder.search_path)
+                    + &ty.format(NO_MODIFIER),
+            );
+        };
         Some(self.type_name(oid)? + if ty.element().is_some() { "[]" } else { "" })
     }
 

@@ -9,7 +9,8 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use catalog::{
-    Column, Conditions, Holder, Meaning, Object, Reference, Resolution, Sql, Table, View, literal_value,
+    Column, Conditions, ExtensionPart, Holder, Meaning, Object, Reference, Resolution, Sql, Table, View,
+    literal_value,
 };
 use parser::{Syntax, Tokens, ast, malformed, node, parse, refuse, replace_spans, statement_text, unpack};
 use types::{Category, Error, Result, code, quote_identifier, quote_literal};
@@ -314,6 +315,9 @@ impl Notes {
                     start..start
                 }
                 Meaning::RowOf(_) | Meaning::Results(_) | Meaning::AccessItems => start..start,
+                Meaning::OfExtension(_, ExtensionPart::Operator(_) | ExtensionPart::List(_)) => {
+                    tokens.operator(start)?
+                }
                 _ => tokens.name(start)?,
             };
             Ok(Reference { span, meaning })
@@ -327,7 +331,13 @@ impl Notes {
         let field = |(start, number, meaning)| {
             Ok(Reference { span: tokens.field(start, number).ok_or_else(malformed)?, meaning })
         };
-        let others = self.meanings.into_iter().filter(|it| !stays_text(it)).map(reference);
+        // The name of a call is noted before it is known to mean an extension's version.
+        let overloads = self.meanings.iter().filter(|it| matches!(it.1, Meaning::OfExtension(..)));
+        let overloads = Vec::from_iter(overloads.map(|it| it.0));
+        let is_outdated =
+            |it: &(usize, Meaning)| matches!(it.1, Meaning::BuiltIn(_)) && overloads.contains(&it.0);
+        let others =
+            self.meanings.into_iter().filter(|it| !stays_text(it) && !is_outdated(it)).map(reference);
         let alias = |(start, is_listed, results)| {
             Ok(Reference {
                 span: tokens.alias_of_source(start, is_listed)?,

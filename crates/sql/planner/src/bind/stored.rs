@@ -218,6 +218,7 @@ impl Binder<'_> {
                     storage,
                     keys,
                     collations: Vec::new(),
+                    terms: Vec::new(),
                     predicate,
                     settings: None,
                     reads_times: false,
@@ -304,8 +305,13 @@ impl Binder<'_> {
             let asks = keys.iter().chain(&predicate).any(|part| asks_about_session(part, &pinned));
             refuse([(asks, "an index whose function asks about the session")])?;
         }
+        let inverted =
+            keys.iter().zip(&index.keys).filter(|_| index.encoding == catalog::IndexEncoding::Inverted);
         Ok(IndexLayout {
             storage: TableId(index.storage),
+            terms: inverted
+                .map(|(value, key)| types::Terms::for_key(value.ty, key.operator_class.as_deref()))
+                .collect(),
             keys,
             collations,
             predicate,

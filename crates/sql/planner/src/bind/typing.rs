@@ -18,9 +18,9 @@ use crate::plan::expression::{Comparison, Expr, Op};
 
 /// PostgreSQL has these, so they are refused rather than unknown.
 const MISSING_TYPES: &str = "box cidr circle line lseg macaddr macaddr8 money path point polygon \
-    timetz tsquery tsvector xml tid refcursor anycompatiblerange anycompatiblemultirange anycompatiblenonarray \
+    timetz xml tid refcursor anycompatiblerange anycompatiblemultirange anycompatiblenonarray \
     cstring internal event_trigger index_am_handler table_am_handler cid \
-    regcollation regconfig regdictionary regoper regoperator pg_snapshot txid_snapshot sql_identifier";
+    regcollation regoper regoperator pg_snapshot txid_snapshot sql_identifier";
 const INFORMATION_DOMAINS: [&str; 4] = ["cardinal_number", "character_data", "time_stamp", "yes_or_no"];
 
 impl Binder<'_> {
@@ -41,6 +41,7 @@ impl Binder<'_> {
             }
             (_, Some(Object::Type(ty))) => ty.ty(),
             (_, Some(relation)) if relation.fields().is_some() => Type::composite(relation.oid()),
+            (None, None) if let Some(ty) = self.extension_type(name, written.location) => ty,
             (None, None) if system::find(name, &self.search_path).is_some() => {
                 return Err(Error::unsupported("a system table's row type"));
             }
@@ -203,6 +204,11 @@ impl Binder<'_> {
                 self.named_objects.borrow_mut().push(oid);
                 self.require_nameable(oid).map(|()| Some(oid.into()))
             }
+            (Type::UNKNOWN, _) if matches!(cast.to, Type::REGCONFIG | Type::REGDICTIONARY) => {
+                let oid = cast.apply(value.clone(), &super::object_name::ObjectNames(self.for_stored()))?;
+                self.named_objects.borrow_mut().push(oid.int() as catalog::Oid);
+                Ok(Some(oid))
+            }
             (Type::UNKNOWN, _) if cast.to.element_or_self().is_object_name() && self.is_lenient() => {
                 Ok(cast.apply(value.clone(), &super::object_name::ObjectNames(self.for_stored())).ok())
             }
@@ -323,6 +329,14 @@ pub fn array_of(element: Type) -> Result<Type> {
 pub fn check_comparable(ty: Type) -> Result<()> {
     let message = || format!("could not identify an equality operator for type {ty}");
     if ty.is_comparable() { Ok(()) } else { Err(Error::new(code::UNDEFINED_FUNCTION, message())) }
+}
+
+/// For a `"char"` that has been cast to `character`: how many bytes PostgreSQL has if it is empty. That is a zero byte,
+/// and a whole length of padding for each cast.
+pub(super) fn bytes_of_empty_letter(expr: &Expr) -> Option<i32> {
+    let Op::Cast(cast) = &expr.op else { return None };
+    let before = bytes_of_empty_letter(&expr.arguments[0]).unwrap_or(1);
+    cast.is_of_letter.then(|| before.saturating_add(cast.to.unpack(cast.modifier).0.unwrap_or(0)))
 }
 
 /// Whether `expr` is a `"char"` that has been cast to `character`, or an array of such.

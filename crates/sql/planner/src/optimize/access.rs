@@ -62,6 +62,7 @@ pub fn choose(scan: &Scan, conjuncts: &[Expr], wish: &Wish) -> Choice {
         let implied =
             |needed: &Expr| conjuncts.iter().any(|conjunct| implies(conjunct, &needed.shifted(scan.first)));
         scan.layout.table.indexes[index].ready
+            && !scan.layout.indexes[index].is_inverted()
             && !scan.unsuited.contains(&index)
             && scan.layout.indexes[index].predicate.iter().all(implied)
     });

@@ -74,8 +74,9 @@ fn annotate_query(plan: &mut Plan, outputs: &mut [Expr], looked_at: &Slots) {
 fn mark_repeated(plan: &mut Plan) {
     plan.walk(&mut |plan| {
         if let Node::Scan(scan) = &mut plan.node {
+            let searches_anew = scan.has_correlated_search();
             let mut keys = scan.access.ranges.iter_mut().flat_map(KeyBounds::expressions);
-            scan.repeats = !keys.any(|key| key.reads(|_| true));
+            scan.repeats = !searches_anew && !keys.any(|key| key.reads(|_| true));
         }
     });
 }

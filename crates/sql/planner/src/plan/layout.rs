@@ -48,6 +48,8 @@ pub struct IndexLayout {
     pub keys: Vec<Expr>,
     /// For each key, the collation whose sort keys stand for its values. Empty if no key has one.
     pub collations: Vec<Option<Collation>>,
+    /// For each key, how it is cut into terms. Empty unless the index is inverted.
+    pub terms: Vec<types::Terms>,
     pub predicate: Vec<Expr>,
     /// Present if it calls a function that claims to be immutable. An entry must be the same whoever computes it.
     pub settings: Option<PinnedSettings>,
@@ -67,6 +69,17 @@ pub struct Entry {
 }
 
 impl IndexLayout {
+    /// Whether a row satisfies its predicate.
+    #[inline]
+    pub(super) fn admits(&self, row: &[Value], environment: &dyn Environment) -> Result<bool> {
+        for conjunct in &self.predicate {
+            if conjunct.compute(row, environment)? != Value::Bool(true) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
     /// That by which its entries are computed, unless it is the writer's.
     pub fn calendar(&self) -> Option<Calendar> {
         self.settings.as_ref().map(PinnedSettings::calendar)
@@ -132,7 +145,23 @@ impl Layout {
         self.indexes[0].key(self.key.iter().map(|&place| &row[place]), scratch)
     }
 
-    /// `None` if the index is partial and leaves the row out.
+    /// All that a row puts in an index of any kind.
+    #[inline]
+    pub fn entries(
+        &self,
+        index: usize,
+        row: &[Value],
+        environment: &dyn Environment,
+        scratch: &mut Vec<u8>,
+    ) -> Result<impl Iterator<Item = Entry> + use<>> {
+        let (only, keys) = match self.indexes[index].is_inverted() {
+            true => (None, self.inverted_keys(index, row, environment)?),
+            false => (self.entry(index, row, environment, scratch)?, Vec::new()),
+        };
+        Ok(only.into_iter().chain(keys.into_iter().map(|key| Entry { key, unique: false })))
+    }
+
+    /// `None` if the index is partial and leaves the row out, or is inverted and so has no single entry.
     pub fn entry(
         &self,
         index: usize,
@@ -144,10 +173,8 @@ impl Layout {
         let pinned =
             layout.settings.as_ref().map(|settings| Pinned { session: environment, settings, catalog: None });
         let environment = pinned.as_ref().map_or(environment, |pinned| pinned);
-        for conjunct in &layout.predicate {
-            if conjunct.compute(row, environment)? != Value::Bool(true) {
-                return Ok(None);
-            }
+        if layout.is_inverted() || !layout.admits(row, environment)? {
+            return Ok(None);
         }
         let (mut bucket, mut has_null) = (None, false);
         scratch.clear();
@@ -163,13 +190,19 @@ impl Layout {
         let unique = definition.is_unique() && !(definition.nulls_distinct && has_null);
         self.key.iter().filter(|_| !unique).for_each(|&place| types::key::encode(&row[place], scratch));
         let key = Key::new(bucket.expect("a key has a column"), layout.storage, scratch);
+        self.check_key_size(index, &key)?;
+        Ok(Some(Entry { key, unique }))
+    }
+
+    #[inline]
+    pub(super) fn check_key_size(&self, index: usize, key: &Key) -> Result<()> {
         if key.len() > MAX_KEY_BYTES {
-            let (size, name) = (key.len(), &definition.name);
+            let (size, name) = (key.len(), &self.table.indexes[index].name);
             let message =
                 format!("index row size {size} exceeds maximum {MAX_KEY_BYTES} for index \"{name}\"");
             return Err(Error::new(code::PROGRAM_LIMIT_EXCEEDED, message));
         }
-        Ok(Some(Entry { key, unique }))
+        Ok(())
     }
 
     pub fn encode_entry(row_key: &Key) -> Bytes {

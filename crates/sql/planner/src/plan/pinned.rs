@@ -80,6 +80,14 @@ impl<E: Environment + ?Sized> Environment for Pinned<'_, E> {
         Some(Rc::new(Enumeration { name: found.name.clone(), labels: found.labels().to_vec() }))
     }
 
+    fn database_collation(&self) -> Result<types::Collation> {
+        self.session.database_collation()
+    }
+
+    fn search_configuration(&self, oid: u32) -> Option<types::SearchMapping> {
+        self.session.search_configuration(oid)
+    }
+
     fn check_domain(&self, domain: u32, value: &types::Value) -> types::Result<()> {
         self.session.check_domain(domain, value)
     }

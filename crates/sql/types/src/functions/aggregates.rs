@@ -15,7 +15,7 @@ pub(super) fn define(table: &mut Table) {
     regressions(table);
     macro_rules! ordered {
         ($name:literal) => {
-            concat!($name, "(T) T | int2 int4 int8 numeric float4 float8 oid xid8 pg_lsn inet text date time timestamp timestamptz interval anyenum anyarray")
+            concat!($name, "(T) T | int2 int4 int8 numeric float4 float8 oid xid8 pg_lsn inet text citext date time timestamp timestamptz interval anyenum anyarray")
         };
     }
     // Of equals, such as 1.0 and 1.00, PostgreSQL keeps the last, but of padded strings the first.

@@ -6,7 +6,7 @@ use hmac::{KeyInit, Mac, SimpleHmac};
 use sha2::Digest;
 
 use super::function::{Call, Table};
-use crate::{Error, Result, Value, code};
+use crate::{Error, Result, Type, Value, code};
 
 const BCRYPT_BASE_64: GeneralPurpose = GeneralPurpose::new(&base64::alphabet::BCRYPT, NO_PAD);
 
@@ -21,8 +21,14 @@ pub struct Extension {
 impl Extension {
     pub const ALL: &[Extension] = &[
         Extension { name: "btree_gin", version: "1.3", functions: "" },
+        Extension { name: "citext", version: "1.6", functions: "citext_cmp citext_eq citext_hash citext_ne" },
         // Its view is in `pg_catalog` whether or not it has been created.
         Extension { name: "pg_stat_statements", version: "1.10", functions: "" },
+        Extension {
+            name: "pg_trgm",
+            version: "1.6",
+            functions: "set_limit show_limit show_trgm similarity strict_word_similarity word_similarity",
+        },
         Extension {
             name: "pgcrypto",
             version: "1.3",
@@ -30,6 +36,7 @@ impl Extension {
                 hmac pgp_armor_headers pgp_key_id pgp_pub_decrypt pgp_pub_decrypt_bytea pgp_pub_encrypt \
                 pgp_pub_encrypt_bytea pgp_sym_decrypt pgp_sym_decrypt_bytea pgp_sym_encrypt pgp_sym_encrypt_bytea",
         },
+        Extension { name: "unaccent", version: "1.1", functions: "unaccent" },
         Extension {
             name: "uuid-ossp",
             version: "1.1",
@@ -37,6 +44,34 @@ impl Extension {
                 uuid_nil uuid_ns_dns uuid_ns_oid uuid_ns_url uuid_ns_x500",
         },
     ];
+
+    /// PostgreSQL's own functions of which `citext` has versions.
+    pub const OVERLOADED_BY_CITEXT: [&str; 11] = [
+        "max",
+        "min",
+        "regexp_match",
+        "regexp_matches",
+        "regexp_replace",
+        "regexp_split_to_array",
+        "regexp_split_to_table",
+        "replace",
+        "split_part",
+        "strpos",
+        "translate",
+    ];
+
+    /// The name of the extension that brings this version of an operator, or of one of PostgreSQL's own functions.
+    pub fn overloading(function: &crate::Function) -> Option<&'static str> {
+        let is_operator = !function.name.starts_with(char::is_alphabetic);
+        match function.arguments[..] {
+            [Type::TEXT, Type::TEXT] if function.name.contains('%') || function.name.contains("<->") => {
+                Some("pg_trgm")
+            }
+            [Type::CITEXT, ..] if is_operator && function.result == Type::BOOL => Some("citext"),
+            [Type::CITEXT, ..] if Self::OVERLOADED_BY_CITEXT.contains(&function.name) => Some("citext"),
+            _ => None,
+        }
+    }
 
     /// The extension without which a database has no function of this name.
     pub fn providing(function: &str) -> Option<&'static Extension> {

@@ -360,7 +360,7 @@ impl Overload {
     fn parse(signature: &'static str, substitute: &str, body: Body) -> Overload {
         let parse_type = |name: &str| {
             let name = name.trim_end_matches(['.', '?']).replace('T', substitute);
-            Type::from_name(&name).unwrap_or_else(|| panic!("no type {name} in {signature}"))
+            Type::named(&name).unwrap_or_else(|| panic!("no type {name} in {signature}"))
         };
         let (parameters, rest) = signature.split_once(") ").expect("a signature has a result");
         let parameters: Vec<_> = parameters.split_terminator(", ").collect();

@@ -71,8 +71,8 @@ pub(super) fn define(table: &mut Table) {
 
 /// Any such object is built in.
 const ALWAYS_VISIBLE: &str = "pg_collation_is_visible,pg_conversion_is_visible,pg_opclass_is_visible,\
-    pg_opfamily_is_visible,pg_operator_is_visible,pg_statistics_obj_is_visible,pg_ts_config_is_visible,\
-    pg_ts_dict_is_visible,pg_ts_parser_is_visible,pg_ts_template_is_visible(oid) bool stable";
+    pg_opfamily_is_visible,pg_operator_is_visible,pg_statistics_obj_is_visible,\
+    pg_ts_parser_is_visible,pg_ts_template_is_visible(oid) bool stable";
 const UTF8_NUMBER: i64 = 6;
 
 fn position(lsn: &Value) -> Numeric {
@@ -123,6 +123,7 @@ const INQUIRIES: &[&str] = &[
     "pg_my_temp_schema() oid stable",
     "pg_is_other_temp_schema(oid) bool stable",
     "format_type(oid, int4) text lax stable",
+    "pg_ts_config_is_visible,pg_ts_dict_is_visible(oid) bool stable",
     "to_regclass(text) regclass stable",
     "to_regtype(text) regtype stable",
     "to_regnamespace(text) regnamespace stable",

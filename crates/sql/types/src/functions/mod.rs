@@ -8,9 +8,11 @@ mod arrays;
 mod assignments;
 mod automaton;
 mod bits;
+mod caseless;
 mod extensions;
 mod function;
 mod groups;
+mod hashes;
 mod inquiries;
 mod json;
 mod json_paths;
@@ -23,7 +25,9 @@ mod ranges;
 pub(crate) mod regex;
 mod strings;
 mod templates;
+mod text_search;
 mod time;
+pub(crate) mod trigrams;
 
 pub use self::assignments::with_element;
 pub use self::extensions::Extension;
@@ -40,7 +44,9 @@ pub(crate) fn define(table: &mut Table) {
     numbers::define(table);
     arrays::define(table);
     bits::define(table);
+    caseless::define(table);
     extensions::define(table);
+    hashes::define(table);
     inquiries::define(table);
     json::define(table);
     json_paths::define(table);
@@ -49,7 +55,9 @@ pub(crate) fn define(table: &mut Table) {
     ranges::define(table);
     strings::define(table);
     templates::define(table);
+    text_search::define(table);
     time::define(table);
+    trigrams::define(table);
 }
 
 /// Whether PostgreSQL has a function of this name that we lack. It is then refused, not unknown.
@@ -67,8 +75,8 @@ fn comparisons(table: &mut Table) {
     let families: [&[Type]; 3] =
         [&[Type::INT2, Type::INT4, Type::INT8], &[Type::FLOAT4, Type::FLOAT8], &[Type::TEXT, Type::NAME]];
     let loners = "bool numeric bpchar char bytea uuid inet pg_lsn date time timestamp timestamptz interval jsonb oid xid xid8 \
-                  aclitem bit varbit anyenum anyarray anyrange anymultirange record";
-    let mut pairs: Vec<_> = loners.split(' ').filter_map(Type::from_name).map(|ty| [ty, ty]).collect();
+                  aclitem bit varbit anyenum anyarray anyrange anymultirange record tsvector citext";
+    let mut pairs: Vec<_> = loners.split(' ').filter_map(Type::named).map(|ty| [ty, ty]).collect();
     for family in families {
         pairs.extend(family.iter().flat_map(|&left| family.iter().map(move |&right| [left, right])));
     }

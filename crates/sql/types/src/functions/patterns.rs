@@ -38,6 +38,12 @@ pub(super) fn define(table: &mut Table) {
     table.scalar("!~*(T, text) bool collated | text bpchar", |sides, call| {
         Ok((!is_match(call, sides, "i")?).into())
     });
+    table.scalar("~~,~~*,!~~,!~~*(citext, T) bool collated | citext text", |sides, call| {
+        Ok((like_in_any_case(sides, call)? != call.function.name.starts_with('!')).into())
+    });
+    table.scalar("~,~*,!~,!~*(citext, T) bool collated | citext text", |sides, call| {
+        Ok((is_match(call, sides, "i")? != call.function.name.starts_with('!')).into())
+    });
     table.scalar("regexp_like(text, text, text?) bool collated", |all, call| {
         is_match(call, all, single(flags(all, 2))?).map(Value::Bool)
     });

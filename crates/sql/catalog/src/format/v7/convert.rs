@@ -13,7 +13,8 @@ use crate::{IndexEncoding, Object, corrupt};
 structs! {
     v7::Database => crate::Database { oid, name, connection_limit, defaults, locale, is_template };
     v7::Locale => crate::Locale { collate, ctype, icu };
-    v7::Schema => crate::Schema { oid, database, name, extensions, comment };
+    v7::Schema => crate::Schema { oid, database, name, extensions, comment }
+        with { search_configurations: Vec::new() };
     v7::InstalledExtension => crate::InstalledExtension { oid, name, comment };
     v7::Table => crate::Table {
         oid, schema, name, columns, indexes, checks, foreign_keys, triggers, has_full_identity, loaded_over, successor,
