@@ -123,6 +123,7 @@ pub(crate) struct State {
     /// Present while a statement runs that has read little so far.
     short_read: Option<ShortRead>,
     inflow: SharedInflow,
+    exchanges: u64,
     /// It waited long for admission, so its thread is overloaded. To save a round trip by a tentative snapshot, or by a
     /// check with its first lock, would then only add work, and lengthen the queues for contested rows.
     pub was_held_back: bool,
@@ -287,6 +288,11 @@ impl Transaction {
     /// By the clock of its gateway.
     pub fn now(&self) -> Time {
         self.database.now()
+    }
+
+    /// How often it has waited for storage.
+    pub fn round_trips(&self) -> u64 {
+        self.state().exchanges
     }
 
     pub fn has_snapshot(&self) -> bool {

@@ -107,10 +107,10 @@ fn describe_unguarded(
         .tables()
         .find_map(|table| Some((table, table.indexes.iter().find(|index| index.storage == storage)?)))?;
     let (mut rest, mut names, mut values) = (key.columns(), Vec::new(), Vec::new());
-    for key in index.keys.iter().filter(|_| index.kind != IndexKind::RowId) {
+    for (position, key) in index.keys.iter().enumerate().filter(|_| index.kind != IndexKind::RowId) {
         let KeySource::Column(place) = key.source else { break };
         let column = &table.columns[place];
-        let Ok(mut value) = types::key::decode(column.ty, &mut rest) else { break };
+        let Ok(mut value) = index.stored_order(position).decode(column.ty, &mut rest) else { break };
         let collation = key.collation.or(column.collation).or(catalog.default_collation().ok());
         if column.ty.is_collatable() && collation.and_then(types::Collation::if_it_orders).is_some() {
             value = types::Collation::from_sort_key(&value);

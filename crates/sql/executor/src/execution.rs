@@ -85,8 +85,8 @@ pub struct Execution<'a> {
     pub(crate) has_found_a_row: Cell<bool>,
     /// Whoever runs it is ready for [`context::failure::Failure::TooManyRows`].
     pub may_rewrite: bool,
-    /// For EXPLAIN ANALYZE: by the address of an operator, how often it ran and the rows that it gave.
-    pub counts: Option<RefCell<HashMap<*const Plan, (u64, u64)>>>,
+    /// Present under EXPLAIN.
+    pub(crate) profile: Option<Box<RefCell<crate::explain::measure::Profile>>>,
     /// False if its input cannot be read twice.
     pub can_start_again: bool,
     /// It or one of its routines [may have missed](Transaction::may_have_missed_sharers) the commit of one who shared
@@ -174,7 +174,7 @@ impl<'a> Execution<'a> {
             lookout: None,
             has_found_a_row: Cell::new(false),
             may_rewrite: false,
-            counts: None,
+            profile: None,
             can_start_again: true,
             has_missed_sharers: Cell::new(false),
             inserted_keys: RefCell::default(),
@@ -277,7 +277,9 @@ impl<'a> Execution<'a> {
                 }
                 JoinMethod::Lookup => Box::pin(self.lookup_join(join, &plan.inputs)),
             },
-            Node::Aggregate { keys, calls } => Box::pin(self.aggregate(keys, calls, input())),
+            Node::Aggregate { keys, calls, is_sorted } => {
+                Box::pin(self.aggregate(keys, calls, *is_sorted, input()))
+            }
             Node::Window(windows) => Box::pin(self.window(windows, input())),
             Node::Sort { keys, keep } => Box::pin(self.sort(keys, keep, input())),
             Node::Distinct(keys) => Box::pin(self.distinct(keys, input())),
@@ -303,22 +305,10 @@ impl<'a> Execution<'a> {
             cursor =
                 Cursor { operator: Some(Box::pin(self.keep_apart(plan, cursor))), emitted: &self.emitted };
         }
-        let Some(counts) = &self.counts else { return cursor };
-        Cursor { operator: Some(Box::pin(self.count(cursor, plan, counts))), emitted: &self.emitted }
-    }
-
-    async fn count(
-        &self,
-        mut cursor: Cursor<'_>,
-        plan: &Plan,
-        counts: &RefCell<HashMap<*const Plan, (u64, u64)>>,
-    ) -> Outcome<()> {
-        counts.borrow_mut().entry(plan).or_default().0 += 1;
-        while cursor.next().await? {
-            counts.borrow_mut().entry(plan).or_default().1 += 1;
-            self.emit().await;
+        if self.profile.is_none() {
+            return cursor;
         }
-        Ok(())
+        Cursor { operator: Some(Box::pin(self.measure_operator(cursor, plan))), emitted: &self.emitted }
     }
 
     /// Hands the row in the frame to the consumer, and returns when it wants another.

@@ -1,100 +1,144 @@
 //! EXPLAIN, in the manner of PostgreSQL's but about our own operators. There are no costs to show.
 
-use std::cell::RefCell;
+mod format;
+pub(crate) mod measure;
 
 use context::Context;
-use context::failure::Outcome;
+use context::failure::{Failure, Outcome};
 use parser::{ast, boolean_option, text_option, unpack};
 use planner::expression::{Expr, Op, Slot};
-use planner::plan::{Action, JoinMethod, KeyValues, Node, Plan, Program, Scan, Write};
-use protocol::HashMap;
+use planner::plan::{Access, Action, JoinMethod, KeyValues, Node, Plan, Program, Scan, Write};
 use transaction::Transaction;
 use types::{Error, Fixed, Result, Value};
 
+use self::format::{Description, Item};
+use self::measure::Profile;
 use crate::Execution;
 
-type Counts = HashMap<*const Plan, (u64, u64)>;
-
-pub fn analyzes(statement: &ast::ExplainStmt) -> Result<bool> {
-    let mut analyzes = false;
-    for option in &statement.options {
-        let option = unpack!(option, DefElem)?;
-        match option.defname.as_str() {
-            "analyze" => analyzes = boolean_option(option)?,
-            "verbose" | "costs" | "timing" | "summary" | "buffers" => {}
-            "format" if text_option(option)? == "text" => {}
-            other => return Err(Error::unsupported(format_args!("this use of EXPLAIN's option {other}"))),
-        }
-    }
-    Ok(analyzes)
+#[derive(Clone, Copy)]
+pub struct Options {
+    pub analyzes: bool,
+    pub is_json: bool,
+    shows_times: bool,
 }
 
+impl Options {
+    pub fn of(statement: &ast::ExplainStmt) -> Result<Options> {
+        let mut options = Options { analyzes: false, is_json: false, shows_times: true };
+        for option in &statement.options {
+            let option = unpack!(option, DefElem)?;
+            match option.defname.as_str() {
+                "analyze" => options.analyzes = boolean_option(option)?,
+                "timing" => options.shows_times = boolean_option(option)?,
+                "verbose" | "costs" | "summary" | "buffers" => {}
+                "format" if text_option(option)? == "text" => options.is_json = false,
+                "format" if text_option(option)? == "json" => options.is_json = true,
+                other => {
+                    return Err(Error::unsupported(format_args!("this use of EXPLAIN's option {other}")));
+                }
+            }
+        }
+        Ok(options)
+    }
+}
+
+/// The rows of the answer to EXPLAIN ANALYZE.
 pub async fn analyze(
     context: &Context,
     transaction: &Transaction,
     program: &Program,
     parameters: &[Value],
+    options: Options,
 ) -> Outcome<Vec<String>> {
     let started = context.services.host.now_micros();
     let mut execution = Execution::new(context, transaction, program, parameters);
-    execution.counts = Some(RefCell::default());
+    execution.profile = Some(Box::default());
     let (mut cursor, mut row) = (execution.start(), Vec::new());
     while cursor.next().await? {
         execution.output(&mut row).await?;
     }
     execution.finish().await?;
-    let mut lines = lines(program, execution.counts.as_ref().map(RefCell::take));
-    lines.push(format!(
-        "Execution Time: {:.3} ms",
-        (context.services.host.now_micros() - started) as f64 / 1000.0
-    ));
-    Ok(lines)
+    let milliseconds = (context.services.host.now_micros() - started) as f64 / 1000.0;
+    Ok(answer(&execution, options, Some(milliseconds)))
 }
 
-pub fn lines(program: &Program, counts: Option<Counts>) -> Vec<String> {
-    let mut printer = Printer { program, counts, lines: Vec::new(), subplans: Vec::new() };
-    printer.plan(&program.plan, 0);
+/// The rows of the answer to a plain EXPLAIN. A scan with a choice of indexes tries them, in a transaction of its own,
+/// if it needs nothing but the parameters for that.
+pub async fn foresee(
+    context: &Context,
+    program: &Program,
+    parameters: &[Value],
+    options: Options,
+) -> Outcome<Vec<String>> {
+    let transaction = context.services.database.begin_internal();
+    transaction.stop_tracking();
+    let mut execution = Execution::new(context, &transaction, program, parameters);
+    execution.profile = Some(Box::default());
+    let mut plans = Vec::from_iter(program.ctes.iter().map(|cte| &cte.plan).chain([&program.plan]));
+    while let Some(plan) = plans.pop() {
+        plans.extend(&plan.inputs);
+        let Node::Scan(scan) = &plan.node else { continue };
+        let Some(rivals) = &scan.rivals else { continue };
+        if scan.filter.iter().all(|it| !it.waits() && !it.reads(|slot| !scan.slots().contains(&slot))) {
+            match execution.contest(scan, rivals).await {
+                // Such an error is for the statement to report, when it is run.
+                Ok(_) | Err(Failure::Sql(_)) => {}
+                Err(other) => return Err(other),
+            }
+        }
+    }
+    Ok(answer(&execution, options, None))
+}
+
+fn answer(execution: &Execution, options: Options, milliseconds: Option<f64>) -> Vec<String> {
+    let (program, profile) =
+        (execution.program, execution.profile.as_ref().map(|it| it.take()).unwrap_or_default());
+    let mut printer = Printer { program, profile, options, subplans: Vec::new() };
+    let mut description = Description { plan: printer.plan(&program.plan), others: Vec::new(), milliseconds };
     program.outputs.iter().for_each(|output| drop(printer.expr(output)));
     for (number, cte) in
         program.ctes.iter().enumerate().filter(|(_, cte)| !matches!(cte.plan.node, Node::Unit))
     {
-        printer.lines.push(format!("CTE {number}"));
-        printer.plan(&cte.plan, 1);
+        description.others.push((format!("CTE {number}"), printer.plan(&cte.plan)));
     }
     let mut shown = 0;
     while let Some(&(id, plan)) = printer.subplans.get(shown) {
-        printer.lines.push(format!("SubPlan {id}"));
-        printer.plan(plan, 1);
+        description.others.push((format!("SubPlan {id}"), printer.plan(plan)));
         shown += 1;
     }
-    printer.lines
+    if options.is_json { vec![description.json()] } else { description.text() }
 }
 
 struct Printer<'a> {
     program: &'a Program,
-    counts: Option<Counts>,
-    lines: Vec<String>,
+    profile: Profile,
+    options: Options,
     subplans: Vec<(usize, &'a Plan)>,
 }
 
 impl<'a> Printer<'a> {
-    fn plan(&mut self, plan: &'a Plan, depth: usize) {
+    fn plan(&mut self, plan: &'a Plan) -> Item {
         self.note_subplans(&plan.node);
         if let Node::With { .. } | Node::Project(_) = &plan.node {
-            return self.plan(&plan.inputs[0], depth);
+            return self.plan(&plan.inputs[0]);
         }
-        let mut details = Vec::new();
-        let mut title = self.node(&plan.node, &mut details);
-        if let Some((loops, rows)) =
-            self.counts.as_ref().and_then(|counts| counts.get(&std::ptr::from_ref(plan)))
+        let mut item = Item::default();
+        item.title = self.node(&plan.node, &mut item);
+        item.details.retain(|(_, text)| !text.is_empty());
+        if let Node::Scan(scan) = &plan.node
+            && let Some(measures) =
+                self.profile.scans.get(&std::ptr::from_ref(scan)).filter(|_| self.options.analyzes)
         {
-            title += &format!(" (actual rows={rows} loops={loops})");
+            item.actual = Some((measures.read - measures.removed, measures.loops));
+            item.counts = vec![("Rows Read", measures.read), ("Rows Removed by Filter", measures.removed)];
         }
-        let margin = " ".repeat(6 * depth);
-        self.lines.push(if depth == 0 { title } else { format!("{}->  {title}", &margin[4..]) });
-        details.retain(|(_, text)| !text.is_empty());
-        self.lines.extend(details.iter().map(|(label, text)| format!("{margin}  {label}: {text}")));
-        plan.inputs.iter().for_each(|input| self.plan(input, depth + 1));
+        if let Some(measures) = self.profile.operators.get(&std::ptr::from_ref(plan)) {
+            item.actual = Some((measures.rows, measures.loops));
+            item.counts.push(("Round Trips", measures.round_trips));
+            item.milliseconds = self.options.shows_times.then_some(measures.micros as f64 / 1000.0);
+        }
+        item.inputs = plan.inputs.iter().map(|input| self.plan(input)).collect();
+        item
     }
 
     /// Those of expressions that are not shown.
@@ -110,18 +154,23 @@ impl<'a> Printer<'a> {
         };
     }
 
-    fn node(&mut self, node: &'a Node, details: &mut Vec<(&str, String)>) -> String {
+    fn node(&mut self, node: &'a Node, item: &mut Item) -> String {
+        let details = &mut item.details;
         match node {
             Node::Unit | Node::With { .. } | Node::Project(_) => "Result".into(),
             Node::Values { .. } => "Values Scan".into(),
-            Node::Scan(scan) => self.scan(scan, details),
+            Node::Scan(scan) => self.scan(scan, item),
             Node::System { table, .. } => format!("Catalog Scan on {}", table.name),
             Node::Functions { calls, .. } => {
                 format!("Function Scan on {}", self.list(calls.iter().map(|call| &call.call), ", "))
             }
             Node::CteScan { cte, .. } => format!("CTE Scan on CTE {cte}"),
             Node::Recursive { .. } => "Recursive Union".into(),
-            Node::Filter(conjuncts) => format!("Filter: {}", self.list(conjuncts, " AND ")),
+            Node::Filter(conjuncts) => {
+                let condition = self.list(conjuncts, " AND ");
+                item.fields = vec![("Node Type", "Result".into()), ("Filter", condition.clone())];
+                format!("Filter: {condition}")
+            }
             Node::Join(join) => {
                 let method = match &join.method {
                     JoinMethod::Loop => "Nested Loop",
@@ -136,9 +185,9 @@ impl<'a> Printer<'a> {
                 details.push(("Join Filter", self.list(&join.condition, " AND ")));
                 format!("{method} {:?} Join", join.kind)
             }
-            Node::Aggregate { keys, .. } => {
+            Node::Aggregate { keys, is_sorted, .. } => {
                 details.push(("Group Key", self.slots(keys)));
-                "Aggregate".into()
+                if *is_sorted { "GroupAggregate" } else { "Aggregate" }.into()
             }
             Node::Window(_) => "Window".into(),
             Node::Sort { keys, keep } => {
@@ -157,8 +206,47 @@ impl<'a> Printer<'a> {
         }
     }
 
-    fn scan(&mut self, scan: &'a Scan, details: &mut Vec<(&str, String)>) -> String {
-        let (access, table) = (&scan.access, &scan.layout.table);
+    fn scan(&mut self, scan: &'a Scan, item: &mut Item) -> String {
+        let (table, paths) = (&scan.layout.table, scan.rivals.as_ref().map_or(&[][..], |it| &it.paths));
+        let winner = match self.profile.scans.get(&std::ptr::from_ref(scan)) {
+            Some(measures) if measures.loops == 0 || measures.path.is_some() => measures.path,
+            _ => scan.rivals.as_ref().map(|it| it.favourite.get()),
+        };
+        let parts = winner.map_or(std::slice::from_ref(&scan.access), |place| &paths[place].parts);
+        let names = |parts: &[Access]| {
+            Vec::from_iter(parts.iter().map(|it| &*table.indexes[it.index].name)).join(" or ")
+        };
+        parts.iter().for_each(|access| self.ranges(scan, access, &mut item.details));
+        let search = scan.search();
+        let tests = search.iter().flat_map(|search| search.tests());
+        let searched =
+            std::collections::BTreeSet::from_iter(tests.map(|test| table.indexes[test.index].name.as_str()));
+        item.details.push(("Inverted Index", Vec::from_iter(searched).join(", ")));
+        item.details.push(("Filter", self.list(&scan.filter, " AND ")));
+        let others = paths.iter().map(|path| names(&path.parts)).filter(|other| *other != names(parts));
+        item.details.push((
+            "Alternatives",
+            Vec::from_iter(indexmap::IndexSet::<String>::from_iter(others)).join(", "),
+        ));
+        let access = &parts[0];
+        let is_whole = access.index == 0 && access.ranges.is_empty() && !access.ordered;
+        let kind = match search {
+            _ if !is_whole => "Index Scan",
+            Some(_) => "Index Search",
+            None => "Seq Scan",
+        };
+        item.fields = vec![("Node Type", kind.into()), ("Relation Name", table.name.clone())];
+        if is_whole {
+            return format!("{kind} on {}", table.name);
+        }
+        item.fields.push(("Index Name", names(parts)));
+        item.fields.push(("Scan Direction", if access.reverse { "Backward" } else { "Forward" }.into()));
+        let direction = if access.reverse { " Backward" } else { "" };
+        format!("{kind}{direction} using {} on {}", names(parts), table.name)
+    }
+
+    fn ranges(&mut self, scan: &'a Scan, access: &'a Access, details: &mut Vec<(&str, String)>) {
+        let table = &scan.layout.table;
         for range in &access.ranges {
             let mut keys = scan.layout.indexes[access.index]
                 .keys
@@ -182,21 +270,6 @@ impl<'a> Printer<'a> {
             parts.extend(range.pattern.iter().map(|pattern| format!("{key} LIKE {}", self.expr(pattern))));
             details.push(("Index Cond", parts.join(" AND ")));
         }
-        let search = scan.search();
-        let tests = search.iter().flat_map(|search| search.tests());
-        let searched =
-            std::collections::BTreeSet::from_iter(tests.map(|test| table.indexes[test.index].name.as_str()));
-        details.push(("Inverted Index", Vec::from_iter(searched).join(", ")));
-        details.push(("Filter", self.list(&scan.filter, " AND ")));
-        if access.index == 0 && access.ranges.is_empty() && !access.ordered {
-            return format!(
-                "{} on {}",
-                if search.is_some() { "Index Search" } else { "Seq Scan" },
-                table.name
-            );
-        }
-        let direction = if access.reverse { " Backward" } else { "" };
-        format!("Index Scan{direction} using {} on {}", table.indexes[access.index].name, table.name)
     }
 
     fn slots(&self, slots: &[Slot]) -> String {

@@ -14,7 +14,6 @@ mod expression;
 mod extension;
 mod from;
 mod grouping;
-mod implication;
 mod inline;
 mod key;
 mod lock;

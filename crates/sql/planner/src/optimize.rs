@@ -1,20 +1,24 @@
 //! The optimizer: pushes conditions towards the tables, then picks indexes and the order of joins.
 //!
 //! A statement is first planned by rules. They go by which keys it pins down and prefer what stays cheap when
-//! tables are large, so their plan holds for any parameters and never changes. Only if that plan joins a table
-//! that it reads whole is the statement planned again, by cost, from samples of its tables.
+//! tables are large, so their plan holds for any parameters and never changes. Where several indexes might be
+//! best, the plan keeps them all as [`rivals`]. Only if it joins a table that it reads whole, or the order of its joins
+//! is a guess, is the statement planned again, by cost, from samples of its tables.
 
 mod access;
 mod disjunction;
 mod estimate;
+mod grouping;
 mod join;
 mod liveness;
 mod order;
+mod rivals;
 mod row_by_row;
+mod semi_join;
 
 use std::rc::Rc;
 
-use types::{Type, Value};
+use types::Value;
 
 pub use liveness::looked_at;
 
@@ -70,18 +74,23 @@ pub fn program_with(program: &mut Program, statistics: &dyn Fn(&Layout) -> Optio
     each_operator(program, &mut |plan| {
         may_join |= match &plan.node {
             Node::Filter(conjuncts) => conjuncts.iter().any(Expr::waits),
+            Node::Aggregate { keys, .. } => !keys.is_empty(),
             node => matches!(node, Node::Join(_)),
         }
     });
     let bound = may_join.then(|| (program.plan.clone(), program.outputs.clone(), program.ctes.clone()));
     reshape(program);
-    if let Some(bound) = bound.filter(|_| joins_a_whole_table(program)) {
+    let is_vital = may_join && joins_a_whole_table(program);
+    if let Some(bound) = bound.filter(|_| is_vital || wants_statistics(program)) {
         let mut assumptions = Vec::<Assumption>::new();
         each_operator(program, &mut |plan| {
             let Node::Scan(scan) = &plan.node else { return };
             if assumptions.iter().all(|known| known.layout.table.oid != scan.layout.table.oid) {
-                assumptions
-                    .push(Assumption { layout: scan.layout.clone(), statistics: statistics(&scan.layout) });
+                assumptions.push(Assumption {
+                    layout: scan.layout.clone(),
+                    statistics: statistics(&scan.layout),
+                    is_vital,
+                });
             }
         });
         if assumptions.iter().all(|assumption| assumption.statistics.is_some()) {
@@ -94,7 +103,9 @@ pub fn program_with(program: &mut Program, statistics: &dyn Fn(&Layout) -> Optio
             reshape(program);
         }
         // A condition can be tried on a sample only with its literals.
-        (program.assumptions, program.needs_literals) = (assumptions, true);
+        // For a short statement, that is not worth a plan for each of them.
+        program.needs_literals |= is_vital;
+        program.assumptions = assumptions;
     }
     row_by_row::arrange(program);
     liveness::annotate(program);
@@ -109,6 +120,14 @@ fn reshape(program: &mut Program) {
         }
         query(&mut cte.plan, &mut cte.outputs, &bound);
     }
+}
+
+fn wants_statistics(program: &mut Program) -> bool {
+    let mut found = false;
+    each_operator(program, &mut |plan| {
+        found |= matches!(&plan.node, Node::Scan(scan) if scan.wants_statistics)
+    });
+    found
 }
 
 fn joins_a_whole_table(program: &mut Program) -> bool {
@@ -164,9 +183,10 @@ fn unnest(plan: &mut Plan, ctes: &[Cte]) {
             *plan = body.then(Node::Project(slots.iter().copied().zip(outputs).collect()));
         }
         Node::Filter(conjuncts) => conjuncts.retain(|conjunct| {
-            let Some((kind, mut right)) = as_semi_join(conjunct) else { return true };
+            let Some((kind, mut right, id)) = as_semi_join(conjunct) else { return true };
             let judges_once = kind == JoinKind::Anti && is_plainly_correlated(&mut right);
-            let join = Join { judges_once, ..Join::new(kind, Vec::new(), JoinMethod::Loop) };
+            let join =
+                Join { judges_once, subquery: Some(id), ..Join::new(kind, Vec::new(), JoinMethod::Loop) };
             plan.inputs[0] = Plan::new(Node::Join(join), vec![std::mem::take(&mut plan.inputs[0]), right]);
             false
         }),
@@ -178,7 +198,7 @@ fn unnest(plan: &mut Plan, ctes: &[Cte]) {
     plan.inputs.iter_mut().for_each(|input| unnest(input, ctes));
 }
 
-fn as_semi_join(conjunct: &Expr) -> Option<(JoinKind, Plan)> {
+fn as_semi_join(conjunct: &Expr) -> Option<(JoinKind, Plan, usize)> {
     let (kind, test) = if conjunct.op == Op::Not {
         (JoinKind::Anti, &conjunct.arguments[0])
     } else {
@@ -197,7 +217,7 @@ fn as_semi_join(conjunct: &Expr) -> Option<(JoinKind, Plan)> {
     {
         plan = &plan.inputs[0];
     }
-    Some((kind, plan.clone()))
+    Some((kind, plan.clone(), subquery.id))
 }
 
 /// Whether a subquery names the outer row only in its WHERE, and has nothing above that.
@@ -231,12 +251,13 @@ fn optimize(mut plan: Plan, mut conjuncts: Vec<Expr>, wish: &Wish) -> Optimized 
         Node::Sort { keys, .. } => return sort(plan.inputs.remove(0), keys, conjuncts, wish),
         _ => {}
     }
-    if let Some(first) = first_row_for_extreme(&plan) {
+    if let Some(first) = grouping::rows_for_extremes(&plan) {
         plan.inputs[0] = first;
         return Optimized { plan, ordered: false, rows: 1.0 }.filter(conjuncts);
     }
     let own = if conjuncts.is_empty() { Slots::new() } else { plan.written() };
     let is_at_lock = !conjuncts.is_empty() && leads_to_lock(&plan);
+    let for_groups = grouping::wish_for_sorted_groups(&mut plan, wish);
     let inputs = std::mem::take(&mut plan.inputs);
     let mut pushed = vec![Vec::new(); inputs.len()];
     conjuncts.retain(|conjunct| {
@@ -248,12 +269,15 @@ fn optimize(mut plan: Plan, mut conjuncts: Vec<Expr>, wish: &Wish) -> Optimized 
         pushed.iter_mut().zip(below).for_each(|(pushed, conjunct)| pushed.push(conjunct));
         false
     });
-    let (inner_wish, keeps_order) = wish_below(&plan.node, wish);
+    let (inner_wish, keeps_order) = for_groups.map_or_else(|| wish_below(&plan.node, wish), |it| (it, true));
     let (mut rows, mut ordered) = (0.0, keeps_order);
     for (input, conjuncts) in inputs.into_iter().zip(pushed) {
         let input = optimize(input, conjuncts, &inner_wish);
         (rows, ordered) = (rows + input.rows, ordered && input.ordered);
         plan.inputs.push(input.plan);
+    }
+    if let Node::Aggregate { is_sorted, .. } = &mut plan.node {
+        *is_sorted = ordered;
     }
     Optimized { rows: guess_rows(&plan.node, rows), plan, ordered }.filter(conjuncts)
 }
@@ -270,31 +294,6 @@ fn sort(input: Plan, keys: Vec<SortKey>, conjuncts: Vec<Expr>, wish: &Wish) -> O
     let ordered = keys.starts_with(&wish.order);
     let plan = if input.ordered { input.plan } else { input.plan.then(Node::Sort { keys, keep: None }) };
     Optimized { plan, ordered, rows: input.rows }
-}
-
-/// For a lone `min` or `max` that an index can answer, the one row that matters.
-fn first_row_for_extreme(plan: &Plan) -> Option<Plan> {
-    let Node::Aggregate { keys, calls } = &plan.node else { return None };
-    let [call] = &calls[..] else { return None };
-    if !keys.is_empty() || call.filter.is_some() || !matches!(call.function.name, "min" | "max") {
-        return None;
-    }
-    let descending = call.function.name == "max";
-    let order = vec![SortKey {
-        slot: call.arguments[0].as_slot()?,
-        descending,
-        nulls_first: descending,
-        collation: None,
-    }];
-    let limit = Limit { count: Expr::constant(1, Type::INT8), offset: Expr::null(Type::INT8) };
-    let present = Expr::test(Op::IsNull, vec![call.arguments[0].clone()]).negated();
-    let mut input = &plan.inputs[0];
-    if let Node::Filter(_) = input.node {
-        input = &input.inputs[0];
-    }
-    let Node::Scan(_) = input.node else { return None };
-    let first = optimize(plan.inputs[0].clone(), vec![present], &Wish { order, limit: Some(limit.clone()) });
-    first.ordered.then(|| first.plan.then(Node::Limit(limit)))
 }
 
 /// The form that a condition on `node`'s rows takes on those of one input, if it can move there.
@@ -383,6 +382,11 @@ fn wish_below(node: &Node, wish: &Wish) -> (Wish, bool) {
         // all of its input locked, however few rows are then taken.
         Node::Lock(_) if !wish.order.is_empty() => (Wish::default(), false),
         Node::With { .. } | Node::Lock(_) => (wish.clone(), true),
+        Node::Distinct(keys)
+            if wish.limit.is_some() && wish.order.iter().all(|key| keys.contains(&key.slot)) =>
+        {
+            (wish.clone(), true)
+        }
         Node::Project(values) => {
             let mut wish = wish.clone();
             for key in &mut wish.order {

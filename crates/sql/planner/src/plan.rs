@@ -4,10 +4,12 @@
 //! their slots, so a join copies nothing, and a correlated subquery simply reads the outer row.
 
 pub mod expression;
+pub(crate) mod implication;
 mod inverted;
 mod layout;
 mod parts;
 mod pinned;
+mod rivals;
 mod routine;
 mod statistics;
 
@@ -24,6 +26,7 @@ use self::expression::{Comparison, Expr, Slot};
 pub use self::inverted::Search;
 pub use self::layout::{Entry, IndexLayout, Layout, MAX_KEY_BYTES};
 pub use self::pinned::{Calendar, Pinned, PinnedSettings};
+pub use self::rivals::{Path, Rivals};
 pub use self::routine::{Callee, Nesting};
 pub use self::statistics::{Assumption, Statistics};
 
@@ -202,6 +205,8 @@ pub enum Node {
     Aggregate {
         keys: Vec<Slot>,
         calls: Vec<AggregateCall>,
+        /// The rows of each group come together, so a group is complete when the next begins.
+        is_sorted: bool,
     },
     /// Its input is sorted by partition, then order.
     /// Functions over the same window, which take turns row by row. Aggregates come last.
@@ -258,9 +263,11 @@ pub struct Scan {
     pub layout: Rc<Layout>,
     /// Column `n` goes to slot `first + n`.
     pub first: Slot,
-    /// What `access` does not already ensure.
+    /// What `access` does not already ensure. With `rivals`, all of the conditions.
     pub filter: Vec<Expr>,
     pub access: Access,
+    /// Present if only the data can tell which way to the rows is best. `access` is then right, but may be far slower.
+    pub rivals: Option<Box<Rivals>>,
     /// How many rows will probably be wanted.
     pub limit: Option<Limit>,
     /// Which columns to decode, up to the last that is needed.
@@ -277,6 +284,8 @@ pub struct Scan {
     pub unsuited: Vec<usize>,
     /// Present if the statement is planned by cost.
     pub statistics: Option<Rc<Statistics>>,
+    /// The rules have had to guess at something that statistics would tell.
+    pub wants_statistics: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -334,11 +343,20 @@ pub struct Join {
     pub seeks_lone_rows: bool,
     /// It is an anti-join that PostgreSQL makes too. There a changed row keeps the verdict that it had when it was found.
     pub judges_once: bool,
+    /// The id of the EXISTS from which it was made.
+    pub subquery: Option<usize>,
 }
 
 impl Join {
     pub(crate) fn new(kind: JoinKind, condition: Vec<Expr>, method: JoinMethod) -> Join {
-        Join { kind, condition, method, seeks_lone_rows: kind == JoinKind::Anti, judges_once: false }
+        Join {
+            kind,
+            condition,
+            method,
+            seeks_lone_rows: kind == JoinKind::Anti,
+            judges_once: false,
+            subquery: None,
+        }
     }
 }
 
@@ -634,6 +652,8 @@ impl Plan {
             locks,
             unsuited: Vec::new(),
             statistics: None,
+            rivals: None,
+            wants_statistics: false,
         };
         Plan::leaf(Node::Scan(Box::new(scan)))
     }

@@ -16,6 +16,7 @@ mod notifications;
 mod oids;
 mod online_builds;
 mod outcomes;
+mod plans;
 mod read_committed;
 mod replication;
 mod reports;

@@ -55,6 +55,48 @@ pub fn encode(value: &Value, out: &mut Vec<u8>) {
     }
 }
 
+/// How a part of a key departs from the order of [`encode`]. The default does not.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Order {
+    pub descending: bool,
+    /// NULL counts as less than any value: it is first in ascending order, and last in descending.
+    pub nulls_low: bool,
+}
+
+impl Order {
+    /// As SQL says it.
+    pub fn new(descending: bool, nulls_first: bool) -> Order {
+        Order { descending, nulls_low: nulls_first != descending }
+    }
+
+    #[inline]
+    pub fn encode(self, value: &Value, out: &mut Vec<u8>) {
+        let start = out.len();
+        if self.nulls_low {
+            out.push(if value.is_null() { END } else { PRESENT });
+        }
+        encode(value, out);
+        if self.descending {
+            invert(&mut out[start..]);
+        }
+    }
+
+    /// The inverse of [`Self::encode`], as far as [`decode`] is.
+    pub fn decode(self, ty: Type, input: &mut &[u8]) -> Result<Value> {
+        if self.nulls_low {
+            input.split_off_first();
+        }
+        if !self.descending {
+            return decode(ty, input);
+        }
+        let plain = Vec::from_iter(input.iter().map(|byte| !byte));
+        let mut rest = &plain[..];
+        let value = decode(ty, &mut rest);
+        *input = &input[input.len() - rest.len()..];
+        value
+    }
+}
+
 fn invert(bytes: &mut [u8]) {
     bytes.iter_mut().for_each(|byte| *byte = !*byte);
 }

@@ -49,6 +49,7 @@ impl State {
         arriving: Duration,
         answers: &[Option<Answer>],
     ) {
+        self.exchanges += 1;
         let Some(read) = &mut self.short_read else { return };
         let rows = |answer: &Answer| if let Answer::Page(page) = answer { given_rows(page) } else { 1 };
         read.exchanges += 1;

@@ -5,6 +5,7 @@
 //! existing index gets only by being rebuilt.
 
 use serde::{Deserialize, Serialize};
+use types::key::Order;
 
 use super::{Index, IndexKind, IndexMethod};
 
@@ -17,13 +18,16 @@ pub enum IndexEncoding {
     NoEntries,
     /// One entry for each [term](types::Terms) of each key of each row.
     Inverted,
+    /// As `AscendingKeys`, but with each key in its [declared order](Index::stored_order).
+    DeclaredOrder,
 }
 
 impl IndexEncoding {
     /// That of an index which is built now.
     pub fn for_new(method: IndexMethod) -> IndexEncoding {
         match method {
-            IndexMethod::Btree | IndexMethod::Hash | IndexMethod::Brin => IndexEncoding::AscendingKeys,
+            IndexMethod::Btree => IndexEncoding::DeclaredOrder,
+            IndexMethod::Hash | IndexMethod::Brin => IndexEncoding::AscendingKeys,
             IndexMethod::Gin => IndexEncoding::Inverted,
         }
     }
@@ -34,6 +38,16 @@ impl Index {
         self.encoding != IndexEncoding::NoEntries
     }
 
+    /// How the key at `place` is stored. An index is read as easily backwards, so one whose first key is descending is
+    /// stored with every direction reversed.
+    pub fn stored_order(&self, place: usize) -> Order {
+        if self.encoding != IndexEncoding::DeclaredOrder {
+            return Order::default();
+        }
+        let declared = Order::new(self.keys[place].descending, self.keys[place].nulls_first);
+        Order { descending: declared.descending != self.keys[0].descending, ..declared }
+    }
+
     /// Whether its entries have the order and the columns that its declaration promises.
     pub fn is_stored_as_declared(&self) -> bool {
         match self.encoding {
@@ -42,6 +56,7 @@ impl Index {
                 (self.included.is_empty() || self.kind == IndexKind::PrimaryKey)
                     && self.keys.iter().all(|key| !key.descending && !key.nulls_first)
             }
+            IndexEncoding::DeclaredOrder => self.included.is_empty() || self.kind == IndexKind::PrimaryKey,
             IndexEncoding::NoEntries => false,
             IndexEncoding::Inverted => true,
         }

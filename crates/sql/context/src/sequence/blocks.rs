@@ -132,6 +132,7 @@ pub fn foresee_keys(context: &Context, version: Epoch, layout: &Layout, row: &[V
             storage,
             keys: Vec::new(),
             collations: Vec::new(),
+            orders: Vec::new(),
             predicate: Vec::new(),
             settings: None,
         };

@@ -4,7 +4,7 @@
 //! whole buckets are a fair sample, and reading them costs less than the statement that wants them. The same
 //! buckets are read each time, so a table that has not changed keeps its plans.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::hash::BuildHasher;
 use std::rc::Rc;
 
@@ -42,15 +42,35 @@ const LIFETIME_PER_ROW: Duration = Duration::from_millis(1);
 const SHORTEST_LIFETIME: Duration = Duration::from_secs(1);
 const LONGEST_LIFETIME: Duration = Duration::from_secs(600);
 
+/// They also expire once their plans have read this many rows, which is about ten times the work of a new sample. So a
+/// plan that reads far more than was expected is soon made again.
+const ROWS_READ_IN_A_LIFETIME: usize = 50_000;
+/// Each sample that finds a table's size much as it was doubles both limits, up to this factor.
+const MOST_PATIENCE: u32 = 32;
+
 /// The statistics that one thread has gathered, by the id of each table's rows.
 #[derive(Default)]
-pub struct Samples(RefCell<HashMap<TableId, Known>>);
+pub struct Samples {
+    tables: RefCell<HashMap<TableId, Known>>,
+    /// Until then, some session is probably taking a first sample, and those that can do without one do.
+    busy_until: Cell<Time>,
+}
 
 struct Known {
     statistics: Rc<Statistics>,
     /// The sampled rows can be decoded only as these.
     types: Vec<Type>,
     expires: Time,
+    /// Until then they are kept however many rows are read.
+    kept_until: Time,
+    patience: u32,
+}
+
+impl Known {
+    fn is_current(&self, now: Time) -> bool {
+        let is_worn = self.statistics.rows_read.get() > ROWS_READ_IN_A_LIFETIME * self.patience as usize;
+        now < self.kept_until || now < self.expires && !is_worn
+    }
 }
 
 fn types_of(layout: &Layout) -> impl Iterator<Item = Type> {
@@ -60,7 +80,7 @@ fn types_of(layout: &Layout) -> impl Iterator<Item = Type> {
 impl Samples {
     /// The latest statistics of a table, even if they have expired.
     pub fn get(&self, layout: &Layout) -> Option<Rc<Statistics>> {
-        let tables = self.0.borrow();
+        let tables = self.tables.borrow();
         let known = tables.get(&layout.indexes[0].storage)?;
         types_of(layout).eq(known.types.iter().copied()).then(|| known.statistics.clone())
     }
@@ -73,7 +93,7 @@ impl Samples {
 
     /// Has every table sampled again when it is next wanted.
     pub fn forget(&self) {
-        self.0.borrow_mut().clear();
+        self.tables.borrow_mut().clear();
     }
 
     /// Samples those of the tables that have no statistics, or expired ones. It does not count as reading them.
@@ -83,29 +103,42 @@ impl Samples {
         assumptions: &[Assumption],
         now: Time,
     ) -> Outcome<()> {
-        let mut stale = Vec::new();
-        for Assumption { layout, .. } in assumptions.iter().take(KEPT_TABLES) {
+        let (mut stale, is_busy) = (Vec::new(), now < self.busy_until.get());
+        for Assumption { layout, is_vital, .. } in assumptions.iter().take(KEPT_TABLES) {
             let is_known = self.get(layout).is_some();
-            match self.0.borrow_mut().get_mut(&layout.indexes[0].storage).filter(|_| is_known) {
-                Some(known) if now < known.expires => continue,
+            match self.tables.borrow_mut().get_mut(&layout.indexes[0].storage).filter(|_| is_known) {
+                Some(known) if known.is_current(now) => continue,
                 // Other sessions go on with the old statistics meanwhile.
-                Some(known) => known.expires = now + SHORTEST_LIFETIME,
-                None => {}
+                Some(known) => known.kept_until = now + SHORTEST_LIFETIME,
+                None if !is_vital && is_busy => continue,
+                None => self.busy_until.set(now + SHORTEST_LIFETIME),
             }
             stale.push(layout);
         }
-        for layout in stale {
+        for &layout in &stale {
             layout.definitions.iter().for_each(|&definition| transaction.use_schema(definition));
             let statistics = Rc::new(sample(transaction, layout).await?);
-            let lifetime =
-                LIFETIME_PER_ROW.mul_f64(statistics.rows).clamp(SHORTEST_LIFETIME, LONGEST_LIFETIME);
-            let mut tables = self.0.borrow_mut();
+            let mut tables = self.tables.borrow_mut();
+            let is_steady =
+                |old: &&Known| (old.statistics.rows - statistics.rows).abs() <= statistics.rows / 4.0;
+            let steady = tables.get(&layout.indexes[0].storage).filter(is_steady);
+            let patience = steady.map_or(1, |old| (2 * old.patience).min(MOST_PATIENCE));
+            let lifetime = LIFETIME_PER_ROW.mul_f64(statistics.rows).max(SHORTEST_LIFETIME) * patience;
             if tables.len() >= KEPT_TABLES {
                 let first = tables.iter().map(|(&table, known)| (known.expires, table)).min();
                 tables.remove(&first.expect("it is full").1);
             }
-            let known = Known { statistics, types: types_of(layout).collect(), expires: now + lifetime };
+            let known = Known {
+                statistics,
+                types: types_of(layout).collect(),
+                expires: now + lifetime.min(LONGEST_LIFETIME),
+                kept_until: now + SHORTEST_LIFETIME,
+                patience,
+            };
             tables.insert(layout.indexes[0].storage, known);
+        }
+        if !stale.is_empty() {
+            self.busy_until.set(now);
         }
         Ok(())
     }
@@ -140,7 +173,13 @@ async fn sample(transaction: &Transaction, layout: &Layout) -> Outcome<Statistic
         true => seen as f64 * total / rows.len() as f64,
         false => seen as f64 * buckets_per_visit,
     };
-    Ok(Statistics { rows: total, distinct, sample: thinned(&rows) })
+    let mut alike = Vec::from_iter(tallies.iter().map(|tally| share_alike(tally, rows.len())));
+    alike[layout.key[0]] /= buckets_per_visit;
+    alike
+        .iter_mut()
+        .zip(&distinct)
+        .for_each(|(share, distinct)| *share = share.max(distinct.max(1.0).recip()));
+    Ok(Statistics { rows: total, distinct, alike, rows_read: Cell::new(0), sample: thinned(&rows) })
 }
 
 /// Adds the first rows of each bucket to `rows`, and returns how many more it counted.
@@ -181,6 +220,12 @@ fn tally(rows: &[Bytes], width: usize) -> Vec<HashMap<u64, u32>> {
         }
     }
     tallies
+}
+
+/// The share of all pairs of sampled rows that have the same value.
+fn share_alike(tally: &HashMap<u64, u32>, sampled: usize) -> f64 {
+    let pairs = |count: f64| count * (count - 1.0);
+    tally.values().map(|&times| pairs(times.into())).sum::<f64>() / pairs(sampled as f64).max(1.0)
 }
 
 /// Haas and Stokes's estimator: the more values were seen just once, the more have not been seen.

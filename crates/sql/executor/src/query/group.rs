@@ -148,8 +148,11 @@ impl Groups<'_> {
     /// Runs a scan whose rows storage folds where it can.
     async fn add_folded(&mut self, source: &Source<'_>, folding: &Folding<'_>) -> Outcome<()> {
         let (execution, scan) = (self.execution, source.scan);
-        let (mut reader, mut received) = (execution.reader(scan, 1).await?, 0);
-        reader.reduction = Some(folding.reduction.clone());
+        let (mut reader, mut received) = (execution.reader(scan).await?, 0);
+        if reader.scans_index_of(scan) {
+            reader.reduction = Some(folding.reduction.clone());
+        }
+        let mut removed = 0;
         while reader.advance(execution.transaction).await? {
             for group in std::mem::take(&mut reader.groups) {
                 pace(1);
@@ -163,14 +166,16 @@ impl Groups<'_> {
                     received += 1;
                     execution.compute(source.computed).await?;
                     self.add_row().await?;
+                } else {
+                    removed += 1;
                 }
             }
         }
-        if let Some(counts) = &execution.counts {
-            let mut counts = counts.borrow_mut();
-            let (loops, rows) = counts.entry(source.plan).or_default();
-            (*loops, *rows) = (*loops + 1, *rows + received);
-        }
+        execution.measure(scan, |measures| {
+            measures.loops += 1;
+            measures.read += received + removed;
+            measures.removed += removed;
+        });
         Ok(())
     }
 
@@ -184,6 +189,21 @@ impl Groups<'_> {
             self.execution.emit_row(self.slots, &key).await;
         }
         self.memory.clear();
+        Ok(())
+    }
+
+    /// Whether the row in the frame is of another group than the latest.
+    fn is_past_the_last(&self) -> bool {
+        let frame = self.execution.frame.borrow();
+        self.keys.last().is_some_and(|key| !key.iter().eq(self.slots.iter().map(|&slot| &frame[slot])))
+    }
+
+    /// As [`Self::emit`], and then puts the input's row back in the frame.
+    async fn emit_and_come_back(&mut self) -> Outcome<()> {
+        let mut row = Vec::new();
+        self.execution.save(self.live, &mut row);
+        self.emit().await?;
+        self.execution.restore(self.live, &row);
         Ok(())
     }
 
@@ -212,6 +232,7 @@ impl Execution<'_> {
         &self,
         slots: &[Slot],
         calls: &[AggregateCall],
+        is_sorted: bool,
         input: &Plan,
     ) -> Outcome<()> {
         let (keys, states, scratch, overflow) = Default::default();
@@ -240,6 +261,9 @@ impl Execution<'_> {
             let sorted_key = self.key_that_postgresql_sorts_by(slots, input);
             while cursor.next().await? {
                 self.require_like_records(sorted_key, &mut leading_type)?;
+                if is_sorted && groups.is_past_the_last() {
+                    Box::pin(groups.emit_and_come_back()).await?;
+                }
                 groups.add_row().await?;
             }
         }

@@ -3,6 +3,7 @@
 use context::failure::Outcome;
 use planner::plan::{Join, JoinKind, Node, Plan};
 
+use super::contest::{favoured_access, is_due_for_review};
 use super::reader::{fetch, fetch_put_off};
 use crate::Execution;
 
@@ -55,10 +56,16 @@ impl Execution<'_> {
         let mut piece = None;
         loop {
             let mut readers = Vec::new();
-            let mut ranges = 0;
+            let (mut ranges, is_repeated) = (
+                0,
+                self.repeated_statement().is_some() || self.is_testing_again() || self.has_renewed_rows(),
+            );
+            let mut rivals = scan.rivals.as_deref().filter(|_| !is_repeated);
+            let access = if rivals.is_some() { favoured_access(scan) } else { &scan.access };
             while ranges < batch && left.next().await? {
                 rows.push()?;
-                let mut reader = self.reader(scan, batch).await?;
+                let mut reader = self.reader_through(scan, access, batch).await?;
+                self.measure(scan, |measures| measures.loops += 1);
                 if self.has_renewed_rows() && join.kind != JoinKind::Anti {
                     Box::pin(self.look_up_as_at_first(&inputs[..1], scan, &mut reader)).await?;
                 }
@@ -79,6 +86,15 @@ impl Execution<'_> {
                 }
                 let mut reader = readers.next().expect("each left row has a reader");
                 rows.restore(place);
+                // A key that leads to many rows puts its index in doubt, until that has won a contest.
+                let has_many = reader.waiting().len() > 4;
+                if let Some(paths) =
+                    rivals.filter(|it| reader.lookups() > 0 || has_many && is_due_for_review(it))
+                {
+                    reader = Box::pin(self.contest(scan, paths)).await?;
+                    let winner = &paths.paths[paths.favourite.get()];
+                    rivals.take_if(|_| winner.asks_every_bucket() || winner.parts[0].index == access.index);
+                }
                 let (mut any, mut more) = (false, true);
                 while more && self.next_match(scan, &mut reader).await? {
                     if self.has_renewed_rows() && Box::pin(self.is_new_pair(join, inputs)).await? {

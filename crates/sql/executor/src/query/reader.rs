@@ -29,7 +29,7 @@ use crate::locking::first_run::Renewal;
 const WAVE_ROWS: usize = 65_536;
 const FIRST_WAVE_ROWS: usize = 8192;
 /// About what the rows of one wave take. They arrive between the statement's turns, where nothing can refuse them.
-const WAVE_BYTES: usize = 8 << 20;
+pub(super) const WAVE_BYTES: usize = 8 << 20;
 /// No more rows than this are fetched by key before their width is known. A scan's first wave has as many buckets.
 const FIRST_PIECE_KEYS: usize = 256;
 /// However many ranges share a wave, a page may take this much. A join would pay a round trip for each that is cut.
@@ -44,7 +44,20 @@ pub const WIDE_RANGES: usize = 64;
 /// A wave after the first that asks for this many rows yields to short reads at storage.
 const BULK_WAVE_ROWS: usize = 16_384;
 
+/// How a reader stops short while its path is [on trial](super::contest).
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Stepping {
+    No,
+    /// [`Reader::advance`] returns after each wave, even with no row ready.
+    ByWaves,
+    /// [`fetch`] leaves what it has read as it is, and follows no entry.
+    ByEntries,
+}
+
 pub struct Reader {
+    pub(super) stepping: Stepping,
+    /// Its filters, while it steps without them.
+    pub(super) held_filters: Vec<Filter>,
     pub points: SmallVec<[Key; 1]>,
     /// What is still to be scanned.
     pub ranges: Vec<KeyRange>,
@@ -97,6 +110,8 @@ impl Reader {
     pub fn new(reading: Reading) -> Reader {
         let (points, ranges, filters, waiting, ready) = Default::default();
         Reader {
+            stepping: Stepping::No,
+            held_filters: Vec::new(),
             points,
             ranges,
             filters,
@@ -174,6 +189,53 @@ impl Reader {
         self.ready.pop_front().map(|row| row.1)
     }
 
+    pub(super) fn take_ready_with_key(&mut self) -> Option<(Key, Bytes)> {
+        self.ready.pop_front()
+    }
+
+    pub(super) fn rows_ready(&self) -> usize {
+        self.ready.len()
+    }
+
+    pub(super) fn waiting(&self) -> &[(Key, Bytes)] {
+        &self.waiting
+    }
+
+    pub(super) fn is_empty_handed(&self) -> bool {
+        self.waiting.is_empty() && self.ready.is_empty() && !self.has_put_off()
+    }
+
+    pub(super) fn is_exhausted(&self) -> bool {
+        self.lookups() == 0 && self.is_empty_handed()
+    }
+
+    /// Sizes the next wave for about so many `rows` in all. Returns how many each range is asked for.
+    pub(super) fn ask_for(&mut self, rows: usize) -> usize {
+        let share = rows.div_ceil(self.ranges.len().max(1));
+        // Ranges are uneven, and one that is cut short costs another wave.
+        (self.page, self.lookahead) = (share.max(rows.min(8)).min(PAGE_ROWS), usize::MAX);
+        self.page.min(GENTLE_WAVE_ROWS)
+    }
+
+    /// It will first hand out the rows that were `taken` meanwhile.
+    pub(super) fn stop_stepping(&mut self, taken: Vec<(Key, Bytes)>) {
+        self.stepping = Stepping::No;
+        self.filters.append(&mut self.held_filters);
+        taken.into_iter().rev().for_each(|row| self.ready.push_front(row));
+    }
+
+    /// Has a reader that has finished its lookups give the rows at these keys instead.
+    pub(super) fn read_only(&mut self, keys: Vec<Key>) {
+        (self.points, self.indirect, self.covering, self.waves) = (keys.into(), false, None, 0);
+        self.waiting.clear();
+    }
+
+    /// Has a reader that is exhausted give the rows at these keys, in this order.
+    pub(super) fn fetch_later(&mut self, keys: impl Iterator<Item = Key>) {
+        self.put_off.extend(keys);
+        self.piece = self.piece.min(MOST_REQUESTED_AHEAD);
+    }
+
     /// Makes more rows or groups ready, if there are any.
     pub async fn advance(&mut self, transaction: &Transaction) -> Outcome<bool> {
         loop {
@@ -210,6 +272,9 @@ impl Reader {
                 return Ok(false);
             }
             fetch(transaction, std::slice::from_mut(self)).await?;
+            if self.stepping == Stepping::ByWaves {
+                return Ok(true);
+            }
         }
     }
 
@@ -374,6 +439,9 @@ pub async fn fetch(transaction: &Transaction, readers: &mut [Reader]) -> Outcome
             reader.ranges.extend(page.rest);
         }
         reader.after_wave(points + scans, took, is_short);
+    }
+    if readers[0].stepping == Stepping::ByEntries {
+        return Ok(());
     }
     if is_followed && readers[0].covering.is_none() && is_too_many(readers, |reader| reader.waiting.len()) {
         for Reader { waiting, put_off, .. } in &mut *readers {

@@ -82,7 +82,7 @@ impl Execution<'_> {
     }
 
     async fn keep_rows(&self, scan: &Scan, columns: &[usize]) -> Outcome<Rescan> {
-        let (mut reader, mut table) = (self.reader(scan, 1).await?, Table::default());
+        let (mut reader, mut table) = (self.reader_through(scan, &scan.access, 1).await?, Table::default());
         if reader.renewal.is_some() || self.is_testing_again() {
             return Ok(Rescan::TooLarge);
         }

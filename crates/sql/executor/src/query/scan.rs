@@ -6,14 +6,17 @@ use std::sync::Arc;
 use bytes::Bytes;
 use context::failure::Outcome;
 use context::pace;
+use futures_util::FutureExt;
+use futures_util::future::Either;
 use planner::expression::{Comparison, Expr};
-use planner::plan::{IndexLayout, KeyBounds, KeyValues, Layout, MAX_KEY_BYTES, Pushed, Scan};
+use planner::plan::{Access, IndexLayout, KeyBounds, KeyValues, Layout, MAX_KEY_BYTES, Pushed, Scan};
 use protocol::reduce::Reduction;
 use protocol::row::{Filter, Test};
 use protocol::{Key, KeyRange};
 use smallvec::SmallVec;
 use transaction::LockMode;
 use types::Value;
+use types::key::Order;
 
 use super::reader::{MOST_REQUESTED_AHEAD, Reader, WIDE_RANGES, request_locks_beside_read};
 use super::term::LONGEST_CONSTANT_BYTES;
@@ -62,9 +65,9 @@ fn extended(key: &Key, column: &[u8]) -> Key {
 impl Execution<'_> {
     /// The operator above may have a `reduction` that goes further than the scan's own.
     pub(crate) async fn scan(&self, scan: &Scan, reduction: Option<Arc<Reduction>>) -> Outcome<()> {
-        let mut reader = self.reader(scan, 1).await?;
+        let mut reader = self.reader(scan).await?;
         // Storage cannot tell which rows come first if they may have changed since.
-        if reduction.is_some() && reader.renewal.is_none() {
+        if reduction.is_some() && reader.renewal.is_none() && reader.scans_index_of(scan) {
             reader.reduction = reduction;
         }
         // Any that are left over are about an earlier run.
@@ -82,6 +85,7 @@ impl Execution<'_> {
         loop {
             while let Some(stored) = reader.take_ready() {
                 pace(1);
+                self.measure(scan, |measures| measures.read += 1);
                 if !reader.bounds.is_empty() && !self.is_within(&reader.bounds, scan, &stored)? {
                     continue;
                 }
@@ -93,9 +97,13 @@ impl Execution<'_> {
                     self.show_first_row(&self.frame.borrow()[scan.layout.slots(scan.first)]);
                     return Ok(true);
                 }
+                self.measure(scan, |measures| measures.removed += 1);
             }
             if !reader.advance(self.transaction).await? {
                 return Ok(false);
+            }
+            if let Some(statistics) = &scan.statistics {
+                statistics.rows_read.update(|rows| rows + reader.rows_ready());
             }
         }
     }
@@ -118,17 +126,29 @@ impl Execution<'_> {
         layout.definitions.iter().for_each(|&definition| self.transaction.use_schema(definition));
     }
 
-    /// A reader for the outer values that are now in the frame, as one of `sharing` read together.
-    pub(super) async fn reader(&self, scan: &Scan, sharing: usize) -> Outcome<Reader> {
+    /// A reader for the outer values that are now in the frame.
+    pub(super) fn reader<'s>(&'s self, scan: &'s Scan) -> impl Future<Output = Outcome<Reader>> {
+        match scan.rivals.as_ref().filter(|_| !self.is_testing_again()) {
+            Some(rivals) => Either::Left(self.contest(scan, rivals).boxed_local()),
+            None => Either::Right(self.reader_through(scan, &scan.access, 1)),
+        }
+    }
+
+    /// The same by one of the scan's accesses, as one of `sharing` read together.
+    pub(super) async fn reader_through(
+        &self,
+        scan: &Scan,
+        access: &Access,
+        sharing: usize,
+    ) -> Outcome<Reader> {
         self.use_definitions(&scan.layout);
-        let access = &scan.access;
         let mut reader = Reader::new(self.reading_of(scan));
         self.has_read.set(true);
         reader.past = self.past.clone();
         (reader.order, reader.indirect) = (access.ordered.then_some(access.reverse), access.index != 0);
         let whole = [KeyBounds::default()];
         for bounds in if access.ranges.is_empty() { &whole[..] } else { &access.ranges } {
-            self.add_bounds(scan, bounds, &mut reader).await?;
+            self.add_bounds(scan, access.index, bounds, &mut reader).await?;
         }
         if reader.lookups() > 1 {
             remove_overlaps(&mut reader);
@@ -141,7 +161,8 @@ impl Execution<'_> {
         if let Some(statement) = self.repeated_statement() {
             Box::pin(self.read_as_at_first(statement, scan, &mut reader)).await?;
         }
-        if reader.ranges.len() >= WIDE_RANGES && reader.renewal.is_none() {
+        if reader.ranges.len() >= WIDE_RANGES && access.index == scan.access.index && reader.renewal.is_none()
+        {
             Box::pin(self.narrow_by_search(scan, &mut reader)).await?;
         }
         // A statement that writes or locks may move on to a later snapshot, at which an entry's row could be gone.
@@ -153,6 +174,8 @@ impl Execution<'_> {
         let wants_most = scan.limit.is_none() && (!reader.indirect || scan.filter.is_empty());
         // Where keys are locked, FOR UPDATE and its kin may want other keys than the rows' own.
         let locks = scan.locks.filter(|&mode| mode == LockMode::Write || !self.context.locks_keys());
+        // A path that is only tried must keep nobody waiting.
+        let locks = locks.filter(|_| scan.rivals.is_none());
         reader.locks = locks.filter(|_| is_one_row || wants_most && !self.makes_candidates.get());
         if !reader.indirect {
             request_locks_beside_read(self.transaction, &reader.points, reader.locks);
@@ -179,21 +202,27 @@ impl Execution<'_> {
             && reader.renewal.is_none()
         {
             reader.reduction = Some(self.reduction_to_rows(scan));
-        } else if self.is_index_only(scan) {
+        } else if self.is_index_only(scan, access.index) {
             reader.covering = Some((scan.layout.clone(), access.index));
         }
+        reader.expect(self.rows_expected_of(scan).await?, sharing, self.transaction);
+        Ok(reader)
+    }
+
+    /// How many of the scan's rows will probably be taken.
+    #[inline]
+    pub(super) async fn rows_expected_of(&self, scan: &Scan) -> Outcome<usize> {
         let wanted = self.rows_wanted(&scan.limit).await?;
         let is_candidates = matches!(scan.reading, transaction::Reading::Untracked);
         let candidates = || self.context.services.queues.candidates_for(scan.layout.table.oid, wanted);
-        reader.expect(if is_candidates { candidates() } else { wanted }, sharing, self.transaction);
-        Ok(reader)
+        Ok(if is_candidates { candidates() } else { wanted })
     }
 
     /// The keys that a reader would have for the outer values that are now in the frame, in order.
     pub(crate) async fn keys_of(&self, scan: &Scan) -> Outcome<Vec<KeyRange>> {
         let mut reader = Reader::new(scan.reading);
         for bounds in &scan.access.ranges {
-            self.add_bounds(scan, bounds, &mut reader).await?;
+            self.add_bounds(scan, scan.access.index, bounds, &mut reader).await?;
         }
         remove_overlaps(&mut reader);
         Ok(reader.keys_to_read())
@@ -201,19 +230,25 @@ impl Execution<'_> {
 
     /// Whether the index's entries say all that the scan needs. A change to any of that moves the entry, so it is
     /// enough to have read the index. A statement that writes or locks wants the rows themselves.
-    pub(super) fn is_index_only(&self, scan: &Scan) -> bool {
+    pub(super) fn is_index_only(&self, scan: &Scan, index: usize) -> bool {
         let mut needed = (0..scan.decoded.len()).filter(|&place| scan.decoded[place]);
-        scan.access.index != 0
+        index != 0
             && !self.program.writes
             && matches!(scan.reading, transaction::Reading::Columns(_))
-            && needed.all(|place| scan.layout.covers(scan.access.index, place))
+            && needed.all(|place| scan.layout.covers(index, place))
     }
 
-    async fn add_bounds(&self, scan: &Scan, bounds: &KeyBounds, reader: &mut Reader) -> Outcome<()> {
-        let index = &scan.layout.indexes[scan.access.index];
+    async fn add_bounds(
+        &self,
+        scan: &Scan,
+        place: usize,
+        bounds: &KeyBounds,
+        reader: &mut Reader,
+    ) -> Outcome<()> {
+        let index = &scan.layout.indexes[place];
         let mut scratch = self.context.services.scratch.take();
         let mut prefixes = Prefixes { index, keys: SmallVec::new(), columns: 0, scratch: &mut scratch };
-        let mut unique = scan.layout.table.indexes[scan.access.index].is_unique();
+        let mut unique = scan.layout.table.indexes[place].is_unique();
         for values in &bounds.prefix {
             match values {
                 KeyValues::One(value) => {
@@ -272,7 +307,7 @@ impl Execution<'_> {
         if unique && prefixes.columns == index.keys.len() {
             reader.points.append(&mut prefixes.keys);
         }
-        let (lower, upper) = encode_bounds(&lower, &upper, prefixes.scratch);
+        let (lower, upper) = encode_bounds(&lower, &upper, index.order(prefixes.columns), prefixes.scratch);
         for prefix in &prefixes.keys {
             let range = range_within(prefix, lower, upper);
             reader.ranges.extend((!range.is_empty()).then_some(range));
@@ -312,23 +347,41 @@ fn few_integers(lower: &Bound<Value>, upper: &Bound<Value>, most: i64) -> Option
     (high.checked_sub(low)? < most).then(|| (low..=high).map(Value::Int).collect())
 }
 
-/// The bounds as they follow a prefix. One from below alone leaves out NULL, which sorts last.
+impl Reader {
+    /// Whether all that it has left to scan is of the index for which the scan's reductions are made.
+    pub(super) fn scans_index_of(&self, scan: &Scan) -> bool {
+        let storage = scan.layout.indexes[scan.access.index].storage;
+        self.ranges.first().is_none_or(|range| range.start.table() == Some(storage))
+    }
+}
+
+/// The bounds as they follow a prefix, in the order of the keys. Any bound leaves out NULL, and an upper bound of
+/// NULL does only that.
 fn encode_bounds<'a>(
     lower: &Bound<Value>,
     upper: &Bound<Value>,
+    order: Order,
     scratch: &'a mut Vec<u8>,
 ) -> (Bound<&'a [u8]>, Bound<&'a [u8]>) {
-    let upper = match (upper, lower) {
-        (Bound::Unbounded, Bound::Included(_) | Bound::Excluded(_)) => Bound::Excluded(&Value::Null),
-        _ => upper.as_ref(),
-    };
+    let (mut lower, mut upper) = (lower.as_ref(), upper.as_ref());
+    if matches!((lower, upper), (Bound::Unbounded, Bound::Unbounded)) {
+        return (Bound::Unbounded, Bound::Unbounded);
+    } else if matches!(upper, Bound::Excluded(Value::Null)) {
+        upper = Bound::Unbounded;
+    }
+    if let beside_nulls @ Bound::Unbounded = if order.nulls_low { &mut lower } else { &mut upper } {
+        *beside_nulls = Bound::Excluded(&Value::Null);
+    }
+    if order.descending {
+        std::mem::swap(&mut lower, &mut upper);
+    }
     scratch.clear();
     let mut encode = |value: &Value| {
         let start = scratch.len();
-        types::key::encode(value, scratch);
+        order.encode(value, scratch);
         start..scratch.len()
     };
-    let (lower, upper) = (lower.as_ref().map(&mut encode), upper.map(&mut encode));
+    let (lower, upper) = (lower.map(&mut encode), upper.map(&mut encode));
     (lower.map(|span| &scratch[span]), upper.map(|span| &scratch[span]))
 }
 

@@ -61,7 +61,9 @@ impl Code {
         };
         let catalog = context.catalog();
         let fits = |plan: &&Rc<Planned>| {
-            plan.plan_cache_key.hold(&catalog, context) && plan.inputs.iter().all(is_unchanged)
+            plan.plan_cache_key.hold(&catalog, context)
+                && plan.inputs.iter().all(is_unchanged)
+                && context.services.samples.still_hold(&plan.program.assumptions)
         };
         if let Some(plan) = self.plans.borrow().get(&sql.number).and_then(|plans| plans.iter().rfind(fits)) {
             return Ok(plan.clone());

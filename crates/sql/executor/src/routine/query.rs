@@ -114,9 +114,21 @@ impl<'a> Activation<'a> {
         Ok(())
     }
 
+    /// The plan, once any statistics that it depends on are fresh.
+    async fn fresh_plan(&self, sql: &Sql) -> Outcome<Rc<Planned>> {
+        let (context, services) = (self.caller.context, &self.caller.context.services);
+        let plan = self.code.plan(sql, self.scope(), context)?;
+        if plan.program.assumptions.is_empty() {
+            return Ok(plan);
+        }
+        let now = services.database.now();
+        Box::pin(services.samples.refresh(self.caller.transaction, &plan.program.assumptions, now)).await?;
+        Ok(self.code.plan(sql, self.scope(), context)?)
+    }
+
     pub async fn evaluate(&self, expression: &Sql) -> Outcome<Typed> {
         self.review_rights().await?;
-        let plan = self.code.plan(expression, self.scope(), self.caller.context)?;
+        let plan = self.fresh_plan(expression).await?;
         let (program, parameters) = (&plan.program, self.parameters_of(&plan));
         let [output] = &program.outputs[..] else {
             return Err(syntax_error(format!("query returned {} columns", program.outputs.len())).into());
@@ -175,7 +187,7 @@ impl<'a> Activation<'a> {
         if !is_planned(&sql.syntax) {
             return self.afresh(self.run_utility(&sql.syntax)).await;
         }
-        let plan = self.code.plan(sql, self.scope(), self.caller.context)?;
+        let plan = self.fresh_plan(sql).await?;
         self.run_program(&plan.program, &self.parameters_of(&plan), wanted).await
     }
 
@@ -202,7 +214,7 @@ impl<'a> Activation<'a> {
         };
         let (plan, parameters) = match query {
             Query::Static(sql) if is_planned(&sql.syntax) => {
-                let plan = self.code.plan(sql, self.scope(), self.caller.context)?;
+                let plan = self.fresh_plan(sql).await?;
                 (plan.clone(), self.parameters_of(&plan))
             }
             Query::Static(sql) => return Err(unfit_for_loop(&sql.syntax).unwrap_or_else(unfit).into()),

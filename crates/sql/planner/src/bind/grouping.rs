@@ -154,7 +154,7 @@ impl Binder<'_> {
             .fold(joined, Plan::then)
             .filter(vec![Expr::test(Op::Or, vec![is_present, Expr::slot(list.is_empty, Type::BOOL)])])
             .project(masked)
-            .then(Node::Aggregate { keys, calls })
+            .then(Node::Aggregate { keys, calls, is_sorted: false })
             .filter(having.map_or_else(Vec::new, Expr::into_conjuncts)))
     }
 

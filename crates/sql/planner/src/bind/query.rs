@@ -411,7 +411,8 @@ impl Binder<'_> {
             }
             keys.extend((!keys.contains(&slot)).then_some(slot));
         }
-        let aggregate = Node::Aggregate { keys, calls: std::mem::take(&mut level.aggregates) };
+        let aggregate =
+            Node::Aggregate { is_sorted: false, keys, calls: std::mem::take(&mut level.aggregates) };
         needed_keys.into_iter().for_each(|key| self.note_anywhere(catalog::Meaning::Key(key)));
         Ok(plan.project(projected).then(aggregate).filter(having.map_or_else(Vec::new, Expr::into_conjuncts)))
     }

@@ -219,6 +219,7 @@ impl Binder<'_> {
                     keys,
                     collations: Vec::new(),
                     terms: Vec::new(),
+                    orders: Vec::new(),
                     predicate,
                     settings: None,
                     reads_times: false,
@@ -307,7 +308,12 @@ impl Binder<'_> {
         }
         let inverted =
             keys.iter().zip(&index.keys).filter(|_| index.encoding == catalog::IndexEncoding::Inverted);
+        let mut orders = Vec::from_iter((0..keys.len()).map(|place| index.stored_order(place)));
+        if orders.iter().all(|order| *order == Default::default()) {
+            orders = Vec::new();
+        }
         Ok(IndexLayout {
+            orders,
             storage: TableId(index.storage),
             terms: inverted
                 .map(|(value, key)| types::Terms::for_key(value.ty, key.operator_class.as_deref()))

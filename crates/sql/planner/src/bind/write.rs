@@ -10,10 +10,10 @@ use types::{Error, Result, Type, code};
 use super::counter::make_deltas;
 use super::expression::at;
 use super::from::aliased;
-use super::implication::follows;
 use super::scope::{Allows, Relation};
 use super::{Binder, Output, Query};
 use crate::plan::expression::{Expr, Slot};
+use crate::plan::implication::follows;
 use crate::plan::{Action, Layout, Node, OnConflict, Plan, RowUse, Update, Write};
 
 impl Binder<'_> {

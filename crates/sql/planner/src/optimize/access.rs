@@ -2,8 +2,9 @@
 //!
 //! Invariant: the ranges hold every row that passes the filter. They may hold more.
 
-use super::{Optimized, TABLE_ROWS, UNCERTAIN_ROWS, Wish, estimate, thinned};
+use super::{Optimized, TABLE_ROWS, UNCERTAIN_ROWS, Wish, estimate, rivals, thinned};
 use crate::plan::expression::{Comparison, Expr, Op};
+use crate::plan::implication::follows;
 use crate::plan::{Access, IndexLayout, KeyBounds, KeyValues, Node, Plan, Pushed, Scan, SortKey};
 
 /// What it costs, in rows, to ask every bucket.
@@ -13,23 +14,32 @@ pub struct Choice {
     pub access: Access,
     /// How many rows it reads.
     pub rows: f64,
-    cost: f64,
+    pub cost: f64,
 }
 
 pub fn scan(mut scan: Scan, mut conjuncts: Vec<Expr>, wish: &Wish) -> Optimized {
-    let Choice { access, rows, .. } = choose(&scan, &conjuncts, wish);
+    let Choice { mut access, rows, .. } = choose(&scan, &conjuncts, wish);
     let rows = match &scan.statistics {
         Some(statistics) if rows > 1.0 => estimate::rows(&scan, statistics, &conjuncts).max(UNCERTAIN_ROWS),
         _ => passing(&access, rows, &conjuncts),
     };
+    if !is_searched(&scan, &access, &conjuncts) {
+        scan.rivals = rivals::of(&scan, &conjuncts, wish, &mut access);
+    }
     let ordered = access.ordered;
-    conjuncts.retain(|conjunct| !is_ensured(&scan, &access, conjunct));
+    conjuncts.retain(|conjunct| scan.rivals.is_some() || !is_ensured(&scan, &access, conjunct));
     scan.pushed = conjuncts.iter().filter_map(|conjunct| pushed(&scan, conjunct)).collect();
     scan.limit = wish.limit.clone().filter(|_| ordered || wish.order.is_empty());
     (scan.access, scan.filter) = (access, conjuncts);
     // A subquery is worth running only for rows that pass the rest.
     scan.filter.sort_by_key(Expr::waits);
     Optimized { plan: Plan::leaf(Node::Scan(Box::new(scan))), ordered, rows }
+}
+
+/// Whether inverted indexes will narrow the access. They make their own choice among terms.
+fn is_searched(scan: &Scan, access: &Access, conjuncts: &[Expr]) -> bool {
+    scan.layout.indexes.iter().any(IndexLayout::is_inverted)
+        && Scan { access: access.clone(), filter: conjuncts.to_vec(), ..scan.clone() }.search().is_some()
 }
 
 /// Whether every row in the range passes, so that none has to be tested.
@@ -58,24 +68,54 @@ pub fn passing(access: &Access, rows: f64, conjuncts: &[Expr]) -> f64 {
 }
 
 pub fn choose(scan: &Scan, conjuncts: &[Expr], wish: &Wish) -> Choice {
+    cheapest(choices(scan, conjuncts, wish)).expect("the table itself is always usable")
+}
+
+pub fn cheapest(choices: impl Iterator<Item = Choice>) -> Option<Choice> {
+    choices.min_by(|left, right| left.cost.total_cmp(&right.cost))
+}
+
+/// The best use of each index that has all the rows which pass.
+pub fn choices(scan: &Scan, conjuncts: &[Expr], wish: &Wish) -> impl Iterator<Item = Choice> {
     let usable = (0..scan.layout.indexes.len()).filter(|&index| {
-        let implied =
-            |needed: &Expr| conjuncts.iter().any(|conjunct| implies(conjunct, &needed.shifted(scan.first)));
+        let implied = |needed: &Expr| follows(conjuncts, &needed.shifted(scan.first));
         scan.layout.table.indexes[index].ready
             && !scan.layout.indexes[index].is_inverted()
             && !scan.unsuited.contains(&index)
             && scan.layout.indexes[index].predicate.iter().all(implied)
     });
-    let choices = usable.map(|index| through(scan, index, conjuncts, wish));
-    choices.min_by(|left, right| left.cost.total_cmp(&right.cost)).expect("the table itself is always usable")
+    usable.map(|index| through(scan, index, conjuncts, wish))
 }
 
-fn implies(known: &Expr, needed: &Expr) -> bool {
-    let is_compared = |value: &Expr| known.as_comparison(|side| side.is_same(value)).is_some();
-    known.is_same(needed)
-        || needed.op == Op::Not
-            && needed.arguments[0].op == Op::IsNull
-            && is_compared(&needed.arguments[0].arguments[0])
+/// Whether it is too good to be compared with any other: it names its rows by a unique key, or is a stretch of a
+/// primary key of which only the last column varies.
+pub fn is_settled(scan: &Scan, access: &Access) -> bool {
+    let length = scan.layout.indexes[access.index].keys.len();
+    let is_narrow = |range: &KeyBounds| match length - range.prefix.len() {
+        0 => !range.prefix.iter().any(|values| matches!(values, KeyValues::Null)),
+        1 => access.index == 0 && length > 1 && range.limits.len() > 1,
+        _ => false,
+    };
+    scan.layout.table.indexes[access.index].is_unique()
+        && !access.ranges.is_empty()
+        && access.ranges.iter().all(is_narrow)
+}
+
+/// Whether the scan would give the first rows in the order wished for without reading all.
+pub fn stops_early(scan: &Scan, conjuncts: &[Expr], wish: &Wish) -> bool {
+    wish.limit.is_some() && !wish.order.is_empty() && {
+        let chosen = choose(scan, conjuncts, wish).access;
+        chosen.ordered
+            || !is_settled(scan, &chosen) && choices(scan, conjuncts, wish).any(|it| it.access.ordered)
+    }
+}
+
+/// How many of the index's leading keys have bounds.
+pub fn narrowed_keys(access: &Access) -> usize {
+    let of = |range: &KeyBounds| {
+        range.prefix.len() + usize::from(!range.limits.is_empty() || range.pattern.is_some())
+    };
+    access.ranges.iter().map(of).max().unwrap_or(0)
 }
 
 fn through(scan: &Scan, index: usize, conjuncts: &[Expr], wish: &Wish) -> Choice {
@@ -93,16 +133,22 @@ fn through(scan: &Scan, index: usize, conjuncts: &[Expr], wish: &Wish) -> Choice
         };
         let alternatives: Vec<_> = choice.arguments.iter().map(range).collect();
         let is_narrower = |range: &KeyBounds| rows_in(std::slice::from_ref(range)) < rows_in(&ranges);
-        if alternatives.iter().all(|range| !range.prefix.is_empty() && is_narrower(range)) {
+        // Each that has no prefix asks every bucket.
+        let most_wide = if ranges.iter().any(|range| range.prefix.is_empty()) { 2 } else { 0 };
+        let wide = alternatives.iter().filter(|range| range.prefix.is_empty()).count();
+        if wide <= most_wide && alternatives.iter().all(is_narrower) {
             ranges = alternatives;
         }
     }
     let rows = rows_in(&ranges).min(TABLE_ROWS) / if layout.predicate.is_empty() { 1.0 } else { 10.0 };
-    let asks_all = ranges[0].prefix.is_empty();
+    let asks_all = ranges.iter().any(|range| range.prefix.is_empty());
     let direction = direction(scan, layout, &keys, &ranges, &wish.order).filter(|_| !wish.order.is_empty());
     let stops_early = wish.limit.is_some() && direction.is_some();
     let read = if stops_early { rows.sqrt() } else { rows };
     let cost = (read + if asks_all { ALL_BUCKETS } else { 0.0 }) * if index == 0 { 1.0 } else { 2.0 };
+    // Of two that seem alike, a key from another table is likelier to be selective than a given value.
+    let is_joined = ranges[0].expressions().any(|key| key.reads(|_| true));
+    let cost = if is_joined { 0.99 * cost } else { cost };
     ranges.retain(|range| !range.prefix.is_empty() || !range.limits.is_empty() || range.pattern.is_some());
     let access = Access { index, ranges, ordered: direction.is_some(), reverse: direction == Some(true) };
     Choice { access, rows: rows.max(1.0), cost }
@@ -195,20 +241,26 @@ fn direction(
     order: &[SortKey],
 ) -> Option<bool> {
     let is_fixed = |place: usize| matches!(ranges, [range] if matches!(range.prefix.get(place), Some(KeyValues::One(_))));
-    let fixed: Vec<_> =
+    let mut settled: Vec<_> =
         (0..keys.len()).filter(|&place| is_fixed(place)).map(|place| keys[place].as_slot()).collect();
     let slots = keys.iter().map(Expr::as_slot).chain(scan.layout.key_slots(scan.first).map(Some));
-    let mut varying = slots.enumerate().filter(|(_, slot)| slot.is_none() || !fixed.contains(slot));
-    let mut reverse = None;
-    for key in order.iter().filter(|key| !fixed.contains(&Some(key.slot))) {
+    let (mut slots, mut reverse) = (slots.enumerate(), None);
+    for key in order {
         let column = scan.layout.table.columns.get(key.slot.checked_sub(scan.first)?)?;
         // Once the primary key is used up, no two rows tie.
-        let Some((place, next)) = varying.next() else { continue };
-        let nulls_agree = column.not_null || key.nulls_first == key.descending;
+        let has_no_ties = scan.layout.key_slots(scan.first).all(|slot| settled.contains(&Some(slot)));
+        if has_no_ties || settled.contains(&Some(key.slot)) {
+            continue;
+        }
+        let (place, next) = slots.find(|(_, slot)| slot.is_none() || !settled.contains(slot))?;
+        settled.push(next);
+        let (wanted, stored) = (types::key::Order::new(key.descending, key.nulls_first), index.order(place));
+        let nulls_agree = column.not_null || wanted.nulls_low == stored.nulls_low;
+        let backwards = wanted.descending != stored.descending;
         if next != Some(key.slot)
             || key.collation != index.collation(place)
             || !nulls_agree
-            || *reverse.get_or_insert(key.descending) != key.descending
+            || *reverse.get_or_insert(backwards) != backwards
         {
             return None;
         }

@@ -33,7 +33,7 @@ pub(super) fn implied(conjunct: &Expr, is_local: impl Fn(&Expr) -> bool) -> Opti
 }
 
 /// Each alternative of an OR, as a list of conjuncts.
-fn alternatives(or: &Expr) -> Vec<Vec<Expr>> {
+pub(super) fn alternatives(or: &Expr) -> Vec<Vec<Expr>> {
     let expand = |part: &Expr| {
         if part.op == Op::Or { alternatives(part) } else { vec![part.clone().into_conjuncts()] }
     };
@@ -41,7 +41,7 @@ fn alternatives(or: &Expr) -> Vec<Vec<Expr>> {
 }
 
 /// `None` if it always holds, because one alternative asks for nothing.
-fn any_of(alternatives: Vec<Vec<Expr>>) -> Option<Expr> {
+pub(super) fn any_of(alternatives: Vec<Vec<Expr>>) -> Option<Expr> {
     let all_of =
         |mut parts: Vec<Expr>| if parts.len() > 1 { Some(Expr::test(Op::And, parts)) } else { parts.pop() };
     Some(Expr::test(Op::Or, alternatives.into_iter().map(all_of).collect::<Option<_>>()?))

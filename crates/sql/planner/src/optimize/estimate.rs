@@ -6,7 +6,7 @@
 
 use types::{Fixed, Value, Volatility};
 
-use super::access;
+use super::{access, rivals};
 use crate::plan::expression::{Comparison, Expr, Op, Slot};
 use crate::plan::{Access, Node, Plan, Scan, Slots, Statistics};
 
@@ -43,7 +43,16 @@ pub(super) fn column(plan: &Plan, slot: Slot) -> Option<Column> {
     }
 }
 
-fn column_of(scan: &Scan, slot: Slot) -> Option<Column> {
+/// The scan within `plan` that writes `slot`.
+pub(super) fn scan_of(plan: &mut Plan, slot: Slot) -> Option<&mut Scan> {
+    governor::work(1);
+    match &mut plan.node {
+        Node::Scan(scan) => scan.slots().contains(&slot).then_some(scan),
+        _ => plan.inputs.iter_mut().find_map(|input| scan_of(input, slot)),
+    }
+}
+
+pub(super) fn column_of(scan: &Scan, slot: Slot) -> Option<Column> {
     let statistics = scan.statistics.as_ref()?;
     let distinct = statistics.distinct.get(slot.checked_sub(scan.first)?)?;
     Some(Column { distinct: distinct.max(1.0), table_rows: statistics.rows.max(1.0) })
@@ -98,6 +107,14 @@ fn count_matches(scan: &Scan, statistics: &Statistics, conjuncts: &[&Expr]) -> u
 fn share(scan: &Scan, conjunct: &Expr) -> f64 {
     let distinct = |side: &Expr| Some(column_of(scan, side.as_slot()?)?.distinct);
     match (&conjunct.op, &conjunct.arguments[..]) {
+        // A client asks for a common value more often than for a rare one.
+        (Op::Compare(Comparison::Equal), sides)
+            if sides.iter().any(|side| matches!(side.op, Op::Parameter(_))) =>
+        {
+            let alike =
+                |side: &Expr| scan.statistics.as_ref()?.alike.get(side.as_slot()?.checked_sub(scan.first)?);
+            sides.iter().find_map(alike).copied().unwrap_or(UNKNOWN_SHARE)
+        }
         (Op::Compare(Comparison::Equal), sides) => {
             sides.iter().find_map(distinct).map_or(UNKNOWN_SHARE, f64::recip)
         }
@@ -122,13 +139,11 @@ pub(super) fn share_of_pairs(conjunct: &Expr) -> f64 {
     if conjunct.op == Op::Compare(Comparison::NotEqual) { 1.0 } else { UNKNOWN_SHARE }
 }
 
-/// The cost of running a scan once, by the index that the rules choose for `conjuncts`.
+/// The cost of running a scan once, by one index.
 pub(super) fn scan_cost(scan: &Scan, statistics: &Statistics, access: &Access, conjuncts: &[Expr]) -> f64 {
-    let narrowed = access.ranges.first().map_or(0, |range| {
-        range.prefix.len() + usize::from(!range.limits.is_empty() || range.pattern.is_some())
-    });
-    let mut keys = Slots::new();
-    scan.layout.indexes[access.index].keys[..narrowed].iter().for_each(|key| key.add_slots_to(&mut keys));
+    let (index, mut keys) = (&scan.layout.indexes[access.index], Slots::new());
+    let narrowed = &index.keys[..access::narrowed_keys(access)];
+    narrowed.iter().chain(&index.predicate).for_each(|key| key.add_slots_to(&mut keys));
     let is_on_keys = |conjunct: &&Expr| {
         access.ranges.len() > 1
             || !conjunct.reads(|slot| scan.slots().contains(&slot) && !keys.contains(&(slot - scan.first)))
@@ -141,8 +156,11 @@ pub(super) fn scan_cost(scan: &Scan, statistics: &Statistics, access: &Access, c
 
 /// The cost of getting all the rows of a table that satisfy `conjuncts` to the gateway.
 pub(super) fn table_cost(scan: &Scan, statistics: &Statistics, conjuncts: &[Expr]) -> f64 {
-    let access = access::choose(scan, conjuncts, &Default::default()).access;
-    scan_cost(scan, statistics, &access, conjuncts) + SHIPPED_ROW * rows(scan, statistics, conjuncts)
+    let (passing, anything) = (rows(scan, statistics, conjuncts), Default::default());
+    let by_union = if rivals::has_union(scan, conjuncts) { LOOKUP * (2.0 + passing) } else { f64::INFINITY };
+    let costs = access::choices(scan, conjuncts, &anything)
+        .map(|it| scan_cost(scan, statistics, &it.access, conjuncts));
+    costs.fold(by_union, f64::min) + SHIPPED_ROW * passing
 }
 
 /// The cost of a hash join, apart from its inputs.

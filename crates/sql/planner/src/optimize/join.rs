@@ -1,7 +1,7 @@
 //! Picks a method for each join. Without statistics it also orders them, greedily, from the input that is
 //! pinned down best.
 
-use super::{Optimized, Wish, access, estimate, optimize, order, thinned};
+use super::{Optimized, Wish, access, estimate, optimize, order, semi_join, thinned};
 use crate::plan::expression::{Comparison, Expr, Op};
 use crate::plan::{Join, JoinKind, JoinMethod, Node, Plan, Scan, Slots};
 
@@ -18,24 +18,26 @@ pub(super) fn optimize_join(mut plan: Plan, mut conjuncts: Vec<Expr>, wish: &Wis
         join.kind = JoinKind::Inner;
     }
     let (kind, condition, judges_once) = (join.kind, join.condition.clone(), join.judges_once);
+    let exists = join.subquery.filter(|_| kind == JoinKind::Semi);
     if kind == JoinKind::Inner {
         let mut inputs = Vec::new();
         flatten(plan, &mut inputs, &mut conjuncts);
         return order_inputs(inputs, conjuncts, wish).filter(volatile);
     }
-    let (mut right, left) = (plan.inputs.remove(1), plan.inputs.remove(0));
+    let (mut right, mut left) = (plan.inputs.remove(1), plan.inputs.remove(0));
     if kind == JoinKind::Full {
         let [left, right] = [left, right].map(|input| optimize(input, Vec::new(), &Wish::default()));
         return Optimized { ordered: false, ..hash(kind, left, right, condition) }
             .filter(conjuncts)
             .filter(volatile);
     }
-    let (above, below): (Vec<_>, _) =
+    let (above, mut below): (Vec<_>, Vec<_>) =
         conjuncts.into_iter().partition(|conjunct| reads(conjunct, &right_slots));
     let seeks_lone_rows =
         above.iter().any(|conjunct| rejects_partners(conjunct, &right, &right_slots, &condition))
             && !right.is_volatile();
-    let mut joined = attach(kind, optimize(left, below, wish), right, condition);
+    below.extend(exists.and_then(|id| semi_join::sought_keys(&mut left, &below, &right, id)));
+    let mut joined = attach(kind, optimize(left, below, wish), right, condition, wish);
     if let Node::Join(join) = &mut joined.plan.node {
         join.seeks_lone_rows |= seeks_lone_rows;
         join.judges_once = judges_once;
@@ -84,6 +86,7 @@ fn order_inputs(mut inputs: Vec<Input>, mut conjuncts: Vec<Expr>, wish: &Wish) -
     if is_for_costing(&mut inputs, &conjuncts, &waiting, wish) {
         return order::by_cost(inputs, conjuncts).filter(volatile);
     }
+    doubt_start(&mut inputs, &conjuncts, &waiting, wish);
     let (mut joined, mut done) = (None::<Optimized>, Slots::new());
     while !inputs.is_empty() {
         let is_ready = |conjunct: &Expr, input: &Input| {
@@ -105,7 +108,7 @@ fn order_inputs(mut inputs: Vec<Input>, mut conjuncts: Vec<Expr>, wish: &Wish) -
         let input = inputs.remove(best.expect("the first input needs none of the others").1);
         let own = conjuncts.extract_if(.., |conjunct| is_ready(conjunct, &input)).collect();
         joined = Some(match joined {
-            Some(left) => attach(JoinKind::Inner, left, input.plan, own),
+            Some(left) => attach(JoinKind::Inner, left, input.plan, own, wish),
             None => optimize(input.plan, own, wish),
         });
         waiting = &waiting - &input.writes;
@@ -114,17 +117,35 @@ fn order_inputs(mut inputs: Vec<Input>, mut conjuncts: Vec<Expr>, wish: &Wish) -
     joined.expect("a join has inputs").filter(volatile)
 }
 
+/// The conditions on `input` alone, where all inputs together write `slots`.
+fn own_conjuncts(input: &Input, conjuncts: &[Expr], slots: &Slots) -> Vec<Expr> {
+    let is_own =
+        |conjunct: &&Expr| !conjunct.reads(|slot| slots.contains(&slot) && !input.writes.contains(&slot));
+    conjuncts.iter().filter(is_own).cloned().collect()
+}
+
+/// Asks for statistics if the join could begin at an index of several tables, and none is sure to lead to few rows.
+fn doubt_start(inputs: &mut [Input], conjuncts: &[Expr], slots: &Slots, wish: &Wish) {
+    let mut starts = Vec::new();
+    for input in inputs {
+        let own = own_conjuncts(input, conjuncts, slots);
+        let Node::Scan(scan) = &mut input.plan.node else { continue };
+        let access = access::choose(scan, &own, &Wish::default()).access;
+        if access::is_settled(scan, &access) {
+            return;
+        } else if !access.ranges.is_empty() || access::stops_early(scan, &own, wish) {
+            starts.push(scan);
+        }
+    }
+    if let [first, _, ..] = &mut starts[..] {
+        first.wants_statistics = true;
+    }
+}
+
 /// Whether the joins can go in any order, and will be run to their end. The rules know better how to stop early.
 fn is_for_costing(inputs: &mut [Input], conjuncts: &[Expr], slots: &Slots, wish: &Wish) -> bool {
     let comes_in_order = |input: &Input| match &input.plan.node {
-        Node::Scan(scan) => {
-            let is_own = |conjunct: &&Expr| {
-                !conjunct.reads(|slot| slots.contains(&slot) && !input.writes.contains(&slot))
-            };
-            access::choose(scan, &conjuncts.iter().filter(is_own).cloned().collect::<Vec<_>>(), wish)
-                .access
-                .ordered
-        }
+        Node::Scan(scan) => access::stops_early(scan, &own_conjuncts(input, conjuncts, slots), wish),
         _ => false,
     };
     inputs.len() <= order::MOST_INPUTS
@@ -151,8 +172,14 @@ fn guess(plan: &Plan, conjuncts: &[Expr], wish: &Wish, is_first: bool) -> f64 {
     match &plan.node {
         Node::Scan(scan) => {
             let choice = access::choose(scan, conjuncts, wish);
-            let stops_early = is_first && choice.access.ordered && wish.limit.is_some();
-            access::passing(&choice.access, choice.rows, conjuncts).powf(if stops_early { 0.5 } else { 1.0 })
+            let rows = match &scan.statistics {
+                Some(statistics) if choice.rows > 1.0 => {
+                    let own = conjuncts.iter().filter(|it| it.reads(|slot| scan.slots().contains(&slot)));
+                    estimate::rows(scan, statistics, own).max(super::UNCERTAIN_ROWS)
+                }
+                _ => access::passing(&choice.access, choice.rows, conjuncts),
+            };
+            if is_first && access::stops_early(scan, conjuncts, wish) { rows.sqrt() } else { rows }
         }
         Node::Join(_) | Node::Project(_) | Node::With { .. } => {
             guess(&plan.inputs[0], conjuncts, wish, is_first)
@@ -171,6 +198,7 @@ pub(super) fn attach(
     mut left: Optimized,
     mut right: Plan,
     mut condition: Vec<Expr>,
+    wish: &Wish,
 ) -> Optimized {
     while let Node::Filter(own) = &mut right.node {
         condition.append(own);
@@ -183,14 +211,25 @@ pub(super) fn attach(
         .partition(|conjunct| reads(conjunct, &left_slots) || conjunct.is_volatile());
     let method = match &right.node {
         Node::Scan(scan) => {
+            let stops_early = wish.limit.is_some() && (left.ordered || wish.order.is_empty());
+            // How many left rows are looked up, if this share of them has a partner.
+            let reached = |share: f64| match kind {
+                JoinKind::Left if stops_early => left.rows.min(FEW_ROWS),
+                JoinKind::Inner | JoinKind::Semi if stops_early => left.rows.min(FEW_ROWS / share),
+                _ => left.rows,
+            };
             let pays = match &scan.statistics {
                 Some(statistics) => lookup_cost(scan, &condition, &left_slots).is_some_and(|each| {
-                    let hashing = estimate::hash_cost(left.rows, estimate::rows(scan, statistics, &local));
-                    each * left.rows <= estimate::table_cost(scan, statistics, &local) + hashing
+                    let passing = estimate::rows(scan, statistics, &local);
+                    let reached = reached(passing / statistics.rows);
+                    let hashing = estimate::hash_cost(reached, passing);
+                    each * reached <= estimate::table_cost(scan, statistics, &local) + hashing
                 }),
-                None => keyed_access(scan, &condition, &left_slots).is_some_and(|keyed| {
-                    left.rows * keyed.rows <= access::choose(scan, &local, &anything).rows.max(1000.0)
-                }),
+                None => access::cheapest(keyed_accesses(scan, &condition, &left_slots).into_iter())
+                    .is_some_and(|keyed| {
+                        let reached = if local.is_empty() { reached(1.0) } else { left.rows };
+                        reached * keyed.rows <= access::choose(scan, &local, &anything).rows.max(1000.0)
+                    }),
             };
             pays.then_some(JoinMethod::Lookup)
         }
@@ -207,22 +246,22 @@ pub(super) fn attach(
     combine(Join::new(kind, Vec::new(), method), left, optimize(right, condition, &anything))
 }
 
-/// The best access to a table, if its keys come from the left row.
-fn keyed_access(scan: &Scan, condition: &[Expr], left_slots: &Slots) -> Option<access::Choice> {
-    let mut choice = access::choose(scan, condition, &Wish::default());
-    let is_keyed = choice
-        .access
-        .ranges
-        .iter_mut()
-        .flat_map(|range| range.expressions())
-        .any(|key| reads(key, left_slots));
-    is_keyed.then_some(choice)
+/// The accesses to a table whose keys come from the left row.
+fn keyed_accesses(scan: &Scan, condition: &[Expr], left_slots: &Slots) -> Vec<access::Choice> {
+    let mut choices = Vec::from_iter(access::choices(scan, condition, &Wish::default()));
+    // Where the table's own conditions name its rows, it is better read once.
+    let best = choices.iter().filter(|it| it.rows <= 1.0).map(|it| it.cost).fold(f64::INFINITY, f64::min);
+    choices.retain_mut(|choice| {
+        let mut keys = choice.access.ranges.iter_mut().flat_map(|range| range.expressions());
+        choice.cost <= best && keys.any(|key| reads(key, left_slots))
+    });
+    choices
 }
 
 /// What each left row costs a lookup join, if there can be one.
 pub(super) fn lookup_cost(scan: &Scan, condition: &[Expr], left_slots: &Slots) -> Option<f64> {
-    let access = keyed_access(scan, condition, left_slots)?.access;
-    Some(estimate::scan_cost(scan, scan.statistics.as_ref()?, &access, condition))
+    let (statistics, choices) = (scan.statistics.as_ref()?, keyed_accesses(scan, condition, left_slots));
+    choices.iter().map(|it| estimate::scan_cost(scan, statistics, &it.access, condition)).reduce(f64::min)
 }
 
 /// Whether, given one left row, a small plan would read only parts of its tables.

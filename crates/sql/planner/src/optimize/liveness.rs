@@ -76,7 +76,10 @@ fn mark_repeated(plan: &mut Plan) {
         if let Node::Scan(scan) = &mut plan.node {
             let searches_anew = scan.has_correlated_search();
             let mut keys = scan.access.ranges.iter_mut().flat_map(KeyBounds::expressions);
-            scan.repeats = !searches_anew && !keys.any(|key| key.reads(|_| true));
+            let varies = |key: &mut Expr| key.reads(|_| true);
+            scan.repeats = !searches_anew
+                && !keys.any(varies)
+                && scan.rivals.as_mut().is_none_or(|it| it.order.is_empty() && !it.expressions().any(varies));
         }
     });
 }

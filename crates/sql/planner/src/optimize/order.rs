@@ -199,7 +199,13 @@ impl Search {
         let joined = match only(right) {
             Some(input) => {
                 condition.append(&mut self.local[input]);
-                join::attach(JoinKind::Inner, left, std::mem::take(&mut self.inputs[input].plan), condition)
+                join::attach(
+                    JoinKind::Inner,
+                    left,
+                    std::mem::take(&mut self.inputs[input].plan),
+                    condition,
+                    &Wish::default(),
+                )
             }
             None => join::hash(JoinKind::Inner, left, self.build(right), condition),
         };

@@ -11,6 +11,7 @@ use bytes::Bytes;
 use catalog::{ColumnState, Index, Table, corrupt};
 use protocol::row::Cell;
 use protocol::{Key, TableId};
+use types::key::Order;
 use types::{Collation, Environment, Error, Result, Type, Value, code};
 
 use crate::plan::expression::{Expr, Slot};
@@ -50,6 +51,8 @@ pub struct IndexLayout {
     pub collations: Vec<Option<Collation>>,
     /// For each key, how it is cut into terms. Empty unless the index is inverted.
     pub terms: Vec<types::Terms>,
+    /// For each key, how it is stored. Empty if all are ascending, with nulls last.
+    pub orders: Vec<Order>,
     pub predicate: Vec<Expr>,
     /// Present if it calls a function that claims to be immutable. An entry must be the same whoever computes it.
     pub settings: Option<PinnedSettings>,
@@ -106,19 +109,26 @@ impl IndexLayout {
         self.collations.get(place).copied().flatten()
     }
 
+    /// Beyond the keys comes the primary key, in the direction of the last.
+    #[inline]
+    pub fn order(&self, place: usize) -> Order {
+        let beyond = |last: &Order| Order { nulls_low: false, ..*last };
+        self.orders.get(place).copied().or(self.orders.last().map(beyond)).unwrap_or_default()
+    }
+
     /// Appends what stands for `value` at this place of a key.
     #[inline]
     pub fn encode(&self, place: usize, value: &Value, out: &mut Vec<u8>) {
         // A value that is too long to have a sort key is too long for any index, and so is found in none.
         match self.collation(place).and_then(|collation| collation.sort_key(value).ok()) {
-            Some(key) => types::key::encode(&key, out),
-            None => types::key::encode(value, out),
+            Some(key) => self.order(place).encode(&key, out),
+            None => self.order(place).encode(value, out),
         }
     }
 
     /// The inverse of [`Self::encode`], as far as [`types::key::decode`] is.
     pub fn decode(&self, place: usize, input: &mut &[u8]) -> Result<Value> {
-        let value = types::key::decode(self.keys[place].ty, input)?;
+        let value = self.order(place).decode(self.keys[place].ty, input)?;
         Ok(if self.collation(place).is_some() { Collation::from_sort_key(&value) } else { value })
     }
 }
@@ -188,7 +198,8 @@ impl Layout {
             bucket.get_or_insert_with(|| Key::bucket_for(scratch));
         }
         let unique = definition.is_unique() && !(definition.nulls_distinct && has_null);
-        self.key.iter().filter(|_| !unique).for_each(|&place| types::key::encode(&row[place], scratch));
+        let order = layout.order(layout.keys.len());
+        self.key.iter().filter(|_| !unique).for_each(|&place| order.encode(&row[place], scratch));
         let key = Key::new(bucket.expect("a key has a column"), layout.storage, scratch);
         self.check_key_size(index, &key)?;
         Ok(Some(Entry { key, unique }))

@@ -34,6 +34,10 @@ impl Node {
                 writes.extend(scan.slots());
                 expressions.extend(&mut scan.filter);
                 expressions.extend(scan.access.ranges.iter_mut().flat_map(KeyBounds::expressions));
+                if let Some(rivals) = &mut scan.rivals {
+                    reads.extend(rivals.order.iter().map(|key| key.slot));
+                    expressions.extend(rivals.expressions());
+                }
             }
             Node::System { table, first } => writes.extend(*first..*first + table.columns.len()),
             Node::Functions { calls, ordinality } => {
@@ -67,7 +71,7 @@ impl Node {
                     expressions.extend(left.iter_mut().chain(right));
                 }
             }
-            Node::Aggregate { keys, calls } => {
+            Node::Aggregate { keys, calls, .. } => {
                 reads.extend(&*keys);
                 writes.extend(calls.iter().map(|call| call.slot));
                 expressions.extend(

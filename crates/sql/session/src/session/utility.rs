@@ -37,6 +37,9 @@ impl Session {
         of_query: Option<Rc<[OutputColumn]>>,
     ) -> Option<Rc<[OutputColumn]>> {
         match &statement.syntax {
+            Syntax::ExplainStmt(explain) if explain::Options::of(explain).is_ok_and(|it| it.is_json) => {
+                Some([OutputColumn::new("QUERY PLAN", Type::JSON, NO_MODIFIER)].into())
+            }
             Syntax::ExplainStmt(_) => Some(text_columns(&["QUERY PLAN"])),
             Syntax::VariableShowStmt(show) if show.name == "all" => Some(text_columns(&["name", "setting"])),
             Syntax::VariableShowStmt(show) => Some(text_columns(&[settings::proper_name(&show.name)])),
@@ -220,15 +223,19 @@ impl Session {
     }
 
     async fn explain(&mut self, call: Call<'_>, statement: &ast::ExplainStmt) -> Outcome<Vec<String>> {
-        if !explain::analyzes(statement)? {
+        let options = explain::Options::of(statement)?;
+        if !options.analyzes {
             let transaction = self.preview_catalog().await?;
-            return Ok(explain::lines(&*self.plan_by_cost(call, &transaction).await?, None));
+            let program = self.plan_by_cost(call, &transaction).await?;
+            return self
+                .interruptible(explain::foresee(&self.context, &program, call.parameters, options))
+                .await;
         }
         let (transaction, program) = self.plan(call).await?;
         self.run_portals_ahead().await?;
         let context = &self.context;
         self.as_statement(&transaction, &program, async |program| {
-            explain::analyze(context, &transaction, program, call.parameters).await
+            explain::analyze(context, &transaction, program, call.parameters, options).await
         })
         .await
     }

@@ -1,0 +1,57 @@
+//! Several ways to the same rows, between which a scan chooses each time that it runs.
+//!
+//! Which index leads to the fewest rows depends on the parameters and on the data of the moment. So the plan keeps every
+//! one that might, and remembers only which was best last time.
+
+use std::cell::Cell;
+
+use super::expression::Expr;
+use super::{Access, KeyBounds, SortKey};
+
+#[derive(Clone, Debug, Default)]
+pub struct Rivals {
+    /// The likeliest first. If there is an `order`, one gives it and is always open.
+    pub paths: Vec<Path>,
+    /// That in which the scan gives its rows. Those of a path that has another are sorted.
+    pub order: Vec<SortKey>,
+    /// The place of the path that won last.
+    pub favourite: Cell<usize>,
+    /// What that cost when it was last compared with the others.
+    pub winning_cost: Cell<usize>,
+    pub runs: Cell<u32>,
+}
+
+/// Leads to every row that passes the scan's filter.
+#[derive(Clone, Debug)]
+pub struct Path {
+    /// The rows of any of these, each once. There are several for an OR over different indexes.
+    pub parts: Vec<Access>,
+    /// The path is closed if one of these is true, as when an optional filter is switched off. They read no column.
+    pub unless: Vec<Expr>,
+}
+
+impl Rivals {
+    pub(crate) fn expressions(&mut self) -> impl Iterator<Item = &mut Expr> {
+        self.paths.iter_mut().flat_map(|Path { parts, unless }| {
+            parts.iter_mut().flat_map(|part| &mut part.ranges).flat_map(KeyBounds::expressions).chain(unless)
+        })
+    }
+}
+
+impl Path {
+    pub fn is_ordered(&self) -> bool {
+        matches!(&self.parts[..], [only] if only.ordered)
+    }
+
+    pub fn asks_every_bucket(&self) -> bool {
+        self.parts.iter().any(Access::asks_every_bucket)
+    }
+}
+
+impl Access {
+    /// A range of integers with two ends is taken to be short, and so to be read value by value.
+    pub fn asks_every_bucket(&self) -> bool {
+        let is_short = |range: &KeyBounds| range.limits.len() > 1 && range.limits[0].1.ty.is_integer();
+        self.ranges.is_empty() || self.ranges.iter().any(|range| range.prefix.is_empty() && !is_short(range))
+    }
+}
