@@ -48,7 +48,11 @@ impl Session {
         self.check_may_grow()?;
         self.begin();
         self.begin_tentatively(&script[0], &types).await?;
-        self.load_catalog().await?;
+        match self.context.has_snapshot.get() {
+            // Its rights are looked at when it runs.
+            true => self.preview_catalog().await?,
+            false => self.load_catalog().await?,
+        };
         let Some(program) =
             script[0].plan(&types, &self.context).ok().filter(|program| !program.needs_literals)
         else {
