@@ -134,6 +134,8 @@ pub struct Report {
 }
 
 impl Report {
+    /// The metric that says how much processor time the node's process has used.
+    pub const PROCESSOR_TIME: &str = "process_cpu_microseconds_total";
     /// The metric that says how late the machine's host has lately woken a sleeping thread, on average.
     /// Only the machine's [lookout](Topology::lookout) reports it.
     pub const LATENESS: &str = "machine_lateness_microseconds";

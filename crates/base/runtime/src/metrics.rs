@@ -56,7 +56,7 @@ pub(crate) fn of_process() -> impl Iterator<Item = (String, u64)> {
         (Report::OLDER_PEERS, OlderPeer::connections()),
         ("turns_total", TURNS.load(Relaxed)),
         ("messages_sent_total", MESSAGES_SENT.load(Relaxed)),
-        ("process_cpu_microseconds_total", cpu_micros),
+        (Report::PROCESSOR_TIME, cpu_micros),
         // The time for which the node's thread was ready to run, and found no processor free.
         ("process_cpu_wait_microseconds_total", RunQueue::of_this_thread().time_waited().as_micros() as u64),
         ("process_resident_bytes", resident_bytes() as u64),

@@ -139,7 +139,7 @@ impl Node for Placement {
                     self.hear_host(&report, topology_version, context);
                 }
                 let Some(survey) = &mut self.survey else { return };
-                self.partitions.hear_report(from, &report, &self.topology);
+                self.partitions.hear_report(from, &report, &self.topology, context.now);
                 if from != self.host || std::mem::take(&mut self.awaits_host) {
                     survey.hear_report(from, &report);
                 }

@@ -59,12 +59,15 @@ impl Partitions {
         self.starvation.take_over(topology.nodes.get(&leader).map(|spec| &spec.machine[..]), now);
     }
 
-    pub fn hear_report(&mut self, node: NodeId, report: &Report, topology: &Topology) {
+    pub fn hear_report(&mut self, node: NodeId, report: &Report, topology: &Topology, now: Time) {
         let is_watched = |role| matches!(role, Role::Checker | Role::Sequencer);
         let Some(spec) = topology.nodes.get(&node).filter(|spec| is_watched(spec.role)) else { return };
         self.epoch = self.epoch.max(report.epoch.unwrap_or_default());
         self.ready.extend((report.ready && !spec.draining).then_some(node));
         report.lateness().into_iter().for_each(|lateness| self.starvation.hear(&spec.machine, lateness));
+        if let (Role::Checker, Some(micros)) = (spec.role, report.metric(Report::PROCESSOR_TIME)) {
+            self.heat.hear_processor_time(node, Duration::from_micros(micros), now);
+        }
     }
 
     /// `leader` is the sequencer's.

@@ -3,20 +3,29 @@
 //! A bucket holds all the rows of one event or one account, and the guards of their tables. It is divided only if
 //! it would come near to filling a checker by itself, because a transaction may then have to ask one checker more.
 //!
+//! A checker on a slow machine fills at a lower rate, and its gateways then hold back the rest. So how near it is to
+//! full is judged by its processor time too.
+//!
 //! Invariant: bounds move only for a plan that would have relieved the busiest checker by a fifth at every
 //! glance for a few rounds, or at a few glances if it is nearly full. So a load that wanders is not chased.
 
 use super::{PartitionMap, owners};
 use crate::Config;
-use protocol::{BUCKETS, Generation, Key, NodeId, PartitionOwner, RangeMap, Topology};
+use protocol::{BUCKETS, Generation, Key, NodeId, PartitionOwner, RangeMap, Time, Topology};
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 /// The busiest checker must be left with no more than this part of its load. A move voids the attempts in flight.
 const WORTHWHILE: f64 = 0.8;
 /// At this multiple of the least load for which bounds move at all, a checker is relieved without delay, and a
 /// bucket may be divided.
 const NEARLY_FULL: f64 = 2.0;
+/// A checker that works for this part of its time is nearly full too. Its requests already queue for as long as they are served.
+const NEARLY_FULL_TIME: f64 = 0.5;
+/// However slow the checkers are, bounds do not move for less than this part of the usual least load. Their time may be
+/// going to a stream of large commits, which other bounds would not help.
+const SLOWEST: f64 = 0.25;
 /// This part of the load is imagined on top, spread evenly, so that idle buckets are shared out too.
 const PADDING: f64 = 0.05;
 /// Within a bucket, bounds are considered at about this many places for each partition's worth of load.
@@ -29,13 +38,44 @@ type Samples = Vec<(Key, f64)>;
 pub struct Heat {
     /// Each checker's latest answer. A busy one misses a glance now and then.
     heard: BTreeMap<NodeId, Samples>,
+    /// How much each has worked, by its latest report.
+    work: BTreeMap<NodeId, Work>,
     /// Better partitions than that generation's, and for how many glances they have been.
     candidate: Option<(Generation, PartitionMap, u32)>,
-    /// The glances for which no checker has been busy.
+    /// The least load as it was when the bounds last moved.
+    least_when_drawn: Option<f64>,
+    /// The glances for which no checker and no bucket has had that much.
     cool_glances: u32,
 }
 
+struct Work {
+    total: Duration,
+    heard: Time,
+    /// The part of its time, over the last few glances.
+    share: f64,
+}
+
 impl Heat {
+    pub fn hear_processor_time(&mut self, checker: NodeId, total: Duration, now: Time) {
+        let work = self.work.entry(checker).or_insert(Work { total, heard: now, share: 0.0 });
+        if now > work.heard {
+            let share = total.saturating_sub(work.total).div_duration_f64(now - work.heard).min(1.0);
+            *work = Work { total, heard: now, share: (work.share + share) / 2.0 };
+        }
+    }
+
+    /// The load of one checker for which bounds move at all. It is lower than usual if the busiest is slow.
+    fn least_load(&self, config: &Config) -> f64 {
+        let usual = config.least_checker_requests as f64;
+        let busiest =
+            self.heard.iter().map(|(id, samples)| (id, total(samples))).max_by(|a, b| a.1.total_cmp(&b.1));
+        let nearly_full = busiest.and_then(|(checker, load)| {
+            let work = self.work.get(checker).filter(|work| work.share >= NEARLY_FULL_TIME)?;
+            Some(load * NEARLY_FULL_TIME / work.share)
+        });
+        nearly_full.map_or(usual, |load| (load / NEARLY_FULL).clamp(usual * SLOWEST, usual))
+    }
+
     pub fn hear(&mut self, checker: NodeId, requests_per_second: u64, keys: Vec<Key>) {
         let share = requests_per_second as f64 / keys.len() as f64;
         self.heard.insert(checker, keys.into_iter().map(|key| (key, share)).collect());
@@ -44,10 +84,13 @@ impl Heat {
     /// To be called at each glance. Returns new partitions, if it is time for them.
     pub fn plan(&mut self, topology: &Topology, config: &Config) -> Option<PartitionMap> {
         let candidate = self.candidate.take().filter(|(generation, ..)| *generation == topology.generation);
-        let (partitions, least) = (&topology.checkers, config.least_checker_requests as f64);
+        let partitions = &topology.checkers;
         let samples = self.samples(partitions)?;
-        let present = busiest(partitions, &samples);
-        self.cool_glances = if present < least { self.cool_glances.saturating_add(1) } else { 0 };
+        let (present, least) = (busiest(partitions, &samples), self.least_load(config));
+        // The checkers of a divided bucket may all be calm, although the whole of it would fill one.
+        let buckets = samples.chunk_by(|one, next| one.0.bucket() == next.0.bucket());
+        let is_cool = buckets.map(total).fold(present, f64::max) < self.least_when_drawn.unwrap_or(least);
+        self.cool_glances = if is_cool { self.cool_glances.saturating_add(1) } else { 0 };
         if present < least {
             let divides_a_bucket = partitions.pieces().iter().any(|(range, _)| range.start.len() > 1);
             let may_join = divides_a_bucket && config.glance * self.cool_glances >= config.cooling_time();
@@ -60,6 +103,7 @@ impl Heat {
         };
         let is_urgent = present >= least * NEARLY_FULL && glances >= config.glances_until_move;
         if is_urgent || config.glance * glances > config.round * config.rounds_until_hot {
+            self.least_when_drawn = Some(least);
             return Some(better);
         }
         self.candidate = Some((topology.generation, better, glances));
@@ -70,6 +114,7 @@ impl Heat {
     fn samples(&mut self, partitions: &PartitionMap) -> Option<Samples> {
         let (owners, mut samples) = (owners(partitions), Vec::new());
         self.heard.retain(|checker, _| owners.contains(checker));
+        self.work.retain(|checker, _| owners.contains(checker));
         for owner in &owners {
             samples.extend(self.heard.get(owner)?.iter().filter(|(key, _)| *key < Key::end()).cloned());
         }

@@ -63,6 +63,10 @@ pub struct Fleet {
     /// The keys that checkers are asked about, and how often in a second each is.
     pub checked_keys: Vec<Key>,
     pub checks_per_key: u64,
+    /// The processor time that a checker needs for each.
+    pub micros_per_check: u64,
+    /// What each has used, up to which tenth of a second.
+    processor_micros: BTreeMap<NodeId, (u64, u64)>,
     /// In these tenths of each second, every machine says that it is not late at all.
     pub calm_tenths: std::ops::Range<u8>,
     /// A node that serves more reads than this answers only after the plan has been made.
@@ -232,6 +236,14 @@ impl Fleet {
                 let lateness = self.lateness.get(&self.topology().nodes[&node].machine);
                 let lateness = if self.calm_tenths.contains(&self.tenth) { Some(&0) } else { lateness };
                 let is_slow = self.slow_disks.contains(&self.topology().nodes[&node].machine);
+                let is_own =
+                    |key: &&Key| self.topology().checkers.get(key).1.is_some_and(|it| it.node == node);
+                let checks = self.checks_per_key * self.checked_keys.iter().filter(is_own).count() as u64;
+                let now = self.seconds * 10 + u64::from(self.tenth);
+                let (worked, since) = self.processor_micros.entry(node).or_insert((0, now));
+                *worked +=
+                    checks * self.micros_per_check * now.saturating_sub(std::mem::replace(since, now)) / 10;
+                let worked = (Report::PROCESSOR_TIME.to_owned(), *worked);
                 let report = Report {
                     ready: !self.unready.contains(&node),
                     leader: !self.followers.contains(&node),
@@ -239,6 +251,7 @@ impl Fleet {
                     metrics: lateness
                         .map(|micros| (Report::LATENESS.to_owned(), *micros))
                         .into_iter()
+                        .chain([worked])
                         .chain(self.ailing.contains(&node).then(|| (Report::DISK_HANGS.to_owned(), 1)))
                         .chain([(Report::SYNC_TIME.to_owned(), if is_slow { 200_000 } else { 1_000 })])
                         .collect(),

@@ -228,3 +228,20 @@ fn a_bucket_that_would_fill_a_checker_is_divided_until_it_has_been_cool_for_a_mi
     fleet.run(100);
     assert_eq!((pieces(&fleet), fleet.topology().generation), (1, Generation(3)));
 }
+
+#[test]
+fn a_bucket_is_divided_before_it_fills_a_slow_checker_and_stays_so_while_it_is_hot() {
+    let mut fleet = calm();
+    let pieces =
+        |fleet: &Fleet| fleet.topology().checkers.divide(&KeyRange::with_prefix([77][..].into())).count();
+    sell(&mut fleet, 77, 500);
+    fleet.checked_keys.drain(..256);
+    fleet.micros_per_check = 20;
+    fleet.run(10);
+    assert_eq!(fleet.topology().generation, Generation(1), "16,000 a second take a third of its time");
+    fleet.micros_per_check = 40;
+    fleet.run(2);
+    assert!(pieces(&fleet) >= 4, "it has {} pieces", pieces(&fleet));
+    fleet.run(200);
+    assert_eq!(fleet.topology().generation, Generation(2), "each piece is cool, but the whole is not");
+}
