@@ -70,8 +70,12 @@ impl Plan {
 
     /// Enough of everything that one frozen process is met as often as in a large cluster.
     pub fn wide(checkers: usize, latency_micros: u64) -> Plan {
+        Plan::wide_with_journals(checkers, 6, latency_micros)
+    }
+
+    pub fn wide_with_journals(checkers: usize, journals: u32, latency_micros: u64) -> Plan {
         let shape =
-            Shape { machines: 32, journals: 6, shards: 4, partitions: 1, checkers, ranges: 1, storage: 12 };
+            Shape { machines: 32, journals, shards: 4, partitions: 1, checkers, ranges: 1, storage: 12 };
         let mut settings = Settings::default();
         // The waits of a cluster of five hundred nodes.
         let tick = Duration::from_micros(2_500);

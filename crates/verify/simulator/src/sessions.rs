@@ -73,6 +73,7 @@ type Rows = Vec<String>;
 struct Connection {
     session: Session,
     inbox: Inbox,
+    prepared: protocol::HashSet<String>,
 }
 
 impl Connection {
@@ -82,6 +83,7 @@ impl Connection {
         Connection {
             session: Session::new(engine, 1, &startup).expect("the settings are valid"),
             inbox: Inbox::default(),
+            prepared: Default::default(),
         }
     }
 
@@ -92,22 +94,38 @@ impl Connection {
 
     /// Parse, Bind and Execute for each statement, and then one Sync.
     async fn pipeline(&mut self, statements: &[(&str, &[i64])]) -> Result<Rows> {
-        let Connection { session, inbox } = self;
+        let Connection { session, inbox, .. } = self;
         let run = async {
             for (place, (text, parameters)) in statements.iter().enumerate() {
-                let parameters: Vec<String> = parameters.iter().map(i64::to_string).collect();
-                let parameters: Vec<_> = parameters.iter().map(|text| Some(text.as_bytes())).collect();
                 session.prepare("", text, &[]).await?;
-                session.bind("", "", &parameters, &Formats::default(), Formats::default()).await?;
-                session.execute("", 0, place + 1 == statements.len(), inbox).await?;
+                execute(session, inbox, "", parameters, place + 1 == statements.len()).await?;
             }
             Ok(())
         };
         let result: Result<()> = run.await;
+        self.sync(result).await
+    }
+
+    /// Bind, Execute and Sync, after the session has waited for them. The statement is prepared the first time.
+    async fn execute_prepared(&mut self, text: &str, parameters: &[i64]) -> Result<Rows> {
+        let Connection { session, inbox, prepared } = self;
+        let run = async {
+            if !prepared.contains(text) {
+                session.prepare(text, text, &[]).await?;
+                prepared.insert(text.into());
+            }
+            session.pause();
+            execute(session, inbox, text, parameters, true).await
+        };
+        let result = run.await;
+        self.sync(result).await
+    }
+
+    async fn sync(&mut self, result: Result<()>) -> Result<Rows> {
         if result.is_err() {
-            session.fail();
+            self.session.fail();
         }
-        let synced = session.sync(inbox).await;
+        let synced = self.session.sync(&mut self.inbox).await;
         self.conclude(result.and(synced))
     }
 
@@ -116,6 +134,20 @@ impl Connection {
         self.inbox.sent += rows.len();
         result.inspect_err(|_| self.session.fail()).map(|()| rows)
     }
+}
+
+/// Bind and Execute.
+async fn execute(
+    session: &mut Session,
+    inbox: &mut Inbox,
+    name: &str,
+    parameters: &[i64],
+    is_last: bool,
+) -> Result<()> {
+    let parameters: Vec<String> = parameters.iter().map(i64::to_string).collect();
+    let parameters: Vec<_> = parameters.iter().map(|text| Some(text.as_bytes())).collect();
+    session.bind("", name, &parameters, &Formats::default(), Formats::default()).await?;
+    session.execute("", 0, is_last, inbox).await
 }
 
 #[derive(Default)]

@@ -90,6 +90,12 @@ pub struct Contention {
     /// What a checker of the real cluster spends on each message to or from a gateway
     #[arg(long, default_value_t = 0.0)]
     message_micros: f64,
+    /// How many journals are led from each gateway's machine
+    #[arg(long, default_value_t = 0)]
+    local_journals: usize,
+    /// Fans have an ordinary role, and prepare each statement only once, as the real benchmark does
+    #[arg(long)]
+    ordinary_role: bool,
     /// Lets placement draw the checkers' partitions by load
     #[arg(long)]
     placement: bool,
@@ -193,7 +199,7 @@ impl Contention {
         let (length, clock) = (warm_up + measured, cluster.clock());
         let (mut requests, unsold_pairs) = self.requests(size, length, &mut dice);
         cluster.world.wiretap = Box::new(|_, _, _| {});
-        load(&mut cluster, size, unsold_pairs);
+        load(&mut cluster, size, unsold_pairs, self.ordinary_role);
 
         let start = clock.now() + Duration::from_millis(100);
         cluster.world.checker_message_cost = Duration::from_secs_f64(self.message_micros * scale / 1e6);
@@ -210,6 +216,7 @@ impl Contention {
                     connection: Connection::open(engine.clone()),
                     clock: clock.clone(),
                     warm_up,
+                    is_ordinary: self.ordinary_role,
                     round_trip: Duration::from_micros(self.client_round_trip_micros),
                 };
                 let fans = (0..self.clients / scale as usize / threads).map(fan);
@@ -230,8 +237,19 @@ impl Contention {
     }
 
     fn plan(&self, scale: f64) -> Plan {
-        let mut plan = Plan::wide(self.checkers, self.round_trip_micros / 3);
-        if self.frozen != Frozen::Processes {
+        let mut plan = Plan::wide_with_journals(
+            self.checkers,
+            6.max(4 * self.local_journals as u32 + 2),
+            self.round_trip_micros / 3,
+        );
+        if self.local_journals > 0 {
+            let Topology { journals, nodes, .. } = Arc::make_mut(&mut plan.topology);
+            for (place, journal) in journals.values().take(4 * self.local_journals).enumerate() {
+                nodes
+                    .entry(journal.replicas[0])
+                    .and_modify(|it| it.machine = plan.machines[place % 4].clone());
+            }
+        } else if self.frozen != Frozen::Processes {
             let Topology { journals, nodes, .. } = Arc::make_mut(&mut plan.topology);
             for (journal, machine) in journals.values().zip(&plan.machines) {
                 nodes.entry(journal.replicas[0]).and_modify(|leader| leader.machine = machine.clone());
@@ -327,10 +345,18 @@ impl Contention {
     }
 }
 
-fn load(cluster: &mut Cluster, &Size { pairs, accounts, events, .. }: &Size, unsold_pairs: i64) {
+fn load(
+    cluster: &mut Cluster,
+    &Size { pairs, accounts, events, .. }: &Size,
+    unsold_pairs: i64,
+    has_shop: bool,
+) {
     let mut connection = Connection::open(engine(&cluster.add_gateway(), cluster.clock(), Dice::new(0)));
     let mut run = |text: &str| cluster.block_on(connection.simple(text)).expect("nothing else is going on");
     run(SCHEMA);
+    if has_shop {
+        run("CREATE ROLE shop; GRANT SELECT, INSERT, UPDATE ON wallets, inventory, seats, orders TO shop");
+    }
     let seats = 2 * (unsold_pairs / events + 1);
     for (rows, count) in [
         ("wallets SELECT n, 1000000".to_owned(), accounts),
@@ -351,6 +377,7 @@ struct Fan {
     /// Requests that arrive before its end are not counted.
     warm_up: Duration,
     round_trip: Duration,
+    is_ordinary: bool,
 }
 
 impl Fan {
@@ -360,6 +387,7 @@ impl Fan {
         requests: Rc<RefCell<Vec<(Duration, Request)>>>,
         tally: Rc<RefCell<Tally>>,
     ) {
+        while self.is_ordinary && self.connection.simple("SET ROLE shop").await.is_err() {}
         while let Some((arrival, request)) = std::iter::from_fn(|| requests.borrow_mut().pop()).next() {
             self.clock.sleep(start + arrival - self.clock.now()).await;
             let committed = loop {
@@ -435,7 +463,10 @@ impl Fan {
 
     /// Returns every value of every row.
     async fn ask(&mut self, text: &str, parameters: &[i64]) -> Result<Vec<i64>> {
-        let rows = self.connection.pipeline(&[(text, parameters)]).await?;
+        let rows = match self.is_ordinary {
+            true => self.connection.execute_prepared(text, parameters).await?,
+            false => self.connection.pipeline(&[(text, parameters)]).await?,
+        };
         self.clock.sleep(self.round_trip).await;
         Ok(rows.iter().flat_map(|row| row.split('|')).map(|it| it.parse().expect("a number")).collect())
     }

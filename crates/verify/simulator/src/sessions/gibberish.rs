@@ -145,7 +145,7 @@ impl Connection {
         if !text.contains('$') && dice.percent(70) {
             return self.simple(text).await.map(drop);
         }
-        let Connection { session, inbox } = self;
+        let Connection { session, inbox, .. } = self;
         let run = async {
             let types: Vec<u32> = (0..dice.between(0..=2))
                 .map(|_| dice.pick(&[0, 0, 0, 20, 25, 1007, 1184, 1700, 3802]))
