@@ -42,6 +42,14 @@ groups:
         annotations:
           summary: "A {{ $labels.role }} group has lacked a replica for ten minutes."
           runbook: docs/runbook.md#replace-a-machine
+      - alert: LedgerlineStandbyBehind
+        expr: >-
+          min by (job) (ledgerline_standby_lag_milliseconds) > 60000
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The standby {{ $labels.job }} is over a minute behind its source."
+          runbook: docs/runbook.md#lose-a-region
       - alert: LedgerlineSinglePoint
         expr: >-
           min by (job) (ledgerline_cluster_single_points) > 0

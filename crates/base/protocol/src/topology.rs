@@ -73,8 +73,24 @@ pub struct Topology {
     /// which takes over once it runs.
     #[serde(default, skip_serializing_if = "is_default")]
     pub stand_ins: BTreeMap<NodeId, NodeId>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub standing: Standing,
     #[serde(skip)]
     pub lineage: Lineage,
+}
+
+/// The cluster's part in a pair of a primary and a standby.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Standing {
+    #[default]
+    Primary,
+    /// It follows a backup, and has its source's commits up to this time, in microseconds since 1970. This is only for
+    /// operators: what keeps clients out is the marker of an unfinished restore.
+    Standby { as_of: i64 },
+    /// A primary that was a standby of the backup with this identity.
+    Promoted { backup: u64 },
+    /// Another cluster has taken over. The sequencer orders no more entries, and reads go on.
+    Sealed,
 }
 
 /// A topology is encoded by name wherever it appears, even in a message. `remote` has made the derived code, which
@@ -239,6 +255,7 @@ impl Topology {
             slots: BTreeMap::new(),
             spent: Default::default(),
             stand_ins: BTreeMap::new(),
+            standing: Standing::Primary,
             lineage: Lineage::default(),
         }
     }

@@ -343,7 +343,8 @@ impl Leader {
         }
         self.has_news = false;
         // If only a journal has forgotten, the cuts are still the true ones. They go on empty, so that the data can be read.
-        let positions = match losses.is_empty() && self.watermark.has_heard_every_shard {
+        let takes_commits = losses.is_empty() && topology.standing != protocol::Standing::Sealed;
+        let positions = match takes_commits && self.watermark.has_heard_every_shard {
             true => self.watermark.positions(last, topology, now),
             false => last.positions.clone(),
         };

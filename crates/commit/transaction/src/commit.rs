@@ -111,6 +111,7 @@ impl Transaction {
         let mut machine = Machine::new(self.state().validation(), knows_all_reads, config);
         let (lane, mut give_up, mut hurry_until) = (self.lane(), None, None);
         loop {
+            self.database.ensure_unsealed()?;
             self.check_rows_of_deltas().await?;
             let may_hurry = hurry_until.is_none_or(|time| self.database.now() < time);
             let fate = self.attempt_in_lane(lane.as_ref(), &machine, may_hurry).await?;

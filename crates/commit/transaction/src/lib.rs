@@ -84,6 +84,9 @@ pub enum Error {
     /// No storage node has the part of the row log that a reader needs next. 55000.
     #[error("the changes that it needs are no longer kept")]
     HistoryLost,
+    /// The cluster is [sealed](protocol::Standing::Sealed). 25006.
+    #[error("this cluster has handed over to its standby, and takes no more commits")]
+    Sealed,
     /// A fault took the lock on this key away before the transaction ended. 40001.
     #[error("a lock was lost before the transaction ended")]
     LockLost(Key),

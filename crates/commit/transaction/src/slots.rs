@@ -12,7 +12,7 @@ pub use reader::{Arrival, Gather, LogBatch, LogQuery, LogReader, RowChange};
 use crate::{Database, Error, Result};
 use bytes::Bytes;
 use protocol::message::stream::ToRouter;
-use protocol::{Epoch, Node, Role, Slot, SlotScope, Topology, timing};
+use protocol::{Epoch, Node, Role, Slot, SlotScope, Standing, Topology, timing};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -66,18 +66,25 @@ impl Database {
         &self,
         edit: impl Fn(&mut BTreeMap<String, Slot>),
     ) -> Result<BTreeMap<String, Slot>> {
+        self.change_topology(|topology| edit(&mut topology.slots))
+            .await
+            .map(|topology| topology.slots.clone())
+    }
+
+    /// Proposes `edit` until it would change nothing more, and returns the topology as it then is.
+    pub async fn change_topology(&self, edit: impl Fn(&mut Topology)) -> Result<Arc<Topology>> {
         let mut current = self.fresh_topology().await?;
         let give_up_at = self.now() + self.config().commit_timeout;
         loop {
-            let mut slots = current.slots.clone();
-            edit(&mut slots);
-            if slots == current.slots {
-                return Ok(slots);
+            let mut next = Topology::clone(&current);
+            edit(&mut next);
+            if next == *current {
+                return Ok(current);
             }
             if self.now() >= give_up_at {
                 return Err(Error::OutcomeUnknown);
             }
-            let next = Topology { version: current.version + 1, slots, ..Topology::clone(&current) };
+            next.version += 1;
             let routers = current.nodes_in(Role::Router).collect();
             self.questions(|questions| questions.tell_any(routers, ToRouter::Propose(Arc::new(next)).into()));
             let repeat_at = self.now() + self.config().ask_again_after;
@@ -86,6 +93,11 @@ impl Database {
             }
             current = self.topology();
         }
+    }
+
+    /// This only spares the client a wait. It is the sequencer that keeps a sealed cluster from committing.
+    pub(crate) fn ensure_unsealed(&self) -> Result<()> {
+        if self.topology().standing == Standing::Sealed { Err(Error::Sealed) } else { Ok(()) }
     }
 
     async fn fresh_topology(&self) -> Result<Arc<Topology>> {

@@ -1,13 +1,13 @@
 //! Where backups and exports are kept: files that are written once, whole, and durably.
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt};
 use object_store::aws::AmazonS3Builder;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{ObjectStore, ObjectStoreExt, PutMode};
+use object_store::{GetOptions, ObjectStore, ObjectStoreExt, PutMode};
 use protocol::ClusterVersion;
 use std::cell::Cell;
 use std::fmt;
@@ -33,6 +33,10 @@ pub struct Store<'a> {
     pub(crate) format: Cell<u16>,
 }
 
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub(crate) struct FailedRequest(String);
+
 impl fmt::Display for Archive {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         formatter.write_str(&self.location)
@@ -45,6 +49,11 @@ impl Archive {
         let absolute = std::path::absolute(location).ok().filter(|_| is_local);
         let location = absolute.map_or(location.to_owned(), |path| path.display().to_string());
         Archive { location: location.trim_end_matches('/').to_owned() }
+    }
+
+    /// False for a directory that nobody has made yet.
+    pub(crate) fn may_exist(&self) -> bool {
+        self.location.contains("://") || std::path::Path::new(&self.location).exists()
     }
 
     pub fn create(&self) -> Result<Store<'_>> {
@@ -87,7 +96,12 @@ impl Store<'_> {
 
     /// Each of the library's errors repeats the text of its cause, so only the innermost is kept.
     fn failure(&self, verb: &str, name: &str, error: object_store::Error) -> anyhow::Error {
-        anyhow!("cannot {verb} {}: {}", self.path(name), anyhow::Error::new(error).root_cause())
+        FailedRequest(format!(
+            "cannot {verb} {}: {}",
+            self.path(name),
+            anyhow::Error::new(error).root_cause()
+        ))
+        .into()
     }
 
     pub async fn put(&self, name: &str, bytes: Vec<u8>) -> Result<()> {
@@ -117,6 +131,17 @@ impl Store<'_> {
         match async { self.objects.get(&name.into()).await?.bytes().await }.await {
             Err(object_store::Error::NotFound { .. }) => Ok(None),
             read => read.map(Some).map_err(|error| self.failure("read", name, error)),
+        }
+    }
+
+    /// `None` if there is no such file.
+    pub(crate) async fn size(&self, name: &str) -> Result<Option<u64>> {
+        let first_byte = GetOptions { range: Some((0..1).into()), ..GetOptions::default() };
+        match self.objects.get_opts(&name.into(), first_byte).await {
+            Err(object_store::Error::NotFound { .. }) => Ok(None),
+            found => {
+                found.map(|file| Some(file.meta.size)).map_err(|error| self.failure("read", name, error))
+            }
         }
     }
 

@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 use transaction::{Database, Error, Isolation, Reading, Transaction};
 
-use crate::archive::{Archive, Store};
+use crate::archive::{Archive, FailedRequest, Store};
 use crate::format::Rows;
 
 /// Jobs that one thread has under way, so that it computes while others wait.
@@ -102,11 +102,20 @@ pub async fn persist<T>(
     let give_up = database.now() + TIMEOUT;
     loop {
         match step().await {
-            Err(error @ (Error::TooLarge(_) | Error::HistoryLost)) => return Err(error.into()),
+            Err(error) if is_final(&error) => return Err(error.into()),
             Err(_) if database.now() < give_up => database.sleep(Duration::from_millis(100)).await,
             outcome => return Ok(outcome?),
         }
     }
+}
+
+fn is_final(error: &Error) -> bool {
+    matches!(error, Error::TooLarge(_) | Error::HistoryLost | Error::Sealed)
+}
+
+/// Whether the cluster or the archive was out of reach, so that the same command may succeed later.
+pub fn may_pass(error: &anyhow::Error) -> bool {
+    error.is::<FailedRequest>() || error.downcast_ref().is_some_and(|error| !is_final(error))
 }
 
 async fn begin_at(database: &Database, snapshot: Epoch) -> Result<Transaction> {

@@ -6,10 +6,11 @@
 use crate::archive::{Archive, Store};
 use crate::cluster::{Cluster, persist};
 use crate::format::{Beginning, Change, Mark, Piece, change_bytes};
+use crate::standby::set_standing;
 use crate::take::{drop_slot, mark, slot_prefix};
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use protocol::{Epoch, KeyRange, Node, TableId};
+use protocol::{Epoch, KeyRange, Node, Standing, TableId};
 use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
@@ -30,21 +31,30 @@ const PIECE_BYTES: usize = 16 << 20;
 /// Advancing a slot changes the topology, which every node hears of.
 const ADVANCE_INTERVAL: Duration = Duration::from_secs(15);
 
-/// Writes a segment every `interval`, until something fails.
+/// A segment's name was taken: by a second command, or by a request of this one that had seemed to fail.
+#[derive(Debug, thiserror::Error)]
+#[error("another process is adding to this backup")]
+pub struct Rival;
+
+/// Writes a segment every `interval`, until something fails or `interruption` ends. If it meets the archive's seal, it
+/// seals the cluster too, and returns the last epoch that the archive has.
 pub fn follow(
     cluster: &Cluster,
     archive: &Archive,
     beginning: &Beginning,
     interval: Duration,
-) -> Result<Infallible> {
+    interruption: impl Future<Output = anyhow::Error>,
+) -> Result<Epoch> {
     let slot = beginning.slot.as_deref().context("this backup is not continuous")?;
     let outcome = cluster.visit(async |database| {
         let follower =
             Follower { database, store: archive.open()?, beginning, slot, marks: RefCell::default() };
-        tokio::select! {
+        let end = tokio::select! {
             never = follower.keep_time() => match never {},
-            failure = follower.copy_stream(interval) => failure,
-        }
+            error = interruption => return Err(error),
+            end = follower.copy_stream(interval) => end?,
+        };
+        set_standing(database, Standing::Sealed).await.map(|()| end)
     });
     outcome.map_err(|error| match error.downcast_ref() {
         Some(Error::HistoryLost) => anyhow::anyhow!(
@@ -142,7 +152,8 @@ impl Follower<'_> {
         }
     }
 
-    async fn copy_stream(&self, interval: Duration) -> Result<Infallible> {
+    /// Returns once the archive is sealed, with its last epoch.
+    async fn copy_stream(&self, interval: Duration) -> Result<Epoch> {
         let database = self.database;
         let mut stored = match self.store.segments(self.beginning).await?.last() {
             Some(last) => self.store.read_segment(last, 0..0).await?.0.through,
@@ -181,7 +192,11 @@ impl Follower<'_> {
                 self.store.raise_format(database.topology().cluster_version.format());
                 let is_new =
                     self.store.put_segment(self.beginning, stored..through, marks, pieces, changes).await?;
-                ensure!(is_new, "another process is adding to this backup");
+                if !is_new {
+                    let (end, is_sealed) = self.store.end(self.beginning).await?;
+                    ensure!(is_sealed, Rival);
+                    return Ok(end);
+                }
                 stored = through;
             }
             if through >= goal {

@@ -15,6 +15,8 @@
 //! Invariant: a file is written only once all that it names is durable. So a bucket that has its index is done, and a
 //! backup that has its manifest is whole. Each segment begins where the one before it ends.
 //!
+//! A segment of no epochs is the *seal*. It takes the name of the next segment, so nothing can be added after it.
+//!
 //! Invariant: a snapshot's outcome is written once, and before either its manifest or the deletion of its files. So of
 //! a run that finishes a backup and one that gives it up, only one goes on.
 //!
@@ -140,6 +142,10 @@ pub(crate) struct Piece {
 }
 
 impl Head {
+    pub fn is_seal(&self) -> bool {
+        self.after == self.through
+    }
+
     fn pack(&self) -> Vec<u8> {
         if self.pieces.is_empty() { pack(self) } else { pack(&(self, &self.pieces)) }
     }
@@ -396,6 +402,33 @@ impl Store<'_> {
         let format = self.envelope::<Manifest>(MANIFEST).await?.map(|manifest| manifest.format);
         let is_missing = beginning.slot.is_some() && format >= Some(FIRST_FORMAT_WITH_REACH);
         Ok(if is_missing { Err(self.missing(&name)) } else { Ok(beginning.epoch()) })
+    }
+
+    pub(crate) async fn segment_after(&self, beginning: &Beginning, after: Epoch) -> Result<Option<Segment>> {
+        let name = beginning.segment_name(after);
+        Ok(self.size(&name).await?.map(|bytes| Segment { name, bytes }))
+    }
+
+    /// The epoch at which the segments end, and whether the seal follows.
+    pub(crate) async fn end(&self, beginning: &Beginning) -> Result<(Epoch, bool)> {
+        let mut end = self.unsealed(&beginning.reach_name()).await?.unwrap_or(beginning.epoch());
+        while let Some(segment) = self.segment_after(beginning, end).await? {
+            match self.read_segment(&segment, 0..0).await?.0 {
+                head if head.is_seal() => return Ok((end, true)),
+                head => end = head.through,
+            }
+        }
+        Ok((end, false))
+    }
+
+    /// Ends the stream for good, and returns its last epoch.
+    pub(crate) async fn put_seal(&self, beginning: &Beginning) -> Result<Epoch> {
+        loop {
+            let (end, is_sealed) = self.end(beginning).await?;
+            if is_sealed || self.put_segment(beginning, end..end, Vec::new(), Vec::new(), Vec::new()).await? {
+                return Ok(end);
+            }
+        }
     }
 
     /// Oldest first.

@@ -24,24 +24,15 @@ use std::collections::BTreeMap;
 use transaction::{Database, Isolation, Reading, Transaction};
 
 /// The size of each transaction, which should not hold up the stream for long.
-const RUN_BYTES: usize = 1 << 20;
+pub(crate) const RUN_BYTES: usize = 1 << 20;
 const UNFINISHED: &str = "the restore is unfinished; once the cluster is healthy and has room, run it again";
-const REQUIRED: Reading = Reading::Required(Columns::ALL);
+pub(crate) const REQUIRED: Reading = Reading::Required(Columns::ALL);
 
 /// Loads the share's buckets, which [`Snapshot::check`] has passed, and returns once all shares are loaded.
 pub fn restore(cluster: &Cluster, snapshot: &Snapshot, share: Share) -> Result<()> {
     let marker = Marker { backup: snapshot.manifest.identity(), epoch: snapshot.epoch };
     cluster.visit(async |database| marker.close_cluster(database).await)?;
-    let progress = crate::progress("restoring", share.positions().len());
-    for pass in snapshot.passes(share.positions()) {
-        let folded =
-            runtime::block_on(async { snapshot.fold(&snapshot.archive.open()?, pass.clone(), None).await })?;
-        let buckets: Vec<_> = pass.map(bucket_at).collect();
-        cluster.for_each(&snapshot.archive, &progress, &buckets, async |database, store, bucket| {
-            load_bucket(database, store, snapshot, &folded, *bucket).await.context(UNFINISHED)
-        })?;
-    }
-    progress.finish_and_clear();
+    load(cluster, snapshot, share)?;
     cluster.visit(async |database| {
         let mut has_waited = false;
         while !open_cluster(database).await? {
@@ -52,6 +43,21 @@ pub fn restore(cluster: &Cluster, snapshot: &Snapshot, share: Share) -> Result<(
         }
         Ok(())
     })
+}
+
+/// Loads what is missing of the share's buckets into a closed cluster.
+pub(crate) fn load(cluster: &Cluster, snapshot: &Snapshot, share: Share) -> Result<()> {
+    let progress = crate::progress("restoring", share.positions().len());
+    for pass in snapshot.passes(share.positions()) {
+        let folded =
+            runtime::block_on(async { snapshot.fold(&snapshot.archive.open()?, pass.clone(), None).await })?;
+        let buckets: Vec<_> = pass.map(bucket_at).collect();
+        cluster.for_each(&snapshot.archive, &progress, &buckets, async |database, store, bucket| {
+            load_bucket(database, store, snapshot, &folded, *bucket).await.context(UNFINISHED)
+        })?;
+    }
+    progress.finish_and_clear();
+    Ok(())
 }
 
 /// Rows for one transaction, in any order.
@@ -175,9 +181,9 @@ fn set_cursor(transaction: &Transaction, bucket: u8, next: &Key) -> transaction:
 
 /// The row at [`Key::unfinished_restore`], which says what is being loaded.
 #[derive(Clone, Copy, PartialEq)]
-struct Marker {
-    backup: u64,
-    epoch: Epoch,
+pub(crate) struct Marker {
+    pub backup: u64,
+    pub epoch: Epoch,
 }
 
 /// What a restore finds in the cluster.
@@ -186,26 +192,37 @@ enum Contents {
     Data,
 }
 
+pub(crate) fn row_of<const N: usize>(numbers: [u64; N]) -> Bytes {
+    row::from_cells(numbers.map(|number| Cell::Number { mantissa: number.into(), scale: 0 }))
+}
+
+pub(crate) fn numbers_in<const N: usize>(mut row: &[u8]) -> Option<[u64; N]> {
+    let number = |_| match Cell::take(&mut row) {
+        Ok(Cell::Number { mantissa, .. }) => u64::try_from(mantissa).ok(),
+        _ => None,
+    };
+    (0..N).map(number).collect::<Option<Vec<_>>>()?.try_into().ok()
+}
+
 impl Marker {
     fn to_row(self) -> Bytes {
-        row::from_cells(
-            [self.backup, self.epoch.0].map(|number| Cell::Number { mantissa: number.into(), scale: 0 }),
-        )
+        row_of([self.backup, self.epoch.0])
     }
 
-    fn from_row(mut row: &[u8]) -> Option<Marker> {
-        let mut number = || match Cell::take(&mut row) {
-            Ok(Cell::Number { mantissa, .. }) => u64::try_from(mantissa).ok(),
-            _ => None,
-        };
-        Some(Marker { backup: number()?, epoch: Epoch(number()?) })
+    fn from_row(row: &[u8]) -> Option<Marker> {
+        numbers_in(row).map(|[backup, epoch]| Marker { backup, epoch: Epoch(epoch) })
     }
 
-    async fn close_cluster(self, database: &Database) -> Result<()> {
+    pub async fn read(transaction: &Transaction) -> transaction::Result<Option<Marker>> {
+        Ok(transaction.get(&[Key::unfinished_restore()], REQUIRED).await?[0]
+            .as_deref()
+            .and_then(Marker::from_row))
+    }
+
+    pub async fn close_cluster(self, database: &Database) -> Result<()> {
         let close = async || {
             let transaction = database.begin(Isolation::Snapshot);
-            let found = transaction.get(&[Key::unfinished_restore()], REQUIRED).await?;
-            if let Some(marker) = found[0].as_deref().and_then(Marker::from_row) {
+            if let Some(marker) = Marker::read(&transaction).await? {
                 return Ok(Contents::Restoring(marker));
             }
             if !is_empty(&transaction).await? {
@@ -233,22 +250,29 @@ impl Marker {
 
 /// Returns false, and changes nothing, while any bucket is unfinished.
 async fn open_cluster(database: &Database) -> Result<bool> {
-    let keys: Vec<_> = (0..=u8::MAX).map(cursor_key).collect();
     let open = async || {
         let transaction = database.begin(Isolation::Snapshot);
-        let cursors: Vec<_> =
-            transaction.get(&keys, REQUIRED).await?.iter().flatten().map(cursor_in).collect();
-        if cursors.iter().any(|cursor| *cursor < keys_of(cursor.bucket()).end) {
+        if !is_loaded(&transaction).await? {
             return Ok(false);
         }
-        if !cursors.is_empty() {
-            keys.iter().try_for_each(|key| transaction.delete(key.clone()))?;
-            transaction.delete(Key::unfinished_restore())?;
-            transaction.change_schema(TableId::FIRST_FOR_SQL);
+        if cursor(&transaction, 0).await?.is_some() {
+            remove_marker(&transaction)?;
         }
         transaction.commit().await.map(|_| true)
     };
     persist(database, open).await
+}
+
+pub(crate) async fn is_loaded(transaction: &Transaction) -> transaction::Result<bool> {
+    let rows = transaction.get(&Vec::from_iter((0..=u8::MAX).map(cursor_key)), REQUIRED).await?;
+    Ok(rows.iter().flatten().map(cursor_in).all(|cursor| cursor >= keys_of(cursor.bucket()).end))
+}
+
+/// Has the commit open the cluster.
+pub(crate) fn remove_marker(transaction: &Transaction) -> transaction::Result<()> {
+    (0..=u8::MAX).try_for_each(|bucket| transaction.delete(cursor_key(bucket)))?;
+    transaction.change_schema(TableId::FIRST_FOR_SQL);
+    transaction.delete(Key::unfinished_restore())
 }
 
 /// Whether the cluster holds none of SQL's rows. The transaction cannot commit once it does.

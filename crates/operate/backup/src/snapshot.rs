@@ -257,13 +257,13 @@ impl Snapshot {
 #[derive(Default)]
 pub(crate) struct Folded {
     /// `None` for a row that is gone.
-    rows: BTreeMap<Key, Option<Bytes>>,
+    pub rows: BTreeMap<Key, Option<Bytes>>,
     /// The tables, in each bucket, that have lost every row which the full backup has of them.
-    emptied: BTreeSet<(u8, Option<TableId>)>,
+    pub emptied: BTreeSet<(u8, Option<TableId>)>,
 }
 
 impl Folded {
-    fn apply(&mut self, (_, key, row): Change, wanted: Option<TableId>) {
+    pub fn apply(&mut self, (_, key, row): Change, wanted: Option<TableId>) {
         if let Some(KeyRange { start, end }) = KeyRange::emptied_by(&key) {
             self.emptied.insert((start.bucket(), start.table()));
             self.rows.extract_if(start..end, |_, _| true).for_each(drop);

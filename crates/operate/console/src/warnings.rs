@@ -1,8 +1,9 @@
 //! What an operator should know about a cluster that may be healthy all the same.
 
 use crate::Process;
-use protocol::{Epoch, Report, Topology};
+use protocol::{Epoch, Report, Standing, Topology};
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, SystemTime};
 
 /// A disk is warned of once less than this share of it is free.
 const LOW_DISK_PERCENT: u64 = 10;
@@ -24,7 +25,7 @@ pub fn warnings(topology: &Topology, epoch: Epoch, processes: &[Process]) -> Vec
             .then(|| format!("the slot {name} is {minutes} min behind, and storage keeps changes for it"))
     });
     let upgrade = mixed_releases(processes).or_else(|| unraised_version(topology, processes));
-    let rest = old_snapshot(processes).into_iter().chain(upgrade);
+    let rest = old_snapshot(processes).into_iter().chain(upgrade).chain(standing(topology));
     maintenance.chain(disks.into_values()).chain(slow_disks(processes)).chain(slots).chain(rest).collect()
 }
 
@@ -47,6 +48,26 @@ pub fn slow_disks(processes: &[Process]) -> Vec<String> {
         })
     };
     groups.into_values().filter_map(line).collect()
+}
+
+/// How old a standby's data is, by this machine's clock and that of the one which runs the backup.
+pub fn standby_lag(topology: &Topology) -> Option<Duration> {
+    let Standing::Standby { as_of } = topology.standing else { return None };
+    Some(
+        (SystemTime::UNIX_EPOCH + Duration::from_micros(as_of.try_into().ok()?))
+            .elapsed()
+            .unwrap_or_default(),
+    )
+}
+
+fn standing(topology: &Topology) -> Option<String> {
+    if topology.standing == Standing::Sealed {
+        return Some(
+            "the cluster is sealed: it has handed over to its standby, and takes no commits".to_owned(),
+        );
+    }
+    let seconds = standby_lag(topology)?.as_secs_f64();
+    Some(format!("the cluster is a standby, {seconds:.1} s behind its source, and lets no client in"))
 }
 
 fn mixed_releases(processes: &[Process]) -> Option<String> {

@@ -1,5 +1,7 @@
 //! `ledgerline backup`, `ledgerline restore` and `ledgerline export`.
 
+pub mod standby;
+
 use crate::credentials::Credentials;
 use crate::directory::{Directory, Place};
 use crate::plan::Counts;
@@ -12,7 +14,7 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 /// The cluster, and how hard to work on it.
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 struct Target {
     #[command(flatten)]
     directory: Directory,
@@ -51,6 +53,9 @@ pub struct Restore {
     /// Restore nothing. Read the backup, and say whether it is whole up to that moment
     #[arg(long, conflicts_with_all = ["dir", "table"])]
     check: bool,
+    /// Be a standby: keep a new, running cluster up with a continuous backup, and closed, until `promote`
+    #[arg(long, conflicts_with_all = ["check", "table", "until", "part", "Counts"])]
+    follow: bool,
     /// More finish sooner [default: a quarter of the cores]
     #[arg(long)]
     threads: Option<NonZeroUsize>,
@@ -175,7 +180,11 @@ pub fn backup(Backup { target, to, part, follow, interval, stop }: Backup) -> Re
     }
     // The stream is stored while the full backup is taken, which may last longer than the cluster keeps changes.
     let interval = Duration::from_secs(interval.into());
-    let follow = move || backup::follow(&cluster, &archive, &beginning, interval).map(|never| match never {});
+    let follow = move || {
+        let end = target
+            .outlast(|cluster, change| backup::follow(cluster, &archive, &beginning, interval, change))?;
+        crate::say(format_args!("{archive} has been sealed at {end}, so this cluster takes no more commits."))
+    };
     let take = async {
         crate::on_thread(take).await?;
         crate::say("Later commits are added to it for as long as this runs.")
@@ -184,9 +193,16 @@ pub fn backup(Backup { target, to, part, follow, interval, stop }: Backup) -> Re
 }
 
 pub fn restore(arguments: Restore) -> Result<()> {
-    let Restore { dir, check: _, threads, from, until, part, table, new_name, database, counts } = arguments;
+    let Restore { dir, check: _, follow, threads, from, until, part, table, new_name, database, counts } =
+        arguments;
     let (started, archive) = (Instant::now(), Archive::at(&from));
     let target = dir.map(|dir| Target { directory: Directory::new(dir), threads });
+    if let Some(target) = target.as_ref().filter(|_| follow) {
+        target.outlast(|cluster, change| backup::stand_by(cluster, &archive, change))?;
+        return crate::say(format_args!(
+            "{archive} has been sealed. The rest is up to `ledgerline promote`."
+        ));
+    }
     if let Some(target) = target.as_ref().filter(|_| table.is_none()) {
         target.ensure_restorable(part)?;
     }

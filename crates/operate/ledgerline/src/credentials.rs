@@ -89,10 +89,15 @@ impl Credentials {
     }
 
     pub fn security(&self) -> Result<Security> {
-        let revoked = self.read_if_there(REVOCATION_LIST)?.unwrap_or_default();
-        let [authority, certificate, key] = [self.read(AUTHORITY)?, self.read(CERTIFICATE)?, self.read(KEY)?];
+        let [authority, certificate, key, revoked] = self.files_for_peers()?;
         Security::mutual_tls(authority.as_bytes(), certificate.as_bytes(), key.as_bytes(), revoked.as_bytes())
             .map_err(|error| anyhow!("cannot use the certificates in {}: {error}", self.0.display()))
+    }
+
+    /// All that [`Self::security`] is made from.
+    pub fn files_for_peers(&self) -> Result<[String; 4]> {
+        let revoked = self.read_if_there(REVOCATION_LIST)?.unwrap_or_default();
+        Ok([self.read(AUTHORITY)?, self.read(CERTIFICATE)?, self.read(KEY)?, revoked])
     }
 
     fn tls_for_clients(&self) -> Result<TlsAcceptor> {

@@ -62,6 +62,10 @@ enum Command {
     Backup(backups::Backup),
     /// Load a backup, as of any moment, into a new cluster, or one of its tables into a running one
     Restore(backups::Restore),
+    /// Let a standby take commits, and seal its backup so that the old primary stops
+    Promote(backups::standby::Promote),
+    /// Stop a primary's commits, and wait until its backup has them all, so that a standby takes over with no loss
+    Demote(backups::standby::Demote),
     /// Write tables as Parquet files, all at one snapshot
     Export(backups::Export),
     /// Move a PostgreSQL database into the cluster, also while it is in use
@@ -110,6 +114,8 @@ fn main() -> ExitCode {
         Command::ForceRejoin(arguments) => restart::force_rejoin(arguments),
         Command::Backup(arguments) => backups::backup(arguments),
         Command::Restore(arguments) => backups::restore(arguments),
+        Command::Promote(arguments) => backups::standby::promote(arguments),
+        Command::Demote(arguments) => backups::standby::demote(arguments),
         Command::Export(arguments) => backups::export(arguments),
         Command::Import(arguments) => import::run(*arguments),
         Command::Plan(arguments) => plan::run(arguments),

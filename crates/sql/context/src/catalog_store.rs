@@ -130,7 +130,7 @@ fn decode(key: &Key, row: &[u8]) -> types::Result<Option<Entry>> {
 
 pub(crate) fn being_restored() -> Error {
     Error::new(code::CANNOT_CONNECT_NOW, "the cluster is being restored from a backup")
-        .with_hint("If the restore was interrupted, run it again.")
+        .with_hint("If the restore was interrupted, run it again. A standby opens with `ledgerline promote`.")
 }
 
 /// Puts rows of the catalog, and deletes those that are `None`.

@@ -247,9 +247,16 @@ impl Cluster {
                 self.world.start(id, Box::new(Inspectable { node, lateness }), device);
                 let NodeSpec { role, machine, .. } = &seed.nodes[&id];
                 self.world.switches.attach(id, machine, Some(*role), runtime::direct_peers(*role));
+                self.locate([id, planner_of(id)], machine);
                 self.start_planner(id, seed);
             }
             Err(fatal) => self.world.stopped.push((id, fatal.0)),
+        }
+    }
+
+    pub(crate) fn locate(&mut self, nodes: [NodeId; 2], machine: &str) {
+        if let Some(zone) = self.plan.zone_of(machine) {
+            self.world.network.regions.0.extend(nodes.map(|id| (id, zone.clone())));
         }
     }
 

@@ -11,12 +11,13 @@ use std::time::Duration;
 const FAILOVER_LIMIT: Duration = Duration::from_millis(500);
 /// The longest after a link is cut, and how long the gateways are watched.
 const LIMIT: Duration = Duration::from_secs(1);
-const BUCKETS: [(u64, &str); 5] = [
+const BUCKETS: [(u64, &str); 6] = [
     (100, "failovers_within_100_ms_total"),
     (300, "failovers_within_300_ms_total"),
     (400, "failovers_within_400_ms_total"),
     (500, "failovers_within_500_ms_total"),
     (1000, "failovers_within_1000_ms_total"),
+    (1700, "failovers_within_1700_ms_total"),
 ];
 
 impl Run {
@@ -70,7 +71,7 @@ impl Run {
 
     fn watch(&mut self, victims: &[NodeId]) {
         assert!(self.now() < Time::ZERO + 120 * LIMIT, "no progress: {:?} never settle", self.unsettled());
-        self.time_recovery(victims, LIMIT);
+        self.time_recovery(victims, LIMIT + 20 * self.cluster.world.network.regions.1);
     }
 
     fn get_busy(&mut self) {

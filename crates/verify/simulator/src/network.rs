@@ -48,6 +48,8 @@ pub struct Network {
     pub starved: Vec<NodeId>,
     /// Pairs of nodes that run on one machine, and so reach each other at once.
     pub neighbours: protocol::HashSet<[NodeId; 2]>,
+    /// Where each node is, and how much longer the way between two regions takes.
+    pub regions: (HashMap<NodeId, String>, Duration),
     dice: Dice,
     latency_micros: u64,
     disturbances: Vec<Disturbance>,
@@ -56,8 +58,16 @@ pub struct Network {
 
 impl Network {
     pub fn new(dice: Dice, latency_micros: u64) -> Network {
-        let (starved, neighbours, disturbances) = Default::default();
-        Network { starved, neighbours, dice, latency_micros, disturbances, last_arrival: HashMap::default() }
+        let (starved, neighbours, regions, disturbances) = Default::default();
+        Network {
+            starved,
+            neighbours,
+            regions,
+            dice,
+            latency_micros,
+            disturbances,
+            last_arrival: HashMap::default(),
+        }
     }
 
     pub fn disturb(&mut self, disturbance: Disturbance) {
@@ -82,6 +92,10 @@ impl Network {
         let dice = &mut self.dice;
         let mut arrival =
             now + Duration::from_micros(dice.between(self.latency_micros..=2 * self.latency_micros));
+        let (regions, distance) = &self.regions;
+        if !distance.is_zero() && regions.get(&from) != regions.get(&to) {
+            arrival = arrival + *distance;
+        }
         for _ in self.starved.iter().filter(|node| [from, to].contains(node)) {
             arrival = arrival + Duration::from_micros(dice.between(1_500..=4_000));
         }

@@ -66,6 +66,8 @@ pub enum Scenario {
     LostSwitch,
     /// The same limit while each of three zones in turn is lost, replaced and taken back
     LostZone,
+    /// The same with regions, whose round trips take 30 or 70 ms. A gap may be ten of those longer
+    LostRegion,
     /// Disks are restored from images of different moments: the cluster must stop, and show no part of a transaction
     SecondHistory,
     /// Garbled messages, which no node may panic at
@@ -101,7 +103,7 @@ pub fn simulate(scenario: Scenario, seed: u64, verbosity: Verbosity) -> Result<S
                 Scenario::Failover => run.fail_over(),
                 Scenario::CutLink => run.go_around(),
                 Scenario::LostSwitch => run.do_without_a_switch(),
-                Scenario::LostZone => run.lose_each_zone(),
+                Scenario::LostZone | Scenario::LostRegion => run.lose_each_zone(),
                 Scenario::SecondHistory => run.forget_commits(),
                 Scenario::Nonsense => run.talk_nonsense(),
                 Scenario::Twins => run.question_twins(),
@@ -165,7 +167,7 @@ impl Run {
                 plan.settings.storage.most_queued_disk_reads += protocol::BUCKETS;
             }
             Scenario::Zones => plan = Plan::draw_in_zones(dice.between(1..=3), &mut dice.fork()),
-            Scenario::LostZone => {
+            Scenario::LostZone | Scenario::LostRegion => {
                 (plan, mix) = (Plan::draw_in_zones(3, &mut dice.fork()), Mix::steady());
                 // As shipped, but that a death takes three seconds and not thirty.
                 let placement = Some(placement::Config { rounds_until_dead: 3, ..Default::default() });
@@ -183,7 +185,10 @@ impl Run {
             _ => {}
         }
         trace.note(format_args!("{plan:?}\n{mix:?}"));
-        let cluster = Cluster::found(plan, dice.fork(), trace.clone());
+        let mut cluster = Cluster::found(plan, dice.fork(), trace.clone());
+        if scenario == Scenario::LostRegion {
+            cluster.world.network.regions.1 = Duration::from_millis([15, 35][seed as usize % 2]);
+        }
         Run {
             stage: Rc::new(Stage::new(cluster.oracle.clone(), trace, mix)),
             supervised: cluster.topology(),
@@ -449,6 +454,7 @@ impl Run {
             }
         });
         self.note(format_args!("gateway {gateway} starts on {machine} as {id}"));
+        self.cluster.locate([id, crate::cluster::feeder_of(id)], &machine);
         self.gateways.insert(id, GatewayProcess { machine, times });
     }
 

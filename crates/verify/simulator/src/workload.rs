@@ -233,6 +233,7 @@ fn name_of(error: &Error) -> &'static str {
         | Error::TooLarge(_)
         | Error::InTheFuture(_)
         | Error::NotificationsMissed(_)
+        | Error::Sealed
         | Error::HistoryLost => {
             panic!("wrong error: {error:?}")
         }

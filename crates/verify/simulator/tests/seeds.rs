@@ -136,6 +136,7 @@ fn zones_slow_disks_and_slow_gateways_break_no_promise() {
 #[test]
 fn commits_resume_within_a_second_while_each_zone_is_lost_in_turn() {
     check(Scenario::LostZone, 0..4);
+    check(Scenario::LostRegion, 0..6);
 }
 
 #[test]

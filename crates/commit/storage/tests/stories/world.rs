@@ -126,6 +126,7 @@ impl World {
             slots: BTreeMap::new(),
             spent: Default::default(),
             stand_ins: BTreeMap::new(),
+            standing: Default::default(),
             nodes: [(ROUTER, router)].into(),
             sequencer: Vec::new(),
             journals: BTreeMap::new(),

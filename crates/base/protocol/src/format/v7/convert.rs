@@ -81,6 +81,7 @@ impl TryFrom<v7::Topology> for Topology {
             slots: each(old.slots, |(name, slot)| (name, slot.into())),
             spent: (NodeId(old.spent_node), JournalId(old.spent_journal)),
             stand_ins: Default::default(),
+            standing: Default::default(),
             lineage: Default::default(),
         })
     }

@@ -1,0 +1,100 @@
+//! `ledgerline promote`, `ledgerline demote`, and what keeps the two commands with `--follow` going.
+
+use super::Target;
+use anyhow::Result;
+use backup::{Archive, Cluster};
+use futures_util::FutureExt;
+use futures_util::future::LocalBoxFuture;
+use protocol::timing;
+
+#[derive(clap::Args)]
+pub struct Promote {
+    #[command(flatten)]
+    target: Target,
+    /// The backup that the standby follows
+    #[arg(long, value_name = "PATH")]
+    from: String,
+    /// Leave the backup unsealed, so that its cluster goes on. This one then follows it no longer
+    #[arg(long)]
+    drill: bool,
+}
+
+#[derive(clap::Args)]
+pub struct Demote {
+    #[command(flatten)]
+    target: Target,
+    /// The continuous backup that the standby follows [default: none, which is only for --undo]
+    #[arg(long, value_name = "PATH", required_unless_present = "undo")]
+    to: Option<String>,
+    /// Take commits again. Only if no standby has taken any
+    #[arg(long, conflicts_with = "to")]
+    undo: bool,
+}
+
+pub fn promote(Promote { target, from, drill }: Promote) -> Result<()> {
+    let archive = Archive::at(&from);
+    match backup::promote(&target.reach()?, &archive, drill)? {
+        Some(epoch) => {
+            crate::say(format_args!("The cluster takes commits. It has all of {archive} through {epoch}."))
+        }
+        None => crate::say("The cluster has been promoted already."),
+    }
+}
+
+pub fn demote(Demote { target, to, undo: _ }: Demote) -> Result<()> {
+    let cluster = target.reach()?;
+    let Some(archive) = to.as_deref().map(Archive::at) else {
+        backup::undo_demotion(&cluster)?;
+        return crate::say(
+            "The cluster takes commits again. If its backup was sealed, --stop that and begin another.",
+        );
+    };
+    let epoch = backup::demote(&cluster, &archive)?;
+    crate::say(format_args!(
+        "The cluster takes no more commits, and {archive} has them all, through {epoch}."
+    ))
+}
+
+impl Target {
+    /// Runs `work` again after each failure that may pass. It is also handed a future, which ends when the cluster has
+    /// to be reached in another way, as after a renewal of this machine's key.
+    pub(super) fn outlast<T>(
+        &self,
+        work: impl Fn(&Cluster, LocalBoxFuture<anyhow::Error>) -> Result<T>,
+    ) -> Result<T> {
+        let (mut way_in, mut cluster, mut has_failed_requests) = (self.way_in(), self.reach()?, false);
+        loop {
+            let change = async {
+                while self.way_in() == way_in {
+                    tokio::time::sleep(timing::RENEWAL_INTERVAL).await;
+                }
+                anyhow::anyhow!("the cluster's addresses or this machine's credentials have changed")
+            };
+            let mut error = match work(&cluster, change.boxed_local()) {
+                Ok(outcome) => return Ok(outcome),
+                Err(error) => error,
+            };
+            // A request that seemed to have failed may have stored its segment since.
+            let may_be_own = error.is::<backup::Rival>() && has_failed_requests;
+            if !backup::may_pass(&error) && !may_be_own && self.way_in() == way_in {
+                return Err(error);
+            }
+            has_failed_requests = !may_be_own;
+            cluster = loop {
+                tracing::warn!("{error:#}; trying again");
+                std::thread::sleep(timing::RENEWAL_INTERVAL);
+                way_in = self.way_in();
+                match self.reach() {
+                    Ok(cluster) => break cluster,
+                    Err(next) => error = next,
+                }
+            };
+        }
+    }
+
+    /// An address of the cluster, and the files of our credentials.
+    fn way_in(&self) -> Option<(String, Option<[String; 4]>)> {
+        let site = self.directory.running().ok()?.site;
+        Some((site.route().locate("127.0.0.1:1"), site.credentials.and_then(|it| it.files_for_peers().ok())))
+    }
+}
