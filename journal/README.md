@@ -65,6 +65,7 @@ A page tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITEC
 
 - [A cache at the gateway](a-cache-at-the-gateway.md): the most read tables, kept current by the stream
 - [Old versions](versions-as-snapshots.md): RocksDB's snapshots, behind an ordered cache
+- [One index in memory](one-index-in-memory.md): what replaced those, and RocksDB's write buffer
 - [The last copy](the-last-copy.md): what a replica does with damaged files, and when it may delete them
 - [Copies](copies-ride-the-stream.md): filling a replica from the live stream, with no checkpoint
 - [The change log](the-change-log.md): a replica that was away fetches only what changed, and a table is emptied by one commit

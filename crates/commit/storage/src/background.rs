@@ -1,28 +1,36 @@
 //! Runs reads on other threads: the pages of bulk scans, and short reads that have to wait for the disk.
 //!
-//! They read a version of the engine, which never changes, and not the cache. So they share nothing with the node's
+//! They read what has been flushed, which never changes, and a copy of the rest. So they share nothing with the node's
 //! own thread, which neither computes for them nor waits for the disk on their account.
 
-use crate::engine::{Result, Snapshot};
+use crate::engine::{Delay, Effort, Result, Snapshot};
+use crate::index::{Excerpt, Stored};
 use crate::reader::Asker;
 use crate::scan::Cursor;
-use crate::version::Version;
+use crate::store::{PageLimit, View};
 use bytes::Bytes;
-use protocol::{Key, KeyRange};
-use std::sync::Arc;
+use protocol::Key;
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::task::Waker;
 
-/// What one job is to read. Its version holds all the keys.
-pub enum Work {
-    Row(Key),
-    Page { cursor: Box<Cursor>, keys: KeyRange, most_rows: usize, most_bytes: usize },
+/// What one job is to read.
+pub enum Work<S> {
+    Row(Key, Stored<S>),
+    Page { cursor: Box<Cursor>, rows: Excerpt<S>, most: PageLimit, effort: Effort },
+}
+
+impl<S: Snapshot> Work<S> {
+    /// The `view` must hold the keys that `cursor` comes to next.
+    pub fn page(cursor: Box<Cursor>, view: &View<S>, most: PageLimit, effort: Effort) -> Work<S> {
+        Work::Page { rows: cursor.excerpt(view, most), cursor, most, effort }
+    }
 }
 
 /// What a job has read.
 pub enum Done {
     Row(Option<Bytes>),
-    Page(Cursor),
+    /// With the reason, if it has stopped short.
+    Page(Box<Cursor>, Option<Delay>),
 }
 
 type Outcome = (Asker, Result<Done>);
@@ -45,24 +53,17 @@ impl Background {
     }
 
     /// A job that must be run, and which wakes the node when it has ended.
-    pub fn job<S: Snapshot>(
-        &mut self,
-        asker: Asker,
-        work: Work,
-        version: Arc<Version<S>>,
-        waker: Waker,
-    ) -> impl FnOnce() + use<S> {
+    pub fn job<S: Snapshot>(&mut self, asker: Asker, work: Work<S>, waker: Waker) -> impl FnOnce() + use<S> {
         self.running.push(asker);
         let outcomes = self.outcomes.0.clone();
         move || {
+            // The rows are dropped first, because whoever has the outcome may close the engine.
             let done = match work {
-                Work::Row(key) => version.rows.get(&key).map(Done::Row),
-                Work::Page { mut cursor, keys, most_rows, most_bytes } => cursor
-                    .advance(&version.rows, &keys, most_rows, most_bytes, None)
-                    .map(|()| Done::Page(*cursor)),
+                Work::Row(key, rows) => rows.get(&key).map(Done::Row),
+                Work::Page { mut cursor, rows, most, effort } => cursor
+                    .advance(&rows, &rows.keys, most, effort, None)
+                    .map(|delay| Done::Page(cursor, delay)),
             };
-            // Whoever has the outcome may close the engine.
-            drop(version);
             _ = outcomes.send((asker, done));
             waker.wake();
         }

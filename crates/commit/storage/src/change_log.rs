@@ -11,6 +11,7 @@
 //! is empty for a deletion.
 
 use crate::engine::{Engine, Result, Snapshot};
+use crate::index::{Caching, Index, Stamp};
 use crate::record::Record;
 use protocol::codec::{Malformed, put_bytes, take_bytes};
 use protocol::message::probe::LogPosition;
@@ -65,7 +66,7 @@ impl ChangeLog {
     }
 
     /// From the epoch after `applied` on, the node follows the `assigned` keys and no others.
-    pub fn follow(&mut self, assigned: &KeySet, applied: Epoch, engine: &mut impl Engine) {
+    pub fn follow(&mut self, assigned: &KeySet, applied: Epoch, index: &mut Index<impl Snapshot>) {
         let mut new = assigned.clone();
         for (keys, _) in &mut self.followed {
             *keys = keys.intersection(assigned);
@@ -73,13 +74,14 @@ impl ChangeLog {
         }
         self.followed.push((new, applied));
         self.followed.retain(|(keys, _)| !keys.is_empty());
-        Record::LogCoverage.write(&[], self, engine);
+        Record::LogCoverage.write(&[], self, index);
     }
 
-    pub fn append(&self, epoch: Epoch, changes: &Changes, engine: &mut impl Engine) {
+    pub fn append(&self, epoch: Epoch, changes: &Changes, index: &mut Index<impl Snapshot>) {
         assert!(self.start < epoch, "{epoch} is logged after trimming through {}", self.start);
         let is_logged = |change: &Change| change.operation.is_stored() || change.moves_row_to().is_some();
-        let (mut changes, mut entry) = (changes.iter().filter(is_logged).peekable(), Vec::new());
+        let mut entry = Vec::with_capacity(changes.as_bytes().len().min(ENTRY_BYTES));
+        let mut changes = changes.iter().filter(is_logged).peekable();
         while let Some(&Change { key, .. }) = changes.peek() {
             put_bytes(&mut entry, key);
             let mut has_departed = false;
@@ -92,20 +94,32 @@ impl ChangeLog {
                 }
             }
             if entry.len() >= ENTRY_BYTES || changes.peek().is_none() {
-                engine.put(&entry_key(epoch, key), &entry);
+                index.write(
+                    Stamp::of(epoch),
+                    &entry_key(epoch, key),
+                    Some(entry[..].into()),
+                    Caching::Bypass,
+                );
                 entry.clear();
             }
         }
     }
 
-    pub fn forget_through(&mut self, epoch: Epoch, engine: &mut impl Engine) {
+    pub fn forget_through(&mut self, epoch: Epoch, index: &mut Index<impl Snapshot>) {
         self.start = self.start.max(epoch);
-        engine.delete_range(&KeyRange { start: Record::Log.key(&[]), end: end_of(self.start) });
-        Record::LogCoverage.write(&[], self, engine);
+        index.delete_range(&KeyRange { start: Record::Log.key(&[]), end: end_of(self.start) });
+        Record::LogCoverage.write(&[], self, index);
     }
 
     /// Keeps the log to about `retention` and `most_bytes`. It takes effect with the next commit.
-    pub fn trim(&mut self, applied: Epoch, retention: Duration, most_bytes: u64, engine: &mut impl Engine) {
+    pub fn trim(
+        &mut self,
+        applied: Epoch,
+        retention: Duration,
+        most_bytes: u64,
+        engine: &impl Engine,
+        index: &mut Index<impl Snapshot>,
+    ) {
         if applied <= self.next_trimming {
             return;
         }
@@ -113,9 +127,9 @@ impl ChangeLog {
         let step = length / TRIMMING_STEPS;
         self.next_trimming = applied.after(step.min(TRIMMING_POLL));
         if self.size_bytes(engine) > most_bytes {
-            self.forget_through(applied.before(length - 2 * step), engine);
+            self.forget_through(applied.before(length - 2 * step), index);
         } else if applied.since(self.start) > retention + step {
-            self.forget_through(applied.before(retention), engine);
+            self.forget_through(applied.before(retention), index);
         }
     }
 

@@ -106,9 +106,9 @@ impl<E: Engine> Request<E> {
         self.asked.is_none() && self.file.as_ref().is_some_and(|file| !file.is_closed && !file.is_busy())
     }
 
-    fn is_ready_to_install(&self) -> bool {
+    fn is_ready_to_install(&self, store: &Store<E>) -> bool {
         match &self.file {
-            Some(file) => file.is_closed && !file.is_busy(),
+            Some(file) => file.is_closed && !file.is_busy() && store.index.can_ingest(&self.want.keys()[0]),
             None => self.asked.as_ref().is_some_and(|asked| asked.delivery.is_some()),
         }
     }
@@ -204,6 +204,11 @@ impl<E: Engine> Copier<E> {
         });
     }
 
+    /// Whether a file's keys were deleted, and the engine has yet to hear of that.
+    pub fn awaits_flush(&self, store: &Store<E>) -> bool {
+        self.requests.iter().any(|it| it.file.is_some() && store.index.has_unflushed_wipe(&it.want.keys()[0]))
+    }
+
     pub fn note_applied(&mut self, epoch: Epoch, changes: Changes) {
         for request in &mut self.requests {
             let changes = request.what_matters_of(&changes);
@@ -266,7 +271,7 @@ impl<E: Engine> Copier<E> {
         for place in 0..self.requests.len() {
             self.fill_file(place, &store.engine, context)?;
         }
-        if let Some(place) = self.requests.iter().position(Request::is_ready_to_install) {
+        if let Some(place) = self.requests.iter().position(|request| request.is_ready_to_install(store)) {
             let request = self.requests.remove(place);
             self.is_idle = false;
             self.install(request, store, topology, now)?;
@@ -283,7 +288,7 @@ impl<E: Engine> Copier<E> {
         }
         let due = |request: &Request<E>| match request.unanswered() {
             Some(asked) => asked.sent + asked.timeout,
-            None if request.is_ready_to_install() => now,
+            None if request.is_ready_to_install(store) => now,
             None => Time::NEVER,
         };
         Ok(self.requests.iter().map(due).fold(self.next_question(), Time::min))

@@ -6,7 +6,7 @@
 //! Invariant: no row of a stretch passes its filters at any epoch from its `since` on. A stretch is
 //! learned from the newest rows, and is cut by any later write that passes.
 
-use crate::engine::{Result, Snapshot, Walk};
+use crate::engine::{Effort, Error, Result, Snapshot, Walk};
 use protocol::row::Filter;
 use protocol::{Epoch, Key, KeyRange, limits, timing};
 use std::cell::{Cell, RefCell};
@@ -141,13 +141,17 @@ impl EmptyRangeCache {
             keys.end = next.clone();
         }
         let (mut end, mut budget) = (keys.end.clone(), 0..limits::KEYS_PER_TURN);
-        rows.scan(&keys, Walk::default(), |key, row| {
+        let outcome = rows.scan(&keys, Walk { effort: Effort::Disk, ..Walk::default() }, |key, row| {
             if budget.next().is_some() && !passes(&filters, row) {
                 return ControlFlow::Continue(());
             }
             end = key.into();
             ControlFlow::Break(())
-        })?;
+        });
+        match outcome {
+            Err(Error::Slow(_)) => return Ok(()),
+            outcome => outcome?,
+        }
         set.join_those_before(now.before(JOINED_AFTER));
         set.insert(KeyRange { end, ..keys }, now);
         Ok(())

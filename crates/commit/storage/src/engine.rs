@@ -9,9 +9,13 @@ pub mod rocks;
 
 use bytes::Bytes;
 use protocol::codec::{Malformed, TOO_NEW};
-use protocol::message::read::Lookup;
 use protocol::{Epoch, Key, KeyRange};
 use std::ops::ControlFlow;
+use std::sync::Arc;
+
+/// A value of this length is kept apart from its neighbours. The 256 seeks of a scan take some tens of
+/// milliseconds if each ends at one.
+pub const LONG_BYTES: usize = 256 << 10;
 
 /// Sorted by what storage does next.
 #[derive(Debug, thiserror::Error)]
@@ -31,6 +35,26 @@ pub enum Error {
     /// Stop the machine, and leave the disk as it is.
     #[error("{}", protocol::FORKED)]
     Forked,
+    /// Leave the read to another thread. It needs more than the [`Effort`] that it was allowed.
+    #[error("a read would be delayed by {0:?}")]
+    Slow(Delay),
+}
+
+/// How long a read may keep its thread.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Effort {
+    /// It may use only what is in memory, and pass over only a few deleted rows.
+    Memory,
+    /// It may also wait for the disk.
+    Disk,
+    #[default]
+    Any,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Delay {
+    Disk,
+    DeletedRows,
 }
 
 /// What the engine says when it meets damage.
@@ -94,6 +118,7 @@ pub type Result<T> = std::result::Result<T, Error>;
 pub trait Engine: Sized + 'static {
     type Snapshot: Snapshot + Send + Sync + 'static;
     type File: SortedFile;
+    type Writer: BatchWriter;
 
     /// Like the other writes, it takes effect at the next [`Self::commit`].
     fn put(&mut self, key: &[u8], value: &[u8]);
@@ -103,14 +128,14 @@ pub trait Engine: Sized + 'static {
     /// Applies the writes made since the last commit, all or none, without waiting for the disk.
     fn commit(&mut self) -> Result<Self::Snapshot>;
 
-    /// Begins the next [`Self::commit`] on another thread, with the writes made so far. A crash keeps all of those or none.
-    fn start_commit(&mut self) {}
-    /// Whether [`Self::commit`] would have to wait for that.
-    fn is_committing(&self) -> bool {
-        false
+    fn batch_writer(&mut self) -> Self::Writer;
+    /// Runs `job`, which has such a writer, on a thread of its own. The last one must have ended.
+    fn run_writer(&mut self, job: impl FnOnce() + Send + 'static) -> Result<()> {
+        job();
+        Ok(())
     }
-    /// Forgets the writes whose commit has not begun.
-    fn discard_staged(&mut self);
+
+    fn new_scratch(&mut self) -> Result<Arc<dyn Scratch>>;
 
     /// An empty file, for [`Self::ingest`].
     fn new_file(&mut self) -> Self::File;
@@ -132,15 +157,7 @@ pub trait Engine: Sized + 'static {
     /// A hint that these are about to be read, one after another.
     fn prefetch<'a>(&self, _keys: impl Iterator<Item = &'a [u8]>) {}
 
-    /// Whether it is worth asking [`Self::is_on_disk`]. While a store is small, all of it is in some cache.
-    fn may_be_on_disk(&self) -> bool {
-        true
-    }
-
-    /// Whether `lookup` would probably have to wait for the disk.
-    fn is_on_disk(&self, rows: &Self::Snapshot, lookup: &Lookup) -> bool;
-
-    /// Runs `job`, which is such a lookup, beside the node's own thread. Many can wait for the disk at once.
+    /// Runs `job`, which is a short read, beside the node's own thread. Many can wait for the disk at once.
     fn read_from_disk(&self, job: impl FnOnce() + Send + 'static) {
         job();
     }
@@ -200,9 +217,30 @@ pub trait SortedFile: Send + 'static {
     fn finish(&mut self) -> Result<()>;
 }
 
-/// The engine as one commit left it. Tens of thousands are open at once.
+/// Makes one commit, on any thread.
+pub trait BatchWriter: Send + 'static {
+    /// Deletes the `wiped` keys, and then writes the `rows`, whose keys must rise. A row that is `None` is deleted.
+    fn write<'a>(
+        self,
+        wiped: &[KeyRange],
+        rows: impl Iterator<Item = (&'a [u8], Option<&'a [u8]>)> + Clone,
+    ) -> Result<()>;
+}
+
+/// A file that goes when it is dropped, or when the process ends. One thread appends to it while others read.
+pub trait Scratch: Send + Sync {
+    fn append(&self, bytes: &[u8]) -> Result<()>;
+    fn size_bytes(&self) -> u64;
+    fn read(&self, offset: u64, length: usize, effort: Effort) -> Result<Bytes>;
+}
+
+/// Rows as one commit left them.
 pub trait Snapshot {
-    fn get(&self, key: &[u8]) -> Result<Option<Bytes>>;
+    fn get_with(&self, key: &[u8], effort: Effort) -> Result<Option<Bytes>>;
+
+    fn get(&self, key: &[u8]) -> Result<Option<Bytes>> {
+        self.get_with(key, Effort::Any)
+    }
 
     /// Shows `visit` each key and value in turn, until it breaks off.
     fn scan(
@@ -229,7 +267,7 @@ pub trait Snapshot {
         mut visit: impl FnMut(&[u8], &[u8]) -> std::result::Result<ControlFlow<()>, Malformed>,
     ) -> Result<()> {
         let mut outcome = Ok(ControlFlow::Continue(()));
-        self.scan(keys, Walk { reverse: false, bulk: true }, |key, value| {
+        self.scan(keys, Walk::BULK, |key, value| {
             outcome = visit(key, value);
             *outcome.as_ref().unwrap_or(&ControlFlow::Break(()))
         })?;
@@ -238,8 +276,12 @@ pub trait Snapshot {
 
     /// The first of `keys` that have a value, up to `most` of them.
     fn first_keys(&self, keys: &KeyRange, most: usize) -> Result<Vec<Key>> {
+        self.first_keys_with(keys, most, Effort::Any)
+    }
+
+    fn first_keys_with(&self, keys: &KeyRange, most: usize, effort: Effort) -> Result<Vec<Key>> {
         let mut found = Vec::new();
-        self.skim(keys, Walk { reverse: false, bulk: true }, |key, _| {
+        self.scan(keys, Walk { keys_only: true, effort, ..Walk::BULK }, |key, _| {
             found.push(key.into());
             if found.len() < most { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
         })?;
@@ -252,4 +294,11 @@ pub struct Walk {
     pub reverse: bool,
     /// Part of a long scan, which should not push other rows out of memory.
     pub bulk: bool,
+    /// The values that it is shown may be anything.
+    pub keys_only: bool,
+    pub effort: Effort,
+}
+
+impl Walk {
+    pub const BULK: Walk = Walk { reverse: false, bulk: true, keys_only: false, effort: Effort::Any };
 }

@@ -34,6 +34,9 @@ impl Mark {
 pub struct Flusher {
     config: Config,
     pub durable: Mark,
+    /// What is on its way from the index to the engine…
+    writing: Option<Mark>,
+    /// …and what the engine is making durable.
     flushing: Option<Mark>,
     quiet_since: Option<Time>,
     /// Shortens the intervals at random, so that the nodes of one machine do not flush in step.
@@ -54,6 +57,7 @@ impl Flusher {
         Flusher {
             config,
             durable,
+            writing: None,
             flushing,
             quiet_since,
             haste: 1.0,
@@ -68,7 +72,7 @@ impl Flusher {
 
     /// For a store that has just been loaded, erased or begun: a crash would lead back to this.
     pub fn start_from<E: Engine>(&mut self, store: &Store<E>) {
-        (self.durable, self.flushing) = (Mark::of(store), None);
+        (self.durable, self.writing, self.flushing) = (Mark::of(store), None, None);
     }
 
     /// To be called when the store's whole ranges, or the holes in their row log, may have changed.
@@ -76,11 +80,11 @@ impl Flusher {
     /// the disk at any time, and placement is waiting to hear that a copied one is safe.
     pub fn reconsider<E: Engine>(&mut self, store: &Store<E>) {
         let Mark { whole, logged, .. } = Mark::of(store);
-        for mark in [&mut self.durable].into_iter().chain(&mut self.flushing) {
+        for mark in [&mut self.durable].into_iter().chain(&mut self.flushing).chain(&mut self.writing) {
             mark.whole = mark.whole.intersection(&whole);
             mark.logged = mark.logged.intersection(&logged);
         }
-        let newest = self.flushing.as_ref().unwrap_or(&self.durable);
+        let newest = self.writing.as_ref().or(self.flushing.as_ref()).unwrap_or(&self.durable);
         self.urgent = newest.whole != whole || newest.logged != logged;
     }
 
@@ -100,32 +104,55 @@ impl Flusher {
         self.hurried_until = Some(now + FLUSH_REQUEST_INTERVAL);
     }
 
-    pub fn tick<E: Engine>(&mut self, store: &mut Store<E>, context: &mut Context) -> Result<Time> {
-        if self.flushing.is_some() && context.now >= self.next_poll {
-            self.next_poll = context.now + POLL;
-            if store.engine.is_flushed()? {
-                let flushed = self.flushing.take().expect("a flush was in progress");
-                assert!(
-                    self.durable.epoch <= flushed.epoch,
-                    "{} is flushed after {}",
-                    flushed.epoch,
-                    self.durable.epoch
-                );
-                self.durable = flushed;
-                self.flushes += 1;
+    /// A flush begins at once if it `is_needed`, but none does while the engine `is_congested`.
+    pub fn tick<E: Engine>(
+        &mut self,
+        store: &mut Store<E>,
+        is_needed: bool,
+        is_congested: bool,
+        context: &mut Context,
+    ) -> Result<Time> {
+        let now = context.now;
+        if now >= self.next_poll || is_needed {
+            self.next_poll = now + POLL;
+            let was_writing = self.writing.is_some();
+            self.poll(store)?;
+            if was_writing && self.writing.is_none() {
+                // A copied file can be ingested only between two flushes, so the copier gets a turn first.
+                return Ok(now);
             }
         }
-        if self.flushing.is_some() {
-            return Ok(self.next_poll);
+        let next_poll = if self.flushing.is_some() { self.next_poll } else { Time::NEVER };
+        if self.writing.is_some() {
+            return Ok(if is_needed { now + timing::RESOLUTION } else { self.next_poll });
+        } else if is_congested || (self.flushing.is_some() && !is_needed) {
+            return Ok(next_poll);
         }
-        let due = self.due(store, context);
-        if context.now < due {
+        let due = if is_needed { now } else { self.due(store, context) };
+        if now < due {
             return Ok(due);
         }
         store.start_flush()?;
-        (self.flushing, self.quiet_since, self.urgent) = (Some(Mark::of(store)), None, false);
-        self.hurried_until.take_if(|until| *until <= context.now);
-        Ok(context.now + POLL)
+        (self.writing, self.quiet_since, self.urgent) = (Some(Mark::of(store)), None, false);
+        self.hurried_until.take_if(|until| *until <= now);
+        self.next_poll = now + POLL;
+        // The stream may be waiting for the buffer that this has emptied.
+        Ok(now)
+    }
+
+    fn poll<E: Engine>(&mut self, store: &mut Store<E>) -> Result<()> {
+        if self.writing.is_some() && store.index.poll_flush(&mut store.engine)? {
+            store.engine.start_flush()?;
+            self.flushing = self.writing.take();
+        }
+        if self.flushing.is_some() && store.engine.is_flushed()? {
+            let flushed = self.flushing.take().expect("a flush was in progress");
+            let before = self.durable.epoch;
+            assert!(before <= flushed.epoch, "{} is flushed after {before}", flushed.epoch);
+            self.durable = flushed;
+            self.flushes += 1;
+        }
+        Ok(())
     }
 
     fn due<E: Engine>(&mut self, store: &Store<E>, context: &mut Context) -> Time {

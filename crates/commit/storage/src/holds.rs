@@ -1,17 +1,21 @@
 //! Keeps the snapshots that are in use readable beyond the retention, and through restarts.
 //!
-//! A reader renews a *hold* on its snapshot every few seconds. At first the hold only keeps the engine's snapshot
-//! open. Then the snapshot is *saved*: the engine forks the store, sharing its files, and the fork is rewound to
+//! A reader renews a *hold* on its snapshot every few seconds. At first the hold only keeps the index's history
+//! of that epoch. Then the snapshot is *saved*: the engine forks the store, sharing its files, and the fork is rewound to
 //! the snapshot's epoch. From then on the live store does nothing for that reader, whatever it writes or drops.
 //!
 //! What holds can cost is bounded by their number, by their age, and by the disk's reserve.
 
 use crate::Config;
 use crate::engine::{Engine, Result};
+use crate::index::{Index, Stamp};
+use crate::record::Record;
+use crate::store::View;
 use crate::version::Version;
-use protocol::{Context, Epoch, Time};
+use protocol::{Context, Epoch, KeySet, Time};
 use rand::Rng;
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,19 +24,26 @@ const MOST_HELD: usize = 1024;
 /// Each may come to keep its own copy of the rows. Further holds last as long as the process does.
 const MOST_SAVED: usize = 4;
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum State {
+enum State<S> {
     InMemory,
-    Saved,
+    Saved(Arc<S>),
     /// Saving failed, and is not tried again.
     Unsavable,
 }
 
 struct Hold<S> {
-    version: Arc<Version<S>>,
-    state: State,
+    /// Its own, or a later one at which the rows were the same.
+    stamp: Stamp,
+    held: KeySet,
+    state: State<S>,
     /// `None` until the first turn after it was found on disk.
     renewed: Option<Time>,
+}
+
+impl<S> Hold<S> {
+    fn is_saved(&self) -> bool {
+        matches!(self.state, State::Saved(_))
+    }
 }
 
 pub struct Holds<E: Engine> {
@@ -42,20 +53,32 @@ pub struct Holds<E: Engine> {
     /// Saving flushes the engine, so it is done seldom. Every node is asked to hold a snapshot at the same moment, so
     /// each has its own chances to begin, which come at random whether or not there is anything to save.
     next_saving: Time,
+    /// The next to be saved has writes that have not reached the engine.
+    pub awaits_flush: bool,
     /// Snapshots up to here were let go to free the disk, and are not held again.
     evicted: Option<Epoch>,
 }
 
 impl<E: Engine> Holds<E> {
     pub fn new(config: Config) -> Holds<E> {
-        Holds { config, holds: BTreeMap::new(), saving: None, next_saving: Time::ZERO, evicted: None }
+        Holds {
+            config,
+            holds: BTreeMap::new(),
+            saving: None,
+            next_saving: Time::ZERO,
+            awaits_flush: false,
+            evicted: None,
+        }
     }
 
     /// Takes up the snapshots that were saved before a restart. Their readers have one lease to renew them.
     pub fn load(&mut self, engine: &mut E) -> Result<()> {
         for (epoch, rows) in engine.open_saved() {
-            let version = Arc::new(Version::load(epoch, rows)?);
-            self.holds.insert(epoch, Hold { version, state: State::Saved, renewed: None });
+            let held = Record::Held.read(&[], &rows)?.unwrap_or_default();
+            self.holds.insert(
+                epoch,
+                Hold { stamp: Stamp::of(epoch), held, state: State::Saved(rows.into()), renewed: None },
+            );
         }
         Ok(())
     }
@@ -65,25 +88,37 @@ impl<E: Engine> Holds<E> {
         (self.holds, self.saving) = Default::default();
     }
 
-    pub fn get(&self, epoch: Epoch) -> Option<&Arc<Version<E::Snapshot>>> {
-        self.holds.get(&epoch).map(|hold| &hold.version)
+    pub fn view<'a>(&'a self, epoch: Epoch, index: &'a Index<E::Snapshot>) -> Option<View<'a, E::Snapshot>> {
+        let &Hold { stamp, ref held, ref state, .. } = self.holds.get(&epoch)?;
+        let rows = if let State::Saved(saved) = state { index.over(saved, stamp) } else { index.at(stamp) };
+        Some(View { rows, held })
     }
 
-    pub fn renew(&mut self, epoch: Epoch, version: Arc<Version<E::Snapshot>>, now: Time) {
-        assert!(version.epoch <= epoch, "{epoch} would be held with the rows of {}", version.epoch);
-        if Some(epoch) <= self.evicted || version.held.is_empty() {
+    /// Whether a snapshot with any of these stamps is held and not saved.
+    pub fn needs_history(&self, stamps: Range<Stamp>) -> bool {
+        self.holds.values().any(|hold| stamps.contains(&hold.stamp) && !hold.is_saved())
+    }
+
+    pub fn renew(&mut self, epoch: Epoch, stamp: Stamp, held: KeySet, now: Time) {
+        if Some(epoch) <= self.evicted || held.is_empty() {
             return;
         }
-        let new = Hold { version, state: State::InMemory, renewed: None };
+        let new = Hold { stamp, held, state: State::InMemory, renewed: None };
         self.holds.entry(epoch).or_insert(new).renewed = Some(now);
         if self.holds.len() > MOST_HELD {
-            let newest = self.holds.iter().rfind(|(_, hold)| hold.state != State::Saved);
+            let newest = self.holds.iter().rfind(|(_, hold)| !hold.is_saved());
             self.holds.remove(&newest.map(|(epoch, _)| *epoch).expect("only a few are saved"));
         }
     }
 
     /// Lets go of the holds that have lapsed, and saves the others, oldest first.
-    pub fn tick(&mut self, applied: Epoch, engine: &mut E, context: &mut Context) {
+    pub fn tick(
+        &mut self,
+        applied: Epoch,
+        index: &Index<E::Snapshot>,
+        engine: &mut E,
+        context: &mut Context,
+    ) {
         self.finish_saving(engine);
         let now = context.now;
         let Config { hold_lease, snapshot_lifetime, .. } = self.config;
@@ -92,9 +127,9 @@ impl<E: Engine> Holds<E> {
             (is_abandoned || applied.since(*epoch) > snapshot_lifetime).then_some(*epoch)
         });
         lapsed.collect::<Vec<_>>().into_iter().for_each(|epoch| self.release(epoch, engine));
-        if now >= self.next_saving {
+        if std::mem::take(&mut self.awaits_flush) || now >= self.next_saving {
             self.next_saving = now + self.saving_age().mul_f64(context.random.random_range(0.25..0.5));
-            self.save_oldest(applied, engine);
+            self.save_oldest(applied, index, engine);
         }
     }
 
@@ -103,13 +138,20 @@ impl<E: Engine> Holds<E> {
         self.config.flush_interval.min(self.config.retention / 15)
     }
 
-    fn save_oldest(&mut self, applied: Epoch, engine: &mut E) {
+    fn save_oldest(&mut self, applied: Epoch, index: &Index<E::Snapshot>, engine: &mut E) {
         if self.saving.is_none()
             && self.saved() < MOST_SAVED
-            && let Some((&epoch, hold)) = self.holds.iter().find(|(_, hold)| hold.state == State::InMemory)
+            && let Some((&epoch, hold)) =
+                self.holds.iter().find(|(_, hold)| matches!(hold.state, State::InMemory))
             && applied.since(epoch) >= self.saving_age()
         {
-            let (version, most_deleted_singly) = (hold.version.clone(), self.config.most_rows_deleted_singly);
+            let rows = index.at(hold.stamp);
+            if !rows.are_flushed() {
+                self.awaits_flush = true;
+                return;
+            }
+            let version = Version { rows: rows.stored(), held: hold.held.clone() };
+            let most_deleted_singly = self.config.most_rows_deleted_singly;
             engine.start_saving(epoch, move |fork| version.rewind(epoch, most_deleted_singly, fork));
             self.saving = Some(epoch);
         }
@@ -119,10 +161,10 @@ impl<E: Engine> Holds<E> {
         let Some(epoch) = self.saving else { return };
         let Some(outcome) = engine.poll_saving() else { return };
         self.saving = None;
-        match (outcome.and_then(|rows| Version::load(epoch, rows)), self.holds.get_mut(&epoch)) {
-            (Ok(version), Some(hold)) => {
+        match (outcome, self.holds.get_mut(&epoch)) {
+            (Ok(rows), Some(hold)) => {
                 tracing::info!(%epoch, "saved a snapshot that is in use");
-                (hold.version, hold.state) = (Arc::new(version), State::Saved);
+                hold.state = State::Saved(rows.into());
             }
             (Err(error), Some(hold)) => {
                 tracing::warn!(%epoch, %error, "cannot save a snapshot, so a restart would lose it");
@@ -145,7 +187,7 @@ impl<E: Engine> Holds<E> {
     }
 
     fn release(&mut self, epoch: Epoch, engine: &mut E) {
-        if self.holds.remove(&epoch).map(|hold| hold.state) == Some(State::Saved) {
+        if self.holds.remove(&epoch).is_some_and(|hold| hold.is_saved()) {
             engine.discard_saved(epoch);
         }
     }
@@ -163,6 +205,6 @@ impl<E: Engine> Holds<E> {
     }
 
     pub fn saved(&self) -> usize {
-        self.holds.values().filter(|hold| hold.state == State::Saved).count()
+        self.holds.values().filter(|hold| hold.is_saved()).count()
     }
 }

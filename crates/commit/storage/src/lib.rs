@@ -8,13 +8,12 @@
 //! is assigned and does not hold. One that has only been away keeps its rows, and copies those that changed.
 //!
 //! ```text
-//! stream ──▶ Store ◀── Copier ──▶ replicas     Store = Cache over Engine, with its ChangeLog, RowLog and Holds
+//! stream ──▶ Store ◀── Copier ──▶ replicas     Store = Index over Engine, with its ChangeLog, RowLog and Holds
 //!            │  │
 //!      Flusher  Reader ◀── gateways, other replicas, the Verifier
 //! ```
 
 mod background;
-mod cache;
 mod change_log;
 mod copier;
 mod empty_ranges;
@@ -22,6 +21,7 @@ pub mod engine;
 mod flusher;
 mod fold;
 mod holds;
+mod index;
 mod load;
 mod log_copier;
 mod node;
@@ -67,7 +67,7 @@ pub struct Config {
     pub row_log_bytes: u64,
     /// Each trimming of the row log is a range deletion, which the engine does not want many of.
     pub row_log_trim_interval: Duration,
-    /// About the most that is applied between two rounds of reads. Only a large epoch is divided.
+    /// About the most that is applied between two rounds of reads. An epoch is divided only into far larger parts.
     pub apply_bytes_per_turn: usize,
     /// A larger one takes many turns. Meanwhile the node looks ahead, and answers for the keys that it leaves alone…
     pub large_epoch_bytes: usize,
@@ -78,7 +78,9 @@ pub struct Config {
     /// For the newest rows, besides what the engine uses.
     pub cache_bytes: usize,
     pub cache_block_bytes: usize,
-    /// Of a range that has moved away. Freeing all at once would keep readers waiting for tens of milliseconds.
+    /// Writes are flushed once they take this much. The stream waits if as much again comes before that has ended.
+    pub write_buffer_bytes: usize,
+    /// Of those with deleted rows. Freeing all at once would keep readers waiting for tens of milliseconds.
     pub swept_blocks_per_turn: usize,
     /// When a table is emptied, more rows than this go by a range deletion. Each of those slows reads a little
     /// until it has been compacted away, and a test suite may drop thousands of tiny tables.
@@ -139,7 +141,8 @@ impl Default for Config {
             most_foreseen_keys: limits::SHORT_LIST,
             most_foreseen_bytes: 32 << 20,
             cache_bytes: 64 << 20,
-            cache_block_bytes: 1024,
+            cache_block_bytes: 4096,
+            write_buffer_bytes: 8 << 20,
             swept_blocks_per_turn: 128,
             most_rows_deleted_singly: 64,
             flush_interval: Duration::from_secs(20),

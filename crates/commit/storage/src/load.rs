@@ -1,6 +1,6 @@
 //! Tells placement and clients where the reads and the bytes are.
 
-use crate::engine::{Engine, Result, Snapshot, Walk};
+use crate::engine::{Effort, Engine, Error, Result, Snapshot, Walk};
 use protocol::message::read::{Lookup, Scan};
 use protocol::{Key, KeyRange, limits};
 use std::ops::ControlFlow;
@@ -24,11 +24,15 @@ pub fn span(lookup: &Lookup) -> KeyRange {
 /// About how much disk `keys` take. A few rows are counted instead, at their size before compression.
 pub fn size_bytes(engine: &impl Engine, rows: &impl Snapshot, keys: &KeyRange) -> Result<u64> {
     let mut counted = 0;
-    rows.scan(keys, Walk { reverse: false, bulk: true }, |key, row| {
+    let outcome = rows.scan(keys, Walk { effort: Effort::Disk, ..Walk::BULK }, |key, row| {
         counted += (key.len() + row.len()) as u64;
         if counted < LEAST_ESTIMATED_BYTES { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
-    })?;
-    Ok(if counted < LEAST_ESTIMATED_BYTES { counted } else { counted.max(engine.size_bytes(keys)) })
+    });
+    match outcome {
+        Ok(()) if counted < LEAST_ESTIMATED_BYTES => Ok(counted),
+        Ok(()) | Err(Error::Slow(_)) => Ok(counted.max(engine.size_bytes(keys))),
+        Err(error) => Err(error),
+    }
 }
 
 /// A key that divides a range's disk space about in half, found one byte at a time.

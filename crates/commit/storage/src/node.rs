@@ -8,7 +8,7 @@ use crate::load;
 use crate::log_copier::LogCopier;
 use crate::quarantine::{Quarantine, Step};
 use crate::reader::{Asker, Reader, Subject};
-use crate::store::{Ahead, LargeEpoch, Owner, Progress, Store};
+use crate::store::{Owner, PendingEpoch, Store};
 use protocol::format::LAYOUT_VERSION;
 use protocol::message::admin::Admin;
 use protocol::message::load::{GetLoad, KeptRange, Load};
@@ -29,14 +29,23 @@ use subscriber::{Event, Subscriber, SubscriptionId};
 const TURNS_OF_A_LARGE_EPOCH: usize = 16;
 /// About ten changes. With a turn for each, a node would fall behind a stream of large epochs.
 const LEAST_BYTES_OF_A_TURN: usize = 200;
-/// How often the engine is asked whether it is congested.
+/// How often the engine is asked whether it is congested, while it is. Otherwise it is asked after each flush, and now
+/// and then for the sake of the errors that it tells of.
 const CONGESTION_POLL: Duration = timing::RETRY_INTERVAL;
+const ERROR_POLL: Duration = timing::FAILURE_TIMEOUT;
 /// A node that has applied nothing new for this long does not call itself ready.
 const STALE: Duration = timing::MAX_DELAY;
 /// How often the disk's free space is measured.
 const SPACE_POLL: Duration = timing::RENEWAL_INTERVAL;
 /// Compaction needs room to work in: this much, and a tenth of what is stored.
 const LEAST_RESERVE_BYTES: u64 = 256 << 20;
+
+enum Pending {
+    Epoch(PendingEpoch),
+    /// The end of a batch. Nothing more has changed up to this epoch.
+    Through(Epoch),
+    Event(Event),
+}
 
 pub struct Storage<E: Engine> {
     config: Config,
@@ -46,13 +55,8 @@ pub struct Storage<E: Engine> {
     subscription: Option<(SubscriptionId, KeySet)>,
     /// The journals no longer have the epochs after the applied one, so the subscription is to the present.
     is_skipping: bool,
-    /// What is left of the batch that is being applied, and the epoch at which it ends.
-    batch: Option<(VecDeque<(Epoch, Changes)>, Epoch)>,
-    large: Option<LargeEpoch>,
-    /// From the beginning of a large epoch until the node has caught up. It has been shown `batch` and `later`.
-    ahead: Option<Ahead>,
-    /// What has been taken from the stream for its sake.
-    later: VecDeque<Event>,
+    /// What has been taken from the stream, and waits its turn: the rest of a batch, or all that the store has looked ahead at.
+    backlog: VecDeque<Pending>,
     store: Store<E>,
     reader: Reader,
     copier: Copier<E>,
@@ -63,6 +67,7 @@ pub struct Storage<E: Engine> {
     /// The engine's last word on whether it is congested, and when to ask again.
     congestion: (bool, Time),
     space: Option<Space>,
+    is_disk_full: bool,
     next_space_poll: Time,
     next_row_log_trim: Time,
     /// The newest epoch that readers or the sequencer's topology have shown to exist.
@@ -70,7 +75,6 @@ pub struct Storage<E: Engine> {
     advanced_at: Option<Time>,
     is_ready: bool,
     next_report: Time,
-    rows_written: u64,
     /// Drawn when it is first asked for.
     process_nonce: Option<u64>,
     corruptions: u64,
@@ -90,11 +94,9 @@ impl<E: Engine> Storage<E> {
             subscriber: Subscriber::new(seed, config.subscriber.clone()),
             subscription: None,
             is_skipping: false,
-            batch: None,
-            later: VecDeque::new(),
-            large: None,
-            ahead: None,
+            backlog: VecDeque::new(),
             space: None,
+            is_disk_full: false,
             next_space_poll: Time::ZERO,
             next_row_log_trim: Time::ZERO,
             reader: Reader::new(config.clone()),
@@ -108,7 +110,6 @@ impl<E: Engine> Storage<E> {
             advanced_at: None,
             is_ready: false,
             next_report: Time::ZERO,
-            rows_written: 0,
             process_nonce: None,
             corruptions: 0,
             overtaken_by_trimming: 0,
@@ -130,25 +131,29 @@ impl<E: Engine> Storage<E> {
             self.open()?;
         }
         if context.now >= self.congestion.1 {
-            self.congestion = (self.store.engine.is_congested()?, context.now + CONGESTION_POLL);
+            let is_congested = self.store.engine.is_congested()?;
+            self.congestion =
+                (is_congested, context.now + if is_congested { CONGESTION_POLL } else { ERROR_POLL });
         }
-        // While the engine is congested the stream waits, and reads go on.
-        let writes = if self.congestion.0 { self.congestion.1 } else { self.write(context)? };
+        let writes = self.follow_stream(context)?.min(self.copy(context)?);
         self.look_further_ahead()?;
-        let reads = self.reader.tick(&self.store, self.ahead.as_ref(), context)?;
-        if self.large.is_none() {
-            self.store.learn_from_reads()?;
-        }
-        self.store.sweep(self.config.swept_blocks_per_turn);
+        let reads = self.reader.tick(&self.store, context)?;
+        self.store.learn_from_reads()?;
+        self.store.index.evict();
+        let has_more_to_sweep = self.store.index.sweep(self.config.swept_blocks_per_turn);
+        let flush = self.flush(context)?;
         self.tend_disk(context);
         self.take_stock(context.now);
-        Ok(writes.min(reads).min(self.tend_quarantine(context)?))
+        let wake = writes.min(reads).min(flush).min(self.tend_quarantine(context)?);
+        Ok(if has_more_to_sweep { context.now } else { wake })
     }
 
-    fn write(&mut self, context: &mut Context) -> Result<Time> {
-        let stream = self.follow_stream(context)?;
-        if !self.store.has_begun() || self.large.is_some() {
-            return Ok(stream);
+    fn copy(&mut self, context: &mut Context) -> Result<Time> {
+        // Whatever ends such a wait wakes the node.
+        let must_wait =
+            self.store.is_amid_epoch() || self.congestion.0 || self.store.index.is_buffer_overfull();
+        if !self.store.has_begun() || must_wait {
+            return Ok(Time::NEVER);
         }
         let commits = self.store.commits();
         // The disk may be too small for two stores. Then the copy waits until the one that was set aside can go.
@@ -162,14 +167,23 @@ impl<E: Engine> Storage<E> {
         if has_copied || has_passed {
             self.flusher.reconsider(&self.store);
         }
-        let flushes = self.flusher.flushes;
-        let flush = self.flusher.tick(&mut self.store, context)?;
+        Ok(copy.min(log_copy))
+    }
+
+    fn flush(&mut self, context: &mut Context) -> Result<Time> {
+        if !self.store.has_begun() {
+            return Ok(Time::NEVER);
+        }
+        let (store, flushes) = (&mut self.store, self.flusher.flushes);
+        let is_needed =
+            store.index.is_buffer_full() || store.holds.awaits_flush || self.copier.awaits_flush(store);
+        let wake = self.flusher.tick(store, is_needed, self.congestion.0, context)?;
         if self.flusher.flushes != flushes {
             // A full journal refuses appends until it hears of this.
-            self.next_report = Time::ZERO;
+            (self.next_report, self.congestion.1) = (Time::ZERO, context.now);
             self.subscriber.report_soon();
         }
-        Ok(stream.min(copy).min(log_copy).min(flush))
+        Ok(if self.congestion.0 { wake.min(self.congestion.1) } else { wake })
     }
 
     /// An empty replica cannot tell a new cluster from a lost disk. It replays from the very first
@@ -217,7 +231,7 @@ impl<E: Engine> Storage<E> {
 
     /// Deletes the damaged files once they are not the last copy of anything. Returns when it wants to go on.
     fn tend_quarantine(&mut self, context: &mut Context) -> Result<Time> {
-        if !self.store.has_begun() || self.large.is_some() {
+        if !self.store.has_begun() || self.store.is_amid_epoch() {
             return Ok(Time::NEVER);
         }
         let files =
@@ -246,9 +260,9 @@ impl<E: Engine> Storage<E> {
     }
 
     fn start_over(&mut self) {
-        (self.batch, self.large, self.ahead, self.is_skipping) = Default::default();
+        self.is_skipping = false;
         // The subscription ends here, and what it has said with it.
-        self.later.retain(|event| matches!(event, Event::Topology(_)));
+        self.backlog.retain(|pending| matches!(pending, Pending::Event(Event::Topology(_))));
         self.flusher.start_from(&self.store);
         self.copier.start_over();
         self.log_copier.start_over();
@@ -274,77 +288,84 @@ impl<E: Engine> Storage<E> {
 
     /// Returns when it wants to go on.
     fn follow_stream(&mut self, context: &mut Context) -> Result<Time> {
-        if let Some(large) = self.large.take() {
-            return self.continue_large(large, context.now);
-        }
-        let mut budget = self.config.apply_bytes_per_turn;
+        let Config { apply_bytes_per_turn: mut budget, large_epoch_bytes, retention, .. } = self.config;
+        let slice_bytes = LEAST_BYTES_OF_A_TURN.max(large_epoch_bytes / TURNS_OF_A_LARGE_EPOCH);
         while budget > 0 {
-            let Some((epochs, through)) = &mut self.batch else {
-                self.ahead.take_if(|ahead| ahead.through <= self.store.applied());
-                let Some(event) = self.later.pop_front().or_else(|| self.subscriber.poll()) else {
-                    return Ok(Time::NEVER);
-                };
-                self.handle(event, context)?;
-                continue;
-            };
-            match epochs.pop_front() {
-                Some((epoch, changes)) if changes.as_bytes().len() > self.config.large_epoch_bytes => {
-                    return self.begin_large(epoch, changes).map(|()| context.now);
+            // The stream waits until a flush has begun, and reads go on.
+            if self.store.index.is_buffer_full() && matches!(self.backlog.front(), Some(Pending::Epoch(_))) {
+                return Ok(Time::NEVER);
+            }
+            match self.backlog.pop_front() {
+                Some(Pending::Epoch(mut pending)) => {
+                    let bytes = pending.changes.as_bytes().len();
+                    if bytes > large_epoch_bytes && self.store.ahead.is_none() {
+                        self.store.look_ahead(&mut pending)?;
+                        self.foresee_from(0)?;
+                    }
+                    let was_amid_epoch = self.store.is_amid_epoch();
+                    if !self.store.apply(&mut pending, slice_bytes)? {
+                        self.backlog.push_front(Pending::Epoch(pending));
+                        break;
+                    }
+                    self.copier.note_applied(pending.epoch, pending.changes);
+                    // The copier has a turn only between two epochs.
+                    budget = if was_amid_epoch { 0 } else { budget.saturating_sub(bytes) };
                 }
-                Some((epoch, changes)) => {
-                    budget = budget.saturating_sub(changes.as_bytes().len());
-                    self.rows_written += self.store.apply(epoch, &changes)?;
-                    self.copier.note_applied(epoch, changes);
+                Some(Pending::Through(through)) => {
+                    // Old versions take disk. A reader that needs them for longer than this asks for a hold.
+                    let kept =
+                        if self.is_disk_full { retention.min(self.config.hold_lease) } else { retention };
+                    self.store.advance(through, through.before(kept));
+                    self.advanced_at = Some(context.now);
                 }
+                Some(Pending::Event(event)) => self.handle(event, context)?,
                 None => {
-                    self.store.advance(*through, through.before(self.config.retention));
-                    (self.batch, self.advanced_at) = (None, Some(context.now));
+                    self.store.ahead = None;
+                    let Some(event) = self.subscriber.poll() else { return Ok(Time::NEVER) };
+                    self.handle(event, context)?;
                 }
             }
         }
         Ok(context.now)
     }
 
-    fn begin_large(&mut self, epoch: Epoch, changes: Changes) -> Result<()> {
-        if self.ahead.is_none() {
-            assert!(self.later.is_empty(), "{epoch} is followed by events that nobody has looked at");
-            let (rest, through) = self.batch.as_mut().expect("an epoch comes in a batch");
-            let mut ahead = self.store.look_ahead();
-            self.store.foresee(&mut ahead, epoch, &changes)?;
-            self.store.foresee_batch(&mut ahead, rest.make_contiguous(), *through)?;
-            self.ahead = Some(ahead);
-        }
-        self.large = Some(self.store.begin_large(epoch, changes));
-        Ok(())
+    fn take_batch(&mut self, epochs: Vec<(Epoch, Changes)>, through: Epoch) {
+        let epochs =
+            epochs.into_iter().map(|(epoch, changes)| Pending::Epoch(PendingEpoch::new(epoch, changes)));
+        self.backlog.extend(epochs.chain([Pending::Through(through)]));
     }
 
-    fn continue_large(&mut self, mut large: LargeEpoch, now: Time) -> Result<Time> {
-        let bytes = LEAST_BYTES_OF_A_TURN.max(self.config.large_epoch_bytes / TURNS_OF_A_LARGE_EPOCH);
-        let progress = self.store.continue_large(&mut large, bytes)?;
-        if let Progress::Applied = progress {
-            self.rows_written += large.rows_written;
-            self.copier.note_applied(large.epoch, large.changes);
-        } else {
-            self.large = Some(large);
+    /// Shows the store the backlog from this index on.
+    fn foresee_from(&mut self, first: usize) -> Result<()> {
+        for pending in self.backlog.range_mut(first..) {
+            match pending {
+                Pending::Epoch(epoch) => self.store.foresee(epoch)?,
+                Pending::Through(through) => self.store.foresee_through(*through),
+                Pending::Event(_) => unreachable!("events wait only once the store is looking ahead"),
+            }
         }
-        Ok(if let Progress::Committing = progress { now + timing::RESOLUTION } else { now })
+        Ok(())
     }
 
     /// While epochs wait behind a large one, takes in what follows them, until the node's keys change.
     fn look_further_ahead(&mut self) -> Result<()> {
-        let Some(ahead) = &mut self.ahead else { return Ok(()) };
-        while ahead.is_open
+        while let Some(foreseen) = self.store.ahead.as_ref().filter(|it| it.is_open).map(|it| it.through)
             && let Some(event) = self.subscriber.poll()
         {
-            match &event {
+            match event {
                 Event::Batch { after, through, epochs, .. } => {
-                    assert_eq!(*after, ahead.through, "the stream has a gap");
-                    self.store.foresee_batch(ahead, epochs, *through)?;
+                    assert_eq!(after, foreseen, "the stream has a gap");
+                    let first = self.backlog.len();
+                    self.store.history = self.subscriber.seen().cut();
+                    self.take_batch(epochs, through);
+                    self.foresee_from(first)?;
                 }
-                Event::Topology(topology) if self.store.keeps_its_keys_in(topology) => {}
-                _ => ahead.is_open = false,
+                event => {
+                    let goes_on = matches!(&event, Event::Topology(it) if self.store.keeps_its_keys_in(it));
+                    self.store.ahead.iter_mut().for_each(|ahead| ahead.is_open = goes_on);
+                    self.backlog.push_back(Pending::Event(event));
+                }
             }
-            self.later.push_back(event);
         }
         Ok(())
     }
@@ -355,7 +376,8 @@ impl<E: Engine> Storage<E> {
             Event::Batch { through, .. } if self.is_skipping => self.skip_to(through)?,
             Event::Batch { after, through, epochs, .. } if self.store.has_begun() => {
                 assert_eq!(after, self.store.applied(), "the stream has a gap");
-                self.batch = Some((epochs.into(), through));
+                assert!(self.backlog.is_empty(), "the batch after {after} would overtake others");
+                self.take_batch(epochs, through);
             }
             Event::Batch { through, .. } => {
                 self.store.begin(through, self.subscriber.topology())?;
@@ -407,19 +429,27 @@ impl<E: Engine> Storage<E> {
     /// Bounds what the past takes of the disk.
     fn tend_disk(&mut self, context: &mut Context) {
         let now = context.now;
-        let (applied, Store { engine, holds, log, .. }) = (self.store.applied(), &mut self.store);
-        holds.tick(applied, engine, context);
-        log.trim(applied, self.config.change_log_retention, self.config.change_log_bytes, engine);
+        let (applied, Store { engine, index, holds, log, .. }) = (self.store.applied(), &mut self.store);
+        holds.tick(applied, index, engine, context);
+        log.trim(applied, self.config.change_log_retention, self.config.change_log_bytes, engine, index);
         if now >= self.next_space_poll {
             (self.space, self.next_space_poll) = (engine.space(), now + SPACE_POLL);
-            if self.room_bytes() == Some(0) {
+            self.store.release_history();
+            self.is_disk_full = self.room_bytes() == Some(0);
+            if self.is_disk_full {
                 self.store.holds.evict_oldest(&mut self.store.engine);
             }
         }
         if now >= self.next_row_log_trim && self.store.row_log.is_wanted() {
             self.next_row_log_trim = now + self.config.row_log_trim_interval;
             let is_disk_full = self.room_bytes() == Some(0);
-            self.store.row_log.trim(applied, is_disk_full, &self.config, &mut self.store.engine);
+            self.store.row_log.trim(
+                applied,
+                is_disk_full,
+                &self.config,
+                &self.store.engine,
+                &mut self.store.index,
+            );
             if self.lacks_durable_log() {
                 self.flusher.reconsider(&self.store);
             }
@@ -467,7 +497,7 @@ impl<E: Engine> Storage<E> {
         let (applied, durable) = (self.store.applied(), self.flusher.durable.epoch);
         assert!(durable <= applied, "{durable} is durable, and only {applied} applied");
         // Or one large epoch would have the writes of all its ranges throttled. Looking ahead has a bound of its own.
-        let applied = self.ahead.as_ref().map_or(applied, |ahead| ahead.through);
+        let applied = self.store.ahead.as_ref().map_or(applied, |ahead| ahead.through);
         let lost = self.safe_ranges().find(|keys| !self.store.held().covers(keys));
         assert!(lost.is_none(), "{lost:?} would be reported as safe, and is not held");
         let reports = self.safe_ranges().map(|keys| RangeReport { keys: keys.clone(), applied, durable });
@@ -592,7 +622,7 @@ impl<E: Engine> Node for Storage<E> {
         let metrics = [
             ("storage_ranges", store.replicas().len() as u64),
             ("storage_ranges_copying", (store.replicas().len() - whole) as u64),
-            ("storage_versions", store.version_count() as u64),
+            ("storage_versions", store.index.snapshots() as u64),
             ("storage_durable_epoch", self.flusher.durable.epoch.0),
             ("storage_disk_bytes", self.stored_bytes()),
             ("storage_change_log_bytes", store.log.size_bytes(&store.engine)),
@@ -600,15 +630,16 @@ impl<E: Engine> Node for Storage<E> {
             ("storage_snapshots_held", store.holds.count() as u64),
             ("storage_snapshots_saved", store.holds.saved() as u64),
             ("storage_oldest_snapshot_seconds", store.holds.oldest_age(store.applied()).as_secs()),
-            ("storage_cache_bytes", store.cache.used_bytes() as u64),
+            ("storage_cache_bytes", store.index.tree_bytes() as u64),
+            ("storage_unflushed_bytes", store.index.log_bytes() as u64),
             ("storage_engine_bytes", store.engine.memory_bytes()),
-            ("storage_cache_misses_total", store.cache.misses.get()),
+            ("storage_cache_misses_total", store.index.misses()),
             ("storage_barren_jumps_total", store.empty_ranges.jumps.get()),
-            ("storage_rows_written_total", self.rows_written),
+            ("storage_rows_written_total", store.rows_written),
             ("storage_flushes_total", self.flusher.flushes),
             ("storage_reads_total", counters.reads),
             ("storage_reads_waited_total", counters.waited),
-            ("storage_read_wait_microseconds_total", counters.waited_micros),
+            ("storage_read_wait_microseconds_total", counters.wait_micros),
             ("storage_reads_sent_elsewhere_total", counters.elsewhere),
             ("storage_reads_ahead_total", counters.ahead),
             ("storage_reads_too_old_total", counters.too_old),

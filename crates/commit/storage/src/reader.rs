@@ -3,15 +3,15 @@
 //! Invariant: an answer comes from the version of the request's own snapshot, and covers only keys
 //! that version holds. Each turn answers a bounded part of what is short, and then one slice of what is long, so a long
 //! scan delays a point read by a slice at most. Long rows are rationed to each reader likewise. What is known to be bulk
-//! work is left to the [`Background`], and so is a short read that has to wait for the disk.
+//! work is left to the [`Background`], and so is any read that has to wait for the disk, or to pass over many deleted rows.
 
 use crate::Config;
 use crate::background::{Background, Done, Work};
-use crate::engine::{Engine, Result, Snapshot};
+use crate::engine::{Delay, Effort, Engine, Error, Result, Snapshot};
+use crate::index::WARMED_KEYS;
 use crate::load;
 use crate::scan::{Cursor, Sink};
-use crate::store::{Ahead, Gap, PageLimit, Store};
-use crate::version::Version;
+use crate::store::{Ahead, Gap, PageLimit, Store, View};
 use bytes::Bytes;
 use protocol::message::probe::{Contents, Finding, ProbeReply, Question};
 use protocol::message::read::{Answer, Lookup, Page, ReadReply, Scan};
@@ -35,16 +35,22 @@ const RATIONS_PER_TURN: usize = 16;
 /// A long scan that has been here for this long gets one more slice, and is then answered.
 const LONG_SCAN_WAIT: Duration = timing::STALL;
 
+/// Beyond this many in the background's queue, a scan that meets many deleted rows is sent elsewhere.
+const MOST_DELAYED_SCANS: usize = limits::BACKLOG;
+
 pub enum Subject {
     Read(Lookup),
     Probe(Question),
 }
 
-fn first_key(lookup: &Lookup) -> &Key {
-    match lookup {
-        Lookup::Key(key) => key,
-        Lookup::Departures(query) => &query.keys.start,
-        Lookup::Scan(Scan { range, .. }) | Lookup::Size(range) => &range.start,
+impl Subject {
+    /// The key that it begins with, and about how many rows it reads.
+    fn first_rows(&self) -> Option<(&[u8], usize)> {
+        match self {
+            Subject::Read(Lookup::Key(key)) => Some((key, 1)),
+            Subject::Read(Lookup::Scan(scan)) if !scan.bulk => Some((&scan.range.start, 12)),
+            _ => None,
+        }
     }
 }
 
@@ -104,6 +110,12 @@ struct LongScan {
     due: Time,
 }
 
+/// A read that has found that it needs the disk.
+enum DiskRead {
+    Row(Key),
+    Slice(Box<Cursor>),
+}
+
 struct Waiting {
     until: Time,
     requests: Vec<(Asker, Subject)>,
@@ -113,9 +125,8 @@ struct Waiting {
 pub struct Counters {
     pub reads: u64,
     pub waited: u64,
-    /// For how long all those have waited, up to `waits_summed_at`.
-    pub waited_micros: u64,
-    waits_summed_at: Time,
+    /// For how long they have waited, all together.
+    pub wait_micros: u64,
     pub ahead: u64,
     pub elsewhere: u64,
     pub too_old: u64,
@@ -135,6 +146,7 @@ pub struct Reader {
     /// By the snapshot that they wait for. When there are too many, more are sent elsewhere.
     waiting: BTreeMap<Epoch, Waiting>,
     waiting_count: usize,
+    last_turn: Time,
     /// Those that wait for no later snapshot than this could not be answered ahead.
     foreseen: Epoch,
     /// When there are too many, more are answered with their short beginning.
@@ -146,7 +158,7 @@ pub struct Reader {
     disk_reads: Background,
     /// Those that wait to be among them, oldest first, each until when. When there are too many, more are sent elsewhere.
     /// The node's own thread must not make them, or a disk that is behind would make each turn longer than the last.
-    disk_queue: VecDeque<(Time, Asker, Lookup)>,
+    disk_queue: VecDeque<(Time, Asker, DiskRead)>,
     /// The bytes of this turn's long answers. A gateway and a snapshot stand for a transaction.
     rations_used: BTreeMap<(NodeId, Epoch), usize>,
     /// When each was sent, oldest first. Beyond the most, the oldest is forgotten.
@@ -164,6 +176,7 @@ impl Reader {
             turn_bytes: 0,
             waiting,
             waiting_count: 0,
+            last_turn: Time::ZERO,
             foreseen: Epoch(0),
             long_scans,
             bulk_scans: VecDeque::new(),
@@ -187,16 +200,11 @@ impl Reader {
         self.arrived.push((asker, subject));
     }
 
-    pub fn tick<E: Engine>(
-        &mut self,
-        store: &Store<E>,
-        ahead: Option<&Ahead>,
-        context: &mut Context,
-    ) -> Result<Time> {
-        let now = context.now;
+    pub fn tick<E: Engine>(&mut self, store: &Store<E>, context: &mut Context) -> Result<Time> {
+        let (now, ahead) = (context.now, store.ahead.as_ref());
         while self.huge_answers.pop_front_if(|(sent, _)| now - *sent >= HUGE_ANSWER_TRAVELS).is_some() {}
-        let elapsed = now - std::mem::replace(&mut self.counters.waits_summed_at, now);
-        self.counters.waited_micros += self.waiting_count as u64 * elapsed.as_micros() as u64;
+        let elapsed = now - std::mem::replace(&mut self.last_turn, now);
+        self.counters.wait_micros += self.waiting_count as u64 * elapsed.as_micros() as u64;
         let mut due = std::mem::take(&mut self.arrived);
         let foreseen = ahead.map_or(store.applied(), |ahead| ahead.through);
         let is_early = |(asker, subject): &mut (Asker, _)| {
@@ -229,22 +237,19 @@ impl Reader {
         let until = now + self.config.most_lag;
         self.ready.extend(due.drain(..).map(|(asker, subject)| (until, asker, subject)));
         self.arrived = due;
-        self.serve_ready(store, ahead, context)?;
+        self.serve_ready(store, context)?;
         self.tend_disk_reads(store, context)?;
         self.rations_used.clear();
         self.continue_long_scan(store, context)?;
         self.tend_bulk_scans(store, context)?;
         let expiry = self.waiting.first_key_value().map_or(Time::NEVER, |(_, first)| first.until);
         let expiry = self.disk_queue.front().map_or(expiry, |(until, ..)| expiry.min(*until));
-        Ok(if self.long_scans.is_empty() && self.ready.is_empty() { expiry } else { now })
+        let may_read =
+            !self.disk_queue.is_empty() && self.disk_reads.running().len() < self.config.most_disk_reads;
+        Ok(if self.long_scans.is_empty() && self.ready.is_empty() && !may_read { expiry } else { now })
     }
 
-    fn serve_ready<E: Engine>(
-        &mut self,
-        store: &Store<E>,
-        ahead: Option<&Ahead>,
-        context: &mut Context,
-    ) -> Result<()> {
+    fn serve_ready<E: Engine>(&mut self, store: &Store<E>, context: &mut Context) -> Result<()> {
         let (mut served, most_bytes) = (0, RATIONS_PER_TURN * self.config.reader_bytes_per_turn);
         self.turn_bytes = 0;
         while let Some((until, ..)) = self.ready.front() {
@@ -252,49 +257,17 @@ impl Reader {
             if !is_stale && (served == READS_PER_TURN || self.turn_bytes >= most_bytes) {
                 break;
             }
+            if !is_stale && served.is_multiple_of(WARMED_KEYS) {
+                store.index.warm(self.ready.iter().take(WARMED_KEYS).filter_map(|(.., it)| it.first_rows()));
+            }
             match self.ready.pop_front().expect("it has a front") {
                 (_, asker, Subject::Read(_)) if is_stale => self.refuse(asker, store.applied(), context),
                 (_, asker, Subject::Probe(_)) if is_stale => asker.tell(None, context),
                 (_, asker, subject) => {
                     served += 1;
-                    let is_ahead = asker.era == store.era()
-                        && asker.snapshot > store.applied()
-                        && is_answered_ahead(asker, &subject, ahead);
-                    match (subject, ahead) {
-                        (Subject::Read(lookup), Some(ahead)) if is_ahead => {
-                            self.serve_ahead(asker, lookup, store, ahead, context)?;
-                        }
-                        (subject, _) => self.serve(asker, subject, store, context)?,
-                    }
+                    self.serve(asker, subject, store, context)?;
                 }
             }
-        }
-        Ok(())
-    }
-
-    /// A scan gets one slice, and its reader asks for the rest.
-    fn serve_ahead<E: Engine>(
-        &mut self,
-        asker: Asker,
-        lookup: Lookup,
-        store: &Store<E>,
-        ahead: &Ahead,
-        context: &mut Context,
-    ) -> Result<()> {
-        self.counters.ahead += 1;
-        let rows = store.rows_ahead(ahead, asker.snapshot);
-        match lookup {
-            _ if self.has_had_huge_answer(asker) => {}
-            _ if self.has_had_its_ration(asker) => asker.answer(Answer::AskAgain, context),
-            Lookup::Key(key) => self.answer_with_row(asker, rows.get(&key)?, context),
-            Lookup::Scan(scan) => {
-                let mut cursor = Cursor::new(scan.clone(), Sink::of(&scan));
-                let keys = cursor.next_keys(&ahead.known).expect("it can be answered ahead");
-                let Config { long_scan_rows_per_turn, page_rows, page_bytes, .. } = self.config;
-                cursor.advance(&rows, &keys, long_scan_rows_per_turn.min(page_rows), page_bytes, None)?;
-                self.end_short_slice(asker, cursor, false, context);
-            }
-            Lookup::Size(_) | Lookup::Departures(_) => unreachable!("only rows are answered ahead"),
         }
         Ok(())
     }
@@ -321,7 +294,10 @@ impl Reader {
         store: &Store<E>,
         context: &mut Context,
     ) -> Result<()> {
-        match (subject, store.at(asker.snapshot)) {
+        let is_ahead =
+            asker.snapshot > store.applied() && is_answered_ahead(asker, &subject, store.ahead.as_ref());
+        self.counters.ahead += u64::from(is_ahead);
+        match (subject, if is_ahead { store.rows_at(asker.snapshot) } else { store.at(asker.snapshot) }) {
             // One of us has yet to hear of an override, and may mean other commits by that epoch.
             (Subject::Read(_), _) if asker.era != store.era() => asker.answer(Answer::Elsewhere, context),
             (Subject::Probe(_), _) if asker.era != store.era() => asker.tell(None, context),
@@ -329,20 +305,13 @@ impl Reader {
             (Subject::Read(_), _) if self.has_had_its_ration(asker) => {
                 asker.answer(Answer::AskAgain, context)
             }
-            (Subject::Read(lookup), Some(version))
-                if let Some(work) = self.disk_work(asker, &lookup, version, store) =>
-            {
-                if self.disk_reads.running().len() >= self.config.most_disk_reads {
-                    self.queue_for_disk(asker, lookup, store.applied(), context);
-                } else if !self.is_under_way(asker) {
-                    self.counters.from_disk += 1;
-                    let job = self.disk_reads.job(asker, work, version.clone(), context.waker.clone());
-                    store.engine.read_from_disk(job);
-                }
-            }
             (Subject::Read(Lookup::Key(key)), Some(version)) if version.held.around(&key).is_some() => {
-                let row = store.rows(version, asker.snapshot).get(&key)?;
-                self.answer_with_row(asker, row, context);
+                match version.rows.get_with(&key, Effort::Memory) {
+                    Err(Error::Slow(_)) => {
+                        self.read_from_disk(asker, DiskRead::Row(key), &version, store, context)
+                    }
+                    row => self.answer_with_row(asker, row?, context),
+                }
             }
             (Subject::Read(Lookup::Scan(scan)), Some(_)) => {
                 let sink = Sink::of(&scan);
@@ -388,37 +357,30 @@ impl Reader {
         Ok(())
     }
 
-    /// What another thread is to do for a short read, if it would keep this one waiting for the disk.
-    fn disk_work<E: Engine>(
-        &self,
+    /// Leaves a read to another thread, or queues it for one. The `view` holds its keys.
+    fn read_from_disk<E: Engine>(
+        &mut self,
         asker: Asker,
-        lookup: &Lookup,
-        version: &Version<E::Snapshot>,
+        read: DiskRead,
+        view: &View<E::Snapshot>,
         store: &Store<E>,
-    ) -> Option<Work> {
-        let is_bulk = matches!(lookup, Lookup::Scan(scan) if scan.bulk);
-        if is_bulk || !store.engine.may_be_on_disk() || store.cache.knows(first_key(lookup)) {
-            return None;
-        }
-        let work = match lookup {
-            Lookup::Key(key) => version.held.around(key).map(|_| Work::Row(key.clone()))?,
-            Lookup::Scan(scan) => {
-                let mut cursor = Cursor::new(scan.clone(), Sink::of(scan));
-                cursor.jump(&store.empty_ranges, asker.snapshot);
-                let Config { short_scan_rows, page_rows, page_bytes: most_bytes, .. } = self.config;
-                let (keys, most_rows) = (cursor.next_keys(&version.held)?, short_scan_rows.min(page_rows));
-                Work::Page { cursor: cursor.into(), keys, most_rows, most_bytes }
+        context: &mut Context,
+    ) {
+        if self.disk_reads.running().len() >= self.config.most_disk_reads {
+            match self.disk_queue.len() < self.config.most_queued_disk_reads {
+                true => self.disk_queue.push_back((context.now + self.config.most_lag, asker, read)),
+                false => self.refuse(asker, store.applied(), context),
             }
-            Lookup::Size(_) | Lookup::Departures(_) => return None,
-        };
-        store.engine.is_on_disk(&version.rows, lookup).then_some(work)
-    }
-
-    fn queue_for_disk(&mut self, asker: Asker, lookup: Lookup, applied: Epoch, context: &mut Context) {
-        if self.disk_queue.len() < self.config.most_queued_disk_reads {
-            self.disk_queue.push_back((context.now + self.config.most_lag, asker, lookup));
-        } else {
-            self.refuse(asker, applied, context);
+        } else if !self.is_under_way(asker) {
+            let work = match read {
+                DiskRead::Row(key) => Work::Row(key, view.rows.stored()),
+                DiskRead::Slice(cursor) => {
+                    let most = self.next_slice(&cursor);
+                    Work::page(cursor, view, most, Effort::Disk)
+                }
+            };
+            self.counters.from_disk += 1;
+            store.engine.read_from_disk(self.disk_reads.job(asker, work, context.waker.clone()));
         }
     }
 
@@ -428,10 +390,16 @@ impl Reader {
             self.refuse(asker, store.applied(), context);
         }
         self.finish_disk_reads(store, context)?;
+        // Those that find their rows in memory by now take no thread.
+        let mut budget = 0..READS_PER_TURN;
         while self.disk_reads.running().len() < self.config.most_disk_reads
-            && let Some((_, asker, lookup)) = self.disk_queue.pop_front()
+            && budget.next().is_some()
+            && let Some((_, asker, read)) = self.disk_queue.pop_front()
         {
-            self.serve(asker, Subject::Read(lookup), store, context)?;
+            match read {
+                DiskRead::Row(key) => self.serve(asker, Subject::Read(Lookup::Key(key)), store, context)?,
+                DiskRead::Slice(cursor) => self.start_scan(asker, *cursor, store, context)?,
+            }
             self.finish_disk_reads(store, context)?;
         }
         Ok(())
@@ -442,13 +410,9 @@ impl Reader {
             match outcome {
                 Ok(_) if self.has_had_its_ration(asker) => asker.answer(Answer::AskAgain, context),
                 Ok(Done::Row(row)) => self.answer_with_row(asker, row, context),
-                Ok(Done::Page(cursor)) => {
-                    let version = store.at(asker.snapshot);
-                    let wants_more = version.is_some_and(|version| self.wants_more(&cursor, version));
-                    self.end_short_slice(asker, cursor, wants_more, context);
-                }
+                Ok(Done::Page(cursor, delay)) => self.end_slice(asker, *cursor, delay, store, context),
                 // The files of a saved snapshot have been removed under it. Its reader will ask again.
-                Err(_) if store.at(asker.snapshot).is_none() => {}
+                Err(_) if store.rows_at(asker.snapshot).is_none() => {}
                 Err(error) => return Err(error),
             }
         }
@@ -525,15 +489,15 @@ impl Reader {
             return Ok(());
         }
         let is_held =
-            store.at(asker.snapshot).is_some_and(|version| cursor.next_keys(&version.held).is_some());
+            store.rows_at(asker.snapshot).is_some_and(|version| cursor.next_keys(version.held).is_some());
         if !is_held && cursor.rest().is_some() {
             self.refuse_scan(asker, &cursor, store.applied(), context);
         } else if is_held && self.has_room_for_long_scan() && cursor.is_bulk() {
             self.counters.long_scans += 1;
             self.bulk_scans.push_back(LongScan { asker, cursor, due: context.now + LONG_SCAN_WAIT });
         } else {
-            let wants_more = self.advance(asker, &mut cursor, self.config.short_scan_rows, store)?;
-            self.end_short_slice(asker, cursor, wants_more, context);
+            let delay = self.advance(asker, &mut cursor, store)?;
+            self.end_slice(asker, cursor, delay, store, context);
         }
         Ok(())
     }
@@ -542,30 +506,49 @@ impl Reader {
         self.long_scans.len() + self.bulk_scans.len() < self.config.most_long_scans
     }
 
-    /// A scan that `wants_more` than its first slice goes on as a long one.
-    fn end_short_slice(&mut self, asker: Asker, cursor: Cursor, wants_more: bool, context: &mut Context) {
-        if wants_more && self.has_room_for_long_scan() {
-            self.counters.long_scans += 1;
-            self.long_scans.push_back(LongScan { asker, cursor, due: context.now + LONG_SCAN_WAIT });
-        } else {
-            self.charge(asker, cursor.seen_bytes, context.now);
-            asker.finish(cursor, context);
+    /// A scan that has met a `delay` goes on in another thread, and one that wants more as a long one.
+    fn end_slice<E: Engine>(
+        &mut self,
+        asker: Asker,
+        mut cursor: Cursor,
+        delay: Option<Delay>,
+        store: &Store<E>,
+        context: &mut Context,
+    ) {
+        let due = context.now + LONG_SCAN_WAIT;
+        match (self.view_for_more(asker, &cursor, store), delay) {
+            (Some(view), Some(Delay::Disk)) => {
+                self.read_from_disk(asker, DiskRead::Slice(cursor.into()), &view, store, context);
+            }
+            (Some(_), Some(Delay::DeletedRows)) if self.bulk_scans.len() < MOST_DELAYED_SCANS => {
+                self.bulk_scans.push_back(LongScan { asker, cursor, due });
+            }
+            (_, Some(_)) => self.refuse_scan(asker, &cursor, store.applied(), context),
+            (Some(_), None) if self.has_room_for_long_scan() => {
+                self.counters.long_scans += u64::from(!std::mem::replace(&mut cursor.is_long, true));
+                self.long_scans.push_back(LongScan { asker, cursor, due });
+            }
+            _ => {
+                self.charge(asker, cursor.seen_bytes, context.now);
+                asker.finish(cursor, context);
+            }
         }
     }
 
     fn continue_long_scan<E: Engine>(&mut self, store: &Store<E>, context: &mut Context) -> Result<()> {
         let Some(mut scan) = self.long_scans.pop_front() else { return Ok(()) };
         let (asker, is_due) = (scan.asker, context.now >= scan.due);
-        if self.advance(asker, &mut scan.cursor, self.config.long_scan_rows_per_turn, store)? && !is_due {
-            // A reduction that has got this far without the cache is most likely the first page of a report.
-            let is_uncached = scan.cursor.rest().is_some_and(|rest| !store.cache.knows(&rest.start));
-            if is_uncached && matches!(scan.cursor.sink, Sink::Reduced(_)) {
-                self.bulk_scans.push_back(scan);
-            } else {
-                self.long_scans.push_front(scan);
-            }
-        } else {
+        let delay = self.advance(asker, &mut scan.cursor, store)?;
+        // A reduction that has got this far without the cache is most likely the first page of a report.
+        let is_uncached = scan.cursor.rest().is_some_and(|rest| !store.index.knows(&rest.start));
+        if is_due || self.view_for_more(asker, &scan.cursor, store).is_none() {
             self.finish_long_scan(asker, scan.cursor, context);
+        } else if is_uncached && matches!(scan.cursor.sink, Sink::Reduced(_)) {
+            self.bulk_scans.push_back(scan);
+        } else if delay.is_some() {
+            self.end_slice(asker, scan.cursor, delay, store, context);
+        } else {
+            self.long_scans.push_front(scan);
         }
         Ok(())
     }
@@ -580,19 +563,16 @@ impl Reader {
             && self.background.running().len() < 2 * store.engine.background_threads()
         {
             let LongScan { asker, cursor, due } = self.bulk_scans.pop_front().expect("it is not empty");
-            let version = store.at(asker.snapshot);
-            let Some((version, keys)) =
-                version.and_then(|it| Some((it.clone(), cursor.next_keys(&it.held)?)))
-            else {
+            let view = store.rows_at(asker.snapshot);
+            let Some(view) = view.filter(|view| cursor.next_keys(view.held).is_some()) else {
                 // Its version or its keys went away while it waited.
                 self.refuse_scan(asker, &cursor, store.applied(), context);
                 continue;
             };
-            let Config { page_rows, page_bytes: most_bytes, long_scan_rows_per_turn, .. } = self.config;
-            let most_rows =
-                if context.now < due { page_rows } else { page_rows.min(long_scan_rows_per_turn) };
-            let work = Work::Page { cursor: cursor.into(), keys, most_rows, most_bytes };
-            store.engine.run_in_background(self.background.job(asker, work, version, context.waker.clone()));
+            let Config { page_rows, page_bytes: bytes, long_scan_rows_per_turn, .. } = self.config;
+            let rows = if context.now < due { page_rows } else { page_rows.min(long_scan_rows_per_turn) };
+            let work = Work::page(cursor.into(), &view, PageLimit { rows, bytes }, Effort::Any);
+            store.engine.run_in_background(self.background.job(asker, work, context.waker.clone()));
             self.send_bulk_pages(store, context)?;
         }
         // A wave has a scan for every bucket, and starved threads may not get through them all within a read's time
@@ -610,45 +590,57 @@ impl Reader {
     fn send_bulk_pages<E: Engine>(&mut self, store: &Store<E>, context: &mut Context) -> Result<()> {
         while let Some((asker, outcome)) = self.background.poll() {
             match outcome {
-                Ok(Done::Page(cursor)) => self.finish_long_scan(asker, cursor, context),
+                Ok(Done::Page(cursor, _)) => self.finish_long_scan(asker, *cursor, context),
                 Ok(Done::Row(row)) => self.answer_with_row(asker, row, context),
                 // The files of a saved snapshot have been removed under it. Its reader will ask again.
-                Err(_) if store.at(asker.snapshot).is_none() => {}
+                Err(_) if store.rows_at(asker.snapshot).is_none() => {}
                 Err(error) => return Err(error),
             }
         }
         Ok(())
     }
 
-    /// Looks at up to `rows` more rows. Returns whether the page has room for more, and more is here.
+    /// How far a scan may get with its next slice.
+    fn next_slice(&self, cursor: &Cursor) -> PageLimit {
+        let Config { short_scan_rows, long_scan_rows_per_turn, page_rows, page_bytes, .. } = self.config;
+        let rows = if cursor.is_long { cursor.seen_rows + long_scan_rows_per_turn } else { short_scan_rows };
+        PageLimit { rows: rows.min(page_rows), bytes: page_bytes }
+    }
+
+    /// Gives a scan its next slice, as far as that can be done at once.
     fn advance<E: Engine>(
         &self,
         asker: Asker,
         cursor: &mut Cursor,
-        rows: usize,
         store: &Store<E>,
-    ) -> Result<bool> {
-        let Config { page_rows, page_bytes, .. } = self.config;
-        let Some(version) = store.at(asker.snapshot) else { return Ok(false) };
-        cursor.jump(&store.empty_ranges, asker.snapshot);
-        let Some(keys) = cursor.next_keys(&version.held) else { return Ok(false) };
-        let most_rows = page_rows.min(cursor.seen_rows + rows);
-        match cursor.sink {
-            Sink::Rows(_) | Sink::Reduced(_) => cursor.advance(
-                &store.rows(version, asker.snapshot),
-                &keys,
-                most_rows,
-                page_bytes,
-                Some(&store.empty_ranges),
-            )?,
-            // It is the disk that is to be checked.
-            Sink::Checksum(_) => cursor.advance(&version.rows, &keys, most_rows, page_bytes, None)?,
+    ) -> Result<Option<Delay>> {
+        let Some(view) = store.rows_at(asker.snapshot) else { return Ok(None) };
+        // A stretch may lead past keys whose changes are still waiting.
+        if asker.snapshot <= store.applied() {
+            cursor.jump(&store.empty_ranges, asker.snapshot);
         }
-        Ok(self.wants_more(cursor, version))
+        let Some(keys) = cursor.next_keys(view.held) else { return Ok(None) };
+        let most = self.next_slice(cursor);
+        match cursor.sink {
+            Sink::Rows(_) | Sink::Reduced(_) => {
+                cursor.advance(&view.rows, &keys, most, Effort::Memory, Some(&store.empty_ranges))
+            }
+            // It is the disk that is to be checked.
+            Sink::Checksum(_) => {
+                let rows = cursor.excerpt(&view, most);
+                cursor.advance(&rows, &rows.keys, most, Effort::Any, None)
+            }
+        }
     }
 
-    fn wants_more<S>(&self, cursor: &Cursor, version: &Version<S>) -> bool {
+    /// `None` if the scan's page is full, or no more of its keys are here.
+    fn view_for_more<'a, E: Engine>(
+        &self,
+        asker: Asker,
+        cursor: &Cursor,
+        store: &'a Store<E>,
+    ) -> Option<View<'a, E::Snapshot>> {
         let has_room = cursor.seen_rows < self.config.page_rows && cursor.seen_bytes < self.config.page_bytes;
-        has_room && cursor.next_keys(&version.held).is_some()
+        store.rows_at(asker.snapshot).filter(|view| has_room && cursor.next_keys(view.held).is_some())
     }
 }

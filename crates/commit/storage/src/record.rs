@@ -1,6 +1,7 @@
 //! A node's bookkeeping, which is stored in the engine after the last key that a row can have.
 
-use crate::engine::{Engine, Error, Result, Snapshot, every_key};
+use crate::engine::{Error, Result, Snapshot, every_key};
+use crate::index::Index;
 use protocol::{Epoch, Key, KeyRange, codec};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -64,7 +65,7 @@ impl Record {
         Ok(rows.get(&self.key(suffix))?.map(|bytes| codec::decode(&bytes)).transpose()?)
     }
 
-    pub fn write(self, suffix: &[u8], value: &impl Serialize, engine: &mut impl Engine) {
-        engine.put(&self.key(suffix), &codec::encode(value));
+    pub fn write(self, suffix: &[u8], value: &impl Serialize, index: &mut Index<impl Snapshot>) {
+        index.put(&self.key(suffix), &codec::encode(value));
     }
 }

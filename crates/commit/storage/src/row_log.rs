@@ -16,6 +16,7 @@ pub use holes::Hole;
 
 use crate::Config;
 use crate::engine::{Engine, Result, Snapshot};
+use crate::index::Index;
 use crate::record::Record;
 use bytes::Bytes;
 use protocol::codec::Malformed;
@@ -66,7 +67,12 @@ impl RowLog {
     }
 
     /// Notes the position of the oldest slot. With none, the whole log goes.
-    pub fn want_after(&mut self, oldest_slot: Option<Epoch>, applied: Epoch, engine: &mut impl Engine) {
+    pub fn want_after(
+        &mut self,
+        oldest_slot: Option<Epoch>,
+        applied: Epoch,
+        index: &mut Index<impl Snapshot>,
+    ) {
         let was_wanted = std::mem::replace(&mut self.wanted_after, oldest_slot).is_some();
         match (was_wanted, oldest_slot) {
             (false, None) => return,
@@ -77,15 +83,15 @@ impl RowLog {
             (true, None) => {
                 tracing::info!(%applied, "deleting the row log, because the last slot is gone");
                 *self = RowLog::default();
-                engine.delete_range(&Record::RowLog.all());
+                index.delete_range(&Record::RowLog.all());
             }
             (true, Some(_)) => {}
         }
-        Record::RowLogCoverage.write(&[], self, engine);
+        Record::RowLogCoverage.write(&[], self, index);
     }
 
     /// From the epoch after `applied` on, it logs `keys` and no others.
-    pub fn follow(&mut self, keys: KeySet, applied: Epoch, engine: &mut impl Engine) {
+    pub fn follow(&mut self, keys: KeySet, applied: Epoch, index: &mut Index<impl Snapshot>) {
         if keys == self.logged {
             return;
         }
@@ -106,7 +112,7 @@ impl RowLog {
         self.spans.append(&mut changed);
         self.spans.retain(|span| !span.keys.is_empty() && span.through != Some(span.after));
         self.logged = keys;
-        Record::RowLogCoverage.write(&[], self, engine);
+        Record::RowLogCoverage.write(&[], self, index);
     }
 
     /// Whether this change belongs in the log.
@@ -122,61 +128,73 @@ impl RowLog {
             && self.logged.around(change.key).is_some()
     }
 
-    /// Hands `write` the entries for one epoch. `found` gives a key's row as the epoch before left it.
-    pub fn entries(
+    /// Logs changes of the next epoch, with the rows that they find, until it has written about `most_bytes`.
+    /// Returns the offset of the first change that is left.
+    pub fn append(
         &self,
         epoch: Epoch,
-        changes: &Changes,
-        found: impl Fn(&[u8]) -> Result<Option<Bytes>>,
-        mut write: impl FnMut(Key, Changes) -> Result<()>,
-    ) -> Result<()> {
+        all: &Changes,
+        most_bytes: usize,
+        index: &mut Index<impl Snapshot>,
+    ) -> Result<usize> {
         assert!(self.start < epoch, "{epoch} is logged after trimming through {}", self.start);
-        let mut changes = changes.iter().filter(|change| self.takes(change)).peekable();
-        let mut entry = ChangesBuilder::default();
-        while let Some(&Change { key, .. }) = changes.peek() {
-            if let Some(row) = found(key)? {
+        let mut changes = all.with_offsets().filter(|(_, change)| self.takes(change)).peekable();
+        let (mut entry, mut written_bytes) = (ChangesBuilder::default(), 0);
+        while let Some(&(offset, Change { key, .. })) = changes.peek() {
+            if written_bytes >= most_bytes {
+                return Ok(offset);
+            }
+            if let Some(row) = index.newest().get(key)? {
                 entry.push(Change { key, attempt: FOUND, operation: Operation::Put(&row) });
             }
-            while let Some(change) = changes.next_if(|change| change.key == key) {
+            while let Some((_, change)) = changes.next_if(|(_, change)| change.key == key) {
                 entry.push(change);
             }
             if entry.offset() >= ENTRY_BYTES || changes.peek().is_none() {
-                write(entry_key(epoch, key), std::mem::take(&mut entry).finish())?;
+                written_bytes += entry.offset();
+                index.put_uncached(&entry_key(epoch, key), std::mem::take(&mut entry).finish().as_bytes());
             }
         }
-        Ok(())
+        Ok(all.as_bytes().len())
     }
 
     /// Deletes what was written ahead of an epoch that a crash kept from being applied.
-    pub fn forget_after(&self, applied: Epoch, engine: &mut impl Engine) {
+    pub fn forget_after(&self, applied: Epoch, index: &mut Index<impl Snapshot>) {
         if self.is_wanted() {
-            engine.delete_range(&KeyRange { start: end_of(applied), ..Record::RowLog.all() });
+            index.delete_range(&KeyRange { start: end_of(applied), ..Record::RowLog.all() });
         }
     }
 
     /// Throws away the entries of the epochs from `first` through `last`, which may be damaged. That leaves holes.
-    pub fn discard(&mut self, first: Epoch, last: Epoch, engine: &mut impl Engine) {
+    pub fn discard(&mut self, first: Epoch, last: Epoch, index: &mut Index<impl Snapshot>) {
         let hole_in = |span: &Span| {
             let after = span.after.max(Epoch(first.0.saturating_sub(1)));
             Hole::new(span.keys.clone(), after, span.through.map_or(last, |through| through.min(last)))
         };
         self.holes.extend(self.spans.iter().map(hole_in).filter(|hole| !hole.is_empty()));
         if first <= last {
-            engine.delete_range(&KeyRange { start: entry_key(first, &[]), end: end_of(last) });
+            index.delete_range(&KeyRange { start: entry_key(first, &[]), end: end_of(last) });
         }
-        Record::RowLogCoverage.write(&[], self, engine);
+        Record::RowLogCoverage.write(&[], self, index);
     }
 
-    fn forget_through(&mut self, epoch: Epoch, engine: &mut impl Engine) {
+    fn forget_through(&mut self, epoch: Epoch, index: &mut Index<impl Snapshot>) {
         self.start = self.start.max(epoch);
         self.spans.retain(|span| span.through.is_none_or(|through| through > self.start));
         self.holes.retain(|hole| hole.through > self.start);
-        engine.delete_range(&KeyRange { start: Record::RowLog.key(&[]), end: end_of(self.start) });
-        Record::RowLogCoverage.write(&[], self, engine);
+        index.delete_range(&KeyRange { start: Record::RowLog.key(&[]), end: end_of(self.start) });
+        Record::RowLogCoverage.write(&[], self, index);
     }
 
     /// Drops what no slot needs, and what is beyond the bounds. It takes effect with the next commit.
-    pub fn trim(&mut self, applied: Epoch, is_disk_full: bool, config: &Config, engine: &mut impl Engine) {
+    pub fn trim(
+        &mut self,
+        applied: Epoch,
+        is_disk_full: bool,
+        config: &Config,
+        engine: &impl Engine,
+        index: &mut Index<impl Snapshot>,
+    ) {
         let Some(wanted_after) = self.wanted_after else { return };
         let unwanted = wanted_after.min(applied);
         let length = applied.since(self.start);
@@ -194,7 +212,7 @@ impl RowLog {
             self.overrun_through = bound;
         }
         if bound.max(unwanted) > self.start {
-            self.forget_through(bound.max(unwanted), engine);
+            self.forget_through(bound.max(unwanted), index);
         }
     }
 

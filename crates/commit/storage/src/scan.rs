@@ -1,12 +1,15 @@
 //! A scan that can stop after any row and go on in a later turn.
 
 use crate::empty_ranges::{EmptyRangeCache, passes};
-use crate::engine::{Result, Snapshot, Walk};
-use bytes::Bytes;
+use crate::engine::{Delay, Effort, Error, Result, Snapshot, Walk};
+use crate::index::Excerpt;
+use crate::store::{PageLimit, View};
+use bytes::{Bytes, BytesMut};
 use protocol::message::probe::Contents;
 use protocol::message::read::{Page, Scan};
 use protocol::reduce::{Fate, Reducer};
-use protocol::{Epoch, Key, KeyRange, KeySet};
+use protocol::{Epoch, Key, KeyRange, KeySet, limits};
+use smallvec::SmallVec;
 use std::ops::ControlFlow;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -14,6 +17,8 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 const FAILURES_PER_ROW: usize = 8;
 /// The same for a reduction's condition, which takes longer to test.
 const REJECTIONS_PER_ROW: usize = 2;
+
+const ROWS_PER_BUFFER: usize = 16;
 
 /// What becomes of the rows.
 pub enum Sink {
@@ -27,6 +32,10 @@ pub struct Cursor {
     /// Its range and its limits are what is left of them.
     scan: Scan,
     pub sink: Sink,
+    /// Room for the next few rows, which then share one allocation.
+    buffer: BytesMut,
+    /// It has wanted more than its first slice.
+    pub is_long: bool,
     pub seen_rows: usize,
     pub seen_bytes: usize,
     /// Unlike `seen_rows`, this counts each row in full.
@@ -50,6 +59,8 @@ impl Cursor {
         Cursor {
             scan: Scan { limit: scan.limit.max(1), ..scan },
             sink,
+            buffer: BytesMut::new(),
+            is_long: false,
             seen_rows: 0,
             seen_bytes: 0,
             examined: 0,
@@ -74,6 +85,12 @@ impl Cursor {
         run.filter(|_| self.scan.limit > 0)?.intersection(rest)
     }
 
+    /// What it needs to go on without the index. The `view` must hold the keys that come next.
+    pub fn excerpt<S: Snapshot>(&self, view: &View<S>, most: PageLimit) -> Excerpt<S> {
+        let keys = self.next_keys(view.held).expect("its next keys are held");
+        view.rows.excerpt(&keys, self.scan.reverse, most.rows.saturating_sub(self.seen_rows), most.bytes)
+    }
+
     /// Whether it is of the kind that [`EmptyRangeCache`] can help.
     fn can_jump(&self) -> bool {
         !self.scan.reverse && !self.scan.filters.is_empty()
@@ -89,26 +106,35 @@ impl Cursor {
         }
     }
 
-    /// Goes through `keys` until it has seen `most_rows` or `most_bytes` since it began.
+    /// Goes through `keys` until it has seen the `most` rows or bytes since it began.
+    /// If it stops sooner because it needs more `effort`, it returns why.
     pub fn advance(
         &mut self,
         rows: &impl Snapshot,
         keys: &KeyRange,
-        most_rows: usize,
-        most_bytes: usize,
+        most: PageLimit,
+        effort: Effort,
         empty_ranges: Option<&EmptyRangeCache>,
-    ) -> Result<()> {
-        let walk = Walk { reverse: self.scan.reverse, bulk: self.is_bulk() || self.seen_rows > 0 };
-        let (mut last, failures_before) = (None, self.failures);
+    ) -> Result<Option<Delay>> {
+        let bulk = self.is_bulk() || self.is_long;
+        let walk = Walk { reverse: self.scan.reverse, bulk, keys_only: false, effort };
+        let (mut last, examined_before, failures_before) =
+            (SmallVec::<[u8; 64]>::new(), self.examined, self.failures);
+        let mut is_full = false;
         self.failures_before_pass = None;
-        rows.scan(keys, walk, |key, row| {
+        let outcome = rows.scan(keys, walk, |key, row| {
             self.see(key, row);
-            if self.scan.limit > 0 && self.seen_rows < most_rows && self.seen_bytes < most_bytes {
-                return ControlFlow::Continue(());
-            }
-            last = Some(Key::from(key));
-            ControlFlow::Break(())
-        })?;
+            last.clear();
+            last.extend_from_slice(key);
+            is_full = self.scan.limit == 0 || self.seen_rows >= most.rows || self.seen_bytes >= most.bytes;
+            if is_full { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        });
+        let delay = match outcome {
+            Err(Error::Slow(delay)) if self.examined == examined_before => return Ok(Some(delay)),
+            Err(Error::Slow(delay)) => Some(delay),
+            outcome => outcome.map(|()| None)?,
+        };
+        let last = (is_full || delay.is_some()).then(|| Key::from(&last[..]));
         if let Some(empty_ranges) = empty_ranges.filter(|_| self.can_jump()) {
             let failures = self.failures_before_pass.unwrap_or(self.failures) - failures_before;
             empty_ranges.sight(keys, &self.scan.filters, failures);
@@ -118,7 +144,7 @@ impl Cursor {
         } else {
             self.scan.range.start = last.map_or_else(|| keys.end.clone(), |last| last.successor());
         }
-        Ok(())
+        Ok(delay)
     }
 
     fn see(&mut self, key: &[u8], row: &[u8]) {
@@ -132,7 +158,15 @@ impl Cursor {
         self.failures_before_pass.get_or_insert(self.failures);
         match &mut self.sink {
             Sink::Rows(rows) => {
-                rows.push((key.into(), Bytes::copy_from_slice(row)));
+                if self.buffer.capacity() < row.len() {
+                    let expected_rows = (self.scan.limit as usize).min(ROWS_PER_BUFFER);
+                    rows.reserve(expected_rows);
+                    self.buffer = BytesMut::with_capacity(
+                        row.len().max(limits::IDLE_BUFFER_BYTES.min(expected_rows * row.len())),
+                    );
+                }
+                self.buffer.extend_from_slice(row);
+                rows.push((key.into(), self.buffer.split().freeze()));
                 self.count_added(key.len() + row.len());
             }
             Sink::Reduced(reducer) => {

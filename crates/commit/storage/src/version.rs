@@ -6,25 +6,18 @@ use crate::record::Record;
 use protocol::message::probe::LogPosition;
 use protocol::{Epoch, HashMap, HashSet, Key, KeyRange, KeySet, limits};
 use std::ops::ControlFlow::{Break, Continue};
-use std::sync::Arc;
 
 /// Rewinding commits after about this much, which bounds its memory.
 const REWOUND_KEYS_PER_COMMIT: usize = limits::KEYS_PER_TURN;
 const REWOUND_BYTES_PER_COMMIT: usize = limits::BYTES_PER_TURN;
 
-/// The store from one epoch until the next version's.
+/// The store as of one epoch, for any thread.
 pub struct Version<S> {
-    pub epoch: Epoch,
     pub rows: S,
-    pub held: Arc<KeySet>,
+    pub held: KeySet,
 }
 
 impl<S: Snapshot> Version<S> {
-    /// The version that `rows` are, by their own bookkeeping.
-    pub fn load(epoch: Epoch, rows: S) -> Result<Version<S>> {
-        Ok(Version { epoch, held: Record::Held.read(&[], &rows)?.unwrap_or_default(), rows })
-    }
-
     /// Makes `fork`, which is a copy of the store at some later time, the same as this version for every key
     /// that this version holds. The work is in proportion to what has changed since `epoch`.
     ///
@@ -93,7 +86,7 @@ impl<S: Snapshot> Version<S> {
         let mut next = Some(keys.start.clone());
         while let Some(start) = next.take() {
             let (rest, mut bytes) = (KeyRange { start, end: keys.end.clone() }, 0);
-            self.rows.scan(&rest, Walk { reverse: false, bulk: true }, |key, row| {
+            self.rows.scan(&rest, Walk::BULK, |key, row| {
                 if bytes >= REWOUND_BYTES_PER_COMMIT {
                     next = Some(key.into());
                     return Break(());

@@ -123,6 +123,7 @@ fn serve(me: NodeId, directory: &Directory) -> Result<Fatal> {
                 .map_or(share.storage_memory_bytes, |megabytes| (megabytes as usize) << 20);
             let config = storage::Config {
                 cache_bytes: memory_bytes / 2,
+                write_buffer_bytes: storage::rocks::write_buffer_bytes(memory_bytes / 2),
                 copy_bytes_per_second: u64::from(tuning.copy_rate) << 20,
                 row_log_bytes: u64::from(tuning.slot_disk) << 20,
                 snapshot_lifetime: Duration::from_secs(60 * u64::from(tuning.snapshot_lifetime)),

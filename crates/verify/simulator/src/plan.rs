@@ -385,8 +385,8 @@ impl Shrinker {
             flush_interval,
             idle_flush_interval,
             cache_block_bytes,
-            // With none, a range that comes back meets what is left of its last stay.
-            swept_blocks_per_turn: self.dice.between(0..=1) as usize,
+            // So that a range that comes back meets what is left of its last stay.
+            swept_blocks_per_turn: self.dice.between(1..=2) as usize,
             most_rows_deleted_singly: self.dice.between(0..=4) as usize,
             // A node is not removed while it holds a snapshot.
             hold_lease: self.dice.millis(500..=3_000),
@@ -414,6 +414,7 @@ impl Shrinker {
             copy_file_bytes: count 1..=1_024,
         };
         storage::Config {
+            write_buffer_bytes: 4 * shrunk.copy_buffer_bytes,
             most_queued_disk_reads: shrunk.most_waiting_reads,
             large_epoch_bytes: shrunk.apply_bytes_per_turn,
             most_foreseen_keys: shrunk.short_scan_rows,

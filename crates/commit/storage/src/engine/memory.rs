@@ -1,8 +1,10 @@
 //! The engine in memory, with a disk's faults at the simulator's command.
 
-use super::{Complaint, Damage, Engine, Error, Result, Snapshot, SortedFile, Space, Walk};
+use super::{
+    BatchWriter, Complaint, Damage, Delay, Effort, Engine, Error, Result, Scratch, Snapshot, SortedFile,
+    Space, Walk,
+};
 use bytes::Bytes;
-use protocol::message::read::Lookup;
 use protocol::{Epoch, Key, KeyRange};
 use rand::Rng;
 use rand::seq::IteratorRandom;
@@ -161,6 +163,7 @@ pub struct Memory {
 impl Engine for Memory {
     type Snapshot = MemorySnapshot;
     type File = Vec<(Key, Bytes)>;
+    type Writer = Memory;
 
     fn put(&mut self, key: &[u8], value: &[u8]) {
         self.staged.push((key.into(), Some(Bytes::copy_from_slice(value))));
@@ -194,8 +197,12 @@ impl Engine for Memory {
         Ok(MemorySnapshot { disk: self.disk.clone(), commit })
     }
 
-    fn discard_staged(&mut self) {
-        self.staged.clear();
+    fn batch_writer(&mut self) -> Memory {
+        self.disk.open()
+    }
+
+    fn new_scratch(&mut self) -> Result<Arc<dyn Scratch>> {
+        Ok(Arc::new(MemoryScratch::default()))
     }
 
     fn new_file(&mut self) -> Self::File {
@@ -216,11 +223,6 @@ impl Engine for Memory {
             platter.write(key, Some(row), commit);
         }
         Ok(())
-    }
-
-    /// Some snapshots are taken to be on the disk, so that both ways of reading are used.
-    fn is_on_disk(&self, rows: &MemorySnapshot, _lookup: &Lookup) -> bool {
-        rows.commit.is_multiple_of(5)
     }
 
     fn start_flush(&mut self) -> Result<()> {
@@ -351,6 +353,43 @@ impl Engine for Memory {
     }
 }
 
+impl BatchWriter for Memory {
+    fn write<'a>(
+        mut self,
+        wiped: &[KeyRange],
+        rows: impl Iterator<Item = (&'a [u8], Option<&'a [u8]>)> + Clone,
+    ) -> Result<()> {
+        assert!(rows.clone().is_sorted_by(|left, right| left.0 < right.0), "a batch's keys do not rise");
+        wiped.iter().for_each(|keys| self.delete_range(keys));
+        self.staged.extend(rows.map(|(key, row)| (key.into(), row.map(Bytes::copy_from_slice))));
+        self.commit().map(drop)
+    }
+}
+
+#[derive(Default)]
+struct MemoryScratch(Mutex<Vec<u8>>);
+
+impl MemoryScratch {
+    fn lock(&self) -> MutexGuard<'_, Vec<u8>> {
+        self.0.lock().expect("no thread panics while it holds the file")
+    }
+}
+
+impl Scratch for MemoryScratch {
+    fn append(&self, bytes: &[u8]) -> Result<()> {
+        self.lock().extend_from_slice(bytes);
+        Ok(())
+    }
+
+    fn size_bytes(&self) -> u64 {
+        self.lock().len() as u64
+    }
+
+    fn read(&self, offset: u64, length: usize, _effort: Effort) -> Result<Bytes> {
+        Ok(Bytes::copy_from_slice(&self.lock()[offset as usize..][..length]))
+    }
+}
+
 impl SortedFile for Vec<(Key, Bytes)> {
     fn append(&mut self, rows: &[(Key, Bytes)]) -> Result<()> {
         self.extend_from_slice(rows);
@@ -368,8 +407,22 @@ pub struct MemorySnapshot {
     commit: u64,
 }
 
+impl MemorySnapshot {
+    /// Some reads are taken to be slow, so that every way of reading is used: of some snapshots all of
+    /// them, and of others the scans that get beyond a few keys.
+    fn check_effort(&self, effort: Effort, keys_passed: u64) -> Result<()> {
+        match (self.commit % 5, effort) {
+            (0, Effort::Memory) => Err(Error::Slow(Delay::Disk)),
+            (1, Effort::Memory) if keys_passed == 3 => Err(Error::Slow(Delay::Disk)),
+            (2, Effort::Memory | Effort::Disk) if keys_passed == 16 => Err(Error::Slow(Delay::DeletedRows)),
+            _ => Ok(()),
+        }
+    }
+}
+
 impl Snapshot for MemorySnapshot {
-    fn get(&self, key: &[u8]) -> Result<Option<Bytes>> {
+    fn get_with(&self, key: &[u8], effort: Effort) -> Result<Option<Bytes>> {
+        self.check_effort(effort, 0)?;
         let platter = self.disk.lock();
         platter.keys.get(key).map_or(Ok(None), |values| platter.value(key, values, self.commit))
     }
@@ -382,7 +435,11 @@ impl Snapshot for MemorySnapshot {
     ) -> Result<()> {
         let platter = self.disk.lock();
         let mut rows = platter.keys.range::<Key, _>(&keys.start..&keys.end);
-        while let Some((key, values)) = if walk.reverse { rows.next_back() } else { rows.next() } {
+        for keys_passed in 0.. {
+            self.check_effort(walk.effort, keys_passed)?;
+            let Some((key, values)) = (if walk.reverse { rows.next_back() } else { rows.next() }) else {
+                break;
+            };
             if platter.value(key, values, self.commit)?.is_some_and(|value| visit(key, &value).is_break()) {
                 break;
             }

@@ -1,21 +1,25 @@
 //! The engine on RocksDB.
 //!
-//! The journals are the write-ahead log, so RocksDB's own is off. A flush takes whole write batches in
-//! order, and from all column families at once, which is the engine's invariant.
+//! The journals are the write-ahead log, so RocksDB's own is off. A batch is added as one file, or else
+//! flushed from all column families at once, which is the engine's invariant.
 
+mod batch;
 mod damage;
 mod file;
 mod long;
 mod manifest;
 mod pool;
 mod saved;
+mod scratch;
 
-use super::{Complaint, Damage, Engine, Error, FailedRead, Result, Snapshot, Space, Walk};
+use super::{
+    Complaint, Damage, Delay, Effort, Engine, Error, FailedRead, Result, Scratch, Snapshot, Space, Walk,
+};
+use batch::RocksWriter;
 use bytes::Bytes;
-use file::RocksFile;
+use file::{RocksFile, Table};
 use long::{Family, STAND_IN, Staged};
 use pool::Pool;
-use protocol::message::read::Lookup;
 use protocol::{Epoch, Key, KeyRange};
 use rocksdb::{
     BlockBasedIndexType, BlockBasedOptions, Cache, ChecksumType, DBCompressionType,
@@ -23,7 +27,8 @@ use rocksdb::{
     LogLevel, Options, ReadOptions, ReadTier, WriteBatch, WriteOptions, properties,
 };
 use saved::Saved;
-use std::ops::ControlFlow::{self, Break, Continue};
+use scratch::ScratchFile;
+use std::ops::ControlFlow::{self, Break};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::mpsc::channel;
@@ -52,8 +57,8 @@ const COLD_COMPRESSION: [(&str, &str); 2] = [
         "{enabled=true;level=1;max_dict_bytes=16384;zstd_max_train_bytes=1048576;max_dict_buffer_bytes=4194304}",
     ),
 ];
-/// A scan is taken to be in memory if this many of its first rows are.
-const PROBED_ROWS: usize = 16;
+/// How many deleted rows and old versions a scan of limited effort may pass over to get to its next row.
+const MOST_SKIPPED_KEYS: u64 = 128;
 /// Scans have to step over deleted rows, so a file is compacted out of turn if nearly all of this many
 /// neighbouring keys in it are deleted.
 const DELETED_RUN_KEYS: usize = 16_384;
@@ -67,7 +72,7 @@ pub struct Rocks {
     options: Options,
     unlogged: WriteOptions,
     staged: Staged,
-    committing: Option<JoinHandle<Result<()>>>,
+    writing: Option<JoinHandle<()>>,
     is_congested: bool,
     memory_bytes: u64,
     /// Started once the store has outgrown its memory.
@@ -107,6 +112,7 @@ impl Rocks {
             }
             opened => opened?,
         }
+        rocks.adapt_to_size()?;
         Ok(rocks)
     }
 
@@ -123,7 +129,7 @@ impl Rocks {
             directory,
             options,
             unlogged: unlogged(),
-            committing: None,
+            writing: None,
             staged: Staged::default(),
             is_congested: false,
             memory_bytes: memory_bytes as u64,
@@ -138,6 +144,11 @@ impl Rocks {
 
     fn incoming_directory(&self) -> PathBuf {
         self.directory.with_extension("incoming")
+    }
+
+    fn next_incoming_path(&mut self) -> PathBuf {
+        self.files_begun += 1;
+        self.incoming_directory().join(format!("{}.sst", self.files_begun))
     }
 
     fn erased_directory(&self) -> PathBuf {
@@ -168,31 +179,25 @@ impl Rocks {
     }
 
     fn families(&self) -> impl Iterator<Item = Family<'_>> {
-        [DEFAULT_COLUMN_FAMILY_NAME, long::FAMILY]
-            .into_iter()
-            .filter_map(|name| self.database().cf_handle(name))
+        families(self.database())
     }
 
-    /// To flush one family alone would let a crash keep half of a commit.
     fn flush(&self, must_wait: bool) -> Result<()> {
-        let (families, mut options) = (Vec::from_iter(self.families()), FlushOptions::new());
-        options.set_wait(must_wait);
-        Ok(self.database().flush_cfs_opt(&Vec::from_iter(&families), &options)?)
+        flush(self.database(), must_wait)
     }
 
     fn close(&mut self) {
-        self.discard_staged();
-        // A failure there has left nothing behind.
-        _ = self.await_commit();
+        self.staged = Staged::default();
+        self.await_writer();
         self.saved.wait();
         if let Some(database) = self.database.take() {
             drop(Arc::into_inner(database).expect("every snapshot has been dropped"));
         }
     }
 
-    fn await_commit(&mut self) -> Result<()> {
-        let panicked = |_| Err(Error::Failed("a commit panicked".into()));
-        self.committing.take().map_or(Ok(()), |thread| thread.join().unwrap_or_else(panicked))
+    /// Its job tells how it went.
+    fn await_writer(&mut self) {
+        _ = self.writing.take().map(JoinHandle::join);
     }
 
     fn database(&self) -> &Arc<DB> {
@@ -248,10 +253,21 @@ impl Rocks {
 }
 
 impl Drop for Rocks {
-    /// The thread that commits keeps the store open.
+    /// The thread that writes a batch keeps the store open.
     fn drop(&mut self) {
-        _ = self.await_commit();
+        self.await_writer();
     }
+}
+
+fn families(database: &DB) -> impl Iterator<Item = Family<'_>> {
+    [DEFAULT_COLUMN_FAMILY_NAME, long::FAMILY].into_iter().filter_map(|name| database.cf_handle(name))
+}
+
+/// To flush one family alone would let a crash keep half of a commit.
+fn flush(database: &DB, must_wait: bool) -> Result<()> {
+    let (families, mut options) = (Vec::from_iter(families(database)), FlushOptions::new());
+    options.set_wait(must_wait);
+    Ok(database.flush_cfs_opt(&Vec::from_iter(&families), &options)?)
 }
 
 fn unlogged() -> WriteOptions {
@@ -268,8 +284,13 @@ fn table_options() -> BlockBasedOptions {
     table
 }
 
+/// The size of batch that an engine with this much memory is tuned for. It leaves room for two of them.
+pub fn write_buffer_bytes(memory_bytes: usize) -> usize {
+    (memory_bytes / 8).clamp(2 * MIB, 128 * MIB)
+}
+
 fn options(memory_bytes: usize) -> Options {
-    let write_buffer = (memory_bytes / 8).clamp(2 * MIB, 128 * MIB);
+    let write_buffer = write_buffer_bytes(memory_bytes);
     let mut table = table_options();
     table.set_block_cache(&Cache::new_lru_cache(memory_bytes.saturating_sub(2 * write_buffer).max(MIB)));
     table.set_bloom_filter(10.0, false);
@@ -314,6 +335,7 @@ fn options(memory_bytes: usize) -> Options {
 impl Engine for Rocks {
     type Snapshot = RocksSnapshot;
     type File = RocksFile;
+    type Writer = RocksWriter;
 
     fn put(&mut self, key: &[u8], value: &[u8]) {
         let (staged, database, options) = self.staging();
@@ -331,31 +353,32 @@ impl Engine for Rocks {
     }
 
     fn commit(&mut self) -> Result<RocksSnapshot> {
-        self.await_commit()?;
         std::mem::take(&mut self.staged).write(self.database(), &self.unlogged)?;
-        Ok(RocksSnapshot::new(self.database().clone(), |database| database.snapshot()))
+        let owned = Owned::new(self.database().clone(), |database| database.snapshot());
+        Ok(RocksSnapshot { owned, may_be_on_disk: self.disk_readers.is_some() })
     }
 
-    fn start_commit(&mut self) {
-        assert!(self.committing.is_none(), "two commits would be under way");
-        let (staged, database) = (std::mem::take(&mut self.staged), self.database().clone());
-        self.committing = Some(std::thread::spawn(move || staged.write(&database, &unlogged())));
+    fn batch_writer(&mut self) -> RocksWriter {
+        // A file's writer takes the last level's compression, but this one will soon be compacted.
+        let mut quickly = self.options.clone();
+        quickly.set_bottommost_compression_type(DBCompressionType::Lz4);
+        quickly.set_bottommost_compression_options(0, 0, 0, 0, false);
+        let table = (!self.has_damaged_file).then(|| Table::new(self.next_incoming_path(), quickly));
+        RocksWriter { database: self.database().clone(), options: self.options.clone(), table }
     }
 
-    fn is_committing(&self) -> bool {
-        self.committing.as_ref().is_some_and(|thread| !thread.is_finished())
+    fn run_writer(&mut self, job: impl FnOnce() + Send + 'static) -> Result<()> {
+        self.await_writer();
+        self.writing = Some(std::thread::Builder::new().name("flusher".into()).spawn(job)?);
+        Ok(())
     }
 
-    fn discard_staged(&mut self) {
-        self.staged = Staged::default();
+    fn new_scratch(&mut self) -> Result<Arc<dyn Scratch>> {
+        Ok(Arc::new(ScratchFile::create_in(self.parent_directory())?))
     }
 
     fn new_file(&mut self) -> RocksFile {
-        self.files_begun += 1;
-        RocksFile::new(
-            self.incoming_directory().join(format!("{}.sst", self.files_begun)),
-            self.options.clone(),
-        )
+        RocksFile::new(self.next_incoming_path(), self.options.clone())
     }
 
     fn ingest(&mut self, file: RocksFile) -> Result<()> {
@@ -379,7 +402,7 @@ impl Engine for Rocks {
     }
 
     fn flush_and_wait(&mut self) -> Result<()> {
-        self.await_commit()?;
+        self.await_writer();
         self.flush(true)
     }
 
@@ -414,33 +437,11 @@ impl Engine for Rocks {
         _ = all_finished.recv();
     }
 
-    fn may_be_on_disk(&self) -> bool {
-        self.disk_readers.is_some()
-    }
-
-    /// It cannot see the page cache, so it errs on the side of the disk.
-    fn is_on_disk(&self, rows: &RocksSnapshot, lookup: &Lookup) -> bool {
-        let (rows, mut options) = (rows.borrow_dependent(), ReadOptions::default());
-        options.set_read_tier(ReadTier::BlockCache);
-        match lookup {
-            Lookup::Key(key) => {
-                !rows.get_pinned_opt(&key[..], options).is_ok_and(|it| it.as_deref() != Some(STAND_IN))
-            }
-            Lookup::Size(_) | Lookup::Departures(_) => false,
-            Lookup::Scan(scan) => {
-                let mut left = 1..PROBED_ROWS.min(scan.limit as usize);
-                let mut has_long = false;
-                let visit = |_: &[u8], value: &[u8]| {
-                    has_long |= value == STAND_IN;
-                    left.next().map_or(Break(()), |_| Continue(()))
-                };
-                walk_through(rows, options, &scan.range, scan.reverse, visit).is_err() || has_long
-            }
-        }
-    }
-
     fn read_from_disk(&self, job: impl FnOnce() + Send + 'static) {
-        self.disk_readers.as_ref().expect("without them nothing is said to be on the disk").run(job);
+        match &self.disk_readers {
+            Some(readers) => readers.run(job),
+            None => self.run_in_background(job),
+        }
     }
 
     fn run_in_background(&self, job: impl FnOnce() + Send + 'static) {
@@ -531,16 +532,41 @@ impl Engine for Rocks {
 type Borrowed<'a> = rocksdb::SnapshotWithThreadMode<'a, DB>;
 
 self_cell::self_cell! {
-    pub struct RocksSnapshot {
+    struct Owned {
         owner: Arc<DB>,
         #[covariant]
         dependent: Borrowed,
     }
 }
 
+pub struct RocksSnapshot {
+    owned: Owned,
+    /// While a store is small, all of it is in some cache.
+    may_be_on_disk: bool,
+}
+
 impl RocksSnapshot {
-    fn long_value(&self, key: &[u8]) -> Result<rocksdb::DBPinnableSlice<'_>> {
-        long::read(self.borrow_owner(), self.borrow_dependent(), key)
+    fn must_avoid_disk(&self, effort: Effort) -> bool {
+        effort == Effort::Memory && self.may_be_on_disk
+    }
+
+    /// RocksDB cannot see the page cache, so it errs on the side of the disk.
+    fn read_options(&self, effort: Effort) -> ReadOptions {
+        let mut options = ReadOptions::default();
+        if self.must_avoid_disk(effort) {
+            options.set_read_tier(ReadTier::BlockCache);
+        }
+        if effort != Effort::Any {
+            options.set_max_skippable_internal_keys(MOST_SKIPPED_KEYS);
+        }
+        options
+    }
+
+    fn long_value(&self, key: &[u8], effort: Effort) -> Result<rocksdb::DBPinnableSlice<'_>> {
+        if self.must_avoid_disk(effort) {
+            return Err(Error::Slow(Delay::Disk));
+        }
+        long::read(self.owned.borrow_owner(), self.owned.borrow_dependent(), key)
             .map_err(|error| error.during(FailedRead::Key(key.into())))
     }
 
@@ -551,18 +577,18 @@ impl RocksSnapshot {
         walk: Walk,
         visit: impl FnMut(&[u8], &[u8]) -> ControlFlow<()>,
     ) -> Result<()> {
-        let mut options = ReadOptions::default();
+        let mut options = self.read_options(walk.effort);
         options.fill_cache(!walk.bulk);
-        walk_through(self.borrow_dependent(), options, keys, walk.reverse, visit)
+        walk_through(self.owned.borrow_dependent(), options, keys, walk.reverse, visit)
             .map_err(|error| error.during(FailedRead::Scan { keys: keys.clone(), reverse: walk.reverse }))
     }
 }
 
 impl Snapshot for RocksSnapshot {
-    fn get(&self, key: &[u8]) -> Result<Option<Bytes>> {
-        let value = self.borrow_dependent().get_pinned(key);
+    fn get_with(&self, key: &[u8], effort: Effort) -> Result<Option<Bytes>> {
+        let value = self.owned.borrow_dependent().get_pinned_opt(key, self.read_options(effort));
         let value = match value.map_err(|error| Error::from(error).during(FailedRead::Key(key.into())))? {
-            Some(value) if *value == *STAND_IN => Some(self.long_value(key)?),
+            Some(value) if *value == *STAND_IN => Some(self.long_value(key, effort)?),
             short => short,
         };
         Ok(value.map(|value| Bytes::copy_from_slice(&value)))
@@ -576,10 +602,12 @@ impl Snapshot for RocksSnapshot {
     ) -> Result<()> {
         let mut outcome = Ok(());
         self.walk(keys, walk, |key, value| match value {
-            STAND_IN => self.long_value(key).map(|long| visit(key, &long)).unwrap_or_else(|error| {
-                outcome = Err(error);
-                Break(())
-            }),
+            STAND_IN if !walk.keys_only => {
+                self.long_value(key, walk.effort).map(|long| visit(key, &long)).unwrap_or_else(|error| {
+                    outcome = Err(error);
+                    Break(())
+                })
+            }
             short => visit(key, short),
         })?;
         outcome
@@ -630,6 +658,10 @@ impl From<rocksdb::Error> for Error {
         match error.kind() {
             // A record of the manifest is decoded only once it has passed its checksum.
             ErrorKind::Corruption if error.as_ref().contains("VersionEdit: unknown tag") => Error::TooNew,
+            ErrorKind::Incomplete if error.as_ref().contains("keys skipped") => {
+                Error::Slow(Delay::DeletedRows)
+            }
+            ErrorKind::Incomplete => Error::Slow(Delay::Disk),
             ErrorKind::Corruption => Error::corrupt(error.into_string()),
             _ => Error::Failed(error.into_string()),
         }

@@ -4,7 +4,8 @@
 
 use super::holes::{Hole, cut_out};
 use super::{ENTRY_BYTES, RowLog, end_of, entry_key};
-use crate::engine::{Engine, Result, Snapshot};
+use crate::engine::{Result, Snapshot};
+use crate::index::Index;
 use crate::record::Record;
 use bytes::Bytes;
 use protocol::codec::Malformed;
@@ -38,33 +39,27 @@ impl RowLog {
     }
 
     /// Takes in a page that begins in epoch `first`. Unless it begins with that epoch, the earlier pages must have
-    /// been taken in. `rows` must have every entry that has been written.
-    pub fn fill(
-        &mut self,
-        first: Epoch,
-        page: &LogPage,
-        rows: &impl Snapshot,
-        engine: &mut impl Engine,
-    ) -> Result<()> {
+    /// been taken in.
+    pub fn fill(&mut self, first: Epoch, page: &LogPage, index: &mut Index<impl Snapshot>) -> Result<()> {
         for parts in page.changes.chunk_by(|left, right| left.0 == right.0) {
             let changes: Vec<_> = parts.iter().flat_map(|(_, changes)| changes.iter()).collect();
             if parts[0].0 > self.start {
-                merge(parts[0].0, &changes, rows, engine)?;
+                merge(parts[0].0, &changes, index)?;
             }
         }
         let whole = Hole::new(page.keys.clone(), Epoch(first.0 - 1), Epoch(page.rest.epoch.0 - 1));
         cut_out(&mut self.holes, &whole);
-        Record::RowLogCoverage.write(&[], self, engine);
+        Record::RowLogCoverage.write(&[], self, index);
         Ok(())
     }
 }
 
 /// Puts each of an epoch's changes into the entry where a reader looks for it, or into a new one after the last.
-fn merge(epoch: Epoch, mut changes: &[Change], rows: &impl Snapshot, engine: &mut impl Engine) -> Result<()> {
+fn merge(epoch: Epoch, mut changes: &[Change], index: &mut Index<impl Snapshot>) -> Result<()> {
     while let Some(first) = changes.first() {
         let mut entry = Changes::default();
         let rest_of_epoch = KeyRange { start: entry_key(epoch, first.key), end: end_of(epoch) };
-        rows.scan_and_decode(&rest_of_epoch, |_, stored| {
+        index.newest().scan_and_decode(&rest_of_epoch, |_, stored| {
             entry = Changes::try_from(Bytes::copy_from_slice(stored))?;
             Ok::<_, Malformed>(Break(()))
         })?;
@@ -81,7 +76,10 @@ fn merge(epoch: Epoch, mut changes: &[Change], rows: &impl Snapshot, engine: &mu
         while let Some(change) = merged.next() {
             piece.push(change);
             if merged.peek().is_none_or(|next| next.key != change.key && piece.offset() >= ENTRY_BYTES) {
-                engine.put(&entry_key(epoch, change.key), std::mem::take(&mut piece).finish().as_bytes());
+                index.put_uncached(
+                    &entry_key(epoch, change.key),
+                    std::mem::take(&mut piece).finish().as_bytes(),
+                );
             }
         }
         changes = later;

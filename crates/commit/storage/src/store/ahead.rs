@@ -1,29 +1,27 @@
 //! Answers for the epochs that wait behind a large one, where the large one makes no difference.
 //!
-//! Invariant: for each key that is `known`, the rows here and then the store's own give its row at every epoch from the
-//! applied one up to `through`. Nothing here is stored: the same epochs are applied in the usual way when their time comes.
+//! Their changes are written to the index at once, each with its own stamp, unless they are many or their key has an earlier
+//! change that is still waiting. The logs and the bookkeeping follow when the epoch's turn comes.
+//!
+//! Invariant: for each key that is `known`, the index has every change up to `through`. For the others it has none but those of
+//! the epoch whose turn it is.
 
-use super::Store;
-use crate::cache::Cached;
-use crate::engine::{Engine, Result, Snapshot, Walk};
-use crate::fold::{Outcome, by_key, emptied, fold};
+use super::{PendingEpoch, Store};
+use crate::engine::{Engine, Result};
+use crate::fold::{by_key, emptied};
 use crate::version::table_prefix;
-use bytes::Bytes;
-use protocol::{Changes, Epoch, Key, KeyRange, KeySet, Topology, limits};
-use std::collections::BTreeMap;
-use std::ops::ControlFlow::{self, Continue};
+use protocol::{Changes, Epoch, HashSet, Key, KeyRange, KeySet, Topology, limits};
+use std::ops::Range;
 
-/// What one version takes besides its key and its row, and one batch besides its changes.
+/// What a batch takes besides its changes.
 const OVERHEAD_BYTES: usize = 128;
 
 pub struct Ahead {
     pub through: Epoch,
     /// The keys that were held when it began, but for those whose changes were too many to follow.
     pub known: KeySet,
-    /// What the epochs have made of each key that they changed, oldest first.
-    rows: BTreeMap<Key, Vec<(Epoch, Option<Bytes>)>>,
-    /// Of those rows. Beyond the most, any further key that changes is no longer known.
-    row_bytes: usize,
+    /// Of the changes that have been written ahead. Beyond the most, any further key that changes is no longer known.
+    written_bytes: usize,
     /// Of all the batches that it has been shown since the large epoch. Beyond the most, it closes.
     stream_bytes: usize,
     /// Whether it may be shown more, which ends too once `known` is in very many pieces. Then the stream waits, as it does behind any epoch.
@@ -31,21 +29,17 @@ pub struct Ahead {
 }
 
 impl<E: Engine> Store<E> {
-    pub fn look_ahead(&self) -> Ahead {
-        let known = KeySet::clone(&self.held);
-        Ahead {
-            through: self.applied,
-            known,
-            rows: BTreeMap::new(),
-            row_bytes: 0,
-            stream_bytes: 0,
-            is_open: true,
-        }
+    /// Begins with the large epoch itself, whose turn has come.
+    pub fn look_ahead(&mut self, large: &mut PendingEpoch) -> Result<()> {
+        let (through, known) = (self.applied, KeySet::clone(&self.held));
+        self.ahead = Some(Ahead { through, known, written_bytes: 0, stream_bytes: 0, is_open: true });
+        self.foresee(large)?;
+        self.ahead_mut().stream_bytes = 0;
+        Ok(())
     }
 
-    /// The rows at `snapshot`, for the keys that `ahead` knows.
-    pub fn rows_ahead<'a>(&'a self, ahead: &'a Ahead, snapshot: Epoch) -> RowsAhead<'a, E::Snapshot> {
-        RowsAhead { ahead, snapshot, applied: self.cache.over(self.newest(), self.applied) }
+    fn ahead_mut(&mut self) -> &mut Ahead {
+        self.ahead.as_mut().expect("the store is looking ahead")
     }
 
     /// Whether it could go on following the same stream.
@@ -59,109 +53,67 @@ impl<E: Engine> Store<E> {
             && own.map(|(keys, _)| keys.clone()).collect::<KeySet>() == self.assigned()
     }
 
-    pub fn foresee_batch(
-        &self,
-        ahead: &mut Ahead,
-        epochs: &[(Epoch, Changes)],
-        through: Epoch,
-    ) -> Result<()> {
-        epochs.iter().try_for_each(|(epoch, changes)| self.foresee(ahead, *epoch, changes))?;
-        ahead.through = through;
-        ahead.stream_bytes +=
-            OVERHEAD_BYTES + epochs.iter().map(|it| it.1.cost_bytes() as usize).sum::<usize>();
-        ahead.is_open =
-            ahead.stream_bytes < self.most_foreseen_bytes && ahead.known.ranges().len() < limits::HINTS;
-        Ok(())
+    /// Notes that it has been shown every epoch up to `through`.
+    pub fn foresee_through(&mut self, through: Epoch) {
+        let (most_bytes, ahead) = (self.config.most_foreseen_bytes, self.ahead_mut());
+        (ahead.through, ahead.stream_bytes) = (through, ahead.stream_bytes + OVERHEAD_BYTES);
+        ahead.is_open = ahead.stream_bytes < most_bytes && ahead.known.ranges().len() < limits::HINTS;
     }
 
-    /// Shows `ahead` the next epoch. It follows a table's changes in a bucket only if they are to few keys.
-    pub fn foresee(&self, ahead: &mut Ahead, epoch: Epoch, changes: &Changes) -> Result<()> {
+    /// Writes what it can of the next epoch. It follows a table's changes in a bucket only if they are few and short.
+    pub fn foresee(&mut self, pending: &mut PendingEpoch) -> Result<()> {
+        let (epoch, changes) = (pending.epoch, &pending.changes);
+        let mut ahead = self.ahead.take().expect("the store is looking ahead");
         assert!(ahead.through < epoch, "{epoch} is foreseen after {}", ahead.through);
-        let (mut keys, mut unknown) = (by_key(changes).peekable(), Vec::new());
-        while let Some(first) = keys.next() {
-            let (prefix, mut last) = (table_prefix(first.0), first.0);
-            let mut run = vec![first];
-            while let Some(next) = keys.next_if(|(key, _)| table_prefix(key) == prefix) {
-                last = next.0;
-                unknown.extend(emptied(next.0, &next.1));
-                run.extend((run.len() <= self.most_foreseen_keys).then_some(next));
+        let (mut unknown, mut left) = (Vec::new(), Vec::<Range<usize>>::new());
+        let mut emptied_tables = HashSet::<Key>::default();
+        let mut leave = |part: Range<usize>| match left.last_mut() {
+            Some(last) if last.end == part.start => last.end = part.end,
+            _ => left.push(part),
+        };
+        for (offsets, first, last) in runs(changes, table_prefix) {
+            let run = changes.between(offsets.clone());
+            let empties_tables = [first, last].into_iter().any(|key| KeyRange::emptied_by(key).is_some());
+            if empties_tables {
+                let tables = by_key(&run).filter_map(|(key, operations)| emptied(key, &operations));
+                unknown.extend(tables.inspect(|table| _ = emptied_tables.insert(table.start.clone())));
             }
-            unknown.extend(emptied(run[0].0, &run[0].1));
-            if run.len() > self.most_foreseen_keys {
-                unknown.push(KeyRange { start: run[0].0.into(), end: Key::from(last).successor() });
+            if empties_tables
+                || emptied_tables.contains(table_prefix(first))
+                || offsets.len() > limits::CHUNK_BYTES
+                || ahead.written_bytes > self.config.most_foreseen_bytes
+                || runs(&run, |key| key).nth(self.config.most_foreseen_keys).is_some()
+            {
+                unknown.push(KeyRange { start: first.into(), end: Key::from(last).successor() });
+                leave(offsets);
                 continue;
             }
-            for (key, operations) in run.into_iter().filter(|(key, _)| ahead.known.around(key).is_some()) {
-                if ahead.row_bytes > self.most_foreseen_bytes {
-                    unknown.push(KeyRange::with_prefix(prefix.into()));
-                    break;
+            for (part, key, _) in runs(&run, |key| key) {
+                if ahead.known.around(key).is_some() {
+                    ahead.written_bytes += part.len();
+                    self.write_rows(epoch, &run.between(part))?;
+                } else {
+                    leave(offsets.start + part.start..offsets.start + part.end);
                 }
-                let row = match fold(key, operations, || self.rows_ahead(ahead, epoch).get(key))? {
-                    Outcome::Unchanged => continue,
-                    Outcome::Deleted => None,
-                    Outcome::Row(row) => Some(Bytes::from(row.into_owned())),
-                };
-                ahead.row_bytes += OVERHEAD_BYTES + key.len() + row.as_ref().map_or(0, Bytes::len);
-                ahead.rows.entry(key.into()).or_default().push((epoch, row));
             }
         }
         if !unknown.is_empty() {
             ahead.known = ahead.known.without(&unknown.into_iter().collect());
         }
-        ahead.through = epoch;
+        ahead.stream_bytes += changes.cost_bytes() as usize;
+        pending.to_write = left.into_iter().rev().map(|part| changes.between(part)).collect();
+        self.ahead = Some(Ahead { through: epoch, ..ahead });
         Ok(())
     }
 }
 
-pub struct RowsAhead<'a, S> {
-    ahead: &'a Ahead,
-    snapshot: Epoch,
-    applied: Cached<'a, S>,
-}
-
-/// `None` if none of these versions is as old as `snapshot`.
-fn version_at(versions: &[(Epoch, Option<Bytes>)], snapshot: Epoch) -> Option<&Option<Bytes>> {
-    versions.iter().rfind(|(epoch, _)| *epoch <= snapshot).map(|(_, row)| row)
-}
-
-impl<S: Snapshot> Snapshot for RowsAhead<'_, S> {
-    fn get(&self, key: &[u8]) -> Result<Option<Bytes>> {
-        match self.ahead.rows.get(key).and_then(|versions| version_at(versions, self.snapshot)) {
-            Some(row) => Ok(row.clone()),
-            None => self.applied.get(key),
-        }
-    }
-
-    fn scan(
-        &self,
-        keys: &KeyRange,
-        walk: Walk,
-        mut visit: impl FnMut(&[u8], &[u8]) -> ControlFlow<()>,
-    ) -> Result<()> {
-        let mut versions = self.ahead.rows.range::<Key, _>(&keys.start..&keys.end);
-        let mut changed =
-            std::iter::from_fn(|| if walk.reverse { versions.next_back() } else { versions.next() })
-                .filter_map(|(key, versions)| {
-                    Some((&key[..], version_at(versions, self.snapshot)?.as_deref()))
-                })
-                .peekable();
-        let mut show = |key: &[u8], row: Option<&[u8]>| row.map_or(Continue(()), |row| visit(key, row));
-        let mut merge = |key: &[u8], row: &[u8]| {
-            let comes_first =
-                |(other, _): &(&[u8], _)| if walk.reverse { *other > key } else { *other < key };
-            while let Some((other, row)) = changed.next_if(comes_first) {
-                show(other, row)?;
-            }
-            show(key, changed.next_if(|(other, _)| *other == key).map_or(Some(row), |(_, newer)| newer))
-        };
-        let mut flow = Continue(());
-        self.applied.scan(keys, walk, |key, row| {
-            flow = merge(key, row);
-            flow
-        })?;
-        if flow.is_continue() {
-            _ = changed.try_for_each(|(key, row)| show(key, row));
-        }
-        Ok(())
-    }
+/// The offsets, the first key and the last key of each run of changes whose keys are in the same `group`.
+fn runs(changes: &Changes, group: fn(&[u8]) -> &[u8]) -> impl Iterator<Item = (Range<usize>, &[u8], &[u8])> {
+    let mut keys = changes.with_offsets().map(|(offset, change)| (offset, change.key)).peekable();
+    std::iter::from_fn(move || {
+        let (start, first) = keys.next()?;
+        let last = std::iter::from_fn(|| keys.next_if(|(_, key)| group(key) == group(first))).last();
+        let end = keys.peek().map_or(changes.as_bytes().len(), |(offset, _)| *offset);
+        Some((start..end, first, last.map_or(first, |(_, key)| key)))
+    })
 }

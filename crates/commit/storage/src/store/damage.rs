@@ -14,14 +14,15 @@ impl<E: Engine> Store<E> {
     /// Stops holding the keys that `complaint` shows to be unreadable. Returns the keys of the damaged file, unless that
     /// was a saved snapshot's. Fails as corrupt if the bookkeeping is unreadable too.
     pub fn fence_off(&mut self, complaint: &Complaint) -> Result<Option<KeyRange>> {
-        self.unload();
+        let unflushed = self.unload();
         let damage = self.engine.locate_damage(complaint)?;
+        unflushed.salvage(self.engine.batch_writer())?;
         if let Some(damage) = &damage {
             if !self.load()? {
                 return Err(Error::corrupt("its bookkeeping is missing"));
             }
             damage.unreadable.iter().try_for_each(|keys| self.give_up(keys))?;
-            self.unload();
+            self.unload().salvage(self.engine.batch_writer())?;
         }
         self.engine.flush_and_wait()?;
         Ok(damage.map(|damage| damage.file))
@@ -53,7 +54,7 @@ impl<E: Engine> Store<E> {
             return self.erase();
         }
         files.iter().try_for_each(|file| self.give_up(file))?;
-        self.unload();
+        self.unload().salvage(self.engine.batch_writer())?;
         self.engine.excise(files)
     }
 
@@ -69,23 +70,24 @@ impl<E: Engine> Store<E> {
         // The bookkeeping may lie next to the damage. If it is readable, it is written again above the deletion.
         let mut bookkeeping = Vec::new();
         if let Some(records) = keys.intersection(&Record::all_but_log()) {
-            self.commit()?.scan(&records, Walk::default(), |key, value| {
+            self.index.newest().scan(&records, Walk::default(), |key, value| {
                 bookkeeping.push((Key::from(key), value.to_vec()));
                 ControlFlow::Continue(())
             })?;
         }
-        self.engine.delete_range(keys);
-        bookkeeping.iter().for_each(|(key, value)| self.engine.put(key, value));
+        self.index.delete_range(keys);
+        bookkeeping.iter().for_each(|(key, value)| self.index.put(key, value));
 
         let rows = KeySet::from_iter([keys.clone()]);
         self.set_held(self.held.without(&rows));
         self.set_gaps(self.gaps.without(&rows));
         if let Some(epochs) = Record::Log.epochs_among(keys) {
-            self.log.forget_through(self.applied.min(*epochs.end()), &mut self.engine);
+            self.log.forget_through(self.applied.min(*epochs.end()), &mut self.index);
         }
         if let Some(epochs) = Record::RowLog.epochs_among(keys) {
-            self.row_log.discard(*epochs.start(), self.applied.min(*epochs.end()), &mut self.engine);
+            self.row_log.discard(*epochs.start(), self.applied.min(*epochs.end()), &mut self.index);
         }
-        self.commit().map(drop)
+        self.index.commit();
+        Ok(())
     }
 }

@@ -22,7 +22,7 @@ impl<E: Engine> Store<E> {
         }
         let (mut rows, mut rest, mut work) = (Vec::new(), None, 0);
         let table = table.0.to_be_bytes();
-        change_log::walk_in_detail(self.newest(), from, *through, |epoch, key, logged| {
+        change_log::walk_in_detail(&self.index.newest(), from, *through, |epoch, key, logged| {
             if work >= PASSED_BYTES_PER_SENT * page_bytes {
                 // The next page skips the parts of a large epoch that are about other keys.
                 rest = Some(match keys.contains(key) {

@@ -72,7 +72,7 @@ impl<E: Engine> Store<E> {
 
     pub(super) fn set_gaps(&mut self, gaps: Vec<Gap>) {
         self.gaps = Gaps::new(gaps);
-        Record::Gaps.write(&[], &self.gaps.all, &mut self.engine);
+        Record::Gaps.write(&[], &self.gaps.all, &mut self.index);
     }
 
     /// Goes on from `present` without having seen the epochs up to it.
@@ -87,12 +87,12 @@ impl<E: Engine> Store<E> {
         self.set_held(KeySet::default());
         for replica in &mut self.replicas {
             replica.digest = (present <= replica.since).then_some(0);
-            replica.save(&mut self.engine);
+            replica.save(&mut self.index);
         }
-        self.log.forget_through(present, &mut self.engine);
-        self.cache.forget(&KeyRange::all());
+        self.log.forget_through(present, &mut self.index);
         self.empty_ranges.forget_all();
         self.applied = present;
+        self.index.enter(present);
         // Or the last version before the gap would pass for those within it.
         self.publish(first_missed)
     }
@@ -108,11 +108,12 @@ impl<E: Engine> Store<E> {
             |key: &[u8]| keys.around(key).is_some() && (named.contains(key) || emptied.around(key).is_some());
         let mut rows: BTreeMap<_, _> = changed.rows.into_iter().collect();
         bring_up_to_date(&mut rows, is_answered, missed)?;
-        emptied.ranges().iter().try_for_each(|keys| self.empty(keys, self.applied))?;
+        let stamp = self.index.next_stamp();
+        emptied.ranges().iter().try_for_each(|keys| self.empty(keys, stamp))?;
         for (key, row) in rows.iter().filter(|(key, _)| is_answered(key)) {
             match row {
-                Some(row) => self.engine.put(key, row),
-                None => self.engine.delete(key),
+                Some(row) => self.index.put(key, row),
+                None => self.index.delete(key),
             }
         }
         let mut gaps = self.gaps.without(&keys);
@@ -127,17 +128,15 @@ impl<E: Engine> Store<E> {
     /// Throws away the rows of these keys of a gap, which leaves them to be copied in full.
     pub fn abandon_gap(&mut self, keys: &KeySet) -> Result<()> {
         let abandoned = keys.intersection(self.gaps.keys());
-        abandoned.ranges().iter().for_each(|keys| self.engine.delete_range(keys));
+        abandoned.ranges().iter().for_each(|keys| self.index.delete_range(keys));
         self.set_gaps(self.gaps.without(&abandoned));
         self.publish_between_epochs()
     }
 
     /// Answers a peer that has `gap`, with the rows as of `snapshot`. `None` if this node cannot say just now.
     pub fn changes_in(&self, gap: Gap, snapshot: Epoch, limit: PageLimit) -> Result<Option<Finding>> {
-        let (Some(version), Some(newest)) = (self.at(snapshot), self.versions.back()) else {
-            return Ok(None);
-        };
-        let held = gap.keys.intersection(&version.held);
+        let Some(version) = self.at(snapshot) else { return Ok(None) };
+        let held = gap.keys.intersection(version.held);
         if held.is_empty() || snapshot < gap.through {
             return Ok(None);
         }
@@ -145,7 +144,7 @@ impl<E: Engine> Store<E> {
         if keys.is_empty() {
             return Ok(Some(Finding::Forgotten(held.ranges().to_vec())));
         }
-        let (named, rest) = named_in_log(&newest.rows, &gap, &keys, limit.rows)?;
+        let (named, rest) = named_in_log(&self.index.newest(), &gap, &keys, limit.rows)?;
         self.engine.prefetch(named.iter().map(|position| &position.key[..]));
 
         let mut changed = Changed { keys: keys.ranges().to_vec(), rest, ..Changed::default() };
@@ -208,40 +207,43 @@ fn named_in_log(
 mod tests {
     use super::*;
     use crate::change_log::ChangeLog;
-    use crate::engine::memory::Disk;
+    use crate::engine::memory::{Disk, MemorySnapshot};
+    use crate::index::{Index, Stamp};
     use protocol::{Change, Operation, TableId};
     use std::collections::BTreeSet;
+
+    fn empty_index() -> Index<MemorySnapshot> {
+        let mut index = Index::new(&crate::Config::default());
+        index.open(Disk::default().open().commit().unwrap(), Stamp::default());
+        index
+    }
 
     #[test]
     fn an_emptied_table_fits_in_a_small_answer() {
         let keys =
             Vec::from_iter((0..=u8::MAX).map(|bucket| Key::to_empty(bucket, TableId::FIRST_FOR_USERS)));
         let delete = |key| Change { key, attempt: Default::default(), operation: Operation::Delete };
-        let mut engine = Disk::default().open();
-        ChangeLog::default().append(
-            Epoch(1),
-            &keys.iter().map(|key| delete(&key[..])).collect(),
-            &mut engine,
-        );
+        let mut index = empty_index();
+        ChangeLog::default().append(Epoch(1), &keys.iter().map(|key| delete(&key[..])).collect(), &mut index);
         let from = LogPosition { epoch: Epoch(1), key: Key::default() };
         let gap = Gap { keys: KeySet::from_iter([KeyRange::all()]), from, through: Epoch(1) };
-        let (named, rest) = named_in_log(&engine.commit().unwrap(), &gap, &gap.keys, 16).unwrap();
+        let (named, rest) = named_in_log(&index.at(Stamp::of(Epoch(1))), &gap, &gap.keys, 16).unwrap();
         assert_eq!((named.len(), rest.is_none()), (256, true));
     }
 
     #[test]
     fn pages_of_any_size_name_every_key_among_emptied_tables() {
-        let (mut engine, log, mut all) = (Disk::default().open(), ChangeLog::default(), BTreeSet::new());
+        let (mut index, log, mut all) = (empty_index(), ChangeLog::default(), BTreeSet::new());
         for epoch in 1..=4 {
             let table = TableId(TableId::FIRST_FOR_USERS.0 + epoch);
             let emptyings = (0..=u8::MAX).map(|bucket| Key::to_empty(bucket, table));
             let rows = (0..=u8::MAX).step_by(7).map(|bucket| Key::new(bucket, TableId(table.0 + 1), b"row"));
             let keys = BTreeSet::from_iter(emptyings.chain(rows));
             let delete = |key| Change { key, attempt: Default::default(), operation: Operation::Delete };
-            log.append(Epoch(epoch.into()), &keys.iter().map(|key| delete(&key[..])).collect(), &mut engine);
+            log.append(Epoch(epoch.into()), &keys.iter().map(|key| delete(&key[..])).collect(), &mut index);
             all.extend(keys);
         }
-        let (log, keys) = (engine.commit().unwrap(), KeySet::from_iter([KeyRange::all()]));
+        let (log, keys) = (index.at(Stamp::of(Epoch(4))), KeySet::from_iter([KeyRange::all()]));
         for most in [1, 2, 16, 255, 256, 257, 512] {
             let (mut rest, mut found) = (Some(LogPosition::start_of(Epoch(1))), BTreeSet::new());
             while let Some(from) = rest {

@@ -1,10 +1,9 @@
 //! The store's side of the [row log](crate::row_log): which keys are logged, and the rows that an epoch finds.
 
 use super::Store;
-use crate::engine::{Engine, Result, Snapshot};
-use crate::record::Record;
+use crate::engine::{Engine, Result};
 use protocol::message::row_log::{LogPage, ReadLog};
-use protocol::{Changes, Epoch, Key, KeySet};
+use protocol::{Changes, Epoch, KeySet};
 
 impl<E: Engine> Store<E> {
     /// Only rows that are held are right. A range that is being copied is logged once all of it is there.
@@ -14,31 +13,21 @@ impl<E: Engine> Store<E> {
             let ranges = self.replicas.iter().map(|replica| replica.keys.clone());
             let whole: KeySet = ranges.filter(|keys| self.held.covers(keys)).collect();
             let keys = whole.union(&self.row_log.logged().intersection(&self.held));
-            self.row_log.follow(keys, self.applied, &mut self.engine);
+            self.row_log.follow(keys, self.applied, &mut self.index);
         }
     }
 
-    /// Must come before the epoch's first write.
+    /// Logs the first of these changes of the next epoch. Returns the offset of the first that is left.
     ///
     /// A deletion is a few bytes, however long its row, so nothing bounds the rows that an epoch finds. They are
     /// therefore committed in parts, ahead of the epoch. Nobody reads the log beyond what has been applied.
-    pub(super) fn log_rows(&mut self, epoch: Epoch, changes: &Changes) -> Result<()> {
+    pub(super) fn log_rows(&mut self, epoch: Epoch, changes: &Changes) -> Result<usize> {
         let logged = changes.iter().filter(|change| self.row_log.takes(change));
-        let uncached = logged.filter(|change| !self.cache.knows(change.key));
+        let uncached = logged.filter(|change| !self.index.knows(change.key));
         self.engine.prefetch(uncached.map(|change| change.key));
-        let newest = self.versions.back().expect("a store is loaded before it is used");
-        let (rows, mut staged_bytes) = (self.cache.over(&newest.rows, epoch), 0);
-        let write = |key: Key, entry: Changes| {
-            self.engine.put(&key, entry.as_bytes());
-            staged_bytes += entry.as_bytes().len();
-            if staged_bytes >= self.logged_bytes_per_commit {
-                Record::Applied.write(&[], &self.applied, &mut self.engine);
-                self.engine.commit()?;
-                staged_bytes = 0;
-            }
-            Ok(())
-        };
-        self.row_log.entries(epoch, changes, |key| rows.get(key), write)
+        let logged = self.row_log.append(epoch, changes, self.config.page_bytes, &mut self.index)?;
+        self.index.commit();
+        Ok(logged)
     }
 
     /// Takes in a page of another node's log, which begins in epoch `first`.
@@ -46,8 +35,7 @@ impl<E: Engine> Store<E> {
         if !self.row_log.is_wanted() {
             return Ok(());
         }
-        let rows = self.commit()?;
-        self.row_log.fill(first, page, &rows, &mut self.engine)?;
+        self.row_log.fill(first, page, &mut self.index)?;
         self.publish_between_epochs()
     }
 
@@ -59,7 +47,9 @@ impl<E: Engine> Store<E> {
         most_bytes: usize,
     ) -> Result<Option<LogPage>> {
         let through = through.min(self.applied);
-        let rows = self.versions.back().filter(|_| question.from.epoch <= through);
-        rows.map(|newest| self.row_log.read(&newest.rows, question, through, most_bytes)).transpose()
+        let has_reached = self.has_begun() && question.from.epoch <= through;
+        has_reached
+            .then(|| self.row_log.read(&self.index.newest(), question, through, most_bytes))
+            .transpose()
     }
 }

@@ -25,10 +25,13 @@ fn flushed() -> (World, [TempDir; 3]) {
 fn flushed_after(write: impl FnOnce(&mut World)) -> (World, [TempDir; 3]) {
     let mut world = World::new(&[(0, &[0, 1, 2], &[])]);
     (world.config.page_rows, world.config.long_scan_rows_per_turn) = (200, 200);
+    // So that all is in one file.
+    world.config.write_buffer_bytes = 8 << 20;
     let directories = [(); 3].map(|()| tempfile::tempdir().unwrap());
     (0..).zip(&directories).for_each(|(number, directory)| world.start(number, open(directory)));
     write(&mut world);
     world.run_millis(50);
+    (0..3).for_each(|number| world.run_until_flushed(number));
     (0..3).for_each(|number| world.stop(number));
     world.trimmed = Epoch(1);
     (world, directories)

@@ -203,7 +203,9 @@ fn reads_that_the_disk_cannot_keep_up_with_are_sent_elsewhere() {
     world.start(0, disks[0].copy().open());
     // The engine takes only some snapshots to be on the disk.
     let refusals = (0..10).map(|_| {
-        let snapshot = world.commit([(1, Add(1))]);
+        world.commit([(1, Add(1))]);
+        world.run_until_flushed(0);
+        let snapshot = world.epoch;
         world.run_millis(20);
         (0..8).for_each(|id| {
             world.send(
@@ -398,6 +400,7 @@ fn a_copy_returns_to_a_source_that_was_silent_when_the_other_dies_or_loses_its_d
 #[test]
 fn a_split_and_a_merge_copy_nothing() {
     let (mut world, _) = stocked();
+    world.run_until_flushed(0);
     let middle = world.load(0, 0).ranges[0].middle.clone().unwrap();
     assert!(key(39) < middle && middle < key(60), "{middle:?}");
     for layout in [&[(0, &[0, 1, 2][..], &[][..]), (50, &[0, 1, 2], &[])][..], &[(0, &[0, 1, 2], &[])]] {
@@ -412,6 +415,7 @@ fn a_split_and_a_merge_copy_nothing() {
 fn a_bad_block_is_never_served_and_gets_repaired() {
     let (mut world, disks) = stocked();
     world.trimmed = Epoch(10);
+    world.run_until_flushed(0);
     (0..20).for_each(|seed| disks[0].corrupt(&mut SmallRng::seed_from_u64(seed)));
     assert!(world.verify().agrees());
     assert_eq!(world.metric(0, "storage_corruptions_total"), 1);
@@ -537,21 +541,21 @@ mod on_rocksdb {
 
     #[test]
     fn a_store_that_outgrows_its_memory_knows_which_reads_need_the_disk() {
-        use storage::engine::{Engine, Snapshot};
+        use storage::engine::{Delay, Effort, Engine, Error, Snapshot};
         let directory = tempfile::tempdir().unwrap();
         let mut engine = Rocks::open(directory.path(), 1).unwrap();
         engine.put(&key(1), &row(1));
         drop(engine.commit().unwrap());
-        assert!(!engine.is_congested().unwrap() && !engine.may_be_on_disk());
+        assert!(!engine.is_congested().unwrap());
         engine.start_flush().unwrap();
         while !engine.is_flushed().unwrap() {
             std::thread::yield_now();
         }
-        assert!(!engine.is_congested().unwrap() && engine.may_be_on_disk());
-        let (rows, lookup) = (engine.commit().unwrap(), Lookup::Key(key(1)));
-        assert!(engine.is_on_disk(&rows, &lookup));
+        assert!(!engine.is_congested().unwrap());
+        let rows = engine.commit().unwrap();
+        assert!(matches!(rows.get_with(&key(1), Effort::Memory), Err(Error::Slow(Delay::Disk))));
         assert_eq!(rows.get(&key(1)).unwrap(), Some(row(1)));
-        assert!(!engine.is_on_disk(&rows, &lookup));
+        assert_eq!(rows.get_with(&key(1), Effort::Memory).unwrap(), Some(row(1)));
     }
 
     /// The first is written, and the second comes in a file. Each has a short row before it.
@@ -633,7 +637,7 @@ mod on_rocksdb {
         let ((mut world, _), directory) = (stocked(), tempfile::tempdir().unwrap());
         restart(&mut world, directory.path());
         world.commit((0..2000).map(|number| (number, Put(7))));
-        world.run_millis(2000);
+        world.run_until_flushed(0);
         world.stop(0);
 
         let mut options = rocksdb::Options::default();
@@ -667,7 +671,7 @@ mod on_rocksdb {
         for name in [".sst", "MANIFEST", "CURRENT"] {
             let ((mut world, _), directory) = (stocked(), tempfile::tempdir().unwrap());
             restart(&mut world, directory.path());
-            world.run_millis(50);
+            world.run_until_flushed(0);
             world.stop(0);
             let files =
                 std::fs::read_dir(directory.path().join("rows")).unwrap().map(|file| file.unwrap().path());

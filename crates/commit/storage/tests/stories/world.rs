@@ -57,6 +57,7 @@ pub fn tiny() -> Config {
         page_rows: 8,
         cache_bytes: 3000,
         cache_block_bytes: 64,
+        write_buffer_bytes: 128 << 10,
         ..Config::default()
     }
 }
@@ -286,6 +287,16 @@ impl World {
 
     pub fn run_millis(&mut self, millis: u64) {
         (0..millis.div_ceil(TURN.as_millis() as u64)).for_each(|_| self.turn());
+    }
+
+    /// Until a node's disk has all that has been committed. Flushes may take real time, so that is no fixed number of turns.
+    pub fn run_until_flushed(&mut self, number: u64) {
+        let (epoch, started) = (self.history.last().map_or(Epoch(0), |it| it.0), std::time::Instant::now());
+        while self.metric(number, "storage_durable_epoch") < epoch.0 {
+            assert!(started.elapsed().as_secs() < 60, "node {number} does not flush");
+            self.turn();
+            std::thread::sleep(Duration::from_micros(200));
+        }
     }
 
     fn turn(&mut self) {

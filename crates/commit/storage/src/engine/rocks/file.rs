@@ -57,20 +57,27 @@ impl SortedFile for RocksFile {
 }
 
 impl Table {
-    fn new(path: PathBuf, options: Options) -> Table {
+    pub fn new(path: PathBuf, options: Options) -> Table {
         Table { path, writer: Writer::new(options, |options| SstFileWriter::create(options)), is_open: false }
     }
 
     fn put(&mut self, key: &[u8], value: &[u8]) -> Result<()> {
+        self.add(|writer| writer.put(key, value))
+    }
+
+    pub fn add(
+        &mut self,
+        write: impl FnOnce(&mut SstFileWriter) -> std::result::Result<(), rocksdb::Error>,
+    ) -> Result<()> {
         let Table { path, writer, is_open } = self;
         if !std::mem::replace(is_open, true) {
             std::fs::create_dir_all(path.parent().expect("it lies in a directory"))?;
             writer.with_dependent(|_, writer| writer.open(&*path))?;
         }
-        Ok(writer.with_dependent_mut(|_, writer| writer.put(key, value))?)
+        Ok(writer.with_dependent_mut(|_, writer| write(writer))?)
     }
 
-    fn finish(&mut self) -> Result<()> {
+    pub fn finish(&mut self) -> Result<()> {
         Ok(self.writer.with_dependent_mut(|_, writer| writer.finish())?)
     }
 }

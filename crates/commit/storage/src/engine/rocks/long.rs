@@ -7,6 +7,7 @@
 //! written in one batch, and flushed together. The second is made when the first long value comes.
 
 use super::{DB, Error, Result};
+use crate::engine::LONG_BYTES;
 use rocksdb::{BoundColumnFamily, DBPinnableSlice, Options, ReadOptions, WriteBatch, WriteOptions};
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -14,8 +15,6 @@ use std::sync::Arc;
 pub const FAMILY: &str = "long";
 /// What the first family has in place of a long value.
 pub const STAND_IN: &[u8] = b"\xff\x00its value is long";
-/// The 256 seeks of a scan take some tens of milliseconds if each ends at a value of this length.
-const LONG_BYTES: usize = 256 << 10;
 /// A false positive costs a needless deletion.
 const FILTER_BITS_PER_KEY: f64 = 24.0;
 

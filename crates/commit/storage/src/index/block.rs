@@ -1,0 +1,205 @@
+//! A leaf of the tree: the newest versions of some neighbouring keys.
+
+use super::entry::{Entry, Stamp, Value};
+use super::slots::Slots;
+use protocol::KeyRange;
+use std::cell::Cell;
+use std::ops::Range;
+
+const MOST_ENTRIES: usize = 64;
+/// The most room that a block is given to grow in.
+const MOST_SPARE_BYTES: usize = 2048;
+/// A block's share of the branches above it, and of the allocator's rounding.
+const OVERHEAD_BYTES: usize = 256;
+
+#[derive(Default)]
+pub struct Block {
+    /// In key order, with the offsets of the entries.
+    slots: Slots<24>,
+    /// Entries in any order, among the remains of those that were replaced.
+    heap: Vec<u8>,
+    /// Of the entries that have a slot.
+    packed_bytes: u32,
+    /// How many entries are not deletions.
+    rows: u16,
+    /// No entry has a later stamp.
+    pub newest: Stamp,
+    pub was_read: Cell<bool>,
+    /// Whether a key without an entry has no row, from `since` on. Otherwise only the engine knows.
+    pub is_complete: bool,
+    pub since: Stamp,
+    /// Set while the block is queued to be swept, which is due once this stamp has been flushed.
+    pub sweep_after: Option<Stamp>,
+}
+
+impl Block {
+    pub fn len(&self) -> usize {
+        self.slots.len()
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        OVERHEAD_BYTES + self.heap.capacity() + self.slots.memory_bytes()
+    }
+
+    pub fn is_complete_at(&self, stamp: Stamp) -> bool {
+        self.is_complete && self.since <= stamp
+    }
+
+    /// The stamp from which it is known to have no rows at all, if it is.
+    pub fn empty_since(&self) -> Option<Stamp> {
+        (self.is_complete && self.rows == 0).then(|| self.since.max(self.newest))
+    }
+
+    #[inline]
+    pub fn entry(&self, index: usize) -> Entry<'_> {
+        Entry::read(&self.heap[self.slots.payload(index)..])
+    }
+
+    pub fn entries(&self) -> impl DoubleEndedIterator<Item = Entry<'_>> + Clone {
+        (0..self.len()).map(|index| self.entry(index))
+    }
+
+    #[inline]
+    pub fn search(&self, key: &[u8]) -> Result<usize, usize> {
+        self.slots.search(key, |index| self.entry(index).key)
+    }
+
+    /// Reads the block's own cache lines and those of its slots, and returns nothing of use.
+    #[inline]
+    pub fn touch(&self) -> usize {
+        self.slots.touch()
+            ^ self.heap.len()
+            ^ usize::from(self.rows)
+            ^ usize::from(self.sweep_after.is_some())
+    }
+
+    /// Adds to `bytes` one of each cache line that a search for `key` reads, and of the `rows` from there on.
+    #[inline]
+    pub fn list_lines<'a>(&'a self, key: &[u8], rows: usize, bytes: &mut impl Extend<&'a u8>) {
+        let Range { start, end } = self.slots.candidates(key);
+        if start == end && rows == 1 {
+            // This is where an insertion goes.
+            return bytes.extend(self.heap.last());
+        }
+        for offset in (start..end.max(start + rows).min(self.len())).map(|index| self.slots.payload(index)) {
+            bytes.extend([&self.heap[offset]]);
+            bytes.extend(self.heap.get(offset + 48));
+        }
+    }
+
+    /// The indexes of the entries among `keys`.
+    pub fn among(&self, keys: &KeyRange) -> Range<usize> {
+        let first_from = |key: &[u8]| self.search(key).unwrap_or_else(|index| index);
+        first_from(&keys.start)..first_from(&keys.end)
+    }
+
+    /// `place` is what [`Self::search`] has said of the entry's key.
+    #[inline]
+    pub fn set(&mut self, place: Result<usize, usize>, entry: Entry) {
+        match place {
+            Ok(index) => self.replace(index, entry),
+            Err(index) if self.has_room_for(&entry) && self.slots.admits(entry.key) => {
+                self.insert(index, entry)
+            }
+            Err(index) => self.splice(index..index, entry),
+        }
+    }
+
+    fn has_room_for(&self, entry: &Entry) -> bool {
+        self.heap.len() + entry.size_bytes() <= self.heap.capacity()
+    }
+
+    #[inline]
+    fn insert(&mut self, index: usize, entry: Entry) {
+        self.slots.insert(index, entry.key, self.heap.len());
+        entry.append_to(&mut self.heap);
+        self.count(&entry);
+    }
+
+    #[inline]
+    fn count(&mut self, entry: &Entry) {
+        self.packed_bytes += entry.size_bytes() as u32;
+        self.rows += u16::from(entry.value != Value::Deleted);
+        self.newest = self.newest.max(entry.stamp);
+    }
+
+    #[inline]
+    fn replace(&mut self, index: usize, entry: Entry) {
+        let old = self.entry(index);
+        let (old_bytes, was_row) = (old.size_bytes(), old.value != Value::Deleted);
+        if entry.size_bytes() > old_bytes && !self.has_room_for(&entry) {
+            return self.splice(index..index + 1, entry);
+        }
+        self.packed_bytes -= old_bytes as u32;
+        self.rows -= u16::from(was_row);
+        if entry.size_bytes() <= old_bytes {
+            entry.overwrite(&mut self.heap[self.slots.payload(index)..]);
+            self.count(&entry);
+        } else {
+            self.slots.remove(index);
+            self.insert(index, entry);
+        }
+    }
+
+    /// Packs the block afresh, with `entry` in place of the `replaced` ones, and with room to grow.
+    #[inline(never)]
+    fn splice(&mut self, replaced: Range<usize>, entry: Entry) {
+        let part = |indexes: Range<usize>| indexes.map(|index| self.entry(index));
+        // Rising keys will fill whatever room they are given.
+        let spare =
+            if replaced.start == self.len() { MOST_ENTRIES.min(3 * self.len()) } else { self.len() / 4 };
+        *self =
+            self.with(part(0..replaced.start).chain([entry]).chain(part(replaced.end..self.len())), spare);
+    }
+
+    /// A block in the same state, with other entries and room for `spare` more.
+    fn with<'a>(&self, entries: impl DoubleEndedIterator<Item = Entry<'a>> + Clone, spare: usize) -> Block {
+        let Block { is_complete, since, sweep_after, .. } = *self;
+        let mut block =
+            Block { is_complete, since, sweep_after, was_read: self.was_read.clone(), ..Block::default() };
+        if let (Some(first), Some(last)) = (entries.clone().next(), entries.clone().next_back()) {
+            let (count, bytes) = entries.clone().fold((0, 0), |sum, it| (sum.0 + 1, sum.1 + it.size_bytes()));
+            let spare =
+                spare.min((MOST_ENTRIES + 1).saturating_sub(count)).min(MOST_SPARE_BYTES * count / bytes);
+            block.slots = Slots::between(first.key, last.key, count + spare);
+            block.heap = Vec::with_capacity(bytes + spare * bytes.div_ceil(count));
+            entries.for_each(|entry| block.insert(block.len(), entry));
+        }
+        block
+    }
+
+    pub fn retain(&mut self, is_kept: impl Fn(&Entry) -> bool) {
+        if !self.entries().all(|entry| is_kept(&entry)) {
+            *self = self.with(self.entries().filter(&is_kept), 0);
+        }
+    }
+
+    pub fn is_overfull(&self, most_bytes: usize) -> bool {
+        self.len() > MOST_ENTRIES || (self.len() > 1 && self.packed_bytes as usize > most_bytes)
+    }
+
+    /// Takes off the keys from `start` on.
+    pub fn split_off(&mut self, start: &[u8]) -> Block {
+        let middle = self.search(start).unwrap_or_else(|index| index);
+        let part = |indexes: Range<usize>| self.with(indexes.map(|index| self.entry(index)), 0);
+        let upper = part(middle..self.len());
+        *self = part(0..middle);
+        upper
+    }
+
+    /// Whether the two would make a block that is well short of being split.
+    pub fn can_absorb(&self, next: &Block, most_bytes: usize) -> bool {
+        let is_small = self.len() + next.len() <= MOST_ENTRIES * 3 / 4
+            && (self.packed_bytes + next.packed_bytes) as usize <= most_bytes * 3 / 4;
+        self.is_complete == next.is_complete && is_small
+    }
+
+    pub fn absorb(&mut self, next: Block) {
+        if next.len() > 0 {
+            *self = self.with(self.entries().chain(next.entries()), 0);
+        }
+        self.since = self.since.max(next.since);
+        self.sweep_after = self.sweep_after.into_iter().chain(next.sweep_after).min();
+        self.was_read.update(|was_read| was_read || next.was_read.get());
+    }
+}

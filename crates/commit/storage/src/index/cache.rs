@@ -1,0 +1,243 @@
+//! Decides which flushed rows the tree keeps.
+//!
+//! An empty store starts out with complete blocks, and they stay so as it grows until the memory is used up. After that
+//! the blocks that nobody reads give up their flushed entries, and a sample of the misses makes others complete.
+
+use super::Index;
+use super::block::Block;
+use super::entry::{Entry, Link, Value};
+use crate::engine::{Delay, Effort, Engine, Error, Result, Snapshot, Walk};
+use bytes::Bytes;
+use protocol::{Key, KeyRange, KeySet, limits};
+use std::cell::{Cell, RefCell};
+use std::ops::ControlFlow::{Break, Continue};
+use std::sync::mpsc::{Receiver, TryRecvError, sync_channel};
+
+/// A fill costs as much as a few misses, so one miss in so many makes one. Whatever is hot soon gets in.
+const MISSES_PER_FILL: u64 = 4;
+const MISSES_PER_FILL_WHEN_FULL: u64 = 64;
+const FILL_ROWS: usize = 32;
+/// A fill also ends after the bytes, or the bounds, of so many blocks.
+const FILL_BLOCKS: usize = 8;
+/// How many fills other threads may be reading. Further wishes are dropped.
+const MOST_FILLS: usize = 8;
+
+#[derive(Default)]
+pub struct Cache {
+    /// Where eviction goes on.
+    hand: Key,
+    /// What the tree took after the last eviction.
+    last_bytes: usize,
+    /// Where to fill at the end of this turn. Beyond a short list, wishes are dropped.
+    wishes: RefCell<Vec<Key>>,
+    /// Those that other threads are reading, each with the number of the snapshot that it reads.
+    fills: Vec<(u64, Receiver<Result<Fill>>)>,
+    pub misses: Cell<u64>,
+}
+
+impl Cache {
+    /// Waits until no other thread is reading the engine for it.
+    pub fn abandon_fills(&mut self) {
+        self.fills.drain(..).for_each(|(_, fill)| _ = fill.recv());
+    }
+}
+
+/// All the rows that the engine has among some keys. A long one is `None`.
+struct Fill {
+    keys: KeyRange,
+    rows: Vec<(Key, Option<Bytes>)>,
+}
+
+impl Fill {
+    /// Reads a few rows from the start of `keys`.
+    fn read(keys: &KeyRange, engine: &impl Snapshot, most_bytes: usize, effort: Effort) -> Result<Fill> {
+        let (mut fill, mut bytes) = (Fill { keys: keys.clone(), rows: Vec::new() }, 0);
+        engine.skim(keys, Walk { effort, ..Walk::default() }, |key, row| {
+            if fill.rows.len() == FILL_ROWS || bytes > most_bytes {
+                fill.keys.end = key.into();
+                return Break(());
+            }
+            bytes += row.map_or(0, <[u8]>::len);
+            fill.rows.push((key.into(), row.map(Bytes::copy_from_slice)));
+            Continue(())
+        })?;
+        Ok(fill)
+    }
+}
+
+/// Whether an entry is of no more use once it has been flushed.
+pub fn is_litter(value: Value, is_block_complete: bool) -> bool {
+    value == Value::Deleted || (value == Value::Apart && !is_block_complete)
+}
+
+impl<S: Snapshot + Send + Sync + 'static> Index<S> {
+    /// Fills where this turn's readers have missed, among the `held` keys. What cannot be read at once is left to other threads.
+    pub fn learn_from_misses(&mut self, held: &KeySet, engine: &impl Engine) -> Result<()> {
+        for (base_number, receiver) in std::mem::take(&mut self.cache.fills) {
+            match receiver.try_recv() {
+                // After a flush, the tree may have let go of writes that those rows lack.
+                Ok(fill) if base_number == self.base_number => self.fill(fill?),
+                Ok(_) | Err(TryRecvError::Disconnected) => {}
+                Err(TryRecvError::Empty) => self.cache.fills.push((base_number, receiver)),
+            }
+        }
+        while let Some(start) = self.cache.wishes.get_mut().pop() {
+            let Some(run) = held.around(&start) else { continue };
+            let mut keys = KeyRange { start, end: run.end.clone() };
+            let leaves = self.tree.leaves(&keys, false).take(FILL_BLOCKS);
+            let Some(last) = leaves.take_while(|leaf| !leaf.block.is_complete).last() else { continue };
+            keys.end = last.end.min(&run.end).clone();
+            let (base, most_bytes) = (self.base().clone(), FILL_BLOCKS * self.tree.block_bytes());
+            let delay = match Fill::read(&keys, &*base, most_bytes, Effort::Memory) {
+                Err(Error::Slow(delay)) => delay,
+                fill => {
+                    self.fill(fill?);
+                    continue;
+                }
+            };
+            if self.cache.fills.len() < MOST_FILLS {
+                let (sender, receiver) = sync_channel(1);
+                self.cache.fills.push((self.base_number, receiver));
+                let job = move || {
+                    let fill = Fill::read(&keys, &*base, most_bytes, Effort::Any);
+                    // Whoever has the outcome may close the engine.
+                    drop(base);
+                    _ = sender.send(fill);
+                };
+                match delay {
+                    Delay::Disk => engine.read_from_disk(job),
+                    Delay::DeletedRows => engine.run_in_background(job),
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+impl<S> Index<S> {
+    /// Whether taking more in would soon push something out.
+    fn is_cache_full(&self) -> bool {
+        self.tree.memory_bytes() > self.cache_bytes / 8 * 7
+    }
+
+    /// Whether the rows of bulk loads are to be kept. A small table is then ready for use, whereas a large one
+    /// would push out what is hot.
+    pub fn has_room_for_loads(&self) -> bool {
+        self.tree.memory_bytes() < self.cache_bytes / 16
+    }
+
+    /// Whether the newest version of `key` is in memory.
+    pub fn knows(&self, key: &[u8]) -> bool {
+        let block = self.tree.block(key);
+        block.is_complete || block.search(key).is_ok()
+    }
+
+    pub(super) fn note_miss(&self, key: &[u8]) {
+        let (misses, mut wishes) = (&self.cache.misses, self.cache.wishes.borrow_mut());
+        misses.update(|misses| misses + 1);
+        let interval = if self.is_cache_full() { MISSES_PER_FILL_WHEN_FULL } else { MISSES_PER_FILL };
+        if misses.get().is_multiple_of(interval) && wishes.len() < limits::SHORT_LIST {
+            wishes.push(key.into());
+        }
+    }
+
+    /// Notes that `keys` have no rows, so that the tree can answer for all that they will get.
+    pub fn note_empty(&mut self, keys: &KeyRange) {
+        // Under a wipe that is not flushed, the engine still has rows.
+        if !self.is_cache_full() && !self.wipes.keys().overlaps(keys) {
+            self.fill(Fill { keys: keys.clone(), rows: Vec::new() });
+        }
+    }
+
+    /// Makes the blocks of some keys complete, given what the engine's newest snapshot has there.
+    fn fill(&mut self, Fill { keys, rows }: Fill) {
+        let flushed = self.flushed;
+        self.split_at(&keys.start);
+        self.split_at(&keys.end);
+        for (key, row) in &rows {
+            let value = row.as_deref().map_or(Value::Apart, Value::Row);
+            self.edit_entry(key, |block, place, _| {
+                // An entry that is there already is at least as new.
+                let is_missing = place.is_err() && !block.is_complete;
+                is_missing.then_some(Entry { key, stamp: flushed, link: Link::NONE, value })
+            });
+        }
+        self.edit_blocks(&keys, usize::MAX, |block| {
+            if !block.is_complete {
+                (block.is_complete, block.since) = (true, flushed);
+            }
+        });
+    }
+
+    /// Changes up to `most` of the blocks that have any of `keys`. Returns where the next begins, if any is left.
+    pub(super) fn edit_blocks(
+        &mut self,
+        keys: &KeyRange,
+        most: usize,
+        change: impl Fn(&mut Block),
+    ) -> Option<Key> {
+        let starts = self.tree.leaves(keys, false).map(|leaf| leaf.start.clone());
+        let mut starts = Vec::from_iter(starts.take(most.saturating_add(1)));
+        let next = if starts.len() > most { starts.pop() } else { None };
+        starts.iter().for_each(|start| self.tree.edit(start, &change));
+        starts.iter().for_each(|start| self.tree.join_around(start));
+        next
+    }
+
+    /// Frees a little of what flushes have made useless. Returns whether more is waiting.
+    pub fn sweep(&mut self, most_blocks: usize) -> bool {
+        let flushed = self.flushed;
+        if most_blocks == 0 {
+            return false;
+        } else if let Some(index) = self.wipes.all().iter().position(|wipe| wipe.stamp <= flushed) {
+            let wipe = self.wipes.all()[index].clone();
+            let next = self.edit_blocks(&wipe.keys, most_blocks, |block| {
+                block.retain(|entry| !wipe.hides(entry.key, entry.stamp, flushed));
+                block.since = block.since.max(wipe.stamp);
+            });
+            self.wipes.note_swept(index, next);
+            return true;
+        }
+        for _ in 0..most_blocks {
+            let Some((_, key)) = self.littered.pop_front_if(|(after, _)| *after <= flushed) else {
+                return false;
+            };
+            let again = self.tree.edit(&key, |block| {
+                block.sweep_after.take_if(|after| *after <= flushed)?;
+                let is_complete = block.is_complete;
+                block.retain(|entry| entry.stamp > flushed || !is_litter(entry.value, is_complete));
+                // An older reader would take the deleted keys never to have had a row.
+                block.since = flushed;
+                let has_more = block.entries().any(|entry| is_litter(entry.value, is_complete));
+                block.sweep_after = has_more.then_some(block.newest);
+                block.sweep_after
+            });
+            self.tree.join_around(&key);
+            self.littered.extend(again.map(|after| (after, key)));
+        }
+        true
+    }
+
+    /// Second chance: the hand goes round, and empties the blocks that are unread since it last came by.
+    /// Unflushed entries have to stay, so the work is bounded by how much the tree has grown, and not by the goal.
+    pub fn evict(&mut self) {
+        let grown = self.tree.memory_bytes().saturating_sub(self.cache.last_bytes);
+        let (flushed, most_bytes) = (self.flushed, self.cache_bytes.max(2 * self.unflushed_bytes()));
+        for _ in 0..limits::SHORT_LIST + grown / 64 {
+            if self.tree.memory_bytes() <= most_bytes {
+                break;
+            }
+            let leaf = self.tree.leaf(&self.cache.hand, false);
+            let next = if *leaf.end < Key::end() { leaf.end.clone() } else { Key::start() };
+            let hand = std::mem::replace(&mut self.cache.hand, next);
+            if !leaf.block.was_read.replace(false) {
+                self.tree.edit(&hand, |block| {
+                    block.is_complete = false;
+                    block.retain(|entry| entry.stamp > flushed);
+                });
+                self.tree.join_around(&hand);
+            }
+        }
+        self.cache.last_bytes = self.tree.memory_bytes();
+    }
+}

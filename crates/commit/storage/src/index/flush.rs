@@ -1,0 +1,193 @@
+//! Moves the index's writes to the engine, and keeps what older readers need of them.
+
+use super::Index;
+use super::batch::Batch;
+use super::entry::Stamp;
+use super::history::{History, Stored};
+use crate::engine::{Engine, Error, Result, Scratch};
+use protocol::{KeyRange, limits};
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::mpsc::{Receiver, TryRecvError, sync_channel};
+
+/// Each wipe makes reads among its keys slower, so this many are a reason to flush.
+const MOST_WIPES: usize = limits::BACKLOG;
+/// A scratch file is freed only as a whole. So another is begun after this many bytes, or this many flushes.
+const SCRATCH_FILE_BYTES: u64 = 128 << 20;
+const SCRATCH_FILE_FLUSHES: usize = 64;
+
+pub struct Flushes<S> {
+    buffer_bytes: usize,
+    /// The bytes of the writes that are not committed, by stamp.
+    uncommitted: VecDeque<(Stamp, usize)>,
+    /// The bytes and wipes that the next flush would take.
+    committed_bytes: usize,
+    wipes: usize,
+    /// Of all writes that are not flushed.
+    unflushed_bytes: usize,
+    /// The flush that is under way, with its bytes.
+    running: Option<(Receiver<Result<History>>, usize)>,
+    /// Oldest first: the writes of each flush, and the engine's snapshot from before it.
+    past: VecDeque<(Arc<History>, Arc<S>)>,
+    /// The file that takes the next history, and how many it has.
+    scratch: Option<(Arc<dyn Scratch>, usize)>,
+}
+
+impl<S> Flushes<S> {
+    pub fn new(buffer_bytes: usize) -> Flushes<S> {
+        let (uncommitted, committed_bytes, wipes, unflushed_bytes, running, past, scratch) =
+            Default::default();
+        Flushes { buffer_bytes, uncommitted, committed_bytes, wipes, unflushed_bytes, running, past, scratch }
+    }
+
+    #[inline]
+    pub fn note_write(&mut self, stamp: Stamp, bytes: usize) {
+        self.unflushed_bytes += bytes;
+        match self.uncommitted.binary_search_by_key(&stamp, |(stamp, _)| *stamp) {
+            Ok(index) => self.uncommitted[index].1 += bytes,
+            Err(index) => self.uncommitted.insert(index, (stamp, bytes)),
+        }
+    }
+
+    pub fn note_wipe(&mut self) {
+        self.wipes += 1;
+    }
+
+    pub fn note_commit(&mut self, committed: Stamp) {
+        while let Some((_, bytes)) = self.uncommitted.pop_front_if(|(stamp, _)| *stamp <= committed) {
+            self.committed_bytes += bytes;
+        }
+    }
+
+    fn next_scratch(&mut self, engine: &mut impl Engine) -> Result<Arc<dyn Scratch>> {
+        let (file, flushes) = match self.scratch.take() {
+            Some(it) if it.0.size_bytes() < SCRATCH_FILE_BYTES && it.1 < SCRATCH_FILE_FLUSHES => it,
+            _ => (engine.new_scratch()?, 0),
+        };
+        Ok(self.scratch.insert((file, flushes + 1)).0.clone())
+    }
+}
+
+impl<S> Index<S> {
+    /// Whether enough has been committed for a flush. Until that has begun, writers should wait.
+    pub fn is_buffer_full(&self) -> bool {
+        self.flushes.committed_bytes >= self.flushes.buffer_bytes || self.flushes.wipes >= MOST_WIPES
+    }
+
+    /// Whether even those should wait who write little, and could otherwise be kept out by the others for ever.
+    pub fn is_buffer_overfull(&self) -> bool {
+        self.flushes.running.is_some() && self.flushes.committed_bytes >= 2 * self.flushes.buffer_bytes
+    }
+
+    pub(super) fn unflushed_bytes(&self) -> usize {
+        self.flushes.unflushed_bytes
+    }
+
+    /// How many snapshots of the engine it keeps.
+    pub fn snapshots(&self) -> usize {
+        self.flushes.past.len() + usize::from(self.base.is_some())
+    }
+
+    pub(super) fn stored_at(&self, stamp: Stamp) -> Stored<S> {
+        if stamp >= self.flushed {
+            return Stored { snapshot: self.base().clone(), history: None };
+        }
+        let past = &self.flushes.past;
+        let found = past.get(past.partition_point(|(history, _)| history.through <= stamp));
+        let Some((history, snapshot)) = found.filter(|(history, _)| history.after <= stamp) else {
+            panic!("{stamp:?} is read after its history was released");
+        };
+        Stored { snapshot: snapshot.clone(), history: Some((history.clone(), stamp)) }
+    }
+
+    fn batch(&mut self) -> Batch {
+        let (after, through) = (self.flushed, self.committed);
+        let wipes = self.wipes.all().iter().filter(|wipe| after < wipe.stamp && wipe.stamp <= through);
+        Batch { after, through, wipes: wipes.cloned().collect(), chunks: self.log.share() }
+    }
+
+    /// Waits for other threads, and lets go of the engine's snapshots. Returns what was committed and may not be flushed.
+    pub fn close(mut self) -> Batch {
+        self.flushes.running.take().inspect(|(outcome, _)| _ = outcome.recv());
+        self.cache.abandon_fills();
+        self.batch()
+    }
+
+    /// Whether the engine can be given a file of these keys now. A flush must not delete them afterwards, and
+    /// the snapshot that has the file must not have the writes of a flush that is under way.
+    pub fn can_ingest(&self, keys: &KeyRange) -> bool {
+        self.flushes.running.is_none() && !self.wipes.keys().overlaps(keys)
+    }
+
+    /// Whether [`Self::can_ingest`] needs another flush first.
+    pub fn has_unflushed_wipe(&self, keys: &KeyRange) -> bool {
+        self.wipes
+            .all()
+            .iter()
+            .any(|wipe| wipe.stamp > self.flushed && wipe.keys.intersection(keys).is_some())
+    }
+}
+
+impl<S: Send + Sync + 'static> Index<S> {
+    /// Starts to hand all that is committed to the engine, with what `finish` adds. No other flush may be under way.
+    pub fn start_flush(&mut self, engine: &mut impl Engine, finish: impl FnOnce(&mut Batch)) -> Result<()> {
+        assert!(self.flushes.running.is_none(), "two flushes would be under way");
+        self.commit();
+        let (mut batch, scratch, writer) =
+            (self.batch(), self.flushes.next_scratch(engine)?, engine.batch_writer());
+        finish(&mut batch);
+        let ((sender, receiver), page_bytes) = (sync_channel(1), 2 * self.tree.block_bytes());
+        self.flushes.running = Some((receiver, std::mem::take(&mut self.flushes.committed_bytes)));
+        self.flushes.wipes = 0;
+        engine.run_writer(move || _ = sender.send(batch.flush(writer, scratch, page_bytes)))
+    }
+
+    /// Returns whether no flush is under way any more.
+    pub fn poll_flush(&mut self, engine: &mut impl Engine<Snapshot = S>) -> Result<bool> {
+        let Some((outcome, bytes)) = &self.flushes.running else { return Ok(true) };
+        let history = match outcome.try_recv() {
+            Ok(history) => history?,
+            Err(TryRecvError::Empty) => return Ok(false),
+            Err(TryRecvError::Disconnected) => return Err(Error::Failed("a flush panicked".into())),
+        };
+        let snapshot = engine.commit()?;
+        self.flushes.unflushed_bytes -= bytes;
+        (self.flushed, self.flushes.running) = (history.through, None);
+        self.flushes.past.push_back((Arc::new(history), self.base().clone()));
+        self.set_base(snapshot);
+        self.log.release(self.flushed);
+        Ok(true)
+    }
+
+    /// Lets go of the histories that are only of stamps before `oldest`, but for those with a stamp that `is_held`.
+    pub fn release_history(
+        &mut self,
+        oldest: Stamp,
+        is_held: impl Fn(Range<Stamp>) -> bool,
+        engine: &impl Engine,
+    ) {
+        let is_needed = |it: &History| oldest < it.through || is_held(it.after..it.through);
+        let past = &mut self.flushes.past;
+        if past.iter().take_while(|(it, _)| it.through <= oldest).any(|(it, _)| !is_needed(it)) {
+            let released: VecDeque<_>;
+            (*past, released) = past.drain(..).partition(|(it, _)| is_needed(it));
+            // Freeing a large file takes tens of milliseconds.
+            let histories = Vec::from_iter(released.into_iter().map(|(history, _)| history));
+            engine.run_in_background(move || drop(histories));
+        }
+    }
+
+    /// Adds the rows of a file to keys that have none. See [`Self::can_ingest`].
+    pub fn ingest<E: Engine<Snapshot = S>>(
+        &mut self,
+        keys: &KeyRange,
+        file: E::File,
+        engine: &mut E,
+    ) -> Result<()> {
+        engine.ingest(file)?;
+        self.set_base(engine.commit()?);
+        self.edit_blocks(keys, usize::MAX, |block| block.is_complete = false);
+        Ok(())
+    }
+}

@@ -1,0 +1,211 @@
+//! Keeps the epochs between two flushes readable, once the engine has only the last of them.
+//!
+//! A flush writes all its versions to a scratch file, in key order. With the engine's snapshot from before the flush, they give
+//! the rows at any stamp in between. The file is not synced, and does not outlast the process.
+//!
+//! Entries are packed in pages. Pages are listed in directory pages, by their last keys, and only the list of those is in memory.
+
+use super::entry::{Entry, Link, Stamp, Value};
+use super::overlay::{self, Found, in_order};
+use super::wipes::{self, Wipe};
+use crate::engine::{Delay, Effort, Error, Result, Scratch, Snapshot, Walk};
+use bytes::Bytes;
+use protocol::{Key, KeyRange, codec, limits};
+use serde::{Deserialize, Serialize};
+use std::ops::ControlFlow;
+use std::sync::Arc;
+use xxhash_rust::xxh3::xxh3_64;
+
+/// The link of an entry whose value is not its row, but the [`Extent`] of that or of a page.
+const INDIRECT: Link = Link(2);
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Extent {
+    offset: u64,
+    length: usize,
+    checksum: u64,
+}
+
+/// The writes after `after`, up to and including `through`.
+pub struct History {
+    pub after: Stamp,
+    pub through: Stamp,
+    wipes: Vec<Wipe>,
+    file: Arc<dyn Scratch>,
+    /// Each with its last key.
+    directories: Vec<(Key, Extent)>,
+}
+
+pub struct HistoryWriter {
+    history: History,
+    page_bytes: usize,
+    page: Vec<u8>,
+    directory: Vec<u8>,
+    /// What is yet to be appended to the file.
+    unwritten: Vec<u8>,
+}
+
+impl HistoryWriter {
+    pub fn new(
+        after: Stamp,
+        through: Stamp,
+        wipes: Vec<Wipe>,
+        file: Arc<dyn Scratch>,
+        page_bytes: usize,
+    ) -> Self {
+        let (page, directory, unwritten, directories) = Default::default();
+        let history = History { after, through, wipes, file, directories };
+        HistoryWriter { history, page_bytes, page, directory, unwritten }
+    }
+
+    /// Adds all versions of the next key, oldest first. They stay in one page.
+    pub fn add<'a>(
+        &mut self,
+        key: &[u8],
+        versions: impl Iterator<Item = (Stamp, Option<&'a [u8]>)>,
+        is_last: bool,
+    ) -> Result<()> {
+        for (stamp, row) in versions {
+            let entry = Entry { key, stamp, link: Link::NONE, value: row.map_or(Value::Deleted, Value::Row) };
+            match row.filter(|row| row.len() > self.page_bytes) {
+                Some(row) => refer(entry, self.store(row)?, &mut self.page),
+                None => entry.append_to(&mut self.page),
+            }
+        }
+        if self.page.len() >= self.page_bytes || is_last {
+            let page = std::mem::replace(&mut self.page, Vec::with_capacity(2 * self.page_bytes));
+            let entry = Entry { key, stamp: Stamp::default(), link: Link::NONE, value: Value::Apart };
+            refer(entry, self.store(&page)?, &mut self.directory);
+        }
+        if self.directory.len() >= self.page_bytes || is_last {
+            let directory = std::mem::take(&mut self.directory);
+            let extent = self.store(&directory)?;
+            self.history.directories.push((key.into(), extent));
+        }
+        Ok(())
+    }
+
+    fn store(&mut self, bytes: &[u8]) -> Result<Extent> {
+        let file = &self.history.file;
+        let offset = file.size_bytes() + self.unwritten.len() as u64;
+        if self.unwritten.len() + bytes.len() < limits::CHUNK_BYTES {
+            self.unwritten.extend_from_slice(bytes);
+        } else {
+            file.append(&self.unwritten)?;
+            file.append(bytes)?;
+            self.unwritten.clear();
+        }
+        Ok(Extent { offset, length: bytes.len(), checksum: xxh3_64(bytes) })
+    }
+
+    pub fn finish(self) -> Result<History> {
+        self.history.file.append(&self.unwritten).map(|()| self.history)
+    }
+}
+
+fn refer(entry: Entry, extent: Extent, page: &mut Vec<u8>) {
+    Entry { link: INDIRECT, value: Value::Row(&codec::encode(&extent)), ..entry }.append_to(page);
+}
+
+impl History {
+    fn read(&self, Extent { offset, length, checksum }: Extent, effort: Effort) -> Result<Bytes> {
+        if effort == Effort::Memory && length > limits::CHUNK_BYTES {
+            return Err(Error::Slow(Delay::Disk));
+        }
+        let bytes = self.file.read(offset, length, effort)?;
+        // A restart gets rid of the file.
+        let damaged = || Error::Failed("a scratch file of old versions fails its checksum".into());
+        Some(bytes).filter(|bytes| xxh3_64(bytes) == checksum).ok_or_else(damaged)
+    }
+
+    /// The pages of a directory that may have any of `keys`.
+    fn pages(&self, directory: Extent, keys: &KeyRange, effort: Effort) -> Result<Vec<Extent>> {
+        let (directory, mut pages) = (self.read(directory, effort)?, Vec::new());
+        for (_, entry) in Entry::read_all(&directory).filter(|(_, entry)| *entry.key >= *keys.start) {
+            let Value::Row(extent) = entry.value else { unreachable!("a directory has only extents") };
+            pages.push(codec::decode(extent)?);
+            if Key::from(entry.key).successor() >= keys.end {
+                break;
+            }
+        }
+        Ok(pages)
+    }
+
+    /// What a page tells of `keys` at `stamp`, and for each whether that is only the extent of its row.
+    fn rows(&self, page: Extent, keys: &KeyRange, stamp: Stamp, effort: Effort) -> Result<Vec<(Row, bool)>> {
+        let (page, mut rows) = (self.read(page, effort)?, Vec::new());
+        let wipes = Vec::from_iter(self.wipes.iter().filter(|wipe| wipe.keys.intersection(keys).is_some()));
+        let entries = Entry::read_all(&page).map(|(_, entry)| entry).filter(|it| keys.contains(it.key));
+        for versions in Vec::from_iter(entries).chunk_by(|one, next| one.key == next.key) {
+            let version = versions.iter().rfind(|version| version.stamp <= stamp);
+            let found = match version {
+                Some(it) if wipes.iter().any(|wipe| wipe.hides(it.key, it.stamp, stamp)) => Found::Nothing,
+                Some(Entry { value: Value::Row(row), .. }) => Found::Shared(page.slice_ref(row)),
+                Some(_) => Found::Nothing,
+                None => Found::Unknown,
+            };
+            rows.push((
+                (page.slice_ref(versions[0].key), found),
+                version.is_some_and(|it| it.link == INDIRECT),
+            ));
+        }
+        Ok(rows)
+    }
+
+    fn changes(&self, keys: &KeyRange, stamp: Stamp, walk: Walk) -> impl Iterator<Item = Result<Row>> {
+        let first = self.directories.partition_point(|(last, _)| *last < keys.start);
+        let count = self.directories[first..].partition_point(|(last, _)| *last < keys.end) + 1;
+        in_order(self.directories[first..].iter().take(count), walk.reverse)
+            .flat_map(move |(_, directory)| each(self.pages(*directory, keys, walk.effort), walk))
+            .flat_map(move |page| each(page.and_then(|page| self.rows(page, keys, stamp, walk.effort)), walk))
+            .map(move |row| match row? {
+                ((key, Found::Shared(extent)), true) => {
+                    Ok((key, Found::Shared(self.read(codec::decode(&extent)?, walk.effort)?)))
+                }
+                (row, _) => Ok(row),
+            })
+    }
+}
+
+type Row = (Bytes, Found<'static>);
+
+/// The items in the order of a scan, or the error alone.
+fn each<T>(items: Result<Vec<T>>, walk: Walk) -> impl Iterator<Item = Result<T>> {
+    let (items, error) = items.map_or_else(|error| (Vec::new(), Some(error)), |items| (items, None));
+    in_order(items.into_iter(), walk.reverse).map(Ok).chain(error.map(Err))
+}
+
+/// The rows at a stamp that has been flushed. Any thread may read them.
+pub struct Stored<S> {
+    pub snapshot: Arc<S>,
+    /// What came after the snapshot, and how much of that counts.
+    pub history: Option<(Arc<History>, Stamp)>,
+}
+
+impl<S: Snapshot> Snapshot for Stored<S> {
+    fn get_with(&self, key: &[u8], effort: Effort) -> Result<Option<Bytes>> {
+        let Some((history, stamp)) = &self.history else { return self.snapshot.get_with(key, effort) };
+        let keys = KeyRange::only(key.into());
+        let row = history.changes(&keys, *stamp, Walk { effort, ..Walk::default() }).next().transpose()?;
+        row.map_or(Found::Unknown, |(_, found)| found).or_else(|| {
+            let is_wiped = history.wipes.iter().any(|wipe| wipe.hides(key, history.after, *stamp));
+            if is_wiped { Ok(None) } else { self.snapshot.get_with(key, effort) }
+        })
+    }
+
+    fn scan(
+        &self,
+        keys: &KeyRange,
+        walk: Walk,
+        mut visit: impl FnMut(&[u8], &[u8]) -> ControlFlow<()>,
+    ) -> Result<()> {
+        let Some((history, stamp)) = &self.history else { return self.snapshot.scan(keys, walk, visit) };
+        let wiped = wipes::hidden(&history.wipes, keys, history.after, *stamp);
+        overlay::scan(
+            (&*self.snapshot, &wiped),
+            history.changes(keys, *stamp, walk),
+            (keys, walk),
+            &mut visit,
+        )
+    }
+}

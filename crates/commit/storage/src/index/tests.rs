@@ -1,0 +1,121 @@
+//! Compares the index with a map for each epoch, while flushes, fills, sweeps and evictions come at random.
+
+use super::*;
+use crate::engine::memory::{Disk, Memory, MemorySnapshot};
+use crate::engine::{Engine, Snapshot, Walk};
+use protocol::KeySet;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use std::collections::BTreeMap;
+use std::ops::ControlFlow;
+
+type Model = BTreeMap<Key, Bytes>;
+
+/// Some keys are prefixes of others, and some differ only beyond what a head holds.
+fn random_key(random: &mut SmallRng) -> Key {
+    let mut key = vec![random.random_range(0..6)];
+    key.resize([1, 2, 9, 30][random.random_range(0..4)], 0);
+    key.extend((0..random.random_range(0..3)).map(|_| random.random_range(0..3u8)));
+    key[..].into()
+}
+
+fn random_keys(random: &mut SmallRng) -> KeyRange {
+    let (one, other) = (random_key(random), random_key(random));
+    KeyRange { start: one.clone().min(other.clone()), end: one.max(other).successor() }
+}
+
+fn assert_scan(rows: &impl Snapshot, model: &Model, keys: &KeyRange, reverse: bool) {
+    let mut found = Vec::new();
+    let visit = |key: &[u8], row: &[u8]| {
+        found.push((Key::from(key), Bytes::copy_from_slice(row)));
+        ControlFlow::Continue(())
+    };
+    rows.scan(keys, Walk { reverse, ..Walk::default() }, visit).unwrap();
+    let expected = model.range::<Key, _>(&keys.start..&keys.end).map(|(key, row)| (key.clone(), row.clone()));
+    assert!(found.into_iter().eq(overlay::in_order(expected, reverse)), "{keys:?}, reverse: {reverse}");
+}
+
+fn write_epoch(index: &mut Index<MemorySnapshot>, model: &mut Model, stamp: Stamp, random: &mut SmallRng) {
+    if random.random_ratio(1, 12) {
+        let keys = random_keys(random);
+        index.wipe(stamp, &keys);
+        model.retain(|key, _| !keys.contains(key));
+    }
+    for _ in 0..random.random_range(0..12) {
+        let length = if random.random_ratio(1, 500) { LONG_BYTES } else { random.random_range(0..40) };
+        let (key, row) =
+            (random_key(random), random.random_ratio(2, 3).then(|| vec![random.random(); length]));
+        let caching = if random.random_ratio(1, 20) { Caching::Bypass } else { Caching::Keep };
+        index.write(stamp, &key, row.as_deref().map(Cow::from), caching);
+        match row {
+            Some(row) => model.insert(key, row.into()),
+            None => model.remove(&key),
+        };
+    }
+}
+
+fn open(config: &Config) -> (Index<MemorySnapshot>, Memory) {
+    let (mut index, mut engine) = (Index::new(config), Disk::default().open());
+    index.open(engine.commit().unwrap(), Stamp::of(Epoch(0)));
+    index.note_empty(&KeyRange::all());
+    (index, engine)
+}
+
+#[test]
+fn every_epoch_matches_the_model() {
+    for seed in 0..200 {
+        let random = &mut SmallRng::seed_from_u64(seed);
+        let (cache_bytes, cache_block_bytes) =
+            (1 << random.random_range(8..18), 1 << random.random_range(5..13));
+        let (mut index, mut engine) = open(&Config { cache_bytes, cache_block_bytes, ..Config::default() });
+        let (mut models, mut applied) = (vec![Model::new()], 0);
+        for epoch in 1..150 {
+            models.push(models[epoch - 1].clone());
+            write_epoch(&mut index, &mut models[epoch], Stamp::of(Epoch(epoch as u64)), random);
+            // The others have been written ahead.
+            while applied < epoch && random.random_ratio(2, 3) {
+                applied += 1;
+                index.enter(Epoch(applied as u64));
+                index.commit();
+            }
+            if random.random_ratio(1, 5) && index.poll_flush(&mut engine).unwrap() {
+                index.start_flush(&mut engine, |_| {}).unwrap();
+                assert_scan(&engine.commit().unwrap(), &models[applied], &KeyRange::all(), false);
+            }
+            index.learn_from_misses(&KeySet::from_iter([KeyRange::all()]), &engine).unwrap();
+            index.sweep(random.random_range(0..4));
+            index.evict();
+            for age in [0, 1, 4, 30] {
+                let read = epoch.saturating_sub(random.random_range(0..=age));
+                let (rows, model) = (index.at(Stamp::of(Epoch(read as u64))), &models[read]);
+                let (key, keys, reverse) = (random_key(random), random_keys(random), random.random());
+                assert!(
+                    rows.get(&key).unwrap().as_ref() == model.get(&key),
+                    "seed {seed}: {key:?} at {read}"
+                );
+                assert_scan(&rows, model, &keys, reverse);
+                let excerpt = rows.excerpt(&keys, reverse, random.random_range(0..30), 500);
+                assert!(!excerpt.keys.is_empty() && keys.covers(&excerpt.keys));
+                assert_scan(&excerpt, model, &excerpt.keys, reverse);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_queue_and_a_load_leave_no_memory_behind() {
+    let (mut index, mut engine) = open(&Config::default());
+    let key = |table: u8, number: u64| [&[table][..], &number.to_be_bytes()].concat();
+    for number in 0..50_000 {
+        index.put(&key(1, number + 10), b"job");
+        index.delete(&key(1, number));
+        index.put_uncached(&key(2, number), b"row");
+        index.commit();
+        if number % 1000 == 999 {
+            index.start_flush(&mut engine, |_| {}).unwrap();
+            assert!(index.poll_flush(&mut engine).unwrap());
+            while index.sweep(16) {}
+        }
+    }
+    assert!(index.tree_bytes() + index.log_bytes() < 4096, "{} bytes", index.tree_bytes());
+}
