@@ -37,7 +37,8 @@ Bits were flipped in stores of 120,000 rows, beside two writers that put and del
 The fixes' tests are `a_damaged_header_in_the_manifest_costs_no_table_file`, those in `manifest.rs`, and `a_row_log_is_kept_until_a_peer_has_read_its_own`.
 The last at first failed with the fix too: the stories' topology listed no storage nodes, so no hole was ever filled.
 
-By reading only: a manifest whose end is cut off or zeroed still passes for a torn one, and so for an old disk. A read that fails with `EIO` stops the process, and is not repaired.
+By reading only: a manifest whose end is cut off or zeroed still passes for a torn one, and so for an old disk. That is left: the store then catches up as any old disk does, and rows are lost only if both peers lose them too.
+A note of the manifest's length would tell the two apart, but a copy of a live directory could then be set aside for nothing. A read that fails with `EIO` stops the process, and is not repaired.
 No repair lasted long enough to show what it costs that compaction is off.
 
 `a_bad_block_costs_only_the_rows_of_its_file` now expects twice the file's rows and four more. That is what the design copies: the file's one block with two rows on each side, and then the file.

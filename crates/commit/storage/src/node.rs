@@ -70,7 +70,7 @@ pub struct Storage<E: Engine> {
     is_disk_full: bool,
     next_space_poll: Time,
     next_row_log_trim: Time,
-    /// The newest epoch that readers or the sequencer's topology have shown to exist.
+    /// The newest epoch that readers, routers or the sequencer's topology have shown to exist.
     newest_known: Epoch,
     advanced_at: Option<Time>,
     is_ready: bool,
@@ -480,6 +480,8 @@ impl<E: Engine> Storage<E> {
 
     /// Brings up to date what the sequencer and the operator are told.
     fn take_stock(&mut self, now: Time) {
+        // A node that replays old epochs keeps advancing, and perhaps nobody reads from it. Its routers tell the present.
+        self.newest_known = self.newest_known.max(self.subscriber.seen().cut().epoch);
         let is_current = self.advanced_at.is_some_and(|at| now - at < STALE)
             && self.newest_known <= self.store.applied().after(STALE);
         let ranges = &self.subscriber.topology().ranges;

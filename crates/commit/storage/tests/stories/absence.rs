@@ -111,3 +111,13 @@ fn a_replica_with_commits_that_an_override_lost_answers_nothing_and_stops() {
     world.run_millis(50);
     assert_eq!(world.failures, [&protocol::Fatal::saw_lost_commits().0, protocol::FORKED, protocol::FORKED]);
 }
+
+#[test]
+fn it_is_not_ready_while_it_replays_old_epochs() {
+    let (mut world, _) = stocked();
+    for (lag_seconds, is_ready) in [(0, true), (5, false), (0, true)] {
+        world.lag = Duration::from_secs(lag_seconds);
+        world.run_millis(10_000);
+        assert_eq!(world.is_ready(0), is_ready, "{lag_seconds} s behind");
+    }
+}

@@ -70,6 +70,8 @@ pub struct World {
     pub trimmed: Epoch,
     /// Nodes that get no stream.
     pub starved: Vec<u64>,
+    /// How far the stream is behind the newest cut.
+    pub lag: Duration,
     pub failures: Vec<String>,
     seed: Arc<Topology>,
     topology: Arc<Topology>,
@@ -144,6 +146,7 @@ impl World {
             rows,
             trimmed,
             starved,
+            lag: Duration::ZERO,
             failures,
             seed,
             topology,
@@ -342,7 +345,9 @@ impl World {
             self.sessions.iter_mut().filter(|(it, _)| !self.starved.contains(&it.0.0))
         {
             let mut send = |message: FromRouter| self.in_flight.push((ROUTER, to, message.into()));
-            let (after, through, topology_version) = (cursor.after.epoch, self.epoch, self.topology.version);
+            let (after, topology_version) = (cursor.after.epoch, self.topology.version);
+            let through =
+                if self.lag.is_zero() { self.epoch } else { self.epoch.before(self.lag).max(after.next()) };
             if after < self.trimmed {
                 send(FromRouter::Trimmed { session, after });
                 continue;
@@ -357,7 +362,7 @@ impl World {
                 .collect();
             send(FromRouter::Topology(TopologyUpdate::Whole(self.topology.clone())));
             send(FromRouter::Batch(Batch {
-                cut: Default::default(),
+                cut: protocol::CutId { epoch: self.epoch, ..Default::default() },
                 skipped_bytes: 0,
                 session,
                 after,
@@ -446,6 +451,10 @@ impl World {
         self.send(number, GetLoad { large_bytes });
         let Message::Load(load) = self.reply() else { panic!("not a load") };
         load
+    }
+
+    pub fn is_ready(&self, number: u64) -> bool {
+        self.nodes[&NodeId(number)].0.report().ready
     }
 
     pub fn metric(&self, number: u64, name: &str) -> u64 {

@@ -49,6 +49,7 @@ impl Run {
         if !self.settle() {
             return;
         }
+        self.await_current_storage();
         let topology = self.cluster.topology();
         let (keys, mut range) = self.dice.pick(topology.ranges.pieces());
         self.dice.shuffle(&mut range.replicas);
@@ -149,6 +150,16 @@ impl Run {
         self.recover();
         self.review_damage();
         self.damage.wounds.is_empty()
+    }
+
+    /// A replica that is ready may still be two seconds behind, and so lack rows that the journals no longer have.
+    fn await_current_storage(&mut self) {
+        let epoch = self.cluster.oracle.borrow().newest_epoch();
+        self.await_none("these never catch up", |run| {
+            let is_current =
+                |id| run.cluster.world.report(id).is_some_and(|it| it.ready && it.epoch >= Some(epoch));
+            run.cluster.topology().nodes_in(Role::Storage).filter(|id| !is_current(*id)).collect()
+        });
     }
 
     /// Until then, the loss of a machine would be one more damaged disk.
