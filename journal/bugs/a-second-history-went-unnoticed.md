@@ -71,7 +71,7 @@ d083c4da and 86fc0c4c were read, and tried on d930aa90. No false alarm was found
 
 - **A sound cluster went on** through an upgrade from e0bd83f0 with one machine late, three elections during a supervisor's start, a cold start, and the removal of a machine, whose store was deleted.
 - **A replaced machine that returned with the lost history** raised the alarm and kept its store, in six tries of six. The first six tries were wrong: its host had been left out of the cluster file, and its supervisor ended at once.
-- By reading only: a supervisor asks about its disk's topology and about a retirement on separate connections. If the second were answered first, it would delete a store of the lost history just before the alarm. Deletion should wait for both.
+- By reading only: a supervisor asks about its disk's topology and about a retirement on separate connections. If the second were answered first, it would delete a store of the lost history just before the alarm. Deletion now waits for both. No test forces that order.
 
 Of the changed tests:
 

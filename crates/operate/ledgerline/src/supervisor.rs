@@ -9,7 +9,7 @@ use crate::{machine, origin, ports, restart};
 use anyhow::{Context, Result, bail, ensure};
 use console::Monitor;
 use futures_util::FutureExt;
-use futures_util::future::join_all;
+use futures_util::future::{FusedFuture, join_all};
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use protocol::{Fatal, Node, NodeId, Report, Role, Topology, timing};
 use rustix::fs::{MemfdFlags, memfd_create};
@@ -126,7 +126,8 @@ impl Supervisor {
                 tracing::error!("{error:#}");
                 review_at = Instant::now() + Duration::from_secs(1);
             }
-            if !self.retired.is_empty() {
+            // Until our disk's topology has been judged, a retired store may be the last trace of a lost history.
+            if !self.retired.is_empty() && testimony.is_terminated() {
                 let nodes = std::mem::take(&mut self.retired);
                 let check = origin::check(self.topology.origin(), None, monitor, &access);
                 retirements.push(check.map(|is_kept| if is_kept { nodes } else { Vec::new() }));
