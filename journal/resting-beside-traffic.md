@@ -34,5 +34,22 @@ Smaller steps alone did nothing for an index build, since a closed loop just tak
 
 ## The price
 
-Beside that sale on 32 cores, a report of 2.0 s and a build of 2.1 s did not end before the sale did, 10 s later. A long statement also keeps its locks for longer. The rule knows nothing of the cluster's size, so on a large one it is far
-more careful than it need be. Resting by the lateness that the sale really suffers would be better, and is not built.
+Beside that sale on 32 cores, a report of 2.0 s and a build of 2.1 s did not end before the sale did, 10 s later. A long statement also keeps its locks for longer.
+
+## Only while answers are late
+
+Ten transactions a second were enough to set the rule off. So an index of 500,000 rows took 45 s in place of 1.7 beside 5,000 reads a second, with two thirds of the processors idle.
+
+Long work now goes at full speed until one in twenty of its thread's answers takes over 10 ms. Clients' waits show a shortage at any stage and on any machine, which the gateway's own load would not.
+Each return to full speed that makes answers late doubles the time until the next, up to 32 s. On a fleet whose answers take 10 ms anyway, the work is as gentle as before.
+
+That index, on eight cores, in seconds:
+
+| | alone | beside the reads |
+|---|---|---|
+| Gentle only while answers are late | 1.8, 1.7, 1.4, 1.5, 2.0 | 8.1, 2.2, 5.5, 5.4, 5.3 |
+| The same, with the gateway's cache on | 1.7 | 1.6 |
+| Also a middle gear of 1,024 rows a batch beside prompt clients. Not kept | 2.1, 2.3, 2.3 | 66, 53, 40 |
+
+The aim is twice the time alone, and without the cache the median is 3.6 times. We take it that full speed itself makes answers late for a window or two. We did not trace why the middle gear was so much worse.
+The sale's p99 beside long work has not been measured again under this rule.

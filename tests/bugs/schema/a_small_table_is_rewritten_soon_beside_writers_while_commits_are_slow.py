@@ -3,7 +3,6 @@
 Seen on fd00f39a, by tests/promises, which allows any statement 40 s. Once its first try has lost to a writer, the work goes in gentle batches, one after the other (ddl/task.rs).
 It seems to take one for each bucket, however few rows that has.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long, judges a time.
 from rig import *
 

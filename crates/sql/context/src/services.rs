@@ -19,7 +19,8 @@ use std::time::Duration;
 
 use catalog::{Catalog, Oid};
 use futures_util::future::{Either, select};
-use protocol::Epoch;
+use futures_util::lock::Mutex;
+use protocol::{Epoch, timing};
 use transaction::{Database, Transaction};
 use types::Value;
 
@@ -66,7 +67,7 @@ pub struct Services {
     pub scratch: Cell<Vec<u8>>,
     catalogs: RefCell<catalogs::Catalogs>,
     /// After a change of schema, one session loads the catalog while the others wait.
-    loading: futures_util::lock::Mutex<()>,
+    loading: Mutex<()>,
     /// Those that the last session to log in started with.
     last_settings: RefCell<Option<Rc<Settings>>>,
     /// The last row id: a time that only rises, and this engine's own random number.
@@ -116,6 +117,20 @@ impl Services {
             self.database.sleep(rest).await;
         }
         outcome
+    }
+
+    /// The same for work in several parts, which take turns while they must be gentle. A step that takes very long is
+    /// waiting and not working, so it passes the turn on before it ends.
+    pub async fn step_in_turn<T>(&self, turn: &Mutex<()>, step: impl Future<Output = T>) -> T {
+        let mut step = Box::pin(self.step_and_rest(step));
+        if self.must_be_gentle() {
+            let _turn = turn.lock().await;
+            let end_of_turn = pin!(self.database.sleep(timing::STALL));
+            if let Either::Left((outcome, _)) = select(&mut step, end_of_turn).await {
+                return outcome;
+            }
+        }
+        step.await
     }
 
     /// The size of a load's next commit, and how many may be under way.

@@ -238,7 +238,6 @@ impl Task {
                 .unscanned
                 .chunks(buckets_each)
                 .map(|part| Progress { unscanned: part.to_vec(), ..first });
-            // Beside traffic, only one part is scanned at a time.
             let turn = Mutex::default();
             let scans = parts.map(|part| self.scan_part(context, part, &turn));
             if !try_join_all(scans).await?.contains(&false) {
@@ -251,9 +250,8 @@ impl Task {
     async fn scan_part(&self, context: &Context, mut progress: Progress, turn: &Mutex<()>) -> Outcome<bool> {
         let (premise, mut wariness) = (progress.premise, 0);
         while !progress.unscanned.is_empty() {
-            let _turn = if context.services.must_be_gentle() { Some(turn.lock().await) } else { None };
             let batch = self.commit_batch(context, Some(&progress), &mut wariness);
-            progress = context.services.step_and_rest(batch).await?;
+            progress = context.services.step_in_turn(turn, batch).await?;
             if progress.premise != premise && !progress.unscanned.is_empty() {
                 return Ok(false);
             }
@@ -279,7 +277,7 @@ impl Task {
             let is_contested =
                 losses > LOSSES_BEFORE_SMALL_BATCH || matches!(self, Task::Mirror { .. }) && *wariness > 0;
             losses += 1;
-            self.advance(context, transaction, so_far, protection, is_contested).await
+            self.advance(context, transaction, so_far, protection, is_contested, losses - 1).await
         };
         context.services.patiently(batch).await.inspect(|progress| context.count_progress(progress.rows, 0))
     }
@@ -292,6 +290,7 @@ impl Task {
         so_far: Option<&Progress>,
         protection: Protection,
         is_contested: bool,
+        losses: u32,
     ) -> Outcome<Progress> {
         // A row's writer may only delete an entry that is absent, which a checker sees and no comparison of values
         // does. So the batch must commit from this snapshot or not at all.
@@ -318,7 +317,7 @@ impl Task {
         };
         let takes_few = is_contested || inverted.is_some();
         let batches = match loaded_index {
-            _ if takes_few || context.services.must_be_gentle() => Batches::Gentle,
+            _ if takes_few || context.services.must_be_gentle() => Batches::Gentle { losses },
             Some(_) => Batches::Large,
             None => Batches::Usual,
         };

@@ -104,6 +104,7 @@ impl Timings {
         if let Some(rows) = rows {
             shape.costs.borrow_mut().entry(session.runner()).or_default().add(Costs::of_one(micros, rows));
         }
+        session.count_answer(time);
         if session.is_slow(time) {
             self.slow.borrow_mut().log(shape, time, rows, session);
         }

@@ -1,6 +1,7 @@
 //! Tells long work how much room to leave to the clients that are waiting beside it.
 //!
-//! There is one rule. Beside traffic, long work goes in small steps, and rests after each in proportion to the time
+//! While other clients are answered promptly, long work goes at full speed. Their waits show a shortage at any stage,
+//! on any machine. Once they are late, long work goes in small steps, and rests after each in proportion to the time
 //! that the step took. A step is a slice of the thread, a batch of a load or a batch of an index build. Small steps
 //! keep every queue short that they pass, and storage applies each commit whole. The rests keep the processors from
 //! filling up, and grow by themselves when any stage is slow.
@@ -13,7 +14,14 @@ use std::time::Duration;
 
 use protocol::{Time, timing};
 
-const WINDOW: Duration = Duration::from_millis(500);
+const WINDOW: Duration = Duration::from_millis(250);
+/// An answer that takes longer is late.
+const PROMPT: Duration = timing::JITTER;
+/// A window with no more than these is late. So is one in which transactions begin and nothing is answered.
+const PROMPT_ANSWERS_PER_LATE_ONE: u64 = 20;
+/// Each return to full speed that makes answers late doubles the time until the next, up to this. Such tries then
+/// take under a hundredth of the time.
+const LONGEST_HOLD: Duration = Duration::from_secs(32);
 /// Fewer than this are an operator's, or the bulk work's own.
 const BUSY_TRANSACTIONS_PER_SECOND: f64 = 10.0;
 /// Beside so many, a rest is as long as its step.
@@ -21,14 +29,21 @@ const TRANSACTIONS_PER_SECOND_FOR_EQUAL_REST: f64 = 200.0;
 /// A rest is at most this many times as long as its step, so long work always goes on.
 const LONGEST_REST: f64 = 5.0;
 
-/// Counts the transactions that a thread's sessions begin.
+/// Counts the transactions that a thread's sessions begin, and how promptly they are answered.
 #[derive(Default)]
 pub struct Traffic {
     begun: Cell<u64>,
     /// When the present window opened, and how many had begun by then.
     window: Cell<(Time, u64)>,
+    /// In the present window.
+    prompt_answers: Cell<u64>,
+    late_answers: Cell<u64>,
     /// In the last whole window.
     per_second: Cell<f64>,
+    /// Long work stays gentle until then, although answers may have become prompt.
+    gentle_until: Cell<Time>,
+    /// How far beyond a late window that time was last put.
+    hold: Cell<Duration>,
 }
 
 impl Traffic {
@@ -37,19 +52,39 @@ impl Traffic {
         self.begun.update(|begun| begun + 1);
     }
 
+    /// Notes that a client's statement has been answered after `time`.
+    #[inline]
+    pub fn count_answer(&self, time: Duration) {
+        let answers = if time <= PROMPT { &self.prompt_answers } else { &self.late_answers };
+        answers.update(|count| count + 1);
+    }
+
     #[inline]
     pub fn transactions_begun(&self) -> u64 {
         self.begun.get()
     }
 
-    /// Judged by the last whole window.
+    /// Whether clients are being kept waiting, or lately were.
     pub fn is_busy(&self, now: Time) -> bool {
-        let (opened, begun_before) = self.window.get();
-        if now - opened >= WINDOW {
-            self.per_second.set((self.begun.get() - begun_before) as f64 / (now - opened).as_secs_f64());
-            self.window.set((now, self.begun.get()));
+        if now - self.window.get().0 >= WINDOW {
+            self.close_window(now);
         }
-        self.per_second.get() >= BUSY_TRANSACTIONS_PER_SECOND
+        self.per_second.get() >= BUSY_TRANSACTIONS_PER_SECOND && now < self.gentle_until.get()
+    }
+
+    fn close_window(&self, now: Time) {
+        let (opened, begun_before) = self.window.replace((now, self.begun.get()));
+        self.per_second.set((self.begun.get() - begun_before) as f64 / (now - opened).as_secs_f64());
+        let is_late = self.prompt_answers.take() <= self.late_answers.take() * PROMPT_ANSWERS_PER_LATE_ONE;
+        if !is_late || self.per_second.get() < BUSY_TRANSACTIONS_PER_SECOND {
+            return;
+        }
+        let (ended, hold) = (self.gentle_until.get(), self.hold.get());
+        if now >= ended {
+            let hold = if now - ended < LONGEST_HOLD { 2 * hold } else { Duration::ZERO };
+            self.hold.set(hold.clamp(2 * WINDOW, LONGEST_HOLD));
+        }
+        self.gentle_until.set(now + self.hold.get());
     }
 
     /// How long to rest after a step that took `step`. One that took very long was waiting, and not working.
@@ -77,5 +112,37 @@ mod tests {
                 Duration::from_millis(rest_millis)
             );
         }
+    }
+
+    /// In how many of so many windows long work goes at full speed. `late` gives the late answers among a window's 200,
+    /// from whether it does.
+    fn windows_at_full_speed(traffic: &Traffic, windows: usize, late: impl Fn(bool) -> u32) -> usize {
+        let mut now = traffic.window.get().0;
+        let run_window = |_: &usize| {
+            let is_full_speed = !traffic.is_busy(now);
+            for answer in 0..200 {
+                traffic.count_transaction();
+                traffic.count_answer(if answer < late(is_full_speed) { 2 * PROMPT } else { PROMPT / 2 });
+            }
+            now = now + WINDOW;
+            traffic.is_busy(now);
+            is_full_speed
+        };
+        (0..windows).filter(run_window).count()
+    }
+
+    #[test]
+    fn long_work_is_gentle_only_while_answers_are_late() {
+        let traffic = Traffic::default();
+        assert_eq!(windows_at_full_speed(&traffic, 100, |_| 2), 100);
+        assert!(windows_at_full_speed(&traffic, 100, |_| 50) <= 1);
+        assert!(windows_at_full_speed(&traffic, 100, |_| 0) >= 98);
+    }
+
+    #[test]
+    fn full_speed_is_seldom_tried_if_it_makes_answers_late() {
+        let (traffic, late) = (Traffic::default(), |is_full_speed| if is_full_speed { 100 } else { 0 });
+        windows_at_full_speed(&traffic, 300, late);
+        assert!((1..10).contains(&windows_at_full_speed(&traffic, 1000, late)));
     }
 }

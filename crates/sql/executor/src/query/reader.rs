@@ -36,6 +36,7 @@ const FIRST_PIECE_KEYS: usize = 256;
 const LEAST_PAGE_BYTES: usize = 16 << 10;
 /// The same for a long scan beside traffic. Its answers come at once, and the thread's other sessions wait while they are decoded.
 const GENTLE_WAVE_ROWS: usize = 256;
+const GENTLE_BATCH_RANGES: usize = 8;
 const PAGE_ROWS: usize = 4096;
 /// A statement that will lock no more rows than this requests their locks while it reads them.
 pub const MOST_REQUESTED_AHEAD: usize = 16;
@@ -552,8 +553,10 @@ pub struct TableReader {
 /// How many rows a [`TableReader`] takes at once.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Batches {
-    /// For the sake of other sessions.
-    Gentle,
+    /// For the sake of other sessions. Each loss to a writer halves the buckets that the batch covers.
+    Gentle {
+        losses: u32,
+    },
     Usual,
     /// For an index's entries, which cost storage less the more of them come in one sorted batch.
     Large,
@@ -591,10 +594,17 @@ impl TableReader {
         if self.reader.ranges.is_empty() {
             return Ok(None);
         }
-        self.reader.is_gentle = self.batches == Batches::Gentle;
+        self.reader.is_gentle = matches!(self.batches, Batches::Gentle { .. });
         self.reader.expect(usize::MAX, 1, transaction);
-        if self.batches == Batches::Large {
-            self.reader.page = (WAVE_ROWS / 2 / self.reader.ranges.len()).min(PAGE_ROWS);
+        let ranges = self.reader.ranges.len();
+        match self.batches {
+            // A small table's buckets have few rows each, and must not each take a commit.
+            Batches::Gentle { losses } => {
+                let most = GENTLE_BATCH_RANGES.checked_shr(losses).unwrap_or(0).max(1);
+                self.reader.page = GENTLE_WAVE_ROWS / ranges.min(most);
+            }
+            Batches::Usual => {}
+            Batches::Large => self.reader.page = (WAVE_ROWS / 2 / ranges).min(PAGE_ROWS),
         }
         fetch(transaction, std::slice::from_mut(&mut self.reader)).await?;
         self.reader.is_bulk = true;

@@ -58,6 +58,12 @@ impl Session {
         self.governor.clone()
     }
 
+    /// Tells the thread's long work that a statement was answered after `time`.
+    #[inline]
+    pub fn count_answer(&self, time: Duration) {
+        self.context.services.traffic.count_answer(time);
+    }
+
     /// What nearly every statement touches, apart from this struct itself.
     pub fn working_set(&self) -> WorkingSet {
         let mut set = WorkingSet::default();
