@@ -5,6 +5,7 @@
 //! leader's sync overlaps its followers', and two followers can commit an entry while their
 //! leader's disk is slow.
 
+mod doze;
 mod election;
 mod incarnation;
 mod library;
@@ -63,6 +64,7 @@ pub struct Group {
     successor: Incarnation,
     rollback_counter: rollback_counter::RollbackCounter,
     timers: election::Timers,
+    doze: doze::Doze,
     wanted: membership::Wanted,
     /// The membership that the library has been told.
     adopted: Members,
@@ -120,6 +122,7 @@ impl Group {
             successor: Incarnation::default(),
             rollback_counter: Default::default(),
             timers: Default::default(),
+            doze: Default::default(),
             wanted: Default::default(),
             adopted,
             held: VecDeque::new(),
@@ -164,6 +167,16 @@ impl Group {
         if from.is_visitor() || from == self.config.me {
             return;
         }
+        if !matches!(
+            message.body,
+            Body::Doze { .. }
+                | Body::Raft {
+                    message: Raft::Heartbeat { .. } | Raft::HeartbeatReply { .. } | Raft::Transfer(_),
+                    ..
+                }
+        ) {
+            self.rouse(context);
+        }
         if self.peer(from).observe(message.from) {
             self.forget(from, context);
             self.peer(from).roll_sum = None;
@@ -189,12 +202,16 @@ impl Group {
             _ if !self.has_rejoined() => {}
             Body::Raft { term, message } => self.step(from, term, message, context),
             Body::Resign { term } if term == self.term() => self.disconnected(from, context),
-            Body::Resign { .. } => {}
+            Body::Resign { .. } | Body::Rouse => {}
+            Body::Doze { term } => self.hear_doze(from, term),
             Body::Synced(last) => self.peer(from).synced = last,
         }
     }
 
     pub fn disconnected(&mut self, peer: NodeId, context: &mut Context) {
+        if self.peers.contains_key(&peer) {
+            self.rouse(context);
+        }
         if self.leader() == Some(peer) {
             self.expect_no_leader(self.config.timing.heartbeat / 4, context);
             self.raft.leader_id = raft::INVALID_ID;

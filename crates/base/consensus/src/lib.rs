@@ -30,6 +30,8 @@ pub struct Config {
     pub timing: Timing,
     /// Leadership goes back to the first wanted replica once that has kept up for this long.
     pub return_leadership_after: Option<Duration>,
+    /// A group that nobody has wanted for this long sends few heartbeats, until it is [roused](Group::rouse).
+    pub doze_after: Option<Duration>,
     /// A leader always tells its followers what it has synced, so that they can see what is committed. With this
     /// they also tell each other, and need not wait for their leader's disk. It costs two more messages for each sync.
     pub followers_announce: bool,
@@ -50,6 +52,7 @@ impl Config {
             me,
             timing,
             return_leadership_after: None,
+            doze_after: None,
             followers_announce: false,
             segment_bytes: 8 << 20,
             cache_bytes: 4 << 20,

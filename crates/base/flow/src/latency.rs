@@ -41,6 +41,10 @@ impl Latency {
         Duration::from_micros(self.mean_micros)
     }
 
+    pub fn deviation(&self) -> Duration {
+        Duration::from_micros(self.deviation_micros)
+    }
+
     /// The pace of requests that many callers share, such as those for snapshots: while one is in flight, the next
     /// waits this long for company.
     pub fn request_spacing(&self, at_least: Duration) -> Duration {

@@ -5,18 +5,21 @@
 //! | How long does this usually take, and how often is it worth asking? | [`Latency`] |
 //! | Which replica should be asked? | [`ReplicaSelector`] |
 //! | When should it be tried again? | [`Backoff`] |
+//! | How long may shared work wait for company? | [`Beat`] |
 //! | May this stream run further ahead? | [`credit`] |
 //! | May this background work go on? | [`TokenBucket`] |
 //!
 //! All of it decides only how soon an answer comes. No answer's correctness depends on anything here.
 
 mod backoff;
+mod beat;
 pub mod credit;
 mod latency;
 mod selector;
 mod token_bucket;
 
 pub use backoff::Backoff;
+pub use beat::Beat;
 pub use latency::Latency;
 pub use selector::ReplicaSelector;
 pub use token_bucket::TokenBucket;

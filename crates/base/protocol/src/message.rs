@@ -105,6 +105,7 @@ impl Message {
                         | cut::ToSequencer::Holdings(_)
                         | cut::ToSequencer::Seen(_)
                         | cut::ToSequencer::Alarm(_)
+                        | cut::ToSequencer::Pace(_)
                 )
                 | FromRouter(_)
                 | FromChecker(_)

@@ -71,7 +71,7 @@ impl Context {
 
 /// A node's own clock. It never runs backwards, but may stall or leap. It only decides when to
 /// give up or try again.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Time {
     pub micros: u64,
 }

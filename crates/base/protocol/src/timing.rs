@@ -7,6 +7,8 @@ use std::time::Duration;
 
 /// No timer is finer than this, so no timeout or poll is shorter.
 pub const RESOLUTION: Duration = Duration::from_millis(1);
+/// By default no commit or snapshot is held back for longer, so that it can share a journal's batch, a cut or a request.
+pub const LONGEST_BEAT: Duration = Duration::from_millis(4);
 /// A round trip between busy machines. To ask again sooner than this would only repeat a request that is on its way.
 pub const ROUND_TRIP: Duration = Duration::from_millis(5);
 /// A healthy thread is seldom later than this. Whoever has waited longer for one asks another as well.
@@ -30,6 +32,8 @@ pub const LINGER: Duration = RENEWAL_INTERVAL;
 pub const STEP_TIMEOUT: Duration = Duration::from_secs(1);
 /// Even under overload, nothing that works is further behind than this.
 pub const MAX_DELAY: Duration = Duration::from_secs(2);
+/// A journal or a storage node that nobody has wanted for this long wakes less often.
+pub const DOZE_AFTER: Duration = MAX_DELAY;
 /// How long work is kept up for a peer that says nothing: until its next renewal would have come, however delayed.
 pub const LEASE: Duration = RENEWAL_INTERVAL.saturating_add(MAX_DELAY);
 /// What costs little to keep is looked at again, or forgotten, once it has been idle for this long.

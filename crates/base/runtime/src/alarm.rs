@@ -15,6 +15,7 @@ use tokio::io::unix::AsyncFd;
 pub struct Alarm {
     timer: AsyncFd<OwnedFd>,
     set_for: Time,
+    last_turn: Time,
 }
 
 impl Alarm {
@@ -22,17 +23,23 @@ impl Alarm {
     pub fn new() -> io::Result<Alarm> {
         let timer =
             timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC | TimerfdFlags::NONBLOCK)?;
-        Ok(Alarm { timer: AsyncFd::with_interest(timer, Interest::READABLE)?, set_for: Time::NEVER })
+        Ok(Alarm {
+            timer: AsyncFd::with_interest(timer, Interest::READABLE)?,
+            set_for: Time::NEVER,
+            last_turn: Time::ZERO,
+        })
     }
 
-    /// Wakes the task at `wanted`, or sooner: one idle turn costs less than a system call in each.
+    /// Wakes the task at `wanted`, or sooner: while turns are frequent, one idle turn costs less than a system call in each.
     pub fn wake_by(&mut self, wanted: Time, now: Time, task: &mut Context) -> io::Result<()> {
         // Setting the timer clears it, so it is never read.
         while let Poll::Ready(ring) = self.timer.poll_read_ready(task) {
             ring?.clear_ready();
             self.set_for = Time::NEVER;
         }
-        if wanted < self.set_for {
+        let pause = now - std::mem::replace(&mut self.last_turn, now);
+        let would_soon_ring_in_vain = wanted > self.set_for && self.set_for < now + 2 * pause;
+        if wanted < self.set_for || would_soon_ring_in_vain {
             // Zero would switch it off.
             let wait = (wanted - now).max(Duration::from_nanos(1)).try_into().map_err(io::Error::other)?;
             let once = Itimerspec { it_interval: Default::default(), it_value: wait };

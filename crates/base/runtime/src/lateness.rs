@@ -16,6 +16,8 @@ use std::time::{Duration, Instant};
 const SHORT_NAP: Duration = Duration::from_millis(5);
 /// Elsewhere the figure is only for operators, and each wake-up costs processor time.
 const LONG_NAP: Duration = timing::HEARTBEAT;
+/// A cluster on one host has hundreds of lookouts, since each node counts as a machine. They nap this many times as long.
+const SHARED_HOST_FACTOR: u32 = 20;
 /// One long pause is not starvation, so no wake-up counts as later than this.
 const MAX_LATENESS: Duration = timing::JITTER;
 /// The mean is of this many naps.
@@ -38,7 +40,13 @@ fn watch() -> MutexGuard<'static, Watch> {
 pub fn follow(topology: &Topology, me: NodeId) {
     let lookout = topology.nodes.get(&me).filter(|spec| topology.lookout(&spec.machine) == Some(me));
     let can_move = |role| matches!(role, Role::Checker | Role::Sequencer);
-    watch().nap = lookout.map(|spec| if can_move(spec.role) { SHORT_NAP } else { LONG_NAP });
+    watch().nap = lookout.map(|spec| match can_move(spec.role) {
+        true => SHORT_NAP,
+        false if spec.address.starts_with("127.") && spec.role != Role::Gateway => {
+            LONG_NAP * SHARED_HOST_FACTOR
+        }
+        false => LONG_NAP,
+    });
     if lookout.is_some() {
         static STARTED: Once = Once::new();
         STARTED.call_once(|| {

@@ -4,6 +4,7 @@
 //! comes. A term has one leader, in one process, so memory is enough to keep a repeated append out of
 //! the log.
 
+use crate::pacer::Pacer;
 use crate::{Config, batch};
 use bytes::Bytes;
 use consensus::Group;
@@ -11,7 +12,6 @@ use protocol::message::append::{Append, AppendReply, Entry};
 use protocol::{Context, Epoch, HashMap, NodeId, Time};
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
-use std::time::Duration;
 
 /// What an append counts for in the backlog besides its changes, so that questions are bounded too.
 const APPEND_OVERHEAD_BYTES: u64 = 64;
@@ -26,7 +26,7 @@ pub struct Intake {
     /// Taken, and not yet proposed. With the group's backlog, bounded by [`Config::backlog_bytes`].
     waiting: VecDeque<Waiting>,
     waiting_bytes: u64,
-    batched_at: Time,
+    pub pacer: Pacer,
     /// The indexes of the newest large entry, and those of its pieces that are yet to be proposed.
     large: Range<u64>,
     pieces: VecDeque<Entry>,
@@ -69,7 +69,7 @@ impl Intake {
             passed: Epoch::default(),
             waiting: VecDeque::new(),
             waiting_bytes: 0,
-            batched_at: Time::ZERO,
+            pacer: Pacer::default(),
             large: 0..0,
             pieces: VecDeque::new(),
             proposed: VecDeque::new(),
@@ -86,7 +86,12 @@ impl Intake {
         group: &Group,
         context: &mut Context,
     ) {
-        let Append { number, term, entry, wants_position } = append;
+        if append.entry.is_some() {
+            let has_company =
+                group.committed() < group.last().index || self.waiting.iter().any(|it| it.entry.is_some());
+            self.pacer.note_append(&append, has_company, context.now);
+        }
+        let Append { number, term, entry, wants_position, .. } = append;
         let is_void = entry.as_ref().is_some_and(|entry| entry.deadline <= self.passed);
         if term != group.term() || is_void {
             return self.refuse(from, number, group, context);
@@ -137,8 +142,8 @@ impl Intake {
         if awaits_large { self.large.start - 1 } else { group.last().index }
     }
 
-    /// Returns when to call again, if appends are waiting only for `spacing` to pass.
-    pub fn propose(&mut self, spacing: Duration, group: &mut Group, context: &mut Context) -> Time {
+    /// Returns when to call again, if appends are waiting only for their batch to be due.
+    pub fn propose(&mut self, group: &mut Group, context: &mut Context) -> Time {
         let mut next_call = Time::NEVER;
         while !group.is_handing_over()
             && group.last().index - group.committed() < self.config.batches_in_flight
@@ -149,8 +154,9 @@ impl Intake {
                 assert_eq!(group.last().index + 1, place, "a piece misses its place among {:?}", self.large);
                 self.waiting_bytes -= piece.changes.as_bytes().len() as u64;
                 self.propose_batch(batch::piece(&piece, self.large.end - 1), group);
+                self.pacer.note_batch(self.large.end - 1, context.now);
             } else if self.waiting.front().is_some_and(|next| !next.is_large(&self.config)) {
-                let due = self.batched_at + spacing;
+                let due = self.pacer.due(context.now);
                 if context.now < due && self.waiting_bytes < self.config.batch_bytes {
                     next_call = due;
                     break;
@@ -197,7 +203,7 @@ impl Intake {
         }
         if batch.len() > empty_length {
             self.propose_batch(batch.into(), group);
-            self.batched_at = context.now;
+            self.pacer.note_batch(group.last().index, context.now);
         }
         for (gateway, numbers) in placed {
             context.send(gateway, AppendReply::Placed { numbers, position: group.last() });

@@ -9,6 +9,7 @@ mod batch;
 mod continuity;
 mod intake;
 mod outlet;
+mod pacer;
 mod report;
 
 pub use batch::unpack_all;
@@ -40,7 +41,7 @@ pub struct Config {
     pub backlog_bytes: u64,
     /// While this many batches are on their way to a quorum, appends gather into the next.
     pub batches_in_flight: u64,
-    /// The least time between batches that are not full. `None` is half of the topology's tick.
+    /// The least time between batches that are neither full nor on the beat. `None` is half of the topology's tick.
     pub batch_spacing: Option<Duration>,
     /// The most log that is put in one batch, or read for one slice.
     pub batch_bytes: u64,
@@ -56,7 +57,11 @@ impl Default for Config {
     fn default() -> Config {
         let group = consensus::Config::new(0, NodeId::default(), Timing::RELAXED);
         Config {
-            group: consensus::Config { return_leadership_after: Some(Duration::from_secs(5)), ..group },
+            group: consensus::Config {
+                return_leadership_after: Some(Duration::from_secs(5)),
+                doze_after: Some(timing::DOZE_AFTER),
+                ..group
+            },
             disk_budget_bytes: 2 << 30,
             backlog_bytes: 32 << 20,
             batches_in_flight: 2,
@@ -80,17 +85,9 @@ fn journal_of(node: NodeId, topology: &Topology) -> Option<JournalId> {
     topology.journals.iter().find(|(_, spec)| spec.replicas.contains(&node)).map(|(id, _)| *id)
 }
 
-/// Each batch costs a sync on every replica and a message to every router, and the cuts cannot
-/// use many more than one a tick. A wait too short for a timer to keep is not worth having.
-fn batch_spacing(topology: &Topology) -> Duration {
-    Some(topology.tick() / 2).filter(|wait| *wait >= timing::RESOLUTION).unwrap_or_default()
-}
-
 pub struct Journal {
     config: Config,
     topology: Arc<Topology>,
-    /// The least time between batches that are not full. Working it out takes a look at every node.
-    batch_spacing: Duration,
     /// A node that joined after its seed topology was written learns this from a router.
     id: Option<JournalId>,
     group: Group,
@@ -127,7 +124,6 @@ impl Journal {
             continuity: Continuity::default(),
             seen,
             topology: seed.clone(),
-            batch_spacing: Duration::ZERO,
             id: None,
             group,
             leading: None,
@@ -152,7 +148,7 @@ impl Journal {
         if let Some(spec) = self.id.and_then(|id| topology.journals.get(&id)) {
             self.group.want(topology.version, &spec.replicas);
         }
-        self.batch_spacing = self.config.batch_spacing.unwrap_or_else(|| batch_spacing(&topology));
+        self.intake.pacer.adopt(&topology, self.config.batch_spacing);
         self.topology = topology;
     }
 
@@ -167,6 +163,7 @@ impl Journal {
                 }
             }
             (ToJournal::Tail(_), Some(journal)) => {
+                self.group.rouse(context);
                 // A leader that is not ready yet will announce itself when it is.
                 let leader = self.group.leader().filter(|leader| *leader != context.me);
                 context.send(router, FromJournal::Leader { journal, leader, term: self.group.term() });
@@ -189,6 +186,7 @@ impl Journal {
                     update.apply(&self.topology).filter(|it| it.cluster == self.topology.cluster)
                 {
                     self.adopt(context.me, topology);
+                    self.group.rouse(context);
                 }
             }
         }
@@ -241,6 +239,7 @@ impl Node for Journal {
         let Some((from, message)) = self.detours.receive(from, message, context) else { return };
         match message {
             Message::Append(append) => {
+                self.group.rouse(context);
                 let term = self.leading.filter(|_| !self.is_over_budget());
                 self.intake.receive(from, append, term, &self.group, context);
             }
@@ -250,6 +249,9 @@ impl Node for Journal {
             Message::FromSequencer(FromSequencer::Leader { leader, term }) => {
                 self.seen.show_soon();
                 self.reporter.follow(leader, term)
+            }
+            Message::FromSequencer(FromSequencer::Clock { sent, arrived }) => {
+                self.intake.pacer.hear_clock(from, sent, arrived, context.now)
             }
             Message::ToJournal(message) => self.receive_from_router(from, message, context),
             _ => {}
@@ -268,7 +270,7 @@ impl Node for Journal {
         self.ask_for_flush_if_short_of_room(context);
         self.seen.tick(&self.topology.sequencer, context);
         let next_batch = match self.continuity.is_confirmed {
-            true => self.intake.propose(self.batch_spacing, &mut self.group, context),
+            true => self.intake.propose(&mut self.group, context),
             false => Time::NEVER,
         };
         let mut next = self.group.flush(context).min(next_batch);
@@ -276,6 +278,7 @@ impl Node for Journal {
             self.outlet.keep_pace(&self.group, &self.topology);
             self.outlet.serve(id, self.intake.servable(&self.group), &self.group, context)?;
             next = next.min(self.reporter.tick(id, &self.group, &self.topology, context)?);
+            self.intake.pacer.tick(id, self.group.committed(), self.reporter.sequencer, context);
         }
         // Each message costs its sender a wake-up of the receiver, so those that a commit waits for go first.
         context.outbox.sort_by_key(|(_, message)| match message {

@@ -16,7 +16,7 @@ const REPEAT_INTERVAL: Duration = timing::STALL.saturating_add(timing::HEARTBEAT
 #[derive(Default)]
 pub struct Reporter {
     /// The sequencer's leader, and its term.
-    sequencer: Option<NodeId>,
+    pub sequencer: Option<NodeId>,
     sequencer_term: u64,
     /// The newest committed position at which a cut may fall.
     position: Position,
@@ -26,7 +26,7 @@ pub struct Reporter {
     examined: u64,
     /// `position` has yet to be reported.
     has_news: bool,
-    repeat_at: Time,
+    repeated_at: Option<Time>,
 }
 
 impl Reporter {
@@ -51,13 +51,15 @@ impl Reporter {
         let report =
             ToSequencer::Committed { journal, position, term_follows: self.term_follows, sequencer_term };
         let has_news = std::mem::take(&mut self.has_news);
-        if context.now >= self.repeat_at {
-            self.repeat_at = context.now + REPEAT_INTERVAL;
+        let interval = if group.is_dozing() { timing::RENEWAL_INTERVAL } else { REPEAT_INTERVAL };
+        if self.repeated_at.is_none_or(|last| context.now >= last + interval) {
+            self.repeated_at = Some(context.now);
             topology.sequencer.iter().for_each(|replica| context.send(*replica, report.clone()));
         } else if let Some(leader) = self.sequencer.filter(|_| has_news) {
             context.send(leader, report);
         }
-        Ok(self.repeat_at)
+        // A dozing replica makes do with the turns that its heartbeats bring.
+        Ok(self.repeated_at.filter(|_| !group.is_dozing()).map_or(Time::NEVER, |last| last + interval))
     }
 
     fn examine(&mut self, group: &Group) -> Result<(), Fatal> {

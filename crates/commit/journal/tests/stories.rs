@@ -92,7 +92,7 @@ impl Rig {
         let changes =
             keys.as_bytes().chunks(1).map(|key| Change { key, attempt, operation: Operation::Delete });
         let entry = Entry { deadline: Epoch(100), generation: Generation(0), changes: changes.collect() };
-        self.send(replica, Append { number, term: self.term, entry: Some(entry), wants_position: false });
+        self.send(replica, Append { number, term: self.term, entry: Some(entry), ..Append::default() });
     }
 
     fn tail(&mut self, replica: u64, range: KeyRange, consumed_bytes: u64, window_bytes: u64) {

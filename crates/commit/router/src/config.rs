@@ -1,6 +1,6 @@
 //! A router's settings.
 
-use protocol::{Topology, timing};
+use protocol::{Topology, limits, timing};
 use std::time::Duration;
 
 #[derive(Clone, Debug)]
@@ -23,6 +23,8 @@ pub struct Config {
     /// While one request for a snapshot is in flight, the next waits this long for company, for
     /// each router or proxy that there is. That caps what the sequencer gets from all of them together.
     pub snapshot_spacing: Duration,
+    /// See [`limits::FEW_GATEWAYS`].
+    pub few_gateways: usize,
     pub renew_interval: Duration,
     pub session_lease: Duration,
     /// How long a covered entry may be late before it is fetched.
@@ -44,6 +46,7 @@ impl Default for Config {
             report_spacing: None,
             heartbeat_interval: timing::HEARTBEAT,
             snapshot_spacing: Duration::from_micros(50),
+            few_gateways: limits::FEW_GATEWAYS,
             renew_interval: timing::RENEWAL_INTERVAL,
             session_lease: timing::LEASE,
             repair_delay: timing::ROUND_TRIP,

@@ -15,6 +15,7 @@ mod config;
 mod fetch;
 mod held;
 mod live;
+mod majority;
 mod merge;
 mod proxy;
 mod proxy_bypass;
@@ -135,7 +136,9 @@ impl Router {
                 self.uplink.note_cut_from(from, context.now);
                 self.add_cut(from, cut, context);
             }
-            FromSequencer::ReadIndex { request, reply } => self.snapshots.hear(from, request, reply),
+            FromSequencer::ReadIndex { request, reply } => {
+                self.snapshots.hear(from, request, reply, context.now)
+            }
             FromSequencer::Cuts { request: MISSED_CUTS, cuts } => {
                 cuts.into_iter().for_each(|cut| self.add_cut(from, cut, context));
                 self.live.iter_mut().for_each(|live| live.ask_for_missed_cuts(from, &self.config, context));
@@ -155,6 +158,7 @@ impl Router {
                 }
             }
             FromSequencer::Trim(trims) => self.notify_journals(&trims, context),
+            FromSequencer::Clock { .. } => {}
         }
     }
 
@@ -167,7 +171,7 @@ impl Router {
         }
         // A difference that comes out of turn is ignored. So is its cut by the merger, which then asks for it again.
         cut.topology.iter().for_each(|difference| self.learn(difference.into()));
-        self.snapshots.note_cut(cut.snapshot());
+        self.snapshots.hear_cut(from, cut.snapshot(), context.now);
         if cut.era > self.topology.era() {
             // Our own cuts may have been lost, so this one must not be taken for their sequel.
             return context.send(from, ToRouter::GetTopology { known: self.topology.version });
@@ -248,7 +252,10 @@ impl Router {
             }
             ToRouter::Seen(cut) => self.check_history(from, cut),
             ToRouter::Unsubscribe { session } => self.sessions.unsubscribe(from, session),
-            ToRouter::GetSnapshot { request } => self.snapshots.ask(from, request),
+            ToRouter::GetSnapshot { request, patience } => {
+                self.snapshots.note_patience(patience, context.now);
+                self.snapshots.ask(from, request)
+            }
             ToRouter::Progress(progress) if self.topology.nodes.contains_key(&from) => {
                 self.uplink.relay(from, progress)
             }

@@ -8,7 +8,7 @@
 
 use crate::Config;
 use crate::snapshots::Snapshots;
-use protocol::message::cut::{FromSequencer, Snapshot};
+use protocol::message::cut::{FromSequencer, Snapshot, ToSequencer};
 use protocol::message::stream::{FromRouter, ToRouter};
 use protocol::{
     Context, Difference, Fatal, Message, Node, NodeId, Report, Role, Time, Topology, TopologyUpdate, timing,
@@ -31,6 +31,8 @@ pub struct Proxy {
     listeners: BTreeMap<NodeId, Time>,
     /// The newest cut that has been passed on. Each replica of the sequencer sends its own copy.
     forwarded: Snapshot,
+    /// Until then, the sequencer need not be reminded that the threads want its cuts.
+    listen_at: Time,
 }
 
 impl Proxy {
@@ -42,6 +44,7 @@ impl Proxy {
             snapshots: Snapshots::default(),
             listeners: BTreeMap::new(),
             forwarded: Snapshot::default(),
+            listen_at: Time::ZERO,
         }
     }
 
@@ -67,16 +70,27 @@ impl Proxy {
 impl Node for Proxy {
     fn receive(&mut self, from: NodeId, message: Message, context: &mut Context) {
         match message {
-            Message::ToRouter(ToRouter::GetSnapshot { request }) => {
+            Message::ToRouter(ToRouter::GetSnapshot { request, patience }) => {
+                self.snapshots.note_patience(patience, context.now);
                 self.listeners.insert(from, context.now);
                 self.snapshots.ask(from, request);
             }
             Message::FromSequencer(FromSequencer::ReadIndex { request, reply }) => {
-                self.snapshots.hear(from, request, reply);
+                self.snapshots.hear(from, request, reply, context.now);
             }
-            Message::FromSequencer(FromSequencer::Cut(cut)) if cut.snapshot() > self.forwarded => {
+            Message::ToSequencer(ToSequencer::Listen) if context.now >= self.listen_at => {
+                self.listen_at = context.now + LISTENING_TIME / 4;
+                self.topology
+                    .sequencer
+                    .iter()
+                    .for_each(|replica| context.send(*replica, ToSequencer::Listen));
+            }
+            Message::FromSequencer(FromSequencer::Cut(cut)) => {
+                self.snapshots.hear_cut(from, cut.snapshot(), context.now);
+                if cut.snapshot() <= self.forwarded {
+                    return;
+                }
                 self.forwarded = cut.snapshot();
-                self.snapshots.note_cut(cut.snapshot());
                 cut.topology.iter().for_each(|difference| self.learn_from_cut(difference, from, context));
                 self.listeners.retain(|_, asked| context.now - *asked <= LISTENING_TIME);
                 self.listeners

@@ -3,15 +3,16 @@
 //! Invariant: nobody is answered by a request that left before theirs arrived, or with an epoch
 //! older than one that had been published by then.
 //!
-//! A published cut is on the disks of a majority. So we ask all replicas what they have synced, and
+//! A published cut is on the disks of a majority. So we ask the replicas what they have synced, and
 //! answer once we know of a committed cut that is as new as those of any majority. It does not matter
 //! who leads, so reads go on while the leader is paused.
 
 use crate::Config;
-use flow::Latency;
+use crate::majority::Majority;
+use flow::{Beat, Latency};
 use protocol::message::cut::{ReadIndex, Snapshot, ToSequencer};
 use protocol::message::stream::FromRouter;
-use protocol::{Context, Epoch, NodeId, Time, Topology, limits};
+use protocol::{Context, Epoch, NodeId, Time, Topology, limits, timing};
 use rand::Rng;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -27,6 +28,8 @@ struct Request {
     number: u64,
     sent: Time,
     askers: Vec<(NodeId, u64)>,
+    /// The replicas that it has been sent to.
+    asked: Vec<NodeId>,
     replies: BTreeMap<NodeId, ReadIndex>,
 }
 
@@ -84,8 +87,13 @@ pub struct Snapshots {
     committed: Snapshot,
     /// How long an answer takes.
     latency: Latency,
-    /// The replicas whose replies settled the last answer.
-    quickest: Vec<NodeId>,
+    majority: Majority,
+    beat: Beat,
+    /// A topology's version, and its tick. Working that out takes a look at every node.
+    tick: (Option<u64>, Duration),
+    sent_at: Time,
+    cut_heard_at: Time,
+    next_number: Option<u64>,
     pub requests: u64,
     /// While askers are frequent: no request will leave before this, unless an answer comes.
     pub next_request_at: Time,
@@ -98,11 +106,29 @@ impl Snapshots {
         }
     }
 
+    /// Says how long the next asker may be kept waiting for company.
+    pub fn note_patience(&mut self, patience: Duration, now: Time) {
+        self.beat.note_patience(patience, now);
+        if !self.waiting.is_empty() || !self.in_flight.is_empty() {
+            self.beat.note_company(now);
+        }
+    }
+
+    /// A `replica` has pushed us a cut.
+    pub fn hear_cut(&mut self, replica: NodeId, cut: Snapshot, now: Time) {
+        self.majority.note_cut_from(replica, now);
+        self.cut_heard_at = now;
+        self.note_cut(cut);
+    }
+
     pub fn note_cut(&mut self, cut: Snapshot) {
         self.committed = self.committed.max(cut);
     }
 
-    pub fn hear(&mut self, from: NodeId, number: u64, reply: ReadIndex) {
+    pub fn hear(&mut self, from: NodeId, number: u64, reply: ReadIndex, now: Time) {
+        if Some(number) < self.next_number {
+            self.majority.selector.answered(from, number, now);
+        }
         self.note_cut(reply.committed);
         let Some(place) = self.in_flight.iter().position(|request| request.number == number) else { return };
         self.in_flight.range_mut(..place).for_each(|earlier| earlier.renew_reply(from, &reply));
@@ -119,20 +145,32 @@ impl Snapshots {
         let last = self.in_flight.iter().rposition(|request| request.rules_out_cuts_after(snapshot.epoch));
         if let Some(request) = last.map(|last| &self.in_flight[last]) {
             self.latency.observe(now - request.sent);
-            self.quickest.clear();
-            self.quickest.extend(request.replies.keys());
         }
         let askers = self.in_flight.drain(..last.map_or(0, |last| last + 1)).flat_map(|it| it.askers);
         askers.map(move |(node, request)| (node, FromRouter::Snapshot { request, snapshot }))
     }
 
-    /// Sends a request at once, for an asker that paces itself and hedges. As a rule it goes only to the replicas
-    /// that settled the last one, which spares the third a wake-up. It goes to all while an earlier one is open.
-    pub fn ask_quickest_majority(&mut self, topology: &Topology, context: &mut Context) {
-        let is_majority = 2 * self.quickest.len() > topology.sequencer.len()
-            && self.quickest.iter().all(|replica| topology.sequencer.contains(replica));
-        let quickest = std::mem::take(&mut self.quickest);
-        self.send_request(if is_majority { &quickest } else { &topology.sequencer }, context);
+    /// Sends a request at once, for an asker that paces itself.
+    pub fn ask_majority(&mut self, topology: &Topology, context: &mut Context) {
+        let number = self.next_number(context);
+        let replicas =
+            self.majority.choose(&topology.sequencer, number, self.tick.1, context.me, context.now);
+        self.send_request(&replicas, context);
+    }
+
+    /// Sends an overdue request to the replicas that were spared it. Returns when to call again.
+    pub fn hedge(&mut self, topology: &Topology, context: &mut Context) -> Time {
+        let timeout = (2 * self.latency.mean() + timing::RESOLUTION).min(timing::JITTER);
+        for request in self.in_flight.iter_mut().filter(|it| it.asked != topology.sequencer) {
+            if context.now < request.sent + timeout {
+                return request.sent + timeout;
+            }
+            for replica in topology.sequencer.iter().filter(|replica| !request.asked.contains(replica)) {
+                context.send(*replica, ToSequencer::GetSnapshot { request: request.number });
+            }
+            request.asked.clone_from(&topology.sequencer);
+        }
+        Time::NEVER
     }
 
     /// The least time between requests, if so many `askers` ask the sequencer as we do.
@@ -153,34 +191,63 @@ impl Snapshots {
         config: &Config,
         context: &mut Context,
     ) -> Time {
-        if !self.waiting.is_empty() && context.now >= self.due(askers, topology, config) {
-            self.send_request(&topology.sequencer, context);
+        let period = self.period(askers, topology, config, context.now);
+        if !self.waiting.is_empty() && context.now >= self.due(period, askers, config) {
+            match period.is_zero() {
+                true => self.send_request(&topology.sequencer, context),
+                false => self.ask_majority(topology, context),
+            }
         }
-        let is_busy = !self.waiting.is_empty() || self.in_flight.len() > 1;
-        self.next_request_at = if is_busy { self.due(askers, topology, config) } else { Time::ZERO };
-        if self.waiting.is_empty() { Time::NEVER } else { self.next_request_at }
+        let is_busy = !self.waiting.is_empty() || self.in_flight.len() > 1 || !period.is_zero();
+        self.next_request_at = if is_busy { self.due(period, askers, config) } else { Time::ZERO };
+        let next_request = if self.waiting.is_empty() { Time::NEVER } else { self.next_request_at };
+        next_request.min(self.hedge(topology, context))
+    }
+
+    /// The time from one request to the next, however soon it is answered.
+    fn period(&mut self, askers: usize, topology: &Topology, config: &Config, now: Time) -> Duration {
+        if self.tick.0 != Some(topology.version) {
+            self.tick = (Some(topology.version), topology.tick());
+        }
+        let for_sequencer = match askers > config.few_gateways {
+            false => Duration::ZERO,
+            true if self.majority.hears_cuts() => self.tick.1.max(config.snapshot_spacing(askers) * 5 / 6),
+            // No lock is held during these waits.
+            true => config.snapshot_spacing(askers) * 5 / 2,
+        };
+        for_sequencer.max(self.beat.period(timing::RESOLUTION / 2, now))
     }
 
     /// The earliest time for the next request.
-    fn due(&self, askers: usize, topology: &Topology, config: &Config) -> Time {
-        let spacing = if self.in_flight.len() < MOST_IN_FLIGHT {
+    fn due(&self, period: Duration, askers: usize, config: &Config) -> Time {
+        let spacing = match self.in_flight.len() {
+            MOST_IN_FLIGHT.. => config.retry_interval,
+            // One that leaves as a cut comes needs no wake-up of its own, and acknowledges the cut's packet.
+            _ if !period.is_zero() && self.cut_heard_at >= self.sent_at + period * 2 / 3 => Duration::ZERO,
+            _ if !period.is_zero() => period,
+            0 => Duration::ZERO,
             // One request for each cut is enough, unless that would make askers wait for most of a round trip.
-            self.spacing(askers, config).max(topology.tick().min(self.latency.mean() / 2))
-        } else {
-            config.retry_interval
+            _ => self.spacing(askers, config).max(self.tick.1.min(self.latency.mean() / 2)),
         };
-        self.in_flight.back().map_or(Time::ZERO, |last| last.sent + spacing)
+        self.sent_at + spacing
+    }
+
+    /// Numbers rise from a random start, so that an answer to an earlier process is not taken for ours.
+    fn next_number(&mut self, context: &mut Context) -> u64 {
+        *self.next_number.get_or_insert_with(|| context.random.random::<u64>() >> 1)
     }
 
     fn send_request(&mut self, replicas: &[NodeId], context: &mut Context) {
         if self.in_flight.len() == MOST_REMEMBERED {
             self.in_flight.pop_front();
         }
-        let number = context.random.random();
+        let number = self.next_number(context);
+        (self.next_number, self.sent_at) = (Some(number + 1), context.now);
         self.in_flight.push_back(Request {
             number,
             sent: context.now,
             askers: std::mem::take(&mut self.waiting),
+            asked: replicas.to_vec(),
             replies: BTreeMap::new(),
         });
         self.requests += 1;
@@ -219,6 +286,7 @@ mod tests {
                 NodeId(from),
                 snapshots.in_flight[request].number,
                 reply([rollback_counter, 0, 0]),
+                Time::ZERO,
             );
         }
         snapshots.take_answers(Time::ZERO).count() == 1
@@ -248,6 +316,7 @@ mod tests {
                     NodeId(from),
                     snapshots.in_flight[request].number,
                     reply([rollback_counter, rollback_counter, 0]),
+                    Time::ZERO,
                 );
             }
             if snapshots.take_answers(Time::ZERO).count() == 1 {
@@ -261,7 +330,8 @@ mod tests {
     fn a_later_reply_does_not_undo_what_the_first_showed_of_another() {
         let voters = [0, 1, 2].map(NodeId).to_vec();
         let replies = [(NodeId(0), reply([5, 9, 0])), (NodeId(1), reply([8, 2, 0]))].into();
-        let mut request = Request { number: 0, sent: Time::ZERO, askers: Vec::new(), replies };
+        let mut request =
+            Request { number: 0, sent: Time::ZERO, askers: Vec::new(), asked: Vec::new(), replies };
         request.renew_reply(NodeId(0), &reply([8, 12, 0]));
         assert!(!request.has_majority(&voters, |_| true));
     }
@@ -275,7 +345,8 @@ mod tests {
             said
         };
         let replies = [(NodeId(0), reply([5, 1, 0])), (NodeId(1), after_replacement([8, 2, 0]))].into();
-        let mut request = Request { number: 0, sent: Time::ZERO, askers: Vec::new(), replies };
+        let mut request =
+            Request { number: 0, sent: Time::ZERO, askers: Vec::new(), asked: Vec::new(), replies };
         request.renew_reply(NodeId(0), &after_replacement([8, 12, 0]));
         assert!(!request.has_majority(&voters, |_| true), "the second has been put back");
     }

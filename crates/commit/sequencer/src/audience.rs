@@ -1,25 +1,69 @@
 //! The routers and proxies to which a replica pushes each cut, as soon as it knows that the cut is committed.
+//!
+//! A gateway needs only the first word of a cut, and the leader's is never the first, so only followers push to those.
+//! In a [wide](protocol::limits::FEW_GATEWAYS) cluster, a gateway that only reads is sent no cuts, and a router is sent them by
+//! the leader and by one follower.
 
 use protocol::message::cut::{Cut, FromSequencer};
-use protocol::{Context, NodeId, Time, timing};
+use protocol::{Context, NodeId, Role, Time, Topology, timing};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-/// A router that has been silent for longer is sent no cuts, so that none pile up for it.
+/// A listener that has been silent for longer is sent no cuts, so that none pile up for it.
 const PUSH_TIME: Duration = timing::LINGER;
 
-/// When each was last heard. Only members are listed, so it cannot outgrow the topology.
 #[derive(Default)]
-pub struct Audience(BTreeMap<NodeId, Time>);
+pub struct Audience {
+    /// When each was last heard. Only members are listed, so these cannot outgrow the topology.
+    gateways: BTreeMap<NodeId, Time>,
+    routers: BTreeMap<NodeId, Time>,
+    few_gateways: usize,
+    pub is_wide: bool,
+    /// Each router's index among those of its shard.
+    ranks: BTreeMap<NodeId, usize>,
+}
 
 impl Audience {
-    pub fn hear(&mut self, router: NodeId, now: Time) {
-        self.0.insert(router, now);
+    pub fn adopt(&mut self, topology: &Topology, few_gateways: usize) {
+        self.few_gateways = few_gateways;
+        self.is_wide = topology.nodes_in(Role::Gateway).count() > few_gateways;
+        self.ranks = topology.shards.values().flat_map(|routers| routers.iter().copied().zip(0..)).collect();
     }
 
-    pub fn publish(&mut self, cut: &Arc<Cut>, context: &mut Context) {
-        self.0.retain(|_, heard| context.now - *heard <= PUSH_TIME);
-        self.0.keys().for_each(|router| context.send(*router, FromSequencer::Cut(cut.clone())));
+    /// `asks_for_cuts` says that the message was for nothing else.
+    pub fn hear(&mut self, node: NodeId, role: Role, asks_for_cuts: bool, now: Time) {
+        match role {
+            Role::Gateway if self.is_wide && !asks_for_cuts => {}
+            Role::Gateway => _ = self.gateways.insert(node, now),
+            _ => _ = self.routers.insert(node, now),
+        }
+    }
+
+    pub fn has_gateway(&self, node: NodeId) -> bool {
+        self.gateways.contains_key(&node)
+    }
+
+    pub fn has_router(&self, node: NodeId) -> bool {
+        self.routers.contains_key(&node)
+    }
+
+    /// Whether a cut in every tick would cost the followers too many packets.
+    pub fn is_large(&self) -> bool {
+        self.gateways.len() > 2 * self.few_gateways
+    }
+
+    /// `followers` are the replicas other than the leader, or none while no leader is known.
+    pub fn publish(&mut self, cut: &Arc<Cut>, followers: &[NodeId], leads: bool, context: &mut Context) {
+        for listeners in [&mut self.gateways, &mut self.routers] {
+            listeners.retain(|_, heard| context.now - *heard <= PUSH_TIME);
+        }
+        let own_rank = followers.iter().position(|it| *it == context.me).filter(|_| self.is_wide);
+        let is_ours = |router: &&NodeId| {
+            own_rank.zip(self.ranks.get(router)).is_none_or(|(own, rank)| rank % followers.len() == own)
+        };
+        for listener in self.gateways.keys().filter(|_| !leads).chain(self.routers.keys().filter(is_ours)) {
+            context.send(*listener, FromSequencer::Cut(cut.clone()));
+        }
     }
 }

@@ -10,6 +10,8 @@ pub struct Config {
     pub segment_bytes: u64,
     /// The least time between cuts. `None` is the topology's tick.
     pub tick: Option<Duration>,
+    /// See [`limits::FEW_GATEWAYS`].
+    pub few_gateways: usize,
     /// Cuts do not wait for a router that has been silent for this long.
     pub router_timeout: Duration,
     /// A checker whose stream has not moved for this long loses its partitions.
@@ -34,6 +36,7 @@ impl Default for Config {
             timing: Timing::URGENT,
             segment_bytes: 4 << 20,
             tick: None,
+            few_gateways: limits::FEW_GATEWAYS,
             router_timeout: timing::STALL + timing::HEARTBEAT,
             checker_timeout: timing::FAILURE_TIMEOUT,
             checker_probation: timing::MAX_DELAY,

@@ -7,11 +7,12 @@ use crate::assignment::{LastLeader, PartitionAssignment};
 use crate::clock::Clock;
 use crate::continuity::Continuity;
 use crate::history::{History, State};
+use crate::pacer::Pacer;
 use crate::retention::{Retention, Verdict};
 use crate::watermark::Watermark;
 use crate::{Config, proposal};
 use consensus::Group;
-use protocol::message::cut::{Cut, FromSequencer, Holdings, Losses};
+use protocol::message::cut::{Cut, FromSequencer, Holdings, Losses, Pace};
 use protocol::message::stream::Progress;
 use protocol::message::tail::Trim;
 use protocol::{
@@ -37,6 +38,9 @@ pub struct Leader {
     proposed: State,
     proposed_at: Time,
     tick: Duration,
+    /// So many gateways want the cuts that they are made half as often.
+    pub has_large_audience: bool,
+    pacer: Pacer,
     covered_at: Option<Time>,
     /// Routers or journals have spoken since we last looked for something to cover.
     has_news: bool,
@@ -82,6 +86,8 @@ impl Leader {
             first_epoch: epoch,
             proposed_at: Time::ZERO,
             tick: Duration::ZERO,
+            has_large_audience: false,
+            pacer: Pacer::default(),
             covered_at: None,
             has_news: false,
             continuity: Continuity::new(history.ancestry.clone(), term, context.random.random()),
@@ -145,6 +151,15 @@ impl Leader {
 
     pub fn hear_pong(&mut self, from: NodeId, is_behind: bool) {
         self.assignment.paths.hear_pong(from, is_behind, self.clock.now);
+    }
+
+    pub fn hear_pace(&mut self, from: NodeId, pace: Pace, context: &mut Context) {
+        if self.proposed.topology.journals.contains_key(&pace.journal) {
+            self.pacer.hear(pace, context.now);
+        }
+        if let Some(sent) = pace.sent {
+            context.send(from, FromSequencer::Clock { sent, arrived: context.now });
+        }
     }
 
     pub fn hear_journal(
@@ -262,7 +277,7 @@ impl Leader {
             self.clock.stop();
             return Ok(Time::NEVER);
         }
-        let next_cut = self.cut_if_due(losses, group);
+        let next_cut = self.cut_if_due(losses, group, context.now);
         let is_busy = self.covered_at.is_some_and(|at| now - at < Cut::IDLE_INTERVAL);
         Ok(self.clock.run_until(if is_busy { next_cut.min(now + BUSY_SLEEP) } else { next_cut }))
     }
@@ -330,14 +345,18 @@ impl Leader {
     }
 
     /// Returns when to look again.
-    fn cut_if_due(&mut self, losses: &Losses, group: &mut Group) -> Time {
+    fn cut_if_due(&mut self, losses: &Losses, group: &mut Group, real_time: Time) -> Time {
         let (now, State { cut: last, topology, .. }) = (self.clock.now, &self.proposed);
-        let earliest = self.proposed_at + self.tick;
         let latest = self.proposed_at + Cut::IDLE_INTERVAL;
         let must_cut = now >= latest || self.next_topology.is_some();
         if !must_cut && !self.has_news {
             return latest;
         }
+        let tick = if self.has_large_audience { 2 * self.tick } else { self.tick };
+        let is_open =
+            |(journal, _): &(JournalId, u64)| topology.journals.get(journal).is_some_and(|it| it.open);
+        let wait = self.pacer.wait(self.watermark.journals_beyond(last).filter(is_open), tick, real_time);
+        let earliest = wait.map_or(self.proposed_at + tick, |wait| now + wait);
         if now < earliest {
             return earliest;
         }
@@ -351,6 +370,8 @@ impl Leader {
         let covers_more = positions != last.positions;
         if covers_more {
             self.covered_at = Some(now);
+            let moved = positions.iter().filter(|(journal, position)| last.position(*journal) != *position);
+            self.pacer.note_cut(moved.count(), real_time);
         }
         if must_cut || covers_more {
             self.cut(positions, group);

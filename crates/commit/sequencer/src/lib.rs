@@ -11,6 +11,7 @@
 //! message, so its load does not grow with the rate of commits.
 
 mod alarm;
+mod answers;
 mod assignment;
 mod audience;
 mod clock;
@@ -18,6 +19,7 @@ mod config;
 mod continuity;
 mod history;
 mod leader;
+mod pacer;
 mod paths;
 mod proposal;
 mod retention;
@@ -28,6 +30,7 @@ pub use config::Config;
 pub use stored::Stored;
 
 use alarm::Alarm;
+use answers::HeldAnswers;
 use assignment::LastLeader;
 use audience::Audience;
 use consensus::{Disk, Event, Group};
@@ -39,8 +42,8 @@ use protocol::message::cut::{Cut, FromSequencer, ReadIndex, ToSequencer};
 use protocol::message::detour::Detour;
 use protocol::message::stream::{FromRouter, ToRouter};
 use protocol::{
-    Context, CutsSeen, Detours, Difference, Epoch, Fatal, Message, Node, NodeId, NodeSpec, Position, Report,
-    Role, Time, Topology, limits,
+    Context, CutsSeen, Detours, Difference, Epoch, Fatal, Message, Node, NodeId, Position, Report, Time,
+    Topology, limits,
 };
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -87,6 +90,9 @@ pub struct Sequencer {
     questions: VecDeque<(NodeId, u64, Epoch)>,
     /// Requests for snapshots, all answered at the end of the turn.
     askers: Vec<(NodeId, u64)>,
+    held_answers: HeldAnswers,
+    /// When the last cut was committed, and the one before.
+    committed_at: [Time; 2],
     detours: Detours,
     trim_at: Time,
     cuts: u64,
@@ -105,7 +111,8 @@ impl Sequencer {
             consensus::Config { segment_bytes: config.segment_bytes, followers_announce: true, ..defaults };
         let mut group = Group::open(own, disk)?;
         group.want(seed.version, &seed.sequencer);
-        let questions = VecDeque::new();
+        let (questions, mut audience) = (VecDeque::new(), Audience::default());
+        audience.adopt(&seed, config.few_gateways);
         Ok(Sequencer {
             alarm: Alarm::default(),
             seen: CutsSeen::default(),
@@ -117,9 +124,11 @@ impl Sequencer {
             history: None,
             leader: None,
             followed: None,
-            audience: Audience::default(),
+            audience,
             questions,
             askers: Vec::new(),
+            held_answers: HeldAnswers::default(),
+            committed_at: Default::default(),
             detours: Detours::default(),
             trim_at: Time::ZERO,
             cuts: 0,
@@ -128,10 +137,8 @@ impl Sequencer {
     }
 
     fn hear_router(&mut self, from: NodeId, message: ToSequencer, context: &mut Context) {
-        // A gateway needs only the first word of a cut, and the leader's is never the first.
-        let is_served = |spec: &NodeSpec| spec.role != Role::Gateway || self.leader.is_none();
-        if self.topology.nodes.get(&from).is_some_and(is_served) {
-            self.audience.hear(from, context.now);
+        if let Some(spec) = self.topology.nodes.get(&from) {
+            self.audience.hear(from, spec.role, matches!(message, ToSequencer::Listen), context.now);
         }
         match message {
             ToSequencer::Listen => {}
@@ -172,8 +179,15 @@ impl Sequencer {
             reply.committed.epoch <= reply.synced,
             "a replica vouches for less than it has applied: {reply:?}"
         );
-        for (router, request) in askers {
-            context.send(router, FromSequencer::ReadIndex { request, reply: reply.clone() });
+        let cuts_are_frequent = context.now - self.committed_at[1] < answers::LONGEST_WAIT * 3 / 2;
+        for (asker, request) in askers {
+            let awaits_cut = reply.committed.epoch < reply.synced
+                || cuts_are_frequent && self.leader.is_none() && self.audience.has_gateway(asker);
+            if awaits_cut && self.audience.is_wide && !self.audience.has_router(asker) {
+                self.held_answers.hold(asker, request, reply.clone(), context.now);
+            } else {
+                context.send(asker, FromSequencer::ReadIndex { request, reply: reply.clone() });
+            }
         }
         Ok(())
     }
@@ -195,6 +209,7 @@ impl Sequencer {
             | ToSequencer::GetCuts { .. }
             | ToSequencer::Committed { .. }
             | ToSequencer::Seen(_)
+            | ToSequencer::Pace(_)
             | ToSequencer::Alarm(_) => {}
         }
     }
@@ -213,6 +228,7 @@ impl Sequencer {
         let committed = self.history.as_ref().map(|history| &history.newest.topology);
         if let Some(topology) = committed.filter(|topology| topology.version > self.topology.version) {
             self.group.want(topology.version, &topology.sequencer);
+            self.audience.adopt(topology, self.config.few_gateways);
             self.topology = topology.clone();
         }
         Ok(())
@@ -232,7 +248,10 @@ impl Sequencer {
         }
         // A replica that is catching up has no news.
         if index + MOST_CUTS_IN_FLIGHT >= self.group.committed() {
-            self.audience.publish(&cut, context);
+            let follows = |voter: &NodeId| self.group.leader().is_some_and(|leader| leader != *voter);
+            let followers = Vec::from_iter(self.group.voters().iter().copied().filter(follows));
+            self.audience.publish(&cut, &followers, self.leader.is_some(), context);
+            self.committed_at = [context.now, self.committed_at[0]];
         }
         if let Some(leader) = &mut self.leader {
             leader.note_commit(&cut, &mut self.alarm.losses);
@@ -295,6 +314,9 @@ impl Node for Sequencer {
                     context.send(from, FromSequencer::Leader { leader: context.me, term: leader.term });
                 }
             }
+            Message::ToSequencer(ToSequencer::Pace(pace)) => {
+                self.leader.iter_mut().for_each(|leader| leader.hear_pace(from, pace, context))
+            }
             Message::ToSequencer(ToSequencer::Seen(cuts)) => {
                 let Some(leader) = &mut self.leader else { return };
                 cuts.into_iter().for_each(|cut| _ = leader.continuity.check(from, cut));
@@ -326,7 +348,7 @@ impl Node for Sequencer {
         let Some(history) = &mut self.history else { return Ok(self.group.flush(context)) };
         self.seen.note(history.newest.cut.id());
         self.seen.tick(&self.topology.sequencer, context);
-        let mut wake = Time::NEVER;
+        let mut wake = self.held_answers.release(history.newest.cut.snapshot(), context);
         if let Some(term) = self.group.leading() {
             let leader = self.leader.get_or_insert_with(|| {
                 let last =
@@ -334,7 +356,8 @@ impl Node for Sequencer {
                 Leader::new(term, history, last, self.is_cold, &self.config, context)
             });
             leader.clock.advance(context.now);
-            wake = leader.tick(&mut self.group, history, &self.alarm.losses, context)?;
+            leader.has_large_audience = self.audience.is_large();
+            wake = wake.min(leader.tick(&mut self.group, history, &self.alarm.losses, context)?);
         }
         if let Some((router, request, after)) = self.questions.pop_front() {
             let cuts = match after {

@@ -75,6 +75,12 @@ impl Watermark {
         is_news
     }
 
+    /// The journals that have committed more than `last` covers, each with the index that it does cover.
+    pub fn journals_beyond(&self, last: &Cut) -> impl Iterator<Item = (JournalId, u64)> {
+        let covered = last.positions.iter().map(|(journal, position)| (*journal, position.index));
+        covered.filter(|(journal, index)| self.committed.get(journal).is_some_and(|it| it.index > *index))
+    }
+
     /// What they held may have been of other keys.
     pub fn shards_changed(&mut self) {
         self.routers.values_mut().for_each(|router| {

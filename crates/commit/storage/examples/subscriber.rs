@@ -77,7 +77,7 @@ impl Subject {
                 Message::ToRouter(ToRouter::Subscribe(it)) => {
                     (self.session, self.streamed) = (Some(it.session), it.after.epoch)
                 }
-                Message::ToRouter(ToRouter::GetSnapshot { request }) => {
+                Message::ToRouter(ToRouter::GetSnapshot { request, .. }) => {
                     self.turn(Some(
                         FromRouter::Snapshot {
                             request,

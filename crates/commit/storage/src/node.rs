@@ -282,7 +282,9 @@ impl<E: Engine> Storage<E> {
         if self.subscription.as_ref().is_none_or(|(_, subscribed)| *subscribed != keys) {
             self.unsubscribe();
             let after = (self.store.has_begun() && !self.is_skipping).then(|| self.store.applied());
-            self.subscription = Some((self.subscriber.subscribe(keys.ranges().to_vec(), after), keys));
+            let subscription = self.subscriber.subscribe(keys.ranges().to_vec(), after);
+            self.subscriber.let_doze(subscription);
+            self.subscription = Some((subscription, keys));
         }
     }
 
@@ -558,6 +560,9 @@ impl<E: Engine> Storage<E> {
 
 impl<E: Engine> Node for Storage<E> {
     fn receive(&mut self, from: NodeId, message: Message, context: &mut Context) {
+        if !matches!(message, Message::FromRouter(_) | Message::ToRouter(_) | Message::GetLoad(_)) {
+            self.subscriber.rouse();
+        }
         match message {
             // The asker means other commits by that epoch than we do.
             Message::Read(read) if self.subscriber.seen().contradicts(read.timeline, read.snapshot) => {

@@ -11,6 +11,7 @@ use crate::restarts::Restarts;
 use crate::routers::Routers;
 use crate::session::Session;
 use flow::Latency;
+use protocol::message::cut::Cut;
 use protocol::message::stream::{Batch, Place, Stride};
 use protocol::{Changes, Context, Epoch, KeyRange, NodeId, Time, timing};
 use std::collections::VecDeque;
@@ -41,7 +42,7 @@ pub struct Feed {
     pub serving: Option<NodeId>,
     advanced_at: Time,
     /// When to try something else, unless the stream moves first.
-    alarm_at: Time,
+    pub alarm_at: Time,
     /// The time from one batch to the next, beyond the stride.
     gaps: Latency,
     /// Alarms since the stream last moved.
@@ -156,7 +157,10 @@ impl Feed {
             }
         }
         self.through = batch.through;
-        self.gaps.observe((now - self.advanced_at).saturating_sub(self.stride.duration()));
+        // A longer stride hides how far apart the cuts are.
+        if self.stride.duration() < Cut::IDLE_INTERVAL {
+            self.gaps.observe((now - self.advanced_at).saturating_sub(self.stride.duration()));
+        }
         self.advanced_at = now;
         self.alarm_at = now + self.stride.duration() + routers.config.timeout(&self.gaps);
         self.alarms = 0;
@@ -181,6 +185,13 @@ impl Feed {
     pub fn expect(&mut self, epoch: Epoch, by: Time) {
         if self.alarms == 0 && self.stride.is_due(self.through, epoch) {
             self.alarm_at = self.alarm_at.min(by);
+        }
+    }
+
+    /// Expects a batch `within` this time, if there must have been a cut since the last.
+    pub fn expect_overdue_cut(&mut self, within: Duration, now: Time) {
+        if self.alarms == 0 {
+            self.alarm_at = self.alarm_at.min(now.max(self.advanced_at + Cut::IDLE_INTERVAL) + within);
         }
     }
 

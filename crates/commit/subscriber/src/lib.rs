@@ -8,6 +8,7 @@
 //! Subscriber ── Subscription ── Feed (one for each shard) ── main session, and at times a backup
 //! ```
 
+mod doze;
 mod feed;
 mod restarts;
 mod routers;
@@ -48,6 +49,8 @@ pub struct Config {
     pub storage_report_interval: Duration,
     /// For a visitor: the member in whose process it runs, and whose zone it shares.
     pub host: Option<NodeId>,
+    /// See [`Subscriber::let_doze`].
+    pub doze_after: Duration,
 }
 
 impl Default for Config {
@@ -61,6 +64,7 @@ impl Default for Config {
             checker_report_interval: timing::HEARTBEAT,
             storage_report_interval: Duration::from_millis(400),
             host: None,
+            doze_after: timing::DOZE_AFTER,
         }
     }
 }
@@ -98,6 +102,7 @@ pub struct Subscriber {
     routers: Routers,
     subscriptions: BTreeMap<SubscriptionId, Subscription>,
     next_subscription: u64,
+    doze: Option<doze::Doze>,
     snapshots: Snapshots,
     /// At most one of each kind: a newer one takes the place of an older.
     events: VecDeque<Event>,
@@ -119,6 +124,7 @@ impl Subscriber {
             routers: Routers::new(seed, config),
             subscriptions: BTreeMap::new(),
             next_subscription: 0,
+            doze: None,
             events: VecDeque::new(),
             newest: Default::default(),
             seen: Epoch(0),
@@ -184,12 +190,21 @@ impl Subscriber {
 
     /// Returns a ticket, which is answered only by a request that leaves after this call.
     pub fn request_snapshot(&mut self) -> u64 {
-        self.snapshots.issue_owners_ticket()
+        self.request_snapshot_within(Duration::ZERO)
+    }
+
+    /// The same, for one that may wait this long for others to share its request to the sequencer.
+    pub fn request_snapshot_within(&mut self, patience: Duration) -> u64 {
+        self.snapshots.issue_owners_ticket(patience)
     }
 
     /// From now on asks this node for snapshots, and routers only while it is silent.
     pub fn use_proxy(&mut self, proxy: Option<NodeId>) {
         self.snapshots.proxy = proxy;
+    }
+
+    pub fn proxy(&self) -> Option<NodeId> {
+        self.snapshots.proxy
     }
 
     /// From now on offers this node for a checker's partition, and tells how far its streams have got.
@@ -240,7 +255,14 @@ impl Subscriber {
                     context.send(router, ToRouter::Seen(self.seen().cut()));
                 }
             }
-            FromRouter::Batch(batch) => self.receive_batch(batch, context),
+            FromRouter::Batch(batch) => {
+                if !batch.epochs.is_empty() {
+                    self.rouse();
+                } else if self.is_dozing() {
+                    self.report_soon();
+                }
+                self.receive_batch(batch, context)
+            }
             FromRouter::Trimmed { session, after } => {
                 self.subscriptions.values_mut().for_each(|subscription| subscription.trimmed(session, after));
             }
@@ -268,12 +290,18 @@ impl Subscriber {
 
     /// Call it last in the owner's own tick.
     pub fn tick(&mut self, context: &mut Context) -> Time {
+        self.review_dozing(context.now);
         let feeds = self.subscriptions.values_mut().flat_map(Subscription::feeds);
         let streams = feeds.map(|feed| feed.tick(&mut self.routers, context)).min().unwrap_or(Time::NEVER);
         self.routers.send_farewells(context);
         let serving = self.subscriptions.values().find_map(Subscription::serving_router);
         let snapshots = self.snapshots.tick(serving, &self.routers, context);
-        streams.min(snapshots).min(self.report(serving, context)).min(self.search(context))
+        let mut chores = streams.min(self.report(serving, context));
+        if self.is_dozing() {
+            let feeds = self.subscriptions.values_mut().flat_map(Subscription::feeds);
+            chores = feeds.map(|feed| feed.alarm_at).min().unwrap_or(chores);
+        }
+        chores.min(snapshots).min(self.search(context))
     }
 
     fn receive_batch(&mut self, batch: Batch, context: &mut Context) {
@@ -333,6 +361,7 @@ impl Subscriber {
         if bounds(&previous) != bounds(&topology) {
             self.subscriptions.values_mut().for_each(|subscription| subscription.divide(&mut self.routers));
         }
+        self.rouse();
         self.announce(Event::Topology(topology));
     }
 

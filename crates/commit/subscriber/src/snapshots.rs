@@ -38,6 +38,8 @@ pub struct Snapshots {
     issued: u64,
     issued_to_owner: u64,
     answered: u64,
+    /// The least of the tickets in the newest request, be that sent or yet to be.
+    patience: Duration,
     in_flight: VecDeque<Request>,
     /// Numbers rise from a random start, so that an answer to an earlier incarnation is not taken for ours.
     last_number: Option<u64>,
@@ -56,7 +58,9 @@ impl Snapshots {
         self.issued
     }
 
-    pub fn issue_owners_ticket(&mut self) -> u64 {
+    pub fn issue_owners_ticket(&mut self, patience: Duration) -> u64 {
+        let is_first = self.in_flight.back().map_or(self.answered, |request| request.ticket) == self.issued;
+        self.patience = if is_first { patience } else { patience.min(self.patience) };
         self.issued_to_owner = self.issue_ticket();
         self.issued_to_owner
     }
@@ -124,7 +128,7 @@ impl Snapshots {
         if let Some(other) = self.selector.choose_probe(candidates, router, context.now) {
             let request = self.next_number(context);
             self.selector.probed(other, request, context.now);
-            context.send(other, ToRouter::GetSnapshot { request });
+            context.send(other, ToRouter::GetSnapshot { request, patience: self.patience });
         }
     }
 
@@ -172,7 +176,7 @@ impl Snapshots {
         let number = self.next_number(context);
         self.selector.sent(router, number, context.now);
         self.in_flight.push_back(Request { number, ticket: self.issued, router, sent: context.now });
-        context.send(router, ToRouter::GetSnapshot { request: number });
+        context.send(router, ToRouter::GetSnapshot { request: number, patience: self.patience });
     }
 }
 

@@ -236,6 +236,7 @@ impl Transaction {
                     voids,
                     may_hurry,
                     latest_deadline,
+                    is_urgent: state.is_internal || state.queue_entries.holds_contested_row,
                     trace: state.trace.clone(),
                 }),
                 asked,

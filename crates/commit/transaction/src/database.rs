@@ -6,6 +6,7 @@
 use crate::admission::backlog::Backlog;
 use crate::admission::limiter::Permit;
 use crate::admission::{self, Admission, Class};
+use crate::cadence::{Cadence, Patience};
 use crate::commit::attempts::{Attempt, Attempts, Fate};
 use crate::commit::journals::Journals;
 use crate::locks::backoff::Cycles;
@@ -62,6 +63,10 @@ pub struct Config {
     /// How often the gateway's own subscription is sent a batch, while nobody waits for it.
     pub stream_stride: Stride,
     pub admission: admission::Config,
+    /// The longest that a commit waits for others to share its batch and its cut. A snapshot waits half as long.
+    pub most_patience: Duration,
+    /// Clients are taken to have this much, however soon they come back. Only simulations raise it, to have a beat with few clients.
+    pub least_patience: Duration,
     /// A read fails after this long, the wait for its snapshot included.
     pub read_timeout: Duration,
     /// A lookup is hedged once its replica has said nothing for much longer than usual, and at least this long.
@@ -102,6 +107,8 @@ impl Default for Config {
             subscriber: subscriber::Config::default(),
             stream_stride: Stride(32),
             admission: admission::Config::default(),
+            most_patience: timing::LONGEST_BEAT,
+            least_patience: Duration::ZERO,
             read_timeout: timing::MAX_DELAY - timing::HEARTBEAT,
             hedge_after: timing::JITTER,
             ask_again_after: timing::STALL,
@@ -132,6 +139,7 @@ struct Shared {
 struct Parts {
     admission: Admission,
     stream: Stream,
+    snapshot_patience: Patience,
     reads: Reads,
     cached: Option<Cached>,
     holds: Holds,
@@ -197,6 +205,7 @@ impl Database {
         let parts = Parts {
             admission: Admission::new(&config.admission),
             stream: Stream::new(me, seed, &config),
+            snapshot_patience: Patience::default(),
             reads: Reads::default(),
             cached: config.cache.clone().map(Cached::new),
             holds: Holds::default(),
@@ -224,6 +233,18 @@ impl Database {
     /// Costs nothing until the first read.
     pub fn begin(&self, isolation: Isolation) -> Transaction {
         Transaction::new(self.clone(), isolation)
+    }
+
+    /// Says that the connection with this `cadence` begins a transaction.
+    pub fn note_begin(&self, cadence: &Cadence) {
+        let parts = &mut *self.parts();
+        parts.snapshot_patience.observe(&cadence.began, parts.now);
+    }
+
+    /// Says that it is about to commit one that writes.
+    pub fn note_commit(&self, cadence: &Cadence) {
+        let parts = &mut *self.parts();
+        parts.journals.patience.observe(&cadence.committed, parts.now);
     }
 
     /// For work that other transactions are waiting on, such as reserving ids. It skips admission.
@@ -316,7 +337,15 @@ impl Database {
 
     /// An epoch that covers every commit acknowledged before now, and the wait so far.
     pub(crate) fn fresh_epoch(&self, waited: Duration) -> Receiver<Result<(Epoch, Duration)>> {
-        self.request(|parts, sender| parts.stream.await_fresh(waited, sender))
+        self.request(|parts, sender| parts.stream.await_fresh(waited, Duration::ZERO, sender))
+    }
+
+    /// The same, for a transaction's first snapshot. Nobody waits for the transaction yet, so it may wait for company.
+    pub(crate) fn first_epoch(&self, waited: Duration) -> Receiver<Result<(Epoch, Duration)>> {
+        self.request(|parts, sender| {
+            let patience = parts.snapshot_patience.get(self.config()).min(self.config().most_patience / 2);
+            parts.stream.await_fresh(waited, patience, sender)
+        })
     }
 
     /// Waits for the stream to get to `epoch`, and returns where it is.
@@ -582,10 +611,13 @@ impl Node for Database {
         if parts.stream.is_flowing(context.now) {
             parts.checkers.heard_cluster_at = context.now;
         }
+        if parts.checkers.has_locks() || parts.attempts.has_any() {
+            parts.stream.ask_for_cuts(context);
+        }
         let next = [
             parts.admission.tick(&config.admission, context.now),
             parts.checkers.tick(parts.stream.topology(), early_deadline, config, context),
-            parts.attempts.tick(&parts.stream, &mut parts.journals, config, context),
+            parts.attempts.tick(&parts.stream, &parts.checkers, &mut parts.journals, config, context),
             parts.reads.tick(parts.stream.topology(), &parts.holds, config, context),
             parts.questions.tick(context),
             parts.owners.tick(parts.stream.topology(), config, context),

@@ -5,6 +5,7 @@
 //! on one thread, and neither knows which executor runs it.
 
 pub mod admission;
+mod cadence;
 mod commit;
 mod database;
 mod locks;
@@ -20,6 +21,7 @@ mod stream;
 mod temporary;
 mod trace;
 
+pub use cadence::Cadence;
 pub use commit::Stop;
 pub use commit::outcome::Outcome;
 pub use commit::read_write_set::Expected;

@@ -306,7 +306,7 @@ impl Transaction {
             return Ok(snapshot);
         }
         let waited = self.gain_admission().await?;
-        let (epoch, waited) = self.database.fresh_epoch(waited).await?;
+        let (epoch, waited) = self.database.first_epoch(waited).await?;
         let mut state = self.state();
         state.trace.note(format_args!("the snapshot {epoch} has come"));
         if state.snapshot.is_none() {

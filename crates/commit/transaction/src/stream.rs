@@ -21,7 +21,7 @@ use crate::oneshot::Sender;
 use crate::state::schema::guarded_table;
 use crate::stopwatch::Stopwatch;
 use crate::{Config, Error, Result};
-use protocol::message::cut::{Cut, Snapshot};
+use protocol::message::cut::{Cut, Snapshot, ToSequencer};
 use protocol::message::stream::Stride;
 use protocol::{
     Changes, Context, Epoch, Generation, Key, KeyRange, NodeId, Operation, Role, TableId, Time, Topology,
@@ -43,6 +43,8 @@ pub struct Stream {
     pub subscriber: Subscriber,
     subscription: SubscriptionId,
     eager_until: Time,
+    /// When to ask for the cuts again.
+    listen_at: Time,
     /// A cut has come since the waiters were last looked at.
     has_new_cut: bool,
     receipt_key: Key,
@@ -103,6 +105,7 @@ impl Stream {
             subscription: subscribe(&mut subscriber, &receipt_key),
             subscriber,
             eager_until: Time::ZERO,
+            listen_at: Time::ZERO,
             has_new_cut: false,
             receipt_key,
             position: None,
@@ -144,6 +147,14 @@ impl Stream {
         }
         self.last_cut = Some((cut, now));
         self.has_new_cut = true;
+    }
+
+    /// For as long as the thread has writers. In a wide cluster, only the gateways that ask are sent the cuts.
+    pub fn ask_for_cuts(&mut self, context: &mut Context) {
+        if let Some(proxy) = self.subscriber.proxy().filter(|_| context.now >= self.listen_at) {
+            self.listen_at = context.now + timing::LINGER / 4;
+            context.send(proxy, ToSequencer::Listen);
+        }
     }
 
     /// Whether the proxy has lately passed on a cut.
@@ -210,8 +221,13 @@ impl Stream {
         self.position.is_some() && now - self.advanced < 10 * Cut::IDLE_INTERVAL
     }
 
-    pub fn await_fresh(&mut self, waited: Duration, sender: Sender<Result<(Epoch, Duration)>>) {
-        let wants = Wants::Ticket(self.subscriber.request_snapshot());
+    pub fn await_fresh(
+        &mut self,
+        waited: Duration,
+        patience: Duration,
+        sender: Sender<Result<(Epoch, Duration)>>,
+    ) {
+        let wants = Wants::Ticket(self.subscriber.request_snapshot_within(patience));
         self.waiters.push_back(Waiter { wants, since: None, waited, sender });
     }
 
@@ -356,7 +372,8 @@ impl Stream {
             }
             self.next_limit = self.waiters.iter().map(limit).min().unwrap_or(Time::NEVER);
         }
-        let next_dating = self.lockers.tick(now, || self.subscriber.request_snapshot());
+        let next_dating =
+            self.lockers.tick(now, || self.subscriber.request_snapshot_within(config.most_patience / 2));
         self.next_limit.min(next_dating).min(self.subscriber.tick(context))
     }
 }

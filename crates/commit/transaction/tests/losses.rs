@@ -96,7 +96,7 @@ impl Scene {
                 self.subscription = Some((subscribe.session, subscribe.after.epoch));
                 None
             }
-            Message::ToRouter(ToRouter::GetSnapshot { request }) => {
+            Message::ToRouter(ToRouter::GetSnapshot { request, .. }) => {
                 Some(FromRouter::Snapshot { request, snapshot: Snapshot::at(self.epoch) }.into())
             }
             Message::ToChecker(ToChecker::Check(check)) => self.note_check(check),

@@ -44,7 +44,7 @@ fn commit(wait: Duration, refuse: impl Fn(usize) -> Refusal) -> (Error, usize) {
                     subscription = Some((subscribe.session, subscribe.after.epoch));
                     continue;
                 }
-                Message::ToRouter(ToRouter::GetSnapshot { request }) => {
+                Message::ToRouter(ToRouter::GetSnapshot { request, .. }) => {
                     FromRouter::Snapshot { request, snapshot: protocol::message::cut::Snapshot::at(epoch) }
                         .into()
                 }

@@ -71,6 +71,9 @@ pub struct Tuning {
     /// The memory that each gateway may fill with rows of the tables that it reads most. With 0 it keeps none [default: an eighth of its memory, up to 2048]
     #[arg(long, value_name = "MB")]
     pub gateway_cache: Option<u32>,
+    /// The longest that a busy gateway lets a commit wait for others to share its syncs. A read waits half as long
+    #[arg(long, value_name = "MS", default_value_t = Tuning::default().beat, value_parser = clap::value_parser!(u32).range(..=16))]
+    pub beat: u32,
     /// The memory that each storage process uses for caches and write buffers [default: they share a third of the machine's]
     #[arg(long, value_name = "MB", value_parser = clap::value_parser!(u32).range(32..))]
     pub storage_memory: Option<u32>,
@@ -105,6 +108,7 @@ impl Default for Tuning {
             pin: false,
             gateway_memory: None,
             gateway_cache: None,
+            beat: protocol::timing::LONGEST_BEAT.as_millis() as u32,
             max_connections: 30_000,
         }
     }

@@ -79,6 +79,7 @@ fn serve(me: NodeId, directory: &Directory) -> Result<Fatal> {
                 machine: switch.map(|it| it.host),
                 gateway: Some(me),
                 proxy: Some(me),
+                most_patience: Duration::from_millis(site.tuning.beat.into()),
                 ..Default::default()
             };
             transactions.subscriber.host = Some(me);

@@ -65,6 +65,7 @@ pub struct Session {
     engine: Rc<Engine>,
     context: Rc<Context>,
     status: Status,
+    cadence: transaction::Cadence,
     open: Option<Open>,
     /// What the transaction has run, while that may all be run again: until the next Sync.
     history: Option<History>,
@@ -183,6 +184,7 @@ impl Session {
             governor: limits::new_governor(&engine.services, &canceller),
             engine,
             context,
+            cadence: Default::default(),
             status: Status::Idle,
             open,
             history,

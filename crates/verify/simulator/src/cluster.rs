@@ -90,6 +90,29 @@ impl Cluster {
         cluster
     }
 
+    /// A cluster with a machine for each gateway, on which the leaders of the journals are too.
+    pub fn start_with_gateways(
+        gateways: usize,
+        journals: usize,
+        adjust: impl FnOnce(&mut Settings),
+    ) -> Cluster {
+        let shards = gateways.div_ceil(10);
+        let fleet =
+            crate::plan::Fleet { gateways, partitions: 1, shards, journals, storage: 6, is_packed: false };
+        let mut plan = Plan::fleet(fleet, 300);
+        adjust(&mut plan.settings);
+        Cluster::start_with(plan)
+    }
+
+    /// Starts a thread of the gateway on `machine`, which runs these `clients`.
+    pub fn add_thread(
+        &mut self,
+        machine: &str,
+        clients: impl FnOnce(&Database) -> Vec<LocalBoxFuture<'static, ()>>,
+    ) {
+        self.start_gateway(Some(machine), clients);
+    }
+
     pub fn add_gateway(&mut self) -> Database {
         let machine = self.plan.machines[0].clone();
         self.start_gateway(Some(&machine), |_| Vec::new()).1

@@ -268,6 +268,14 @@ impl Shrinker {
             row_log_bytes: count 4_096..=262_144,
         };
         settings.cache = self.dice.percent(50).then(|| self.cache());
+        settings.gateway = shrink! { self, settings.gateway.clone(); least_patience: millis 1..=5, };
+        if self.dice.percent(self.percent / 2) {
+            (settings.sequencer.few_gateways, settings.router.few_gateways) = (1, 1);
+        }
+        if self.dice.percent(self.percent) {
+            settings.storage.subscriber.doze_after = self.dice.millis(10..=300);
+            settings.journal.group.doze_after = Some(self.dice.millis(10..=300));
+        }
         settings
     }
 

@@ -14,6 +14,7 @@ use std::thread::{self, JoinHandle};
 const EXTENSION: &str = ".log";
 /// A direct read's buffer, offset and length must be multiples of the device's block size, which divides this.
 const DIRECT_ALIGNMENT: usize = 4096;
+const PADDING_PIECE_BYTES: usize = 32 << 10;
 
 pub struct FileDisk {
     directory: PathBuf,
@@ -134,9 +135,7 @@ impl Writer {
     fn execute(&mut self, batch: Vec<Operation>) -> io::Result<()> {
         for operation in batch {
             match operation {
-                Operation::Write { file, offset, bytes } => {
-                    self.select(file)?.write_all_at(&bytes, offset)?
-                }
+                Operation::Write { file, offset, bytes } => write_padded(self.select(file)?, &bytes, offset)?,
                 Operation::Remove { file } => {
                     self.current.take_if(|(current, _)| *current == file);
                     fs::remove_file(path_of(&self.path, file))?;
@@ -174,6 +173,20 @@ impl Writer {
     fn sync(&self) -> io::Result<()> {
         self.current.as_ref().map_or(Ok(()), |(_, file)| file.sync_data())
     }
+}
+
+/// Writes the zeros at the end of `bytes` in small pieces. Linux caches a large write in large units, and every later
+/// write and sync of a few bytes goes over all blocks of its unit, which takes half as much processor time again.
+fn write_padded(file: &File, bytes: &[u8], offset: u64) -> io::Result<()> {
+    let zeros =
+        bytes.rchunks_exact(PADDING_PIECE_BYTES).take_while(|piece| **piece == [0; PADDING_PIECE_BYTES]);
+    let (records, padding) = bytes.split_at(bytes.len() - zeros.count() * PADDING_PIECE_BYTES);
+    file.write_all_at(records, offset)?;
+    let offsets = (offset + records.len() as u64..).step_by(PADDING_PIECE_BYTES);
+    padding
+        .chunks(PADDING_PIECE_BYTES)
+        .zip(offsets)
+        .try_for_each(|(piece, offset)| file.write_all_at(piece, offset))
 }
 
 /// Also drops the cached pages, so that no later write takes their other bytes to the disk. To drop them and then read

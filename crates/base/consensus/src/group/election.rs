@@ -18,7 +18,7 @@ pub struct Timers {
     /// A leader's next heartbeat, or anyone else's next campaign.
     pub next: Time,
     /// Until then, a follower ignores those who would replace its leader.
-    loyal_until: Time,
+    pub loyal_until: Time,
     /// Campaigns since a leader was last known.
     campaigns: u32,
     /// A leader takes no proposals while it hands over, so it gives that up after a while.
@@ -57,10 +57,8 @@ impl Group {
         let timing = self.config.timing;
         match kind {
             MsgAppend | MsgHeartbeat | MsgSnapshot if term == self.term() && self.leader() == Some(from) => {
-                // Loyalty ends first, so that the first follower to give up finds the other willing.
-                self.timers.loyal_until = context.now + timing.election * 3 / 4;
-                self.timers.next = context.now + timing.election + up_to(timing.heartbeat, context);
-                self.timers.campaigns = 0;
+                self.expect_leader_within(timing.election, context);
+                (self.timers.campaigns, self.doze.is_dozing) = (0, false);
             }
             MsgAppendResponse | MsgHeartbeatResponse if term == self.term() => self.peer(from).unanswered = 0,
             MsgRequestVote if self.raft.vote == raft_id(from) => {
@@ -71,6 +69,12 @@ impl Group {
             }
             _ => {}
         }
+    }
+
+    pub(super) fn expect_leader_within(&mut self, time: Duration, context: &mut Context) {
+        // Loyalty ends first, so that the first follower to give up finds the other willing.
+        self.timers.loyal_until = context.now + time * 3 / 4;
+        self.timers.next = context.now + time + up_to(self.config.timing.heartbeat, context);
     }
 
     /// Stands soon, but a `step` after each who comes earlier in the wanted list.
@@ -110,6 +114,7 @@ impl Group {
     }
 
     fn campaign(&mut self, context: &mut Context) {
+        self.doze = Default::default();
         self.timers.next = context.now + self.random_timeout(self.config.timing.election / 2, context);
         // The library insists that a new leader's log is durable, and a lone voter wins at once.
         let is_durable =
@@ -180,6 +185,7 @@ impl Group {
             self.timers.next = context.now + self.config.timing.election;
             return self.raft.become_follower(self.term(), INVALID_ID);
         }
+        self.consider_dozing();
         let election = self.config.timing.election;
         let (lapse, memory) = (self.heartbeats_in(election * 3 / 4), self.heartbeats_in(election * 5));
         for follower in self.followers() {
@@ -201,9 +207,10 @@ impl Group {
             self.raft.mut_prs().iter_mut().filter(|(_, progress)| progress.state == ProgressState::Snapshot);
         stuck.for_each(|(_, progress)| progress.become_probe());
         self.raft.ping();
+        self.announce_dozing(context);
     }
 
-    fn followers(&self) -> Vec<NodeId> {
+    pub(super) fn followers(&self) -> Vec<NodeId> {
         self.raft.prs().iter().filter_map(|(id, _)| node_id(*id)).filter(|id| *id != self.config.me).collect()
     }
 

@@ -3,6 +3,7 @@
 use crate::message::cut::Cut;
 use crate::{Changes, Epoch, Generation, JournalId, NodeId, Position};
 use serde::{Deserialize, Serialize};
+use std::time::Duration;
 
 /// A transaction's whole write set, with its receipt and a mark for each checker that needs one.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,7 +57,7 @@ impl Appended {
 
 /// Sent once. Since the network may still repeat it, a journal's leader takes it only in the term
 /// that it names, and only the first time that it sees this number from this gateway.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Append {
     /// Rises with each append of this gateway.
     pub number: u64,
@@ -65,6 +66,11 @@ pub struct Append {
     pub entry: Option<Entry>,
     /// The gateway hears the cuts, and so has a use for [`AppendReply::Placed`].
     pub wants_position: bool,
+    /// How long the entry may wait for others to share its batch and its cut.
+    pub patience: Duration,
+    /// Another transaction waits for this one, so it is not held back. Unlike a short `patience`, that says nothing
+    /// about the appends to come.
+    pub is_urgent: bool,
 }
 
 /// None of these tells the fate of an attempt: only a cut does.

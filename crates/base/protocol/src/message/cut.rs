@@ -6,7 +6,7 @@ use super::replication::Incarnation;
 use super::stream::Progress;
 use super::tail::Trim;
 use crate::{
-    CutId, Difference, Epoch, Era, Generation, JournalId, KeyRange, Link, NodeId, Position, Throttled,
+    CutId, Difference, Epoch, Era, Generation, JournalId, KeyRange, Link, NodeId, Position, Throttled, Time,
     Timeline, Topology, timing,
 };
 use serde::{Deserialize, Serialize};
@@ -145,12 +145,31 @@ pub enum ToSequencer {
         after: Epoch,
     },
     Propose(Arc<Topology>),
-    /// Sent to every replica a few times a second, so that each goes on pushing cuts.
+    /// Sent to every replica a few times a second, so that each goes on pushing cuts. A gateway's thread sends it to
+    /// its proxy, while it has writers.
     Listen,
     /// From a replica of a journal or of the sequencer. See [`crate::CutsSeen`].
     Seen([CutId; 2]),
     /// Between the sequencer's replicas.
     Alarm(Losses),
+    /// From a journal's leader, when its pace changes and now and then. Answered by [`FromSequencer::Clock`].
+    Pace(Pace),
+}
+
+/// How soon a journal's batches need a cut. One that has said nothing lately needs it at once.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Pace {
+    pub journal: JournalId,
+    /// They can wait for the next multiple of this, by the clock of the sequencer's leader.
+    pub period: Duration,
+    /// Those up to this index cannot.
+    pub urgent_through: u64,
+    /// By the journal's clock, if it wants to know the sequencer's.
+    pub sent: Option<Time>,
+}
+
+impl Pace {
+    pub const LIFETIME: Duration = timing::RENEWAL_INTERVAL;
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -181,4 +200,9 @@ pub enum FromSequencer {
     },
     /// For one router to pass on to every journal replica.
     Trim(Vec<(JournalId, Trim)>),
+    /// The [`Pace`] that was `sent` then has `arrived` at this time, by the leader's clock.
+    Clock {
+        sent: Time,
+        arrived: Time,
+    },
 }

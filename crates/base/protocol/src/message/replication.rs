@@ -103,6 +103,12 @@ pub enum Body {
     },
     /// The sender synced its log through this entry, during the entry's own term.
     Synced(Position),
+    /// Follows a heartbeat of an idle group's leader, and says that the next will be late.
+    Doze {
+        term: u64,
+    },
+    /// Somebody wants the group, so the usual times apply again.
+    Rouse,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

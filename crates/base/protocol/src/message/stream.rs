@@ -132,6 +132,8 @@ pub enum ToRouter {
     /// Asks for an epoch no older than any commit that has been acknowledged by now.
     GetSnapshot {
         request: u64,
+        /// How long it may wait for others to share a request to the sequencer.
+        patience: Duration,
     },
     Progress(Progress),
     /// Answered only if there is a version after `known`. Sequencers and storage answer it too.

@@ -194,7 +194,7 @@ impl Cluster {
         let leader = self.leader(&JOURNALS[journal]);
         self.appends += 1;
         let term = self.metric(leader, "raft_term");
-        let append = Append { number: self.appends, term, entry: Some(entry), wants_position: false };
+        let append = Append { number: self.appends, term, entry: Some(entry), ..Append::default() };
         self.in_flight.push((GATEWAY, leader, append.into()));
     }
 

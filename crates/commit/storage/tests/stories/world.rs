@@ -325,7 +325,7 @@ impl World {
         match message {
             ToRouter::Subscribe(it) => _ = self.sessions.entry((from, it.session)).or_insert(it),
             ToRouter::Unsubscribe { session } => _ = self.sessions.remove(&(from, session)),
-            ToRouter::GetSnapshot { request } => {
+            ToRouter::GetSnapshot { request, .. } => {
                 self.in_flight.push((
                     ROUTER,
                     from,

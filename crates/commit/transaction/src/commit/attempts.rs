@@ -6,12 +6,13 @@
 
 use crate::commit::grants::{Grants, LeaseIds, Progress};
 use crate::commit::journals::Journals;
+use crate::locks::checkers::Checkers;
 use crate::oneshot::Sender;
 use crate::stopwatch::Stopwatch;
 use crate::stream::Stream;
 use crate::{Config, Trace};
 use flow::{Backoff, Latency};
-use protocol::message::append::{Appended, Entry, Verdict};
+use protocol::message::append::{Append, Appended, Entry, Verdict};
 use protocol::message::check::{Check, Grant, ReadWriteSet, Refusal, ToChecker};
 use protocol::message::cut::Cut;
 use protocol::{
@@ -40,6 +41,8 @@ pub struct Attempt {
     pub may_hurry: bool,
     /// The end of the [lease](crate::state::lease) on which its statements have relied.
     pub latest_deadline: Option<Epoch>,
+    /// Others are likely to wait for it, whether or not a checker has said so.
+    pub is_urgent: bool,
     pub trace: Trace,
 }
 
@@ -139,6 +142,7 @@ struct Live {
     transaction: TransactionId,
     changes: Changes,
     is_sent: bool,
+    is_urgent: bool,
     /// Whether [`OrderingTime`] applies to it.
     is_hurried: bool,
     is_cut_short: bool,
@@ -293,6 +297,10 @@ impl Attempts {
         self.placed = placed;
     }
 
+    pub fn has_any(&self) -> bool {
+        !(self.live.is_empty() && self.submitted.is_empty() && self.early.is_empty())
+    }
+
     /// Whether some attempt waits for a verdict that only the stream can give.
     pub fn needs_receipts(&self, hears_cuts: bool) -> bool {
         (!hears_cuts && !self.live.is_empty())
@@ -359,6 +367,7 @@ impl Attempts {
     pub fn tick(
         &mut self,
         stream: &Stream,
+        checkers: &Checkers,
         journals: &mut Journals,
         config: &Config,
         context: &mut Context,
@@ -394,7 +403,7 @@ impl Attempts {
             self.placed.retain(|(id, ..)| self.live.contains_key(id));
             self.next_review = now + REVIEW_INTERVAL;
         }
-        self.append_granted(journals, stream, config, context);
+        self.append_granted(journals, stream, checkers, config, context);
         let next_repetition = self.repeat_lost_checks(context);
         self.next_review.min(next_repetition).min(journals.survey(stream.topology(), config, context))
     }
@@ -430,6 +439,7 @@ impl Attempts {
             voids,
             may_hurry,
             latest_deadline,
+            is_urgent,
             trace,
         } = attempt;
         let keys_checked: usize = read_write_sets.values().map(ReadWriteSet::size).sum();
@@ -476,6 +486,7 @@ impl Attempts {
                 transaction,
                 changes,
                 is_sent: false,
+                is_urgent,
                 is_hurried: may_hurry && for_size < timing::JITTER && voids < OrderingTime::MOST_VOIDS,
                 is_cut_short: false,
                 sent_at: None,
@@ -489,6 +500,7 @@ impl Attempts {
         &mut self,
         journals: &mut Journals,
         stream: &Stream,
+        checkers: &Checkers,
         config: &Config,
         context: &mut Context,
     ) {
@@ -507,7 +519,14 @@ impl Attempts {
                 let entry = Entry { deadline: live.deadline, generation: live.generation, changes };
                 live.trace
                     .note(format_args!("appends to journal {journal}, with the deadline {}", live.deadline));
-                journals.append(journal, *id, entry, stream.hears_cuts(context.now), context);
+                let append = Append {
+                    entry: Some(entry),
+                    wants_position: stream.hears_cuts(context.now),
+                    patience: journals.patience.get(config),
+                    is_urgent: live.is_urgent || checkers.is_awaited(live.transaction),
+                    ..Append::default()
+                };
+                journals.append(journal, *id, append, context);
             }
             self.granted.pop_front();
         }
@@ -569,6 +588,7 @@ mod tests {
             voids: 0,
             may_hurry: true,
             latest_deadline: None,
+            is_urgent: false,
             trace: Trace::default(),
         };
         let (mut attempts, mut context) =

@@ -10,9 +10,10 @@
 //! whose connection has broken, is *shunned* for a while, however it answers then.
 
 use crate::Config;
+use crate::cadence::Patience;
 use crate::stopwatch::Stopwatch;
 use flow::ReplicaSelector;
-use protocol::message::append::{Append, AppendReply, Entry};
+use protocol::message::append::{Append, AppendReply};
 use protocol::{AttemptId, Context, JournalId, JournalSpec, NodeId, Time, Topology, limits, timing};
 use rand::seq::{IteratorRandom, SliceRandom};
 use std::collections::{BTreeMap, VecDeque};
@@ -42,6 +43,8 @@ pub struct Journals {
     shunned: BTreeMap<NodeId, Time>,
     surveyed: Time,
     last_number: u64,
+    /// That of this thread's commits.
+    pub patience: Patience,
     pub stopwatch: Stopwatch,
 }
 
@@ -64,9 +67,9 @@ struct Unanswered {
 
 impl Default for Journals {
     fn default() -> Journals {
-        let (journals, current, shunned, surveyed, last_number, stopwatch) = Default::default();
+        let (journals, current, shunned, surveyed, last_number, patience, stopwatch) = Default::default();
         let selector = ReplicaSelector::with_probe_weight(PROBES_PER_APPEND);
-        Journals { journals, selector, current, shunned, surveyed, last_number, stopwatch }
+        Journals { journals, selector, current, shunned, surveyed, last_number, patience, stopwatch }
     }
 }
 
@@ -110,21 +113,14 @@ impl Journals {
             && self.journals.get(&id).is_some_and(|journal| journal.unanswered.len() < MAX_UNANSWERED)
     }
 
-    pub fn append(
-        &mut self,
-        id: JournalId,
-        attempt: AttemptId,
-        entry: Entry,
-        wants_position: bool,
-        context: &mut Context,
-    ) {
+    /// Fills in the number and the term.
+    pub fn append(&mut self, id: JournalId, attempt: AttemptId, append: Append, context: &mut Context) {
         let journal = self.journals.get_mut(&id).expect("a chosen journal is known");
         self.last_number += 1;
         journal.unanswered.push_back(Unanswered { number: self.last_number, sent: context.now, attempt });
-        self.selector.sent(id, self.last_number, context.now);
-        let append =
-            Append { number: self.last_number, term: journal.term, entry: Some(entry), wants_position };
-        context.send(journal.leader, append);
+        // A journal is not slow for the time that we let it wait.
+        self.selector.sent(id, self.last_number, context.now + append.patience);
+        context.send(journal.leader, Append { number: self.last_number, term: journal.term, ..append });
     }
 
     /// Called while attempts are under way. The first survey overlaps their checks.
@@ -172,7 +168,7 @@ impl Journals {
         self.selector.probed(id, self.last_number, context.now);
         context.send(
             journal.leader,
-            Append { number: self.last_number, term: journal.term, entry: None, wants_position: false },
+            Append { number: self.last_number, term: journal.term, ..Append::default() },
         );
     }
 

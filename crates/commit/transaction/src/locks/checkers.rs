@@ -112,6 +112,16 @@ impl Checkers {
         }
     }
 
+    /// Whether a checker has said that somebody waits for a row of `holder`.
+    pub fn is_awaited(&self, holder: TransactionId) -> bool {
+        self.leases.get(&holder).is_some_and(|lease| !lease.waiters.is_empty())
+    }
+
+    /// Whether any of our transactions holds a lock or waits for one.
+    pub fn has_locks(&self) -> bool {
+        !self.leases.is_empty()
+    }
+
     /// One of our transactions has its entry in a journal.
     pub fn note_entry(&mut self, holder: TransactionId, entry: Appended, changes: Changes) {
         if let Some(lease) = self.leases.get_mut(&holder) {

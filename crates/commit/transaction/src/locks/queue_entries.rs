@@ -58,7 +58,7 @@ pub struct QueueEntries {
     has_lease: bool,
     is_committing: bool,
     /// It has been granted a row that changed while it waited.
-    holds_contested_row: bool,
+    pub holds_contested_row: bool,
     /// How many locks have been granted so far, upgrades included.
     grants: u64,
     grants_before_statement: u64,

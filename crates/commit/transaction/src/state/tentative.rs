@@ -48,7 +48,7 @@ impl Transaction {
             state.in_use = Some(self.database.use_snapshot(epoch));
             state.trace.note(format_args!("starts at the tentative snapshot {epoch}"));
             state.tentative =
-                Some(Tentative { fresh: self.database.fresh_epoch(waited), read: SmallVec::new() });
+                Some(Tentative { fresh: self.database.first_epoch(waited), read: SmallVec::new() });
         }
         Ok(())
     }

@@ -46,6 +46,7 @@ impl Session {
             self.running_time_before.set(self.governor.running_time());
             context.locks.have_changed.set(false);
             context.services.traffic.count_transaction();
+            context.services.database.note_begin(&self.cadence);
             context.transaction_time.set(context.services.host.now_micros());
             Open {
                 transaction: Rc::new(context.services.database.begin(Isolation::Snapshot)),

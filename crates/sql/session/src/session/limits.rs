@@ -144,6 +144,9 @@ impl Session {
             Poll::Pending => deadline.map_or(Poll::Pending, |at| self.alarm.poll(at, services, task)),
             cancelled => cancelled,
         };
+        if transaction.changes_anything() {
+            services.database.note_commit(&self.cadence);
+        }
         let wait = self.context.lock_wait();
         let committed = if self.context.state.borrow().staged.has_changed_shares() {
             Box::pin(ddl::commit_within_shares(&self.context, transaction, &stop, wait)).await?

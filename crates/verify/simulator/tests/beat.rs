@@ -1,0 +1,163 @@
+//! Under load, batches, cuts and snapshots are shared and few. Nobody who would be slowed by that waits for them.
+
+use futures_util::FutureExt;
+use protocol::message::cut::ToSequencer;
+use protocol::message::stream::FromRouter;
+use protocol::row::{self, Columns};
+use protocol::{HashSet, Key, Message, NodeId, Role, TableId};
+use simulator::{Cluster, Dice, Settings};
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+use transaction::{Cadence, Database, Isolation};
+
+const MILLISECOND: Duration = Duration::from_millis(1);
+
+/// The connections of one gateway.
+#[derive(Clone, Copy)]
+struct Crowd {
+    clients: u64,
+    /// The mean pause after each transaction.
+    thinking: Duration,
+    writes: bool,
+}
+
+async fn transact(database: &Database, cadence: &Cadence, number: u64, writes: bool) {
+    let key = Key::new(number as u8, TableId::FIRST_FOR_SQL, &number.to_be_bytes());
+    database.note_begin(cadence);
+    let transaction = database.begin(Isolation::Snapshot);
+    transaction.get(std::slice::from_ref(&key), Columns::ALL).await.unwrap();
+    if writes {
+        transaction.put(key, row::from_cells([row::Cell::integer(1)])).unwrap();
+        database.note_commit(cadence);
+        transaction.commit().await.unwrap();
+    }
+}
+
+/// Gives each gateway its crowd, and lets them settle. Returns the count of their transactions.
+fn admit(cluster: &mut Cluster, crowds: &[Crowd]) -> Rc<Cell<u64>> {
+    let done = Rc::new(Cell::new(0));
+    for (gateway, &crowd) in (0..).zip(crowds) {
+        let client = |database: Database, number: u64, done: Rc<Cell<u64>>| async move {
+            let (cadence, mut dice) = (Cadence::default(), Dice::new(gateway << 32 | number));
+            loop {
+                database.sleep(dice.between(Duration::ZERO..=2 * crowd.thinking)).await;
+                transact(&database, &cadence, dice.between(0..=u64::MAX), crowd.writes).await;
+                done.set(done.get() + 1);
+            }
+        };
+        cluster.add_thread(&format!("gateway{gateway}"), |database| {
+            (0..crowd.clients).map(|it| client(database.clone(), it, done.clone()).boxed_local()).collect()
+        });
+    }
+    pass(cluster, 600);
+    done.set(0);
+    done
+}
+
+fn pass(cluster: &mut Cluster, millis: u32) {
+    cluster.block_on(cluster.clock().sleep(millis * MILLISECOND));
+}
+
+/// The most packets that one node in `role` sends and gets in the next half second, doubled. Only those with a message
+/// that is `counted` count, and what one node sends another in one turn is one packet.
+fn packets_a_second(cluster: &mut Cluster, role: Role, counted: fn(&Message) -> bool) -> usize {
+    let (packets, clock) = (Rc::new(RefCell::new(HashSet::default())), cluster.clock());
+    let record = packets.clone();
+    let mut oracle = std::mem::replace(&mut cluster.world.wiretap, Box::new(|_, _, _| {}));
+    cluster.world.wiretap = Box::new(move |from, to, message| {
+        oracle(from, to, message);
+        record.borrow_mut().extend(counted(message).then(|| ([from, to], clock.now())));
+    });
+    pass(cluster, 500);
+    let (topology, mut counts) = (cluster.topology(), BTreeMap::<NodeId, BTreeMap<_, usize>>::new());
+    let role_of = |node| topology.nodes.get(&node).map_or(Role::Gateway, |spec| spec.role);
+    for ([from, to], _) in packets.take() {
+        *counts.entry(from).or_default().entry(("to", role_of(to))).or_default() += 2;
+        *counts.entry(to).or_default().entry(("from", role_of(from))).or_default() += 2;
+    }
+    counts.retain(|node, _| role_of(*node) == role);
+    counts.iter().for_each(|(node, counts)| println!("{role} {node}: {counts:?}"));
+    counts.values().map(|counts| counts.values().sum()).max().unwrap_or(0)
+}
+
+fn without_beat(settings: &mut Settings) {
+    settings.gateway.most_patience = Duration::ZERO;
+}
+
+#[test]
+fn a_crowd_shares_batches_cuts_and_snapshots() {
+    let packets = |adjust: fn(&mut Settings)| {
+        let mut cluster = Cluster::start_with_gateways(3, 3, adjust);
+        admit(&mut cluster, &[Crowd { clients: 200, thinking: 100 * MILLISECOND, writes: true }; 3]);
+        [Role::Journal, Role::Sequencer, Role::Router]
+            .map(|role| packets_a_second(&mut cluster, role, |_| true))
+    };
+    let (paced, unpaced) = (packets(|_| {}), packets(without_beat));
+    println!("packets of a journal, the sequencer and a router: {paced:?}, and {unpaced:?} without a beat");
+    assert!(paced.iter().zip(unpaced).all(|(paced, unpaced)| 2 * paced < unpaced));
+}
+
+#[test]
+fn a_lone_client_never_waits_however_patient_it_seems() {
+    let transactions = |adjust: fn(&mut Settings)| {
+        let mut cluster = Cluster::start_with_gateways(3, 3, adjust);
+        let done = admit(&mut cluster, &[Crowd { clients: 1, thinking: Duration::ZERO, writes: true }]);
+        pass(&mut cluster, 3000);
+        done.get()
+    };
+    let patient = transactions(|settings| settings.gateway.least_patience = 4 * MILLISECOND);
+    let unpaced = transactions(without_beat);
+    assert!(unpaced > 300 && 100 * patient >= 98 * unpaced, "{patient} transactions in place of {unpaced}");
+}
+
+#[test]
+fn the_sequencer_of_sixty_gateways_has_few_enough_packets() {
+    let mut cluster = Cluster::start_with_gateways(60, 24, |_| {});
+    let buyers = [Crowd { clients: 60, thinking: 50 * MILLISECOND, writes: true }; 24];
+    let readers = [Crowd { clients: 30, thinking: 20 * MILLISECOND, writes: false }; 36];
+    admit(&mut cluster, &[&buyers[..], &readers].concat());
+    // The journals' reports go through switches, which merge them.
+    let is_direct = |it: &Message| !matches!(it, Message::ToSequencer(ToSequencer::Committed { .. }));
+    let packets = packets_a_second(&mut cluster, Role::Sequencer, is_direct);
+    assert!(packets < 33_000, "{packets} packets");
+}
+
+#[test]
+fn idle_journals_and_storage_doze() {
+    let mut cluster = Cluster::start_with_gateways(3, 3, |_| {});
+    pass(&mut cluster, 4000);
+    let raft = packets_a_second(&mut cluster, Role::Journal, |it| matches!(it, Message::Replication(_)));
+    let is_batch = |message: &Message| matches!(message, Message::FromRouter(FromRouter::Batch(_)));
+    let batches = packets_a_second(&mut cluster, Role::Storage, is_batch);
+    assert!((1..=8).contains(&raft) && (1..=4).contains(&batches), "{raft} of Raft, and {batches} batches");
+}
+
+#[test]
+fn a_client_waits_no_longer_for_a_frozen_leader_that_dozed() {
+    let wait = |doze_after| {
+        let mut cluster = Cluster::start_with_gateways(1, 1, |it| it.journal.group.doze_after = doze_after);
+        let (database, cadence) = (cluster.add_gateway(), Cadence::default());
+        cluster.block_on(transact(&database, &cadence, 1, true));
+        pass(&mut cluster, 4000);
+        let leader = cluster.topology().journals.values().next().unwrap().replicas[0];
+        // The worst moment is just after a heartbeat.
+        let has_beaten = Rc::new(Cell::new(false));
+        let flag = has_beaten.clone();
+        cluster.world.wiretap = Box::new(move |from, _, message| {
+            flag.set(flag.get() || from == leader && matches!(message, Message::Replication(_)));
+        });
+        while !has_beaten.get() {
+            pass(&mut cluster, 1);
+        }
+        cluster.world.pause(leader, true);
+        let frozen = cluster.world.now();
+        cluster.block_on(transact(&database, &cadence, 2, true));
+        cluster.world.now() - frozen
+    };
+    let (dozing, awake) = (wait(Some(Duration::from_secs(1))), wait(None));
+    println!("{dozing:?} after dozing, and {awake:?} otherwise");
+    // Each election's timeout has a random part of up to a heartbeat.
+    assert!(dozing <= awake + protocol::timing::HEARTBEAT);
+}
