@@ -85,10 +85,12 @@ def main() -> None:
     parser.add_argument("--accounts", type=int, default=1_000_000)
     parser.add_argument("--events", type=int, default=40)
     parser.add_argument("--seconds", type=int, default=8, help="measured in each sale and trial")
+    parser.add_argument("--rate", type=int, help="also sells peak in an open loop, at so many commits a second")
+    parser.add_argument("--up", default="", help="further options of `ledgerline up`, as in --up='--beat 8'")
     parser.add_argument("--port", default="15432")
     parser.add_argument("--shops", nargs="*", default=["box-office", "storefront"])
     arguments = parser.parse_args()
-    binary, seconds, port = arguments.binary.resolve(), arguments.seconds, ["--port", arguments.port]
+    binary, seconds, port = arguments.binary.resolve(), arguments.seconds, ["--port", arguments.port, *arguments.up.split()]
     print("sha256", hashlib.sha256(binary.read_bytes()).hexdigest()[:12], flush=True)
 
     with cluster(binary, [*port, "--gateway-cache", "0"]) as (urls, roles):
@@ -98,6 +100,8 @@ def main() -> None:
         alone = call("pgbench", "-nM", "prepared", "-T", seconds // 2, *stock, "-f", HERE / "checkout.pgbench", as_shop(urls)[0])
         print(f"{len(urls)} gateways; a lone checkout:", *re.findall("latency average = (.*)", alone), flush=True)
         sales = [("peak", 1024, seconds), ("hot", 512, seconds // 2)]
+        if arguments.rate:
+            sales.insert(0, (f"peak --rate {arguments.rate}", 1024, seconds))
         passed = [sell(binary, urls, roles, *sale) for sale in sales]
     for shop in arguments.shops:
         with cluster(binary, port) as (urls, _):
