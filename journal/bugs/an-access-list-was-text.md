@@ -16,7 +16,7 @@ There was no type `aclitem`. PostgreSQL casts the empty `"char"` to a zero byte 
 - The empty `"char"` is not padded.
 
 Two exotic differences remain. An `aclitem` that is copied into a table keeps its roles' names through a rename, since it has no oids.
-And no text here can hold a zero byte, so `length` and `octet_length` of that cast are 0, where PostgreSQL counts bytes that it never prints.
+And no text here can hold a zero byte, so it is missing from `=` and `||` of that cast, and from a stored or selected copy of it.
 
 ## Tests
 
@@ -32,3 +32,8 @@ A query or a routine that treats a list's items as text now needs a cast, as in 
 Views and a table that e0bd83f0 had made from access lists still answered in place. A dump of such a view needs the cast that the changelog names.
 Twelve uses of lists agreed with PostgreSQL 15, except in the order of the items, and in that lists can be sorted here. The missing zero byte also shows in `=` and `||`.
 `octet_length` of the cast to `char(3)` is 4 in PostgreSQL, so e0bd83f0's 3 differed too.
+
+## The length
+
+`octet_length` of the cast gave 0. The binder knows the chain of casts, so it now gives PostgreSQL 18's count for an empty value: the zero byte, and a whole length of padding for each cast.
+The last statement of `text_search.sql` has the four cases.

@@ -137,16 +137,27 @@ fn with_settings(url: &Url) -> Url {
     SETTINGS.iter().fold(url.clone().with_keepalives(), |url, (name, value)| url.with_setting(name, value))
 }
 
+/// This setting is not among [`SETTINGS`], since PostgreSQL before 17 would reject a login that names it.
+async fn without_time_limit(mut source: Connection) -> Result<Connection> {
+    let lift = "SELECT set_config('transaction_timeout', '0', false) WHERE current_setting('transaction_timeout', true) <> '0'";
+    within(CONNECT_LIMIT, source.run(lift)).await.context("turning off the source's transaction_timeout")?;
+    Ok(source)
+}
+
 impl Arguments {
     async fn connect_to_source(&self) -> Result<Connection> {
         let opened = within(CONNECT_LIMIT, Connection::open(&with_settings(&self.from))).await;
-        opened.with_context(|| format!("connecting to the source at {}", self.from))
+        without_time_limit(opened.with_context(|| format!("connecting to the source at {}", self.from))?)
+            .await
     }
 
     async fn connect_for_replication(&self) -> Result<Connection> {
         let opened =
             within(CONNECT_LIMIT, Connection::open_for_replication(&with_settings(&self.from))).await;
-        opened.with_context(|| format!("opening a replication connection to {}", self.from))
+        without_time_limit(
+            opened.with_context(|| format!("opening a replication connection to {}", self.from))?,
+        )
+        .await
     }
 
     /// To the gateway whose turn it is, or else to any that answers.

@@ -246,12 +246,18 @@ pub async fn remarks(source: &mut Connection) -> Result<Vec<String>> {
                         (SELECT count(*) FROM pg_db_role_setting WHERE setdatabase = d.oid)
                    FROM pg_database d WHERE datname = current_database()";
     let [large_objects, settings] = sql::row(source, query).await?;
+    let others = format!(
+        "SELECT coalesce(string_agg(quote_ident(pubname), ', '), '') FROM pg_publication WHERE NOT starts_with(pubname, '{}')",
+        crate::publication::PREFIX
+    );
+    let publications = sql::value(source, &others).await?;
     let remarks = [
         (
             true,
             "Roles, owners and privileges are not carried over. The user of --to will own everything.".into(),
         ),
         (large_objects != "0", format!("{large_objects} large objects are not carried over.")),
+        (!publications.is_empty(), format!("Publications are not carried over: {publications}.")),
         (settings != "0", "Settings made by ALTER DATABASE or ALTER ROLE are not carried over.".into()),
     ];
     Ok(remarks.into_iter().filter(|(applies, _)| *applies).map(|(_, remark)| remark).collect())

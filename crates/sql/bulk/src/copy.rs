@@ -1,5 +1,6 @@
 //! COPY between a table and the client.
 
+mod encoding;
 mod format;
 
 use catalog::{Generated, Privileges, Table};
@@ -30,15 +31,15 @@ pub async fn run(
         (!copy.filename.is_empty(), "COPY with a file or program on the server"),
         (copy.where_clause.is_some(), "COPY with WHERE"),
     ])?;
-    let format = Format::new(&copy.options)?;
+    let mut format = Format::new(&copy.options, copy.is_from)?;
     if copy.is_from {
         transaction.expect_writes();
-        let copied = copy_in(context, transaction, copy, &format, client).await;
+        let copied = copy_in(context, transaction, copy, &mut format, client).await;
         transaction.end_statement();
         return copied;
     }
     let mut table = 0;
-    let (program, names) = match &copy.query {
+    let (program, names): (_, Vec<Value>) = match &copy.query {
         Some(query) => {
             let program = bind::compile(required(&query.node)?, &[], context)?;
             refuse([(
@@ -64,6 +65,7 @@ pub async fn run(
             (program, places.iter().map(|&place| columns[place].name.as_str().into()).collect())
         }
     };
+    format.set_columns(&Vec::from_iter(names.iter().map(Value::text)))?;
     let _shown = context.show_progress(table, Work::CopyTo);
     transaction.begin_statement();
     let copied = copy_out(context, transaction, &program, names, &format, client).await;
@@ -144,7 +146,7 @@ async fn copy_in(
     context: &Context,
     transaction: &Transaction,
     copy: &ast::CopyStmt,
-    format: &Format,
+    format: &mut Format,
     client: &mut dyn Client,
 ) -> Outcome<u64> {
     context.check_writable("COPY FROM")?;
@@ -152,6 +154,7 @@ async fn copy_in(
     let binder = Binder::new(context, &catalog);
     let layout = binder.table_for(Privileges::INSERT, required(&copy.relation)?)?;
     let (table, places) = (&layout.table, places(&layout.table, copy)?);
+    format.set_columns(&Vec::from_iter(places.iter().map(|&place| table.columns[place].name.as_str())))?;
     let default = |(place, column)| {
         if places.contains(&place) {
             Ok(Expr::null(types::Type::UNKNOWN))
@@ -176,7 +179,8 @@ async fn copy_in(
     let operation = defaults.begin_operation(&layout, catalog::Event::Insert, Vec::new).await?;
     let mut load = Load::new(&defaults, layout.clone(), Writing::InBatches);
     let mut memory = defaults.reservation();
-    let mut decoder = Decoder::new(format, places.iter().map(|&place| &table.columns[place]).collect());
+    let mut decoder =
+        Decoder::new(format, &table.name, places.iter().map(|&place| &table.columns[place]).collect());
     let (mut fields, mut count) = (Vec::new(), 0);
     let _shown = context.show_progress(table.oid, Work::CopyFrom);
     client.begin_copy_in(places.len(), format.is_binary());
@@ -185,10 +189,7 @@ async fn copy_in(
         context.rights.note_news();
         decoder.feed(data.as_deref())?;
         context.count_progress(0, data.as_deref().map_or(0, <[u8]>::len));
-        let on_line = |count: u64| {
-            move |error: Error| error.with_hint(format!("COPY {}, row {}", table.name, count + 1))
-        };
-        while decoder.next_row(&mut fields, context).map_err(on_line(count))? {
+        while decoder.next_row(&mut fields, context)? {
             pace(1);
             let mut row = Vec::with_capacity(layout.width());
             if places.len() < layout.width() {
@@ -202,7 +203,8 @@ async fn copy_in(
                 context.count_progress(1, 0);
                 continue;
             }
-            complete_row(&layout, &mut row, context, |_| false).map_err(on_line(count))?;
+            complete_row(&layout, &mut row, context, |_| false)
+                .map_err(|error| decoder.in_last_row(error))?;
             load.push(row).await?;
             context.count_progress(1, 0);
             count += 1;

@@ -381,6 +381,12 @@ impl Settings {
             None if name.starts_with("plpgsql.") && !value.is_empty() => {
                 return Err(Error::unsupported(format_args!("the setting {name}")));
             }
+            // The importer stores the one exception with a database.
+            None if name.starts_with("ledgerline.") && name != "ledgerline.stale_tables" => {
+                let message = format!("invalid configuration parameter name \"{name}\"");
+                return Err(Error::new(code::INVALID_NAME, message)
+                    .with_detail("\"ledgerline\" is a reserved prefix."));
+            }
             None if name.contains('.') && !name.split('.').all(is_plain_word) => {
                 let message = format!("invalid configuration parameter name \"{name}\"");
                 return Err(Error::new(code::INVALID_NAME, message));

@@ -63,10 +63,13 @@ impl Editor<'_> {
         commands.sort_by_key(|command| turn(command));
         let (changes, owners) = commands.split_at(commands.partition_point(|it| it.newowner.is_none()));
         if !changes.is_empty() {
-            refuse([(
-                alter.objtype() != ast::ObjectType::ObjectTable,
-                "this change of an index, view or sequence",
-            )])?;
+            refuse([
+                (alter.objtype() == ast::ObjectType::ObjectType, "changing the attributes of a type"),
+                (
+                    alter.objtype() != ast::ObjectType::ObjectTable,
+                    "this change of an index, view or sequence",
+                ),
+            ])?;
             self.change_table(alter, changes, is_alone && commands.len() == 1)?;
         }
         for owner in owners.iter().flat_map(|command| &command.newowner) {

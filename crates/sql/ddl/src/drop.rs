@@ -498,7 +498,7 @@ impl Editor<'_> {
     }
 }
 
-fn kind_name(kind: ast::ObjectType) -> String {
+pub fn kind_name(kind: ast::ObjectType) -> String {
     kind.as_str_name().trim_start_matches("OBJECT_").replace('_', " ").to_lowercase()
 }
 

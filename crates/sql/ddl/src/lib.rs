@@ -183,6 +183,13 @@ pub async fn run(
         Syntax::DefineStmt(create) if create.kind() == ast::ObjectType::ObjectTsconfiguration => {
             editor.create_search_configuration(create)?
         }
+        Syntax::DefineStmt(create) => {
+            return Err(Error::unsupported(format_args!(
+                "CREATE {}",
+                drop::kind_name(create.kind()).to_uppercase()
+            ))
+            .into());
+        }
         Syntax::AlterTsconfigurationStmt(alter) => editor.alter_search_mapping(alter)?,
         Syntax::CreateRoleStmt(create) => Box::pin(editor.create_role(create)).await?,
         Syntax::AlterRoleStmt(alter) => editor.alter_role(alter)?,

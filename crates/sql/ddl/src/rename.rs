@@ -57,6 +57,7 @@ impl Editor<'_> {
         };
         match kind {
             ast::ObjectType::ObjectDatabase => return Err(Error::unsupported("renaming a database")),
+            ast::ObjectType::ObjectRole => return Err(Error::unsupported("renaming a role")),
             _ if self.is_absent(name, rename.missing_ok) => {}
             ast::ObjectType::ObjectColumn => {
                 self.rename_column(self.own_table(required(&rename.relation)?)?, &rename.subname, new)?

@@ -34,16 +34,20 @@ pub const TABLESPACE: (Oid, &str) = (1663, "pg_default");
 /// The rows of `table` as this session sees them under `catalog`.
 pub async fn rows(table: &SystemTable, context: &Context, catalog: Rc<Catalog>) -> Result<Vec<Vec<Value>>> {
     // Unlike the catalog's, these tables' numbers may be NULL.
-    let is_about_sessions = matches!(
+    let may_be_null = matches!(
         table.name,
         "pg_stat_activity"
             | "pg_locks"
+            | "pg_stat_all_tables"
+            | "pg_stat_user_tables"
+            | "pg_stat_all_indexes"
+            | "pg_stat_user_indexes"
             | "pg_replication_slots"
             | "pg_stat_replication"
             | "pg_stat_progress_copy"
             | "pg_stat_progress_create_index"
     );
-    let blank = if is_about_sessions { vec![Value::Null; table.columns.len()] } else { table.blank_row()? };
+    let blank = if may_be_null { vec![Value::Null; table.columns.len()] } else { table.blank_row()? };
     let mut rows = Rows { table, blank, rows: Vec::new() };
     let catalog_view =
         CatalogView { catalog: context.without_discarded_schemas(catalog), ..CatalogView::of(context) };

@@ -132,6 +132,14 @@ impl CatalogView<'_> {
             }),
             name if name.starts_with("pg_ts_") => self.text_search(rows),
             name if name.starts_with("pg_publication") => self.publications(rows),
+            // Nothing counts scans and writes by table. Zeros would tell a tool that every index is unused.
+            "pg_stat_all_tables" | "pg_stat_user_tables" => self.catalog.tables().for_each(|table| {
+                row!(rows; relid: table.oid, schemaname: self.schema_name(table.schema), relname: table.name.as_str(), n_dead_tup: 0);
+            }),
+            "pg_stat_all_indexes" | "pg_stat_user_indexes" => self.indexes().for_each(|(table, index)| {
+                row!(rows; relid: table.oid, schemaname: self.schema_name(table.schema), relname: table.name.as_str(),
+                    indexrelid: index.oid, indexrelname: index.name.as_str());
+            }),
             "pg_roles" | "pg_user" | "pg_auth_members" => self.roles(rows),
             "pg_tables" | "pg_views" | "pg_indexes" | "pg_statio_all_tables" => {
                 self.relations().for_each(|relation| self.summary(relation, rows))

@@ -5,6 +5,7 @@ mod contention;
 mod crowds;
 mod databases;
 mod deltas;
+mod inverted_indexes;
 mod isolation;
 mod loads;
 mod lock_holders;

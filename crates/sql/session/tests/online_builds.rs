@@ -84,6 +84,19 @@ fn a_duplicate_cannot_slip_past_a_unique_index() {
 }
 
 #[test]
+fn an_inverted_index_has_the_terms_of_rows_that_change_or_move_during_its_build() {
+    let meanwhile = async |[rival, _]: &mut [Connection; 2]| {
+        for statement in [MOVE_BEHIND_THE_SCAN, "UPDATE seats SET code = 999 WHERE id IN (2, 39)"] {
+            assert!(rival.ask(statement).await.starts_with("UPDATE"), "{statement}");
+        }
+    };
+    let audit = "SELECT concat(ARRAY(SELECT id FROM seats WHERE ARRAY[code, hall] @> '{999}' ORDER BY id),
+        (SELECT count(*) FROM seats WHERE ARRAY[code, hall] @> '{1}'))";
+    let build = "CREATE INDEX ON seats USING gin ((ARRAY[code, hall]))";
+    assert_eq!(Vec::from_iter(race("", build, meanwhile, async |_| {}, audit)), ["{-1,2,39}40"]);
+}
+
+#[test]
 fn an_orphan_cannot_slip_past_a_foreign_key() {
     assert_eq!(outcomes("", ADD_FOREIGN_KEY, &[MOVE_BEHIND_THE_SCAN]), ["ERROR 23503"]);
 }

@@ -116,6 +116,16 @@ fn the_indexes_of_format_7_say_that_they_are_not_stored_as_declared() {
     // This stores the table in the present format, and rebuilds no index.
     query(&cluster.urls[0], "COMMENT ON TABLE offers IS 'stored again'");
     check();
+
+    // No query uses an index without entries, until REINDEX has given it some.
+    let ask = |sql: &str| query(&cluster.urls[0], sql);
+    let search = "SELECT count(*) FROM offers WHERE tags && ARRAY(SELECT unnest(tags) FROM offers)";
+    let tagged = ask("SELECT count(*) FROM offers WHERE tags && tags HAVING count(*) > 0");
+    for is_rebuilt in [false, true] {
+        assert_eq!(ask(&format!("EXPLAIN {search}")).contains("offers_by_tags"), is_rebuilt);
+        assert_eq!(ask(search), tagged);
+        ask("REINDEX INDEX offers_by_tags");
+    }
 }
 
 /// Runs a command on the unpacked cluster, which must fail with `words` and change no file.

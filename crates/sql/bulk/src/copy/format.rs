@@ -1,15 +1,17 @@
 //! COPY's three formats: text, CSV and binary.
 
+mod decoder;
+
 use std::cell::Cell;
 use std::collections::BTreeSet;
 
-use catalog::Column;
-use parser::{ast, boolean_option, refuse, syntax_error, text_option, unpack};
-use types::{Cast, Coercion, Environment, Error, Result, Type, Value, code};
+use parser::{ast, boolean_option, refuse, strings, syntax_error, text_option, unpack};
+use types::{Environment, Error, Result, Type, Value, code};
+
+pub use self::decoder::Decoder;
+use super::encoding::Encoding;
 
 const SIGNATURE: &[u8] = b"PGCOPY\n\xff\r\n\0";
-const USUAL_FIELD_BYTES: usize = 256;
-const LONGEST_ROW_BYTES: usize = 64 << 20;
 /// Each control character, with the letter that stands for it after a backslash.
 const ESCAPES: [(u8, u8); 6] =
     [(8, b'b'), (12, b'f'), (b'\n', b'n'), (b'\r', b'r'), (b'\t', b't'), (11, b'v')];
@@ -30,12 +32,30 @@ pub struct Format {
     escape: u8,
     /// Which bytes may mean something other than themselves, in a field that is read or written.
     is_special: [bool; 256],
+    /// Unless it is UTF-8.
+    encoding: Option<Encoding>,
+    /// `HEADER MATCH`: the header must name the columns that are copied.
+    checks_header: bool,
+    /// Each `FORCE_…` option with the columns that it names, or `None` for all.
+    force_options: Vec<(String, Option<Vec<String>>)>,
+    /// For each column that is copied, once [`Self::set_columns`] has told which those are.
+    forced: Vec<Forced>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Forced {
+    quote: bool,
+    /// The null string is NULL even in quotes.
+    null: bool,
+    /// The null string is not NULL even without them.
+    not_null: bool,
 }
 
 impl Format {
-    pub fn new(options: &[ast::Node]) -> Result<Format> {
+    pub fn new(options: &[ast::Node], is_input: bool) -> Result<Format> {
         let (mut style, mut header) = (Style::Text, false);
         let (mut delimiter, mut null, mut quote, mut escape) = (None, None, None, None);
+        let (mut encoding, mut checks_header, mut force_options) = (None, false, Vec::new());
         let mut given = BTreeSet::new();
         for option in options {
             let option = unpack!(option, DefElem)?;
@@ -52,14 +72,20 @@ impl Format {
                 "format" if text()? == "csv" => style = Style::Csv,
                 "format" if text()? == "binary" => style = Style::Binary,
                 "header" if parser::text_option(option).is_ok_and(|it| it.eq_ignore_ascii_case("match")) => {
-                    return Err(Error::unsupported("HEADER MATCH"));
+                    refuse([(!is_input, "HEADER MATCH in COPY TO")])?;
+                    (header, checks_header) = (true, true);
                 }
                 "header" => header = boolean_option(option)?,
                 "delimiter" => delimiter = byte()?,
                 "quote" => quote = byte()?,
                 "escape" => escape = byte()?,
                 "null" => null = Some(text()?.into_bytes()),
-                "encoding" if ["utf8", "utf-8"].contains(&text()?.to_lowercase().as_str()) => {}
+                "encoding" => encoding = Encoding::named(&text()?)?,
+                name @ ("force_quote" | "force_null" | "force_not_null")
+                    if is_input != (name == "force_quote") =>
+                {
+                    force_options.push((name.to_ascii_uppercase(), column_list(option)?))
+                }
                 // Rows never need freezing here.
                 "freeze" => {}
                 other => return Err(Error::unsupported(format_args!("this use of COPY's option {other}"))),
@@ -70,6 +96,7 @@ impl Format {
         }
         refuse([
             (style == Style::Binary && header, "HEADER in BINARY mode"),
+            (style != Style::Csv && !force_options.is_empty(), "FORCE_QUOTE or its kin outside CSV mode"),
             (style != Style::Csv && quote.or(escape).is_some(), "QUOTE or ESCAPE outside CSV mode"),
         ])?;
         let (usual_delimiter, usual_null) = if style == Style::Csv { (b',', "") } else { (b'\t', "\\N") };
@@ -96,7 +123,41 @@ impl Format {
         for byte in ESCAPES.iter().map(|escape| escape.0).chain(marks).chain([delimiter]) {
             is_special[usize::from(byte)] = true;
         }
-        Ok(Format { style, delimiter, null, header, quote, escape, is_special })
+        let (encoding, forced) = (encoding.filter(|_| style != Style::Binary), Vec::new());
+        Ok(Format {
+            style,
+            delimiter,
+            null,
+            header,
+            quote,
+            escape,
+            is_special,
+            encoding,
+            checks_header,
+            force_options,
+            forced,
+        })
+    }
+
+    /// Must be called before any row is read or written.
+    pub fn set_columns(&mut self, names: &[&str]) -> Result<()> {
+        for (option, listed) in &self.force_options {
+            if let Some(stray) = listed.iter().flatten().find(|name| !names.contains(&name.as_str())) {
+                let message = format!("{option} column \"{stray}\" not referenced by COPY");
+                return Err(Error::new(code::INVALID_COLUMN_REFERENCE, message));
+            }
+        }
+        let forced = |name: &&str| {
+            let has = |wanted: &str| {
+                let option = self.force_options.iter().find(|it| it.0 == wanted);
+                option.is_some_and(|(_, listed)| {
+                    listed.as_ref().is_none_or(|all| all.iter().any(|it| it == name))
+                })
+            };
+            Forced { quote: has("FORCE_QUOTE"), null: has("FORCE_NULL"), not_null: has("FORCE_NOT_NULL") }
+        };
+        self.forced = names.iter().map(forced).collect();
+        Ok(())
     }
 
     pub fn is_binary(&self) -> bool {
@@ -112,7 +173,7 @@ impl Format {
         if self.is_binary() {
             out.extend(SIGNATURE.iter().chain(&[0; 8]));
         } else if self.header {
-            self.write_row(names, &vec![Type::TEXT; names.len()], environment, out)?;
+            self.write_line(names, &vec![Type::TEXT; names.len()], &[], environment, out)?;
         }
         Ok(())
     }
@@ -137,7 +198,18 @@ impl Format {
             };
             return row.iter().zip(types).try_for_each(field);
         }
-        let mut text = Vec::new();
+        self.write_line(row, types, &self.forced, environment, out)
+    }
+
+    fn write_line(
+        &self,
+        row: &[Value],
+        types: &[Type],
+        forced: &[Forced],
+        environment: &dyn Environment,
+        out: &mut Vec<u8>,
+    ) -> Result<()> {
+        let (start, mut text) = (out.len(), Vec::new());
         for (place, (value, &ty)) in row.iter().zip(types).enumerate() {
             out.extend((place > 0).then_some(self.delimiter));
             if value.is_null() {
@@ -147,12 +219,16 @@ impl Format {
             text.clear();
             types::write_text(value, ty, environment, &mut text)?;
             if self.style == Style::Csv {
-                self.write_quoted(&text, out)
+                self.write_quoted(&text, forced.get(place).is_some_and(|it| it.quote), out)
             } else {
                 self.write_escaped(&text, out)
             }
         }
         out.push(b'\n');
+        if let Some(encoding) = &self.encoding {
+            let line = out.split_off(start);
+            out.extend(encoding.encode(types::utf8(&line)?)?);
+        }
         Ok(())
     }
 
@@ -173,9 +249,9 @@ impl Format {
         }
     }
 
-    fn write_quoted(&self, text: &[u8], out: &mut Vec<u8>) {
+    fn write_quoted(&self, text: &[u8], is_forced: bool, out: &mut Vec<u8>) {
         let is_special = |byte: &u8| [self.delimiter, self.quote, b'\n', b'\r'].contains(byte);
-        if text != self.null && text != b"\\." && !text.iter().any(is_special) {
+        if !is_forced && text != self.null && text != b"\\." && !text.iter().any(is_special) {
             return out.extend(text);
         }
         out.push(self.quote);
@@ -184,6 +260,12 @@ impl Format {
             out.push(byte);
         }
         out.push(self.quote);
+    }
+
+    /// `is_bare_null` if the field was written as the null string, without quotes.
+    fn is_null(&self, column: usize, field: &[u8], is_bare_null: bool) -> bool {
+        let Forced { null, not_null, .. } = self.forced[column];
+        if is_bare_null { !not_null } else { null && field == self.null }
     }
 
     /// Takes a field of text or CSV, with what ends it, off `input`, and leaves its contents in
@@ -222,6 +304,20 @@ impl Format {
                 _ if byte == self.delimiter => return Some(Ok((raw == self.null, false))),
                 _ => field.push(byte),
             }
+        }
+    }
+}
+
+/// `None` for `*`.
+fn column_list(option: &ast::DefElem) -> Result<Option<Vec<String>>> {
+    match option.arg.as_ref().and_then(|it| it.node.as_ref()) {
+        Some(parser::Syntax::AStar(_)) => Ok(None),
+        Some(parser::Syntax::List(list)) => {
+            Ok(Some(strings(&list.items)?.into_iter().map(String::from).collect()))
+        }
+        _ => {
+            let message = format!("argument to option \"{}\" must be a list of column names", option.defname);
+            Err(Error::new(code::INVALID_PARAMETER_VALUE, message))
         }
     }
 }
@@ -268,184 +364,6 @@ impl Endings {
     }
 }
 
-/// Makes rows of data that arrives in pieces of any size.
-pub struct Decoder<'a> {
-    format: &'a Format,
-    columns: Vec<&'a Column>,
-    buffer: Vec<u8>,
-    /// How much of the buffer has been used.
-    used: usize,
-    /// A row that was cut short is not tried again until the buffer is this long.
-    awaited: usize,
-    expects_header: bool,
-    is_complete: bool,
-    saw_end: bool,
-    endings: Endings,
-}
-
 fn bad_data(message: impl Into<String>) -> Error {
     Error::new(code::BAD_COPY_FILE_FORMAT, message)
-}
-
-impl<'a> Decoder<'a> {
-    pub fn new(format: &'a Format, columns: Vec<&'a Column>) -> Decoder<'a> {
-        let expects_header = format.header || format.is_binary();
-        Decoder {
-            format,
-            columns,
-            buffer: Vec::new(),
-            used: 0,
-            awaited: 0,
-            expects_header,
-            is_complete: false,
-            saw_end: false,
-            endings: Endings::default(),
-        }
-    }
-
-    /// `None` says that there is no more.
-    pub fn feed(&mut self, data: Option<&[u8]>) -> Result<()> {
-        self.buffer.drain(..std::mem::take(&mut self.used));
-        if self.buffer.len() > LONGEST_ROW_BYTES {
-            return Err(Error::new(code::PROGRAM_LIMIT_EXCEEDED, "a row of COPY data is longer than 64 MiB"));
-        }
-        self.is_complete = data.is_none();
-        match data {
-            _ if self.saw_end => {}
-            Some(data) => self.keep(data),
-            None if !self.format.is_binary() && self.buffer.last().is_some_and(|&last| last != b'\n') => {
-                self.buffer.push(b'\n');
-                self.endings.has_own_newline = true;
-            }
-            None => {}
-        }
-        Ok(())
-    }
-
-    /// Asks for the memory first, since a row that never ends would meet no other checkpoint.
-    fn keep(&mut self, data: &[u8]) {
-        let (needed, capacity) = (self.buffer.len() + data.len(), self.buffer.capacity());
-        let wanted = if needed > capacity { needed.max(2 * capacity) } else { capacity };
-        governor::reserve(wanted - capacity);
-        self.buffer.reserve_exact(wanted - self.buffer.len());
-        self.buffer.extend_from_slice(data);
-    }
-
-    /// Whether there was a whole row, which is then in `row`.
-    pub fn next_row(&mut self, row: &mut Vec<Value>, environment: &dyn Environment) -> Result<bool> {
-        while !self.saw_end
-            && self.used < self.buffer.len()
-            && (self.is_complete || self.buffer.len() >= self.awaited)
-        {
-            let mut input = &self.buffer[self.used..];
-            self.saw_end = self.is_at_end(input);
-            row.clear();
-            let is_whole = match self.format.style {
-                _ if self.saw_end => return Ok(false),
-                Style::Binary if self.expects_header => binary_header(&mut input)?,
-                Style::Binary => self.binary_row(&mut input, row, environment)?,
-                _ => self.line(&mut input, row, environment)?,
-            };
-            if !is_whole {
-                // It must be tried once more before `feed` takes all that has arrived for one row.
-                self.awaited = (2 * (self.buffer.len() - self.used)).min(LONGEST_ROW_BYTES + 1);
-                return if self.is_complete {
-                    Err(bad_data("COPY data ends in the middle of a row"))
-                } else {
-                    Ok(false)
-                };
-            }
-            (self.used, self.awaited) = (self.buffer.len() - input.len(), 0);
-            if !std::mem::take(&mut self.expects_header) {
-                return Ok(true);
-            }
-        }
-        Ok(false)
-    }
-
-    /// As in PostgreSQL, `\.` marks the end only if its line ends like the earlier ones. Otherwise it is read as a row,
-    /// which then fails for that ending.
-    fn is_at_end(&self, input: &[u8]) -> bool {
-        if self.format.is_binary() {
-            return input.starts_with(b"\xff\xff");
-        }
-        let given = &input[..input.len() - usize::from(self.endings.has_own_newline)];
-        let Some(rest) = given.strip_prefix(b"\\.") else { return given.is_empty() };
-        match self.endings.first.get() {
-            Some(ending) => rest.starts_with(ending.as_bytes()),
-            None => matches!(rest, [b'\n' | b'\r', ..]),
-        }
-    }
-
-    fn line(&self, input: &mut &[u8], row: &mut Vec<Value>, environment: &dyn Environment) -> Result<bool> {
-        let mut field = Vec::with_capacity(USUAL_FIELD_BYTES);
-        loop {
-            let Some((is_null, ends_line)) =
-                self.format.take_field(input, &mut field, &self.endings).transpose()?
-            else {
-                return Ok(false);
-            };
-            match self.columns.get(row.len()) {
-                _ if self.expects_header || self.columns.is_empty() && field.is_empty() => {}
-                None => return Err(bad_data("extra data after last expected column")),
-                Some(_) if is_null => row.push(Value::Null),
-                Some(column) => row.push(fit(
-                    types::parse_text(column.ty, types::utf8(&field)?, environment)?,
-                    column,
-                    environment,
-                )?),
-            }
-            match self.columns.get(row.len()) {
-                _ if !ends_line => {}
-                Some(column) if !self.expects_header => {
-                    return Err(bad_data(format!("missing data for column \"{}\"", column.name)));
-                }
-                _ => return Ok(true),
-            }
-        }
-    }
-
-    fn binary_row(
-        &self,
-        input: &mut &[u8],
-        row: &mut Vec<Value>,
-        environment: &dyn Environment,
-    ) -> Result<bool> {
-        let Some(count) = input.split_off(..2) else { return Ok(false) };
-        if count != (self.columns.len() as i16).to_be_bytes() {
-            return Err(bad_data("a row has the wrong number of fields"));
-        }
-        for column in &self.columns {
-            row.push(match take_framed(input) {
-                None => return Ok(false),
-                Some(None) => Value::Null,
-                Some(Some(bytes)) => {
-                    fit(types::parse_binary(column.ty, bytes, environment)?, column, environment)?
-                }
-            });
-        }
-        Ok(true)
-    }
-}
-
-fn binary_header(input: &mut &[u8]) -> Result<bool> {
-    match input.split_off(..SIGNATURE.len() + 4) {
-        Some(start) if !start.starts_with(SIGNATURE) => Err(bad_data("COPY file signature not recognized")),
-        start => Ok(start.is_some() && take_framed(input).is_some()),
-    }
-}
-
-/// A length and so many bytes, or a negative length for NULL.
-fn take_framed<'a>(input: &mut &'a [u8]) -> Option<Option<&'a [u8]>> {
-    match usize::try_from(i32::from_be_bytes(input.split_off(..4)?.try_into().ok()?)) {
-        Ok(length) => input.split_off(..length).map(Some),
-        Err(_) => Some(None),
-    }
-}
-
-fn fit(value: Value, column: &Column, environment: &dyn Environment) -> Result<Value> {
-    match (column.modifier >= 0).then(|| Cast::find(column.ty, column.ty, Coercion::Assignment)).flatten() {
-        Some(cast) => cast.with_modifier(column.modifier).apply(value, environment),
-        None => Ok(value),
-    }
 }

@@ -91,6 +91,17 @@ impl Samples {
         assumptions.iter().all(|assumed| address(&self.get(&assumed.layout)) == address(&assumed.statistics))
     }
 
+    /// About how many rows a table has. Unlike a plan, this does not make the transaction depend on the table's definition.
+    pub async fn rows(&self, transaction: &Transaction, layout: &Layout, now: Time) -> Outcome<f64> {
+        let known = self
+            .tables
+            .borrow()
+            .get(&layout.indexes[0].storage)
+            .filter(|it| now < it.expires)
+            .map(|it| it.statistics.rows);
+        if let Some(rows) = known { Ok(rows) } else { Ok(sample(transaction, layout).await?.rows) }
+    }
+
     /// Has every table sampled again when it is next wanted.
     pub fn forget(&self) {
         self.tables.borrow_mut().clear();

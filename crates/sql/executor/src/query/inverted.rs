@@ -3,7 +3,7 @@
 //! Invariant: the candidates include every row that passes the scan's filter, which still tests each of them.
 //!
 //! The entries of all terms are read side by side, in growing waves. The rare terms end first, and as a rule decide
-//! the matter, so a common word beside a rare one costs only a few entries, and no statistics are needed.
+//! the matter, so a common word beside a rare one costs only a few entries. No word has statistics.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -29,7 +29,9 @@ const WAVE_ENTRIES: usize = 65_536;
 const MOST_ENTRIES: usize = 1 << 20;
 /// The same for each term, if the scan will stop after a few rows: with so many matches, it soon has those.
 const MOST_ENTRIES_BEFORE_LIMIT: usize = 4096;
-/// About how many entries can be read for the cost of one row.
+/// A search that has read this many entries finds out how large its table is, since a scan may well cost less.
+const ENTRIES_BEFORE_SAMPLE: usize = 16_384;
+/// About how many entries or rows can be scanned for the cost of fetching one row by its key.
 const ENTRIES_PER_ROW: usize = 8;
 /// How many rows are fetched at once to learn their places in another index.
 const PLACED_AT_ONCE: usize = 512;
@@ -47,13 +49,7 @@ impl Execution<'_> {
         let Some(search) = scan.search() else { return Ok(()) };
         let mut lists = Vec::new();
         let wanted = self.terms_for(&scan.layout, &search, &mut lists).await?;
-        let wanted_rows = self.rows_wanted(&scan.limit).await?;
-        let budget =
-            wanted_rows.saturating_mul(64).max(MOST_ENTRIES_BEFORE_LIMIT).saturating_mul(lists.len());
-        let Some(mut keys) = self.find_candidates(&wanted, lists, budget.min(MOST_ENTRIES), reader).await?
-        else {
-            return Ok(());
-        };
+        let Some(mut keys) = self.find_candidates(scan, &wanted, lists, reader).await? else { return Ok(()) };
         if reader.indirect {
             keys = self.entries_of_rows(scan, &keys, reader).await?;
         }
@@ -93,28 +89,35 @@ impl Execution<'_> {
         Ok(Wanted::at_least(count, wanted))
     }
 
-    /// The keys of their rows. `None` if they are still unknown after `budget` entries.
+    /// The keys of their rows. `None` if to go on would cost more than the scan that it is to spare.
     async fn find_candidates(
         &self,
+        scan: &Scan,
         wanted: &Wanted<usize>,
         mut lists: Vec<Postings>,
-        budget: usize,
         reader: &Reader,
     ) -> Outcome<Option<Vec<Key>>> {
-        let (mut page, mut entries) = (FIRST_PAGE, 0);
+        let for_each_term =
+            self.rows_wanted(&scan.limit).await?.saturating_mul(64).max(MOST_ENTRIES_BEFORE_LIMIT);
+        let mut budget = for_each_term.saturating_mul(lists.len()).min(MOST_ENTRIES);
+        let (mut page, mut entries, mut table_rows) = (FIRST_PAGE, 0, None);
         while !wanted.is_anything() {
             entries += self.read_wave(&mut lists, page, reader).await?;
             page = LARGEST_PAGE.min(page * 8);
+            if entries > ENTRIES_BEFORE_SAMPLE && entries < budget && table_rows.is_none() {
+                let services = &self.context.services;
+                let rows =
+                    services.samples.rows(self.transaction, &scan.layout, services.database.now()).await?;
+                budget = budget.min(*table_rows.insert(rows as usize) / 4);
+            }
             let next_wave = page * lists.iter().map(|list| list.unread.len()).sum::<usize>();
+            let is_last = next_wave == 0 || entries >= budget;
             match candidates(wanted, &lists) {
-                Some(rows)
-                    if next_wave == 0
-                        || entries >= budget
-                        || rows.len() * ENTRIES_PER_ROW <= entries + next_wave =>
-                {
-                    return Ok(Some(rows.into_iter().cloned().collect()));
+                Some(rows) if is_last || rows.len() * ENTRIES_PER_ROW <= entries + next_wave => {
+                    let pays = table_rows.is_none_or(|all| rows.len() * ENTRIES_PER_ROW <= all);
+                    return Ok(pays.then(|| rows.into_iter().cloned().collect()));
                 }
-                None if entries >= budget => break,
+                None if is_last => break,
                 _ => {}
             }
         }

@@ -15,6 +15,8 @@ impl Execution<'_> {
     pub(super) async fn size(&self, what: SizeOf, argument: &Value) -> Outcome<Value> {
         if what == SizeOf::Tablespace {
             return self.size_of_tablespace(argument).await;
+        } else if what == SizeOf::Rows {
+            return self.estimate_rows(argument.int() as Oid).await;
         }
         let Some(storages) = storages(&self.context.catalog(), self.context.database, what, argument)? else {
             // An error would spoil psql's list of all databases.
@@ -32,6 +34,20 @@ impl Execution<'_> {
             bytes += self.transaction.size_bytes((0..=u8::MAX).map(in_bucket).collect()).await?;
         }
         Ok((bytes as i64).into())
+    }
+
+    /// Of a table, or of an index's table. As in PostgreSQL, -1 says that there is no estimate.
+    async fn estimate_rows(&self, relation: Oid) -> Outcome<Value> {
+        let (catalog, services) = (self.context.catalog(), &self.context.services);
+        let mut tables = catalog.tables();
+        let Some(table) =
+            tables.find(|it| it.oid == relation || it.indexes.iter().any(|index| index.oid == relation))
+        else {
+            return Ok(Value::Int(-1));
+        };
+        let layout = planner::bind::Binder::new(self.context, &catalog).layout(table)?;
+        Ok((services.samples.rows(self.transaction, &layout, services.database.now()).await?.round() as i64)
+            .into())
     }
 
     /// The only one holds all that is stored, for all databases.
@@ -64,7 +80,7 @@ fn storages(catalog: &Catalog, database: Oid, what: SizeOf, argument: &Value) ->
         let counts = |place: usize| match what {
             SizeOf::Relation => place == 0,
             SizeOf::Indexes => place > 0,
-            SizeOf::RelationAndIndexes | SizeOf::Database | SizeOf::Tablespace => true,
+            _ => true,
         };
         table
             .indexes

@@ -17,7 +17,7 @@ use super::resolve::Edit;
 use super::routine::named_results;
 use super::scope::{Allows, Grouping, Relation, RightSides, only_match, unqualified};
 use super::{Binder, Output, Query};
-use crate::plan::expression::{Effect, Expr, Op, Slot};
+use crate::plan::expression::{Effect, Expr, Op, SizeOf, Slot};
 use crate::plan::{Callee, JoinKind, Layout, Node, OutputColumn, Plan, SetCall};
 
 impl<'a> Binder<'a> {
@@ -145,6 +145,16 @@ impl<'a> Binder<'a> {
             self.slots[first..]
                 .iter_mut()
                 .for_each(|slot| slot.collation = Derived::Implicit(types::Collation::C));
+            // An estimate takes a sample of its table, so it is made only for the rows of which it is asked.
+            if let Some(place) = columns.iter().position(|it| matches!(&*it.name, "reltuples" | "n_live_tup"))
+            {
+                let rows = Expr::new(
+                    Op::Effect(Effect::Size(SizeOf::Rows)),
+                    vec![columns[0].value.clone()],
+                    Type::INT8,
+                );
+                columns[place].value = self.coerce(rows, table.columns[place].1)?;
+            }
             let hidden_column = columns.pop_if(|last| last.name == "tableoid");
             let plan = Plan::leaf(Node::System { table, first });
             return Ok((plan, Relation { hidden_column, ..relation(columns) }, &[]));

@@ -83,7 +83,7 @@ fn flatten(mut plan: Plan, inputs: &mut Vec<Input>, conjuncts: &mut Vec<Expr>) {
 fn order_inputs(mut inputs: Vec<Input>, mut conjuncts: Vec<Expr>, wish: &Wish) -> Optimized {
     let volatile = conjuncts.extract_if(.., |conjunct| conjunct.is_volatile()).collect();
     let mut waiting: Slots = inputs.iter().flat_map(|input| &input.writes).copied().collect();
-    if is_for_costing(&mut inputs, &conjuncts, &waiting, wish) {
+    if !searches_by_one_row(&inputs, &conjuncts) && is_for_costing(&mut inputs, &conjuncts, &waiting, wish) {
         return order::by_cost(inputs, conjuncts).filter(volatile);
     }
     doubt_start(&mut inputs, &conjuncts, &waiting, wish);
@@ -115,6 +115,18 @@ fn order_inputs(mut inputs: Vec<Input>, mut conjuncts: Vec<Expr>, wish: &Wish) -
         done.extend(input.writes);
     }
     joined.expect("a join has inputs").filter(volatile)
+}
+
+/// Whether an input of one row says what to look up in an inverted index. The rules put that input first, while costs
+/// know nothing of such indexes.
+fn searches_by_one_row(inputs: &[Input], conjuncts: &[Expr]) -> bool {
+    let scans = || {
+        inputs.iter().filter_map(|it| if let Node::Scan(scan) = &it.plan.node { Some(scan) } else { None })
+    };
+    inputs.iter().any(|source| {
+        scans().any(|scan| scan.may_search_by(conjuncts, |slot| source.writes.contains(&slot)))
+            && guess(&source.plan, &[], &Wish::default(), false) <= 1.0
+    })
 }
 
 /// The conditions on `input` alone, where all inputs together write `slots`.

@@ -170,6 +170,8 @@ pub enum SizeOf {
     RelationAndIndexes,
     Database,
     Tablespace,
+    /// Not its bytes, but an estimate of how many rows it has.
+    Rows,
 }
 
 /// What a call of one of the advisory lock functions asks for.
@@ -459,6 +461,7 @@ impl Op {
             Op::Quantified { test, .. } => test.volatility(),
             Op::Subquery(subquery) if subquery.volatile => Volatility::Volatile,
             Op::Subquery(_) | Op::Parameter(_) => Volatility::Stable,
+            Op::Effect(Effect::Size(SizeOf::Rows)) => Volatility::Stable,
             Op::Effect(_) => Volatility::Volatile,
             // Even an immutable one needs a running statement, so it cannot be folded.
             Op::Routine(callee) => callee.routine.volatility.max(Volatility::Stable),

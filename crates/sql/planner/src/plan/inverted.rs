@@ -9,7 +9,7 @@
 use protocol::{Key, KeyRange};
 use types::{Environment, Function, Result, Terms, Value};
 
-use super::expression::{Expr, Op};
+use super::expression::{Expr, Op, Slot};
 use super::{IndexLayout, Layout, Pinned, Scan};
 
 /// The bits of an entry's bucket that it takes from its row's.
@@ -129,6 +129,14 @@ impl Scan {
     /// Whether what it looks up depends on an outer row.
     pub fn has_correlated_search(&self) -> bool {
         self.search().is_some_and(|search| search.tests().iter().any(|test| test.other_side.reads(|_| true)))
+    }
+
+    /// Whether an index could answer one of the `conjuncts`, given the values of some other slots.
+    pub fn may_search_by(&self, conjuncts: &[Expr], is_given: impl Fn(Slot) -> bool + Copy) -> bool {
+        self.layout.indexes.iter().any(IndexLayout::is_inverted)
+            && self
+                .search_for_all(conjuncts)
+                .is_some_and(|it| it.tests().iter().any(|test| test.other_side.reads(is_given)))
     }
 
     fn search_for_all<'a>(&'a self, conjuncts: &'a [Expr]) -> Option<Search<'a>> {

@@ -99,6 +99,16 @@ macro_rules! with_hash {
 }
 
 pub(super) fn define(table: &mut Table) {
+    table.set(
+        "pg_available_extensions() record stable name:name default_version:text comment:text",
+        |_, call| {
+            let all =
+                [("plpgsql", "1.0")].into_iter().chain(Extension::ALL.iter().map(|it| (it.name, it.version)));
+            super::rows(Vec::from_iter(
+                all.map(|(name, version)| call.record([name.into(), version.into(), Value::Null])),
+            ))
+        },
+    );
     table.scalar(
         "digest(T, text) bytea | text bytea",
         |all, _| with_hash!(all[1].text(), Hash => Hash::digest(bytes(&all[0]))),

@@ -21,6 +21,11 @@ impl Environment for NewYork {
         0
     }
 
+    /// That of the server which it is compared with.
+    fn database_collation(&self) -> Result<Collation> {
+        Ok(Collation::C)
+    }
+
     fn object_name(&self, _: Type, oid: u32) -> Option<String> {
         Type::from_oid(oid).map(|ty| ty.to_string())
     }

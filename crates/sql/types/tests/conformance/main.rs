@@ -90,7 +90,9 @@ async fn ask(postgres: &mut client::Connection, sql: &str) -> Answer {
 async fn every_answer_is_postgresqls_or_a_refusal() {
     let Some(server) = Postgres::start() else { return };
     let mut postgres = server.connect().await;
-    postgres.run("CREATE EXTENSION pgcrypto; CREATE EXTENSION \"uuid-ossp\"").await.unwrap();
+    for extension in ["citext", "pg_trgm", "pgcrypto", "unaccent", "uuid-ossp"] {
+        postgres.run(&format!("CREATE EXTENSION \"{extension}\"")).await.unwrap();
+    }
     postgres.run(&format!("SET timezone = '{}'; SET statement_timeout = 200", calls::ZONE)).await.unwrap();
     let mut tally = BTreeMap::<_, u32>::new();
     for Case { sql, answer } in

@@ -42,6 +42,8 @@ fn listed(ty: Type) -> &'static str {
         }
         Type::NUMMULTIRANGE => "{}¦{[1,2),(2,10]}¦{(,0.5],(0.5,1)}¦{[2,2]}¦{(10,)}",
         Type::PG_LSN => "0/0¦16/b374D848¦FFFFFFFF/FFFFFFFF¦1¦0/123456789¦+1/0",
+        Type::TSVECTOR => "¦a¦b:2A,1 a:3 'c d'¦a:1 b:2¦a:0",
+        Type::TSQUERY => "¦a¦a:*B | !c¦a <-> b¦a b",
         Type::UUID => "a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11¦{A0EEBC999C0B4EF8BB6D6BB9BD380A12}¦a0eebc99",
         Type::DATE => {
             "2024-02-29¦2023-01-31¦2021-01-03¦2000-01-01¦19991231¦Jan 8, 1999¦8 March 99¦1/8/1999¦0044-03-15 BC¦2020-01-01 +00¦\
