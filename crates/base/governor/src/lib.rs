@@ -47,7 +47,7 @@ pub use memory::{
     Allocator, Earmark, process_bytes, process_has_room, process_is_half_full, recycle_small_blocks,
     release_free_memory, set_process_limit,
 };
-pub use working_set::WorkingSet;
+pub use working_set::{WorkingSet, boxed};
 
 /// A wait that the [`Host`] provides.
 pub type Pause = Pin<Box<dyn Future<Output = ()>>>;

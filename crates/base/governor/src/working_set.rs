@@ -32,3 +32,11 @@ impl WorkingSet {
         }
     }
 }
+
+/// Puts a large future on the heap, so that its caller's stays small. Unlike with `Box::pin`, it is made in place, and
+/// not copied there with all the room for states that it has yet to reach.
+#[inline]
+pub fn boxed<F: Future>(make: impl FnOnce() -> F) -> std::pin::Pin<Box<F>> {
+    let room = Box::new_uninit();
+    Box::into_pin(Box::write(room, make()))
+}

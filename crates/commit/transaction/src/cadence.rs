@@ -34,6 +34,11 @@ impl Patience {
         self.log_micros += ((sample.as_micros().max(16) as u32 as f32).log2() - self.log_micros) / SMOOTHING;
     }
 
+    /// How long a transaction's first snapshot may wait for company.
+    pub fn for_snapshot(&self, config: &Config) -> Duration {
+        self.get(config).min(config.most_patience / 2)
+    }
+
     pub fn get(&self, config: &Config) -> Duration {
         Duration::from_micros(self.log_micros.exp2() as u64)
             .max(config.least_patience)

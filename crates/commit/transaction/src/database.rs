@@ -20,6 +20,7 @@ use crate::read::cached::Cached;
 use crate::read::holds::{Holds, InUse};
 use crate::read::inflow::SharedInflow;
 use crate::read::lookups::Reads;
+use crate::read::single::SingleReads;
 use crate::sequences::Owners;
 use crate::slots::Questions;
 use crate::state::precision::FilteredTables;
@@ -141,6 +142,7 @@ struct Parts {
     stream: Stream,
     snapshot_patience: Patience,
     reads: Reads,
+    single_reads: SingleReads,
     cached: Option<Cached>,
     holds: Holds,
     questions: Questions,
@@ -183,6 +185,17 @@ impl Parts {
         self.last_number
     }
 
+    /// Single reads may begin to wait for the cache, and then find that it has caught up.
+    fn tick_cache_and_single_reads(&mut self, config: &Config, context: &Context) -> Time {
+        let Parts { single_reads, snapshot_patience, stream, holds, cached, reads, .. } = self;
+        single_reads.advance((stream, snapshot_patience, holds), (cached, reads), config, context.now);
+        let Some(next) = cached.as_mut().map(|cached| cached.tick(config, context)) else {
+            return Time::NEVER;
+        };
+        single_reads.advance((stream, snapshot_patience, holds), (cached, reads), config, context.now);
+        next
+    }
+
     fn wake_sleepers(&mut self) -> Time {
         for (duration, sleeper) in std::mem::take(&mut self.new_sleepers) {
             let place = (self.now + duration, self.next_number());
@@ -207,6 +220,7 @@ impl Database {
             stream: Stream::new(me, seed, &config),
             snapshot_patience: Patience::default(),
             reads: Reads::default(),
+            single_reads: SingleReads::default(),
             cached: config.cache.clone().map(Cached::new),
             holds: Holds::default(),
             questions: Questions::default(),
@@ -343,7 +357,7 @@ impl Database {
     /// The same, for a transaction's first snapshot. Nobody waits for the transaction yet, so it may wait for company.
     pub(crate) fn first_epoch(&self, waited: Duration) -> Receiver<Result<(Epoch, Duration)>> {
         self.request(|parts, sender| {
-            let patience = parts.snapshot_patience.get(self.config()).min(self.config().most_patience / 2);
+            let patience = parts.snapshot_patience.for_snapshot(self.config());
             parts.stream.await_fresh(waited, patience, sender)
         })
     }
@@ -389,6 +403,10 @@ impl Database {
         self.request(|parts, sender| {
             parts.reads.start(snapshot, lookup, timeout, blocks_others, inflow, sender)
         })
+    }
+
+    pub(crate) fn single_reads<T>(&self, join: impl FnOnce(&mut SingleReads) -> T) -> T {
+        join(&mut self.parts_to_send().single_reads)
     }
 
     pub(crate) fn probe(
@@ -618,10 +636,10 @@ impl Node for Database {
             parts.admission.tick(&config.admission, context.now),
             parts.checkers.tick(parts.stream.topology(), early_deadline, config, context),
             parts.attempts.tick(&parts.stream, &parts.checkers, &mut parts.journals, config, context),
+            parts.tick_cache_and_single_reads(config, context),
             parts.reads.tick(parts.stream.topology(), &parts.holds, config, context),
             parts.questions.tick(context),
             parts.owners.tick(parts.stream.topology(), config, context),
-            parts.cached.as_mut().map_or(Time::NEVER, |cached| cached.tick(config, context)),
             parts.wake_sleepers(),
             parts.stream.tick(&parts.attempts, config, context),
             parts.scout.tick(parts.stream.topology(), context),

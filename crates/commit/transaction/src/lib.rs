@@ -34,6 +34,7 @@ pub use predict::{Shapes, Values};
 pub use protocol::message::row_log::Tables;
 pub use protocol::{LockMode, Reading};
 pub use read::lookups::STORAGE_IS_SLOW;
+pub use read::single::SingleRead;
 pub use slots::{Arrival, Gather, LogBatch, LogQuery, LogReader, RowChange};
 pub use state::buffer::Addition;
 pub use state::change_list::{

@@ -6,3 +6,4 @@ mod homes;
 pub(crate) mod inflow;
 pub(crate) mod lookups;
 pub(crate) mod prefetch;
+pub(crate) mod single;

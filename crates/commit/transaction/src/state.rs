@@ -250,6 +250,26 @@ impl Transaction {
         Transaction { database, state: RefCell::new(State { isolation, ..State::default() }) }
     }
 
+    /// One that has been admitted as a reader, and given a fresh `snapshot`.
+    pub(crate) fn of_reader(
+        database: &Database,
+        permit: Permit,
+        snapshot: Epoch,
+        waited: Duration,
+    ) -> Transaction {
+        let transaction = database.begin(Isolation::Snapshot);
+        let mut state = transaction.state();
+        (state.permit, state.class) = (Some(permit), Class::Reader);
+        transaction.take_first_snapshot(&mut state, snapshot, waited);
+        drop(state);
+        transaction
+    }
+
+    fn take_first_snapshot(&self, state: &mut State, epoch: Epoch, waited: Duration) {
+        (state.id, state.waited) = (self.database.transaction_id(epoch), waited);
+        (state.snapshot, state.in_use) = (Some(epoch), Some(self.database.use_snapshot(epoch)));
+    }
+
     /// Never held across an await.
     pub(crate) fn state(&self) -> RefMut<'_, State> {
         self.state.borrow_mut()
@@ -310,8 +330,7 @@ impl Transaction {
         let mut state = self.state();
         state.trace.note(format_args!("the snapshot {epoch} has come"));
         if state.snapshot.is_none() {
-            (state.id, state.waited) = (self.database.transaction_id(epoch), waited);
-            state.in_use = Some(self.database.use_snapshot(epoch));
+            self.take_first_snapshot(&mut state, epoch, waited);
         }
         Ok(*state.snapshot.get_or_insert(epoch))
     }

@@ -94,8 +94,14 @@ impl Default for BulkSizes {
 pub struct Formats(pub smallvec::SmallVec<[bool; 16]>);
 
 impl Formats {
+    #[inline]
     pub fn is_binary(&self, place: usize) -> bool {
         self.0.get(place).or(self.0.first()).copied().unwrap_or(false)
+    }
+
+    /// Whether they can be those of so many values.
+    pub fn fit(&self, count: usize) -> bool {
+        self.0.len() <= 1 || self.0.len() == count
     }
 }
 
@@ -111,6 +117,14 @@ pub struct Completion {
 pub trait Client {
     /// Precedes the rows of each statement of a simple query.
     fn columns(&mut self, columns: &[OutputColumn], formats: &Formats);
+
+    /// Answers the Bind of an exchange.
+    fn bound(&mut self) {}
+
+    /// Answers a Describe, of a statement that may have no `result`.
+    fn describe(&mut self, result: Option<(&[OutputColumn], &Formats)>) {
+        result.into_iter().for_each(|(columns, formats)| self.columns(columns, formats));
+    }
 
     /// Writing values has checkpoints. If the statement is stopped at one, no part of the row may remain.
     fn row(

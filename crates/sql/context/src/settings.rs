@@ -98,6 +98,7 @@ const DEFINITIONS: &[(&str, &str, Kind)] = &[
     ("lc_monetary", "C", Kind::Only(&[])),
     ("lc_numeric", "C", Kind::Only(&[])),
     ("lc_time", "C", Kind::Only(&[])),
+    ("ledgerline.lowering", "on", Kind::Boolean),
     ("ledgerline.patient_reads", "off", Kind::Boolean),
     ("ledgerline.trace", "off", Kind::Boolean),
     (READ_COMMITTED, "snapshot", Kind::Text),
@@ -206,6 +207,8 @@ pub struct Settings {
     pub statement_time_limit: Option<Duration>,
     /// Each statement is followed by a notice of what it waited for.
     pub traces: bool,
+    /// Short statements run as [lowered](planner::plan::lowered) plans. It changes no answer.
+    pub lowers: bool,
     /// Queries wait for a stalled storage node as long as writes do.
     pub has_patient_reads: bool,
     pub idle_timeout: Option<Duration>,
@@ -236,6 +239,7 @@ impl Settings {
             statement_timeout: None,
             statement_time_limit: None,
             traces: false,
+            lowers: true,
             has_patient_reads: false,
             lock_timeout: None,
             slow_statement_time: None,
@@ -431,6 +435,7 @@ impl Settings {
             "idle_in_transaction_session_timeout" => self.idle_timeout = timeout()?,
             "statement_time_limit" => self.statement_time_limit = timeout()?,
             "ledgerline.patient_reads" => self.has_patient_reads = value == "on",
+            "ledgerline.lowering" => self.lowers = value == "on",
             "ledgerline.trace" => self.traces = value == "on",
             "wal_sender_timeout" => _ = timeout()?,
             "lock_timeout" => self.lock_timeout = timeout()?,

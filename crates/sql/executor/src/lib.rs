@@ -10,6 +10,7 @@ pub mod catalog_change;
 mod execution;
 pub mod explain;
 mod locking;
+pub mod lowered;
 mod query;
 mod routine;
 mod write;

@@ -38,7 +38,7 @@ pub enum Authentication {
 
 /// A zero byte would end the string early, and the rest would be read as more of the message.
 fn put_text(out: &mut Vec<u8>, text: &str) {
-    out.extend(text.bytes().filter(|&byte| byte != 0));
+    text.as_bytes().split(|&byte| byte == 0).for_each(|piece| out.extend_from_slice(piece));
     out.push(0);
 }
 
@@ -102,13 +102,6 @@ impl Socket {
             out.put_u16(types.len() as u16);
             types.iter().for_each(|ty| out.put_u32(ty.oid()));
         });
-    }
-
-    pub fn describe(&mut self, result: Option<(&[OutputColumn], &Formats)>) {
-        match result {
-            Some((columns, formats)) => self.columns(columns, formats),
-            None => self.signal(Signal::NoData),
-        }
     }
 
     /// `severity` is `ERROR`, or `FATAL` if the connection ends.
@@ -178,6 +171,17 @@ impl Socket {
 }
 
 impl Client for Socket {
+    fn bound(&mut self) {
+        self.signal(Signal::BindComplete);
+    }
+
+    fn describe(&mut self, result: Option<(&[OutputColumn], &Formats)>) {
+        match result {
+            Some((columns, formats)) => self.columns(columns, formats),
+            None => self.signal(Signal::NoData),
+        }
+    }
+
     fn columns(&mut self, columns: &[OutputColumn], formats: &Formats) {
         self.message(b'T', |out| {
             out.put_u16(columns.len() as u16);

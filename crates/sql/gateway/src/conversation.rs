@@ -13,7 +13,8 @@ use std::task::Poll;
 use std::time::Instant;
 
 use futures_util::FutureExt;
-use session::{Formats, Session, Status};
+use governor::boxed;
+use session::{Client, Formats, Session, Status};
 use types::{Error, Result, code};
 
 use crate::backend::Signal;
@@ -113,6 +114,23 @@ impl Conversation<'_> {
             }
             // An error is sent at once, since a Flush after it is skipped.
             self.socket.expects_more = self.is_busy && !skipping;
+            let is_plain = !skipping && !self.session.is_listening();
+            if is_plain && self.socket.peek().is_none() && self.session.idle_timeout().is_none() {
+                self.socket.read_on().await?;
+            }
+            if is_plain && (self.is_busy || !self.worker.crew.is_stopping()) {
+                match self.answer_exchange().await {
+                    Ok(false) => {}
+                    Ok(true) => {
+                        self.end_exchange().await?;
+                        continue;
+                    }
+                    Err(error) => {
+                        self.fail(error)?;
+                        skipping = true;
+                    }
+                }
+            }
             let (tag, body) = match self.session.idle_timeout() {
                 None if self.session.is_listening() && !self.is_busy => Box::pin(self.listen()).await?,
                 None => self.socket.receive_or_refuse(MAX_MESSAGE_BYTES).await?,
@@ -160,7 +178,10 @@ impl Conversation<'_> {
                 Err(error) => Err(error.clone()),
             };
             let outcome = match request {
-                Ok(Some(request)) => self.answer(request).await,
+                Ok(Some(Request::Query(text))) if !self.session.takes_replication_commands() => {
+                    self.answer_query(text).await
+                }
+                Ok(Some(request)) => boxed(|| self.answer(request)).await,
                 Ok(None) => return Err(frontend::violation(format!("invalid frontend message type {tag}"))),
                 Err(error) => Err(error),
             };
@@ -170,19 +191,57 @@ impl Conversation<'_> {
                 skipping = !ends_exchange;
             }
             if ends_exchange {
-                let mut heard = Ok(());
-                if self.session.is_listening() {
-                    heard = Box::pin(self.send_notifications()).await;
-                }
-                // An error before this would be taken for that of the statement, which may have committed.
-                self.socket.ready(&mut self.session);
-                heard?;
-            }
-            if ends_exchange || self.socket.is_full() {
+                self.end_exchange().await?;
+            } else if self.socket.is_full() {
                 self.socket.flush().await?;
-                self.set_busy(!ends_exchange || self.session.status() != Status::Idle);
+                self.set_busy(true);
             }
         }
+    }
+
+    async fn end_exchange(&mut self) -> Result<()> {
+        let mut heard = Ok(());
+        if self.session.is_listening() {
+            heard = Box::pin(self.send_notifications()).await;
+        }
+        // An error before this would be taken for that of the statement, which may have committed.
+        self.socket.ready(&mut self.session);
+        heard?;
+        self.socket.flush().await?;
+        self.set_busy(self.session.status() != Status::Idle);
+        Ok(())
+    }
+
+    /// Answers a whole [exchange](session::Exchange) but for its ReadyForQuery, if that is what comes next. After an
+    /// error, its Sync does.
+    async fn answer_exchange(&mut self) -> Result<bool> {
+        let Some(input) = self.socket.lend_input() else { return Ok(false) };
+        let (mut unread_bytes, mut done) = (input.len(), Ok(false));
+        if let Some((exchange, rest)) = &frontend::read_exchange(&input)
+            && let Some(target) = self.session.exchangeable(exchange.statement)
+        {
+            self.set_busy(true);
+            let Conversation { socket, session, worker, bound, .. } = self;
+            worker.counters.statements.update(|count| count + 1);
+            let started = Instant::now();
+            done = session.exchange(&target, exchange, socket).await.map(|()| true);
+            let rows = done.is_ok().then_some(std::mem::take(&mut socket.row_count));
+            *bound = target.note().and_then(|note| note.clone().downcast().ok());
+            bound.iter().for_each(|shape| worker.timings.record(shape, started.elapsed(), rows, session));
+            unread_bytes = rest.len() - if done.is_ok() { frontend::SYNC_MESSAGE.len() } else { 0 };
+        }
+        self.socket.give_back(input, unread_bytes);
+        done
+    }
+
+    async fn answer_query(&mut self, text: &str) -> Result<()> {
+        let Conversation { socket, session, worker, .. } = self;
+        worker.counters.statements.update(|count| count + 1);
+        let (shape, started) = (worker.timings.shape_of(text), Instant::now());
+        let outcome = session.simple(text, socket).await;
+        let rows = outcome.is_ok().then_some(std::mem::take(&mut socket.row_count));
+        worker.timings.record(&shape, started.elapsed(), rows, session);
+        outcome
     }
 
     /// Waits for the client's next message, and meanwhile sends it notifications as they come.
@@ -218,17 +277,7 @@ impl Conversation<'_> {
     async fn answer(&mut self, request: Request<'_>) -> Result<()> {
         let Conversation { socket, session, worker, bound, .. } = self;
         match request {
-            Request::Query(text) if session.takes_replication_commands() => {
-                Box::pin(session.replicate(text, socket)).await?;
-            }
-            Request::Query(text) => {
-                worker.counters.statements.update(|count| count + 1);
-                let (shape, started) = (worker.timings.shape_of(text), Instant::now());
-                let outcome = session.simple(text, socket).await;
-                let rows = outcome.is_ok().then_some(std::mem::take(&mut socket.row_count));
-                worker.timings.record(&shape, started.elapsed(), rows, session);
-                outcome?;
-            }
+            Request::Query(command) => Box::pin(session.replicate(command, socket)).await?,
             Request::Parse { name, text, parameter_oids } => {
                 session.prepare(name, text, &parameter_oids).await?;
                 if let Some(note) = session.note(name) {

@@ -1,6 +1,6 @@
 //! The messages that a client sends, read in place.
 
-use session::Formats;
+use session::{Exchange, Formats};
 use smallvec::SmallVec;
 use types::{Error, Result, code};
 
@@ -17,12 +17,14 @@ pub const COPY_DATA: u8 = b'd';
 pub const COPY_DONE: u8 = b'c';
 pub const COPY_FAIL: u8 = b'f';
 
+pub const SYNC_MESSAGE: &[u8] = b"S\0\0\0\x04";
+
 pub enum Request<'a> {
     Query(&'a str),
     Parse {
         name: &'a str,
         text: &'a str,
-        parameter_oids: Vec<u32>,
+        parameter_oids: SmallVec<[u32; 8]>,
     },
     Bind(Bind<'a>),
     Describe(Target<'a>),
@@ -86,6 +88,27 @@ impl<'a> Request<'a> {
     }
 }
 
+/// The exchange at the start of `input`, if all of it has arrived and is well formed, and what follows its Execute.
+#[inline]
+pub fn read_exchange(input: &[u8]) -> Option<(Exchange<'_>, &[u8])> {
+    const DESCRIBE: &[u8] = b"D\0\0\0\x06P\0";
+    const EXECUTE: &[u8] = b"E\0\0\0\x09\0\0\0\0\0";
+    let (&[b'B', length @ ..], rest) = input.split_first_chunk::<5>()? else { return None };
+    let (body, rest) = rest.split_at_checked((u32::from_be_bytes(length) as usize).checked_sub(4)?)?;
+    let described = rest.strip_prefix(DESCRIBE);
+    let rest =
+        described.unwrap_or(rest).strip_prefix(EXECUTE).filter(|rest| rest.starts_with(SYNC_MESSAGE))?;
+    let body = &mut Reader(body.strip_prefix(b"\0")?);
+    let exchange = Exchange {
+        statement: body.text().ok()?,
+        parameter_formats: Formats(body.list(Reader::is_binary).ok()?),
+        parameters: body.list(Reader::value).ok()?,
+        result_formats: Formats(body.list(Reader::is_binary).ok()?),
+        describes: described.is_some(),
+    };
+    body.0.is_empty().then_some((exchange, rest))
+}
+
 /// What is left of a message's body.
 pub struct Reader<'a>(pub &'a [u8]);
 
@@ -137,7 +160,15 @@ impl<'a> Reader<'a> {
         }
     }
 
-    fn list<T, List: FromIterator<T>>(&mut self, item: impl Fn(&mut Self) -> Result<T>) -> Result<List> {
-        (0..self.u16()?).map(|_| item(self)).collect()
+    #[inline]
+    fn list<A: smallvec::Array>(
+        &mut self,
+        item: impl Fn(&mut Self) -> Result<A::Item>,
+    ) -> Result<SmallVec<A>> {
+        let mut list = SmallVec::new();
+        for _ in 0..self.u16()? {
+            list.push(item(self)?);
+        }
+        Ok(list)
     }
 }

@@ -250,7 +250,7 @@ impl Socket {
 
     /// Sends the answers before it waits. But those of an unfinished pipeline can be replaced after a conflict for as
     /// long as they are here, so they go only if the client falls silent.
-    async fn read_on(&mut self) -> Result<()> {
+    pub async fn read_on(&mut self) -> Result<()> {
         if self.expects_more
             && !self.output.is_empty()
             && !self.is_full()
@@ -337,6 +337,24 @@ impl Socket {
     /// Whether the whole of the next message has arrived, so that [`Self::receive`] will not wait for it.
     pub fn has_message(&self) -> bool {
         self.input.get(1..5).is_some_and(|mut header| self.input.len() > header.get_u32() as usize)
+    }
+
+    /// Lends out what has arrived, so that it can be read while answers are written. Nothing may be received until it is
+    /// [given back](Self::give_back). `None` if there is a long message, for which memory has to be accounted.
+    pub fn lend_input(&mut self) -> Option<BytesMut> {
+        let is_short =
+            self.input.capacity() <= 2 * IDLE_BYTES && self.place.is_none() && self.refused.is_none();
+        is_short.then(|| std::mem::take(&mut self.input))
+    }
+
+    /// All but the last `unread_bytes` have been dealt with.
+    pub fn give_back(&mut self, mut input: BytesMut, unread_bytes: usize) {
+        if unread_bytes == 0 {
+            input.clear()
+        } else {
+            input.advance(input.len() - unread_bytes)
+        }
+        self.input = input;
     }
 
     /// The type of the next message, if it has begun to arrive.

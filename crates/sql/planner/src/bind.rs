@@ -383,6 +383,7 @@ impl<'a> Binder<'a> {
             may_rewrite,
             nesting,
             assumptions: Vec::new(),
+            lowered: None,
         };
         if reads_times {
             let calendar = PinnedSettings::of_session(self.context).calendar();
@@ -392,6 +393,7 @@ impl<'a> Binder<'a> {
             );
         }
         optimize::program_with(&mut program, &|layout| self.context.statistics(layout));
+        program.lowered = crate::plan::lowered::Lowered::of(&program);
         Ok(program)
     }
 

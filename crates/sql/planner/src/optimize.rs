@@ -429,7 +429,7 @@ fn guess_rows(node: &Node, input_rows: f64) -> f64 {
 
 impl Limit {
     /// Whether it costs nothing to evaluate twice.
-    fn is_plain(&self) -> bool {
+    pub(crate) fn is_plain(&self) -> bool {
         [&self.count, &self.offset]
             .iter()
             .all(|expr| !expr.waits() && !expr.is_volatile() && !expr.reads(|_| true))

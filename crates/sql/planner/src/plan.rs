@@ -7,6 +7,7 @@ pub mod expression;
 pub(crate) mod implication;
 mod inverted;
 mod layout;
+pub mod lowered;
 mod parts;
 mod pinned;
 mod rivals;
@@ -20,7 +21,7 @@ use catalog::Event;
 use catalog::system::SystemTable;
 use protocol::row::Columns;
 use protocol::{LockMode, Reading};
-use types::{Collation, Function, Text, Type};
+use types::{Collation, Function, Text, Type, Value, code};
 
 use self::expression::{Comparison, Expr, Slot};
 pub use self::inverted::Search;
@@ -121,6 +122,8 @@ pub struct Program {
     pub nesting: Nesting,
     /// Empty if keys alone decide the plan, which then never changes.
     pub assumptions: Vec<Assumption>,
+    /// The same plan in a form that is cheaper to run, if it is short.
+    pub lowered: Option<lowered::Lowered>,
 }
 
 /// Whether a statement has literals whose meaning depends on when and where they are read.
@@ -243,6 +246,25 @@ pub struct Limit {
     pub offset: Expr,
 }
 
+impl Limit {
+    /// For this value of its `offset`.
+    pub fn rows_to_skip(offset: Value) -> types::Result<usize> {
+        Ok(row_count(offset, "OFFSET", code::INVALID_ROW_COUNT_IN_RESULT_OFFSET_CLAUSE)?.unwrap_or(0))
+    }
+
+    /// The place of the first row after those that are wanted, for this value of its `count`.
+    pub fn end(rows_to_skip: usize, count: Value) -> types::Result<usize> {
+        let count = row_count(count, "LIMIT", code::INVALID_ROW_COUNT_IN_LIMIT_CLAUSE)?.unwrap_or(usize::MAX);
+        Ok(if count == 0 { 0 } else { rows_to_skip.saturating_add(count) })
+    }
+}
+
+fn row_count(value: Value, clause: &str, code: &str) -> types::Result<Option<usize>> {
+    let Value::Int(number) = value else { return Ok(None) };
+    let negative = |_| types::Error::new(code, format!("{clause} must not be negative"));
+    usize::try_from(number).map(Some).map_err(negative)
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct SortKey {
     pub slot: Slot,
@@ -255,6 +277,12 @@ pub struct SortKey {
 impl SortKey {
     pub fn ascending(slot: Slot) -> SortKey {
         SortKey { slot, descending: false, nulls_first: false, collation: None }
+    }
+
+    /// The same keys, with each slot replaced by its place in `slots`. An outer query's slot does not vary, and is left out.
+    pub fn among(keys: &[SortKey], slots: &[Slot]) -> Vec<SortKey> {
+        let place = |key: &SortKey| slots.iter().position(|&slot| slot == key.slot);
+        keys.iter().filter_map(|key| Some(SortKey { slot: place(key)?, ..*key })).collect()
     }
 }
 
@@ -619,6 +647,7 @@ impl Program {
             may_rewrite: false,
             nesting: Nesting::default(),
             assumptions: Vec::new(),
+            lowered: None,
         }
     }
 
@@ -717,6 +746,12 @@ impl Plan {
 impl Scan {
     pub fn slots(&self) -> std::ops::Range<Slot> {
         self.layout.slots(self.first)
+    }
+
+    /// Whether this is a secondary index whose entries have all the columns that it decodes.
+    pub fn is_covered_by(&self, index: usize) -> bool {
+        let mut needed = (0..self.decoded.len()).filter(|&place| self.decoded[place]);
+        index != 0 && needed.all(|place| self.layout.covers(index, place))
     }
 }
 

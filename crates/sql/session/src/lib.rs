@@ -21,5 +21,5 @@ pub use context::temporary::TemporaryFile;
 pub use governor::STACK_BYTES;
 pub use planner::plan::OutputColumn;
 pub use publisher::{Duplex, Incoming};
-pub use session::{Engine, Login, Session};
+pub use session::{Engine, Exchange, Exchangeable, Login, Session};
 pub use transaction::Notification;

@@ -7,11 +7,13 @@ mod advisory;
 mod alarm;
 mod control;
 mod engine;
+mod exchange;
 mod limits;
 mod listen;
 mod literals;
 mod locking;
 mod login;
+mod lowered;
 mod overtaken;
 mod pacing;
 mod portal;
@@ -21,6 +23,7 @@ mod replication;
 mod rest;
 mod routines;
 mod run;
+mod single_read;
 mod sink;
 mod snapshot;
 mod spill;
@@ -35,11 +38,12 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use context::activity::{Listing, shown_query};
-use context::failure::{Failure, Outcome, stoppable};
+use context::failure::{Failure, Outcome};
 use context::services::TIMEOUTS;
 use context::settings::{REPORTED, Settings};
 use context::survey::{Runner, Status};
 use context::{Context, Mark, Termination};
+use governor::boxed;
 use introspection::CatalogFunctions;
 use parser::{Syntax, syntax_error};
 use planner::plan::{Program, TimeLiterals};
@@ -49,6 +53,7 @@ use types::{Error, Result, Text, Type, Value, code};
 use self::alarm::Alarm;
 use self::control::Open;
 pub use self::engine::Engine;
+pub use self::exchange::{Exchange, Exchangeable};
 use self::literals::Literals;
 pub use self::login::Login;
 use self::portal::{HeldCursors, Portal, Progress};
@@ -282,6 +287,24 @@ impl Session {
         self.history = None;
         self.context.activity.begin_statement(Some(shown_query(text)));
         self.close_statement("");
+        let is_answered = match self.text_as_single_read(text) {
+            Some((plan, parameters)) => {
+                let (formats, start) = (Formats::default(), client.position());
+                plan.program.columns.iter().for_each(|columns| client.columns(columns, &formats));
+                self.read_singly(&plan, &parameters, (&formats, start), client).await
+            }
+            None => Ok(false),
+        };
+        let done = match is_answered {
+            Ok(true) => Ok(()),
+            Ok(false) => boxed(|| self.run_text(text, client)).await,
+            Err(failure) => self.conclude(Err(failure)),
+        };
+        self.await_client();
+        done
+    }
+
+    async fn run_text(&mut self, text: &str, client: &mut dyn Client) -> Result<()> {
         let mark = self.context.mark();
         let mut done = self.run_script(text, client).await;
         if done.as_ref().is_err_and(|failure| self.start_afresh_after(failure)) {
@@ -290,9 +313,7 @@ impl Session {
             done = self.run_script(text, client).await;
         }
         self.is_in_script = false;
-        let done = self.conclude_at_pace(done).await.map_err(|error| in_characters(error, text));
-        self.await_client();
-        done
+        self.conclude_at_pace(done).await.map_err(|error| in_characters(error, text))
     }
 
     /// The statements of `text`. If it fits a template, its literals come as parameters, read under the present catalog.
@@ -558,10 +579,20 @@ impl Session {
         result_formats: Formats,
     ) -> Result<()> {
         self.begin_request();
+        self.bind_portal(portal, statement, parameters, parameter_formats, result_formats).await
+    }
+
+    async fn bind_portal(
+        &mut self,
+        portal: &str,
+        statement: &str,
+        parameters: &[Option<&[u8]>],
+        parameter_formats: &Formats,
+        result_formats: Formats,
+    ) -> Result<()> {
         let prepared = self.bindable(statement).await;
         let prepared = self.conclude(prepared)?;
         let (given, wanted) = (parameters.len(), prepared.parameters.len());
-        let fits = |formats: &Formats, count: usize| formats.0.len() <= 1 || formats.0.len() == count;
         if given != wanted {
             let message = format!(
                 "bind message supplies {given} parameters, but prepared statement \"{statement}\" requires {wanted}"
@@ -570,7 +601,7 @@ impl Session {
         }
         let wrong_formats =
             || Error::new(code::PROTOCOL_VIOLATION, "bind message has the wrong number of formats");
-        if !fits(parameter_formats, given) {
+        if !parameter_formats.fit(given) {
             return Err(wrong_formats());
         }
         match &prepared.statement {
@@ -580,17 +611,8 @@ impl Session {
         self.make_room_for_portal(portal)?;
         // A parameter may say 'now'.
         self.begin();
-        let mut values = Vec::with_capacity(given);
-        for (place, (bytes, &ty)) in parameters.iter().zip(&prepared.parameters).enumerate() {
-            values.push(match bytes {
-                None => Value::Null,
-                Some(bytes) if parameter_formats.is_binary(place) => {
-                    stoppable(|| types::parse_binary(ty, bytes, &*self.context))?
-                }
-                Some(bytes) => stoppable(|| types::parse_text(ty, types::utf8(bytes)?, &*self.context))?,
-            });
-        }
-        if prepared.columns.as_ref().is_some_and(|columns| !fits(&result_formats, columns.len())) {
+        let values = self.read_parameters(parameters, &prepared.parameters, parameter_formats)?;
+        if prepared.columns.as_ref().is_some_and(|columns| !result_formats.fit(columns.len())) {
             return Err(wrong_formats());
         }
         self.add_portal(portal, prepared, result_formats, Progress::Bound(Rc::new(values)), false);

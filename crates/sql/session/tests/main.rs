@@ -11,6 +11,7 @@ mod loads;
 mod lock_holders;
 mod lock_oracle;
 mod locks;
+mod lowering;
 mod migrations;
 mod moved_keys;
 mod notifications;

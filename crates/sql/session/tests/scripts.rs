@@ -1,4 +1,4 @@
-//! Runs each file in `scripts/`. A statement is followed by its answer, on lines that start with `--> `.
+//! Runs each file in `scripts/`, with and without lowering. A statement is followed by its answer, on lines that start with `--> `.
 //!
 //! The answers are PostgreSQL's, written by `scripts/record-sql-answers`, except in the files named
 //! `own_*.sql`, which are about what differs. Rows are compared in order only under ORDER BY.
@@ -9,8 +9,9 @@ use std::path::Path;
 use crate::support::World;
 
 /// Describes each answer that is not the one in the file.
-fn mismatches(path: &Path) -> Vec<String> {
+fn mismatches(path: &Path, lowers: bool) -> Vec<String> {
     let (script, mut world) = (std::fs::read_to_string(path).unwrap(), World::new());
+    world.lowers = lowers;
     let (mut connection, mut mismatches, mut statement) = (world.connect(), Vec::new(), String::new());
     let mut lines = script.lines().enumerate().peekable();
     while let Some((number, line)) = lines.next() {
@@ -29,7 +30,7 @@ fn mismatches(path: &Path) -> Vec<String> {
         }
         if !actual.iter().map(|line| line.trim_end()).eq(expected.iter().copied()) {
             let actual = answer.map_or_else(|error| error.to_string(), |_| actual.join("\n"));
-            let place = format!("{}:{}", path.display(), number + 1);
+            let place = format!("{}:{}, lowering {lowers}", path.display(), number + 1);
             mismatches
                 .push(format!("{place}{statement}\nexpected:\n{}\nactual:\n{actual}\n", expected.join("\n")));
         }
@@ -43,7 +44,8 @@ fn every_statement_gets_its_recorded_answer() {
     let paths = std::fs::read_dir("tests/scripts").unwrap().map(|entry| entry.unwrap().path());
     let wanted = std::env::var("SCRIPT").unwrap_or_default();
     let paths = paths.filter(|path| path.file_name().unwrap().to_string_lossy().contains(&wanted));
-    let runs: Vec<_> = paths.map(|path| std::thread::spawn(move || mismatches(&path))).collect();
+    let both_ways = |path: &Path| [true, false].map(|lowers| mismatches(path, lowers)).concat();
+    let runs: Vec<_> = paths.map(|path| std::thread::spawn(move || both_ways(&path))).collect();
     assert!(!runs.is_empty(), "no script's name contains {wanted:?}");
     let mismatches: Vec<_> = runs.into_iter().flat_map(|run| run.join().unwrap()).collect();
     assert!(mismatches.is_empty(), "{} wrong answers\n\n{}", mismatches.len(), mismatches.join("\n"));

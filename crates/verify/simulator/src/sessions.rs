@@ -146,6 +146,17 @@ async fn execute(
 ) -> Result<()> {
     let parameters: Vec<String> = parameters.iter().map(i64::to_string).collect();
     let parameters: Vec<_> = parameters.iter().map(|text| Some(text.as_bytes())).collect();
+    if let Some(target) = session.exchangeable(name).filter(|_| is_last) {
+        let (parameters, (parameter_formats, result_formats)) = (parameters.into(), Default::default());
+        let exchange = session::Exchange {
+            statement: name,
+            parameters,
+            parameter_formats,
+            result_formats,
+            describes: false,
+        };
+        return session.exchange(&target, &exchange, inbox).await;
+    }
     session.bind("", name, &parameters, &Formats::default(), Formats::default()).await?;
     session.execute("", 0, is_last, inbox).await
 }

@@ -102,6 +102,16 @@ impl Samples {
         if let Some(rows) = known { Ok(rows) } else { Ok(sample(transaction, layout).await?.rows) }
     }
 
+    /// Whether a plan with these assumptions, which [still hold](Self::still_hold), needs no [refresh](Self::refresh).
+    #[inline]
+    pub fn are_current(&self, assumptions: &[Assumption], now: impl Fn() -> Time) -> bool {
+        assumptions.iter().all(|assumed| {
+            let tables = self.tables.borrow();
+            let known = tables.get(&assumed.layout.indexes[0].storage);
+            assumed.statistics.is_some() && known.is_some_and(|known| known.is_current(now()))
+        })
+    }
+
     /// Has every table sampled again when it is next wanted.
     pub fn forget(&self) {
         self.tables.borrow_mut().clear();

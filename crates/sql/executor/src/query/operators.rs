@@ -8,7 +8,7 @@ use context::pace;
 use planner::expression::{Expr, Op, Slot};
 use planner::plan::{Limit, Node, Plan, SetCall, Union};
 use protocol::{HashMap, HashSet};
-use types::{Error, Kind, Value, code};
+use types::{Kind, Value};
 
 use crate::{Cursor, Execution};
 
@@ -253,24 +253,8 @@ impl Execution<'_> {
 
     /// How many rows to skip, and the place of the first row after those that are wanted.
     pub(crate) async fn bounds(&self, limit: &Limit) -> Outcome<(usize, usize)> {
-        let number = |value: Value, clause, code, absent| match value {
-            Value::Int(number) => usize::try_from(number)
-                .map_err(|_| Error::new(code, format!("{clause} must not be negative"))),
-            _ => Ok(absent),
-        };
-        let offset = number(
-            self.evaluate(&limit.offset).await?,
-            "OFFSET",
-            code::INVALID_ROW_COUNT_IN_RESULT_OFFSET_CLAUSE,
-            0,
-        )?;
-        let count = number(
-            self.evaluate(&limit.count).await?,
-            "LIMIT",
-            code::INVALID_ROW_COUNT_IN_LIMIT_CLAUSE,
-            usize::MAX,
-        )?;
-        Ok((offset, if count == 0 { 0 } else { offset.saturating_add(count) }))
+        let offset = Limit::rows_to_skip(self.evaluate(&limit.offset).await?)?;
+        Ok((offset, Limit::end(offset, self.evaluate(&limit.count).await?)?))
     }
 
     pub(crate) async fn rows_wanted(&self, limit: &Option<Limit>) -> Outcome<usize> {

@@ -31,9 +31,9 @@ const FIRST_WAVE_ROWS: usize = 8192;
 /// About what the rows of one wave take. They arrive between the statement's turns, where nothing can refuse them.
 pub(super) const WAVE_BYTES: usize = 8 << 20;
 /// No more rows than this are fetched by key before their width is known. A scan's first wave has as many buckets.
-const FIRST_PIECE_KEYS: usize = 256;
+pub const FIRST_PIECE_KEYS: usize = 256;
 /// However many ranges share a wave, a page may take this much. A join would pay a round trip for each that is cut.
-const LEAST_PAGE_BYTES: usize = 16 << 10;
+pub const LEAST_PAGE_BYTES: usize = 16 << 10;
 /// The same for a long scan beside traffic. Its answers come at once, and the thread's other sessions wait while they are decoded.
 const GENTLE_WAVE_ROWS: usize = 256;
 const GENTLE_BATCH_RANGES: usize = 8;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use context::failure::Outcome;
-use context::pace;
+use context::{Context, pace};
 use futures_util::FutureExt;
 use futures_util::future::Either;
 use planner::expression::{Comparison, Expr};
@@ -146,13 +146,11 @@ impl Execution<'_> {
         self.has_read.set(true);
         reader.past = self.past.clone();
         (reader.order, reader.indirect) = (access.ordered.then_some(access.reverse), access.index != 0);
-        let whole = [KeyBounds::default()];
+        let (whole, mut keys) = ([KeyBounds::default()], Keys::default());
         for bounds in if access.ranges.is_empty() { &whole[..] } else { &access.ranges } {
-            self.add_bounds(scan, access.index, bounds, &mut reader).await?;
+            self.add_bounds(scan, access.index, bounds, &mut keys).await?;
         }
-        if reader.lookups() > 1 {
-            remove_overlaps(&mut reader);
-        }
+        keys.give_to(&mut reader);
         if self.is_testing_again()
             && let Some(only) = Box::pin(self.reader_of_retested(scan, &reader)).await?
         {
@@ -220,33 +218,56 @@ impl Execution<'_> {
 
     /// The keys that a reader would have for the outer values that are now in the frame, in order.
     pub(crate) async fn keys_of(&self, scan: &Scan) -> Outcome<Vec<KeyRange>> {
-        let mut reader = Reader::new(scan.reading);
+        let (mut reader, mut keys) = (Reader::new(scan.reading), Keys::default());
         for bounds in &scan.access.ranges {
-            self.add_bounds(scan, scan.access.index, bounds, &mut reader).await?;
+            self.add_bounds(scan, scan.access.index, bounds, &mut keys).await?;
         }
-        remove_overlaps(&mut reader);
+        keys.give_to(&mut reader);
         Ok(reader.keys_to_read())
     }
 
     /// Whether the index's entries say all that the scan needs. A change to any of that moves the entry, so it is
     /// enough to have read the index. A statement that writes or locks wants the rows themselves.
     pub(super) fn is_index_only(&self, scan: &Scan, index: usize) -> bool {
-        let mut needed = (0..scan.decoded.len()).filter(|&place| scan.decoded[place]);
-        index != 0
-            && !self.program.writes
+        !self.program.writes
             && matches!(scan.reading, transaction::Reading::Columns(_))
-            && needed.all(|place| scan.layout.covers(index, place))
+            && scan.is_covered_by(index)
     }
+}
+
+/// What a scan reads.
+#[derive(Default)]
+pub(crate) struct Keys {
+    pub points: SmallVec<[Key; 1]>,
+    pub ranges: Vec<KeyRange>,
+}
+
+impl Bounding for Execution<'_> {
+    #[inline]
+    fn evaluate<'e>(&'e self, expr: &'e Expr) -> impl Future<Output = Outcome<Value>> {
+        Execution::evaluate(self, expr)
+    }
+
+    fn context(&self) -> &Context {
+        self.context
+    }
+}
+
+/// Whatever has the values that a scan's bounds are made of: an operator's frame, or that of a lowered plan.
+pub(crate) trait Bounding {
+    fn evaluate<'e>(&'e self, expr: &'e Expr) -> impl Future<Output = Outcome<Value>>;
+
+    fn context(&self) -> &Context;
 
     async fn add_bounds(
         &self,
         scan: &Scan,
         place: usize,
         bounds: &KeyBounds,
-        reader: &mut Reader,
+        keys: &mut Keys,
     ) -> Outcome<()> {
         let index = &scan.layout.indexes[place];
-        let mut scratch = self.context.services.scratch.take();
+        let mut scratch = self.context().services.scratch.take();
         let mut prefixes = Prefixes { index, keys: SmallVec::new(), columns: 0, scratch: &mut scratch };
         let mut unique = scan.layout.table.indexes[place].is_unique();
         for values in &bounds.prefix {
@@ -305,15 +326,15 @@ impl Execution<'_> {
             upper = Bound::Excluded(Value::Null);
         }
         if unique && prefixes.columns == index.keys.len() {
-            reader.points.append(&mut prefixes.keys);
+            keys.points.append(&mut prefixes.keys);
         }
         let (lower, upper) = encode_bounds(&lower, &upper, index.order(prefixes.columns), prefixes.scratch);
         for prefix in &prefixes.keys {
             let range = range_within(prefix, lower, upper);
-            reader.ranges.extend((!range.is_empty()).then_some(range));
+            keys.ranges.extend((!range.is_empty()).then_some(range));
         }
         drop(prefixes);
-        self.context.services.scratch.set(scratch);
+        self.context().services.scratch.set(scratch);
         Ok(())
     }
 }
@@ -399,27 +420,37 @@ fn range_within(prefix: &Key, lower: Bound<&[u8]>, upper: Bound<&[u8]>) -> KeyRa
     KeyRange { start, end }
 }
 
-/// Leaves each key to be read once. Ranges that merely touch stay apart: they may be in two buckets.
-fn remove_overlaps(reader: &mut Reader) {
-    reader.ranges.sort_unstable();
-    reader.ranges.dedup_by(|next, kept| {
-        let overlaps = next.start < kept.end;
-        if overlaps && kept.end < next.end {
-            kept.end = next.end.clone();
+impl Keys {
+    fn give_to(mut self, reader: &mut Reader) {
+        self.remove_overlaps();
+        (reader.points, reader.ranges) = (self.points, self.ranges);
+    }
+
+    /// Leaves each key to be read once. Ranges that merely touch stay apart: they may be in two buckets.
+    pub fn remove_overlaps(&mut self) {
+        let Keys { points, ranges } = self;
+        if points.len() + ranges.len() < 2 {
+            return;
         }
-        overlaps
-    });
-    reader.points.sort_unstable();
-    reader.points.dedup();
-    let ranges = &reader.ranges;
-    reader.points.retain(|key| {
-        !ranges
-            .get(ranges.partition_point(|range| range.end <= *key))
-            .is_some_and(|range| range.contains(key))
-    });
+        ranges.sort_unstable();
+        ranges.dedup_by(|next, kept| {
+            let overlaps = next.start < kept.end;
+            if overlaps && kept.end < next.end {
+                kept.end = next.end.clone();
+            }
+            overlaps
+        });
+        points.sort_unstable();
+        points.dedup();
+        points.retain(|key| {
+            !ranges
+                .get(ranges.partition_point(|range| range.end <= *key))
+                .is_some_and(|range| range.contains(key))
+        });
+    }
 }
 
-fn storage_test(comparison: Comparison, value: &Value) -> Option<Test> {
+pub(crate) fn storage_test(comparison: Comparison, value: &Value) -> Option<Test> {
     let number = match (comparison, value) {
         // It is copied for each bucket, and again for the checkers.
         (Comparison::Equal, Value::Text(text)) if text.len() <= LONGEST_CONSTANT_BYTES => {

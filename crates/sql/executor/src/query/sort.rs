@@ -19,7 +19,7 @@ impl Execution<'_> {
         if !self.program.nesting.targets.is_empty() && self.repeated_statement().is_some() {
             return Box::pin(self.sort_as_at_first(keys, keep, cursor, input)).await;
         }
-        let mut rows = self.sorter(among(keys, &input.live), input.live.len()).keeping(keep);
+        let mut rows = self.sorter(SortKey::among(keys, &input.live), input.live.len()).keeping(keep);
         let mut leading_type = None;
         while cursor.next().await? {
             self.require_like_records(keys.first().map(|key| key.slot), &mut leading_type)?;
@@ -77,7 +77,8 @@ impl Execution<'_> {
         input: &Plan,
     ) -> Outcome<()> {
         let slots = Vec::from_iter(keys.iter().map(|key| key.slot));
-        let mut rows = self.sorter(among(keys, &slots), slots.len() + input.live.len()).keeping(keep);
+        let mut rows =
+            self.sorter(SortKey::among(keys, &slots), slots.len() + input.live.len()).keeping(keep);
         while cursor.next().await? {
             rows.push(self.values_at_first(input, &slots).await?, &input.live)?;
         }
@@ -108,12 +109,6 @@ impl Execution<'_> {
             self.cursor(input, Box::pin(self.project(source.computed, scan)))
         }
     }
-}
-
-/// The same keys, with each slot replaced by its place in `slots`. An outer query's slot does not vary, and is left out.
-pub fn among(keys: &[SortKey], slots: &[Slot]) -> Vec<SortKey> {
-    let place = |key: &SortKey| slots.iter().position(|&slot| slot == key.slot);
-    keys.iter().filter_map(|key| Some(SortKey { slot: place(key)?, ..*key })).collect()
 }
 
 pub fn compare_by(keys: &[SortKey], left: &[Value], right: &[Value]) -> Ordering {

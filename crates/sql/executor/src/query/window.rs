@@ -10,7 +10,7 @@ use planner::plan::{FrameEdge, FrameUnit, Plan, SortKey, Window, WindowFunction}
 use types::{Accumulator, Error, Result, Value, code};
 
 use super::memory::Spool;
-use super::sort::{among, compare_by, compare_values};
+use super::sort::{compare_by, compare_values};
 use crate::Execution;
 
 struct Partition<'a> {
@@ -47,7 +47,7 @@ struct Row {
 impl Execution<'_> {
     pub(crate) async fn window(&self, windows: &[Window], input: &Plan) -> Outcome<()> {
         let (mut cursor, mut rows) = (self.open(input), self.spool(&input.live));
-        let keys = among(
+        let keys = SortKey::among(
             &windows[0].partition.iter().copied().map(SortKey::ascending).collect::<Vec<_>>(),
             rows.slots,
         );
@@ -98,7 +98,7 @@ impl Execution<'_> {
         rows: &Spool<'_>,
         length: usize,
     ) -> Outcome<Partition<'w>> {
-        let (order, is_lazy) = (among(&window.order, rows.slots), window.is_volatile());
+        let (order, is_lazy) = (SortKey::among(&window.order, rows.slots), window.is_volatile());
         let mut partition =
             Partition { window, is_lazy, rows: Vec::new(), groups: Vec::new(), first_with_argument: None };
         for place in 0..length {

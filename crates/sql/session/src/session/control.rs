@@ -35,34 +35,39 @@ pub struct Open {
 impl Session {
     /// Opens a transaction, unless one is open.
     pub(super) fn begin(&mut self) -> &mut Open {
-        let context = &self.context;
-        self.open.get_or_insert_with(|| {
-            let mut state = context.state.borrow_mut();
-            // A block that has failed keeps those that it began with, for AND CHAIN.
-            if self.status != Status::Failed {
-                state.read_only = state.settings.read_only;
-                context.isolation.set(state.settings.isolation);
-            }
+        if self.open.is_none() {
+            self.begin_characteristics();
+            let context = &self.context;
             self.running_time_before.set(self.governor.running_time());
             context.locks.have_changed.set(false);
-            context.services.traffic.count_transaction();
-            context.services.database.note_begin(&self.cadence);
-            context.transaction_time.set(context.services.host.now_micros());
-            Open {
+            self.open = Some(Open {
                 transaction: Rc::new(context.services.database.begin(Isolation::Snapshot)),
                 is_fresh: true,
                 has_paused: false,
                 has_started_afresh: false,
                 is_snapshot_spent: false,
 
-                before: state.clone(),
+                before: context.state.borrow().clone(),
                 first_isolation: context.isolation.get(),
                 savepoints: Vec::new(),
                 lost_savepoints: 0,
-            }
-        });
+            });
+        }
         self.follow_trace_setting();
         self.open.as_mut().expect("it has just been opened")
+    }
+
+    /// Gives a transaction that begins now its time, its level and its mode.
+    pub(super) fn begin_characteristics(&self) {
+        let (context, state) = (&self.context, &mut *self.context.state.borrow_mut());
+        // A block that has failed keeps those that it began with, for AND CHAIN.
+        if self.status != Status::Failed {
+            state.read_only = state.settings.read_only;
+            context.isolation.set(state.settings.isolation);
+        }
+        context.services.traffic.count_transaction();
+        context.services.database.note_begin(&self.cadence);
+        context.transaction_time.set(context.services.host.now_micros());
     }
 
     pub(super) fn savepoints(&self) -> usize {

@@ -101,9 +101,14 @@ impl Engine {
         join4(retired, locks, leases, sequences).await;
     }
 
+    /// The statements of a text that has been parsed lately.
+    pub(crate) fn parsed(&self, text: &str) -> Option<Script> {
+        self.newer.borrow().statements.get(Some(text).filter(|it| it.len() <= LONGEST_CACHED_TEXT)?).cloned()
+    }
+
     pub(crate) fn parse(&self, text: &str) -> Result<Script> {
-        if let Some(statements) = self.newer.borrow().statements.get(text) {
-            return Ok(statements.clone());
+        if let Some(statements) = self.parsed(text) {
+            return Ok(statements);
         }
         let older = self.older.borrow_mut().statements.remove_entry(text);
         if let Some((text, statements)) = older {

@@ -1,7 +1,7 @@
 //! Holds a session's statements to their limits, by way of the `governor` crate.
 
 use std::future::poll_fn;
-use std::pin::pin;
+use std::pin::{Pin, pin};
 use std::rc::Rc;
 use std::task::Poll;
 use std::time::Duration;
@@ -171,7 +171,12 @@ impl Session {
     /// Gives `work` up if the client cancels it or it passes a limit, whether it is then waiting or computing.
     /// Never used for a commit.
     pub(super) async fn interruptible<T>(&self, work: impl Future<Output = Outcome<T>>) -> Outcome<T> {
-        let (mut work, deadline) = (pin!(work), self.governor.limits().deadline_micros);
+        self.watch(pin!(work)).await
+    }
+
+    /// The same, without making a copy of `work`.
+    pub(super) async fn watch<T>(&self, mut work: Pin<&mut impl Future<Output = Outcome<T>>>) -> Outcome<T> {
+        let deadline = self.governor.limits().deadline_micros;
         let watched = pin!(poll_fn(|task| {
             let stop = match governor::stoppable(|| work.as_mut().poll(task)) {
                 Err(stop) => stop,

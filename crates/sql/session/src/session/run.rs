@@ -7,6 +7,7 @@ use bulk::load;
 use context::failure::{Failure, Outcome};
 use context::{Context, table_locks};
 use executor::{Execution, Lookout};
+use governor::boxed;
 use parser::Syntax;
 use planner::plan::Program;
 use transaction::admission::Class;
@@ -14,6 +15,7 @@ use transaction::{Isolation, Transaction};
 use types::{Error, Value, code};
 
 use super::locking::Locking;
+use super::lowered::run_lowered;
 use super::portal::Portal;
 use super::sink::Sink;
 use super::statement::Statement;
@@ -276,7 +278,13 @@ impl Session {
                         transaction.set_first_run(first_run.take());
                     }
                     let (context, Call { statement, parameters, .. }) = (&self.context, call);
-                    match stream(context, &transaction, program, parameters, &lookout, sink).await {
+                    let done = match run_lowered(context, &transaction, program, parameters, sink).await {
+                        Ok(None) => {
+                            boxed(|| stream(context, &transaction, program, parameters, &lookout, sink)).await
+                        }
+                        done => done.map(Option::unwrap_or_default),
+                    };
+                    match done {
                         Err(failure) if program.may_rewrite && failure.is_too_many_rows() => {
                             let syntax = &statement.syntax;
                             Box::pin(load::rewrite_table(context, &transaction, syntax, program, parameters))
@@ -334,7 +342,7 @@ impl Session {
                 self.context.go_back_to(&mark);
             }
         });
-        let done = self.interruptible(work).await;
+        let done = self.watch(work).await;
         transaction.end_statement();
         done
     }

@@ -210,9 +210,12 @@ impl Session {
     }
 }
 
-/// Counts the wait of a statement's preparation against the statement itself, if that follows at once.
+/// The wait of a statement's preparation, which counts against the statement itself if that follows at once.
+pub(super) fn wait_of_preparation(wait: &Option<Range<Time>>, context: &Context) -> Duration {
+    let wait = wait.as_ref().filter(|wait| context.services.database.now() - wait.end < AT_ONCE);
+    wait.map_or(Duration::ZERO, |wait| wait.end - wait.start)
+}
+
 fn count_preparation(wait: Option<Range<Time>>, transaction: &Transaction, context: &Context) {
-    if let Some(wait) = wait.filter(|wait| context.services.database.now() - wait.end < AT_ONCE) {
-        transaction.count_wait(wait.end - wait.start);
-    }
+    transaction.count_wait(wait_of_preparation(&wait, context));
 }

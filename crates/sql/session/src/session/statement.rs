@@ -96,7 +96,7 @@ impl Statement {
         )
     }
 
-    fn cached_plan(
+    pub fn cached_plan(
         &self,
         parameters: &[Type],
         catalog: &Rc<Catalog>,

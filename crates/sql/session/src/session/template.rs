@@ -7,8 +7,10 @@
 use std::fmt::Write;
 
 use context::failure::{Outcome, stoppable};
+use planner::plan::Program;
 use types::{Type, Value};
 
+use super::single_read::SinglePlan;
 use super::statement::Script;
 use super::{Prepared, Session, Status};
 
@@ -59,12 +61,7 @@ impl Session {
             engine.note_unfit(text);
             return Ok(None);
         };
-        let value = |(literal, &ty): (&&str, &Type)| match literal.contains('\'') {
-            true => types::parse_text(ty, &literal.replace("''", "'"), &*self.context).ok(),
-            false => types::parse_text(ty, literal, &*self.context).ok(),
-        };
-        let values =
-            stoppable(|| Ok(literals.iter().zip(&program.parameters).map(value).collect::<Option<_>>()))?;
+        let values = self.read_literals(&literals, &program.parameters)?;
         let prepared = Prepared {
             statement: None,
             parameters: types,
@@ -75,24 +72,44 @@ impl Session {
         };
         Ok(values.map(|values| (script, prepared, values)))
     }
+
+    /// The plan and the parameters of `text`, if it is a query that this thread has run, and needs no transaction.
+    pub(super) fn text_as_single_read(&self, text: &str) -> Option<(SinglePlan, Vec<Value>)> {
+        if !self.may_read_singly() || !first_word(text)?.eq_ignore_ascii_case("select") {
+            return None;
+        }
+        let template = Template::of(text).filter(|template| !self.engine.is_unfit(&template.text));
+        let (text, types, literals) = match &template {
+            Some(Template { text, types, literals }) => (&text[..], &types[..], &literals[..]),
+            None => (text, &[][..], &[][..]),
+        };
+        let [statement] = &*self.engine.parsed(text)? else { return None };
+        let plan = self.begin_single_read(statement, types)?;
+        let Program { needs_literals, parameters, .. } = &*plan.program;
+        if *needs_literals && template.is_some() || parameters.len() != literals.len() {
+            return None;
+        }
+        let values = self.read_literals(literals, parameters).ok()??;
+        Some((plan, values))
+    }
+
+    /// `None` if some literal is not of its type.
+    fn read_literals(&self, literals: &[&str], types: &[Type]) -> types::Result<Option<Vec<Value>>> {
+        let value = |(literal, &ty): (&&str, &Type)| match literal.contains('\'') {
+            true => types::parse_text(ty, &literal.replace("''", "'"), &*self.context).ok(),
+            false => types::parse_text(ty, literal, &*self.context).ok(),
+        };
+        stoppable(|| Ok(literals.iter().zip(types).map(value).collect()))
+    }
 }
 
 impl Template<'_> {
     /// `None` unless `text` is one query or write with some comments or literals, all of them plain.
     fn of(text: &str) -> Option<Template<'_>> {
-        let is_word = |byte: &u8| byte.is_ascii_alphanumeric() || *byte == b'_' || !byte.is_ascii();
         let is_any = |words: &[&str], word: &str| words.iter().any(|known| known.eq_ignore_ascii_case(word));
         let text = text.trim_start().trim_end_matches([' ', '\n', ';']);
         let bytes = text.as_bytes();
-        let word_length = |rest: &[u8]| rest.iter().take_while(|byte| is_word(byte)).count();
-        if text.len() > LONGEST_TEXT {
-            return None;
-        }
-        let mut start = bytes;
-        while let Some((length, _)) = comment(start) {
-            start = start[length..].trim_ascii_start();
-        }
-        if !is_any(&FIRST_WORDS, str::from_utf8(&start[..word_length(start)]).ok()?) {
+        if !is_any(&FIRST_WORDS, first_word(text)?) {
             return None;
         }
         let mut template = Template { text: String::with_capacity(text.len() + 16), ..Default::default() };
@@ -148,6 +165,23 @@ impl Template<'_> {
         template.text.push_str(&text[copied..]);
         Some(template).filter(|template| copied > 0 && template.types.len() <= MOST_LITERALS)
     }
+}
+
+fn is_word(byte: &u8) -> bool {
+    byte.is_ascii_alphanumeric() || *byte == b'_' || !byte.is_ascii()
+}
+
+fn word_length(text: &[u8]) -> usize {
+    text.iter().take_while(|byte| is_word(byte)).count()
+}
+
+/// The one after any comments. `None` if the text is too long for a template.
+fn first_word(text: &str) -> Option<&str> {
+    let mut start = Some(text).filter(|it| it.len() <= LONGEST_TEXT)?.as_bytes().trim_ascii_start();
+    while let Some((length, _)) = comment(start) {
+        start = start[length..].trim_ascii_start();
+    }
+    str::from_utf8(&start[..word_length(start)]).ok()
 }
 
 /// The length of the comment at the start of `text`, and an empty comment of the same kind.

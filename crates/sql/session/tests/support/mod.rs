@@ -79,7 +79,8 @@ pub struct Transcript {
     pub sent: u64,
     /// Notices are written down too.
     pub hears_notices: bool,
-    has_rows: bool,
+    /// The place of the running statement's header.
+    header: Option<usize>,
     discards: bool,
     /// As the consumer of a replication stream: where to end it, and what is still to be said.
     stream_end: Lsn,
@@ -133,8 +134,8 @@ impl Client for Transcript {
         }
         let columns: Vec<_> =
             columns.iter().map(|column| format!("{}:{}", column.name, name(column.ty))).collect();
+        self.header = Some(self.lines.len());
         self.lines.push(columns.join(" | "));
-        self.has_rows = true;
     }
 
     fn row(
@@ -156,7 +157,7 @@ impl Client for Transcript {
     }
 
     fn complete(&mut self, Completion { tag, rows }: Completion) {
-        if !std::mem::take(&mut self.has_rows) && !self.discards {
+        if self.header.take().is_none() && !self.discards {
             self.lines.push(rows.map_or(tag.into(), |rows| format!("{tag} {rows}")));
         }
     }
@@ -183,7 +184,7 @@ impl Client for Transcript {
 
     fn rewind(&mut self, position: u64) -> bool {
         self.lines.truncate(position as usize);
-        self.has_rows = false;
+        self.header.take_if(|place| *place >= position as usize);
         true
     }
 
@@ -217,6 +218,8 @@ pub struct World {
     /// For the gateways of later connections.
     pub bulk_sizes: BulkSizes,
     pub thread_bytes: usize,
+    /// Whether their sessions run short statements as lowered plans. They do unless the variable `LOWERING` is `off`.
+    pub lowers: bool,
     /// How many temporary files each of them is refused before it gets one.
     pub files_to_refuse: u64,
     /// Every survey says that these have not answered.
@@ -243,6 +246,7 @@ impl World {
             cluster,
             bulk_sizes: BulkSizes::default(),
             thread_bytes: usize::MAX,
+            lowers: !std::env::var("LOWERING").is_ok_and(|it| it == "off"),
             files_to_refuse: 0,
             silent_gateways: Rc::default(),
             are_surveys_lost: Rc::default(),
@@ -269,6 +273,8 @@ impl World {
     }
 
     fn connect_with(&mut self, startup: &[(String, String)]) -> Result<Connection> {
+        let general = (!self.lowers).then(|| ("ledgerline.lowering".into(), "off".into()));
+        let startup = &[startup, general.as_slice()].concat();
         let number = self.engines.borrow().len() + 1;
         let host = SimulatedHost {
             clock: self.cluster.clock(),
@@ -325,15 +331,55 @@ impl Connection {
     }
 
     pub async fn ask(&mut self, text: &str) -> String {
-        match self.run(text).await {
-            Ok(lines) => {
-                lines[usize::from(lines.first().is_some_and(|first| first.contains(':')))..].join("; ")
+        summary(self.run(text).await)
+    }
+
+    /// As a driver runs a statement: it prepares it once, and then sends Bind, Describe, Execute and Sync together.
+    pub async fn call(&mut self, text: &str, parameters: &[i64]) -> String {
+        let mut transcript = Transcript::default();
+        let done = self
+            .exchange(text, &Vec::from_iter(parameters.iter().map(i64::to_string)), &mut transcript)
+            .await;
+        summary(done.map(|()| transcript.lines))
+    }
+
+    pub async fn exchange(
+        &mut self,
+        text: &str,
+        parameters: &[String],
+        client: &mut Transcript,
+    ) -> Result<()> {
+        let exchange = session::Exchange {
+            statement: text,
+            parameters: parameters.iter().map(|text| Some(text.as_bytes())).collect(),
+            parameter_formats: Formats::default(),
+            result_formats: Formats::default(),
+            describes: true,
+        };
+        let session = &mut self.session;
+        let done = async {
+            if session.exchangeable(text).is_none() {
+                session.prepare(text, text, &[]).await?;
             }
-            Err(error) => format!("ERROR {}", error.code),
+            session.exchange(&session.exchangeable(text).unwrap(), &exchange, client).await
+        };
+        let done = done.await;
+        if done.is_err() {
+            session.fail();
+            session.sync(client).await?;
         }
+        session.pause();
+        done
     }
 
     pub async fn wait(&self, milliseconds: u64) {
         self.clock.sleep(Duration::from_millis(milliseconds)).await;
+    }
+}
+
+fn summary(answer: Result<Vec<String>>) -> String {
+    match answer {
+        Ok(lines) => lines[usize::from(lines.first().is_some_and(|first| first.contains(':')))..].join("; "),
+        Err(error) => format!("ERROR {}", error.code),
     }
 }

@@ -1,4 +1,4 @@
-//! Stories of sessions that take turns, told at every isolation level.
+//! Stories of sessions that take turns, told at every isolation level, with and without lowering.
 //!
 //! Each line of a story is `session statement => answer`. Each session has its own gateway. Those named by
 //! a letter are the founder's, and any other is that user's. An answer of `…` means that the statement
@@ -24,7 +24,12 @@ pub fn tell(setup: &str, story: &str) {
 
 /// The same, at one level.
 pub fn tell_at(level: &str, setup: &str, story: &str) {
-    let mut world = World::new();
+    [true, false]
+        .into_iter()
+        .for_each(|lowers| tell_in(World { lowers, ..World::new() }, level, setup, story));
+}
+
+fn tell_in(mut world: World, level: &str, setup: &str, story: &str) {
     world.set_up(setup);
     let mut sessions = BTreeMap::<&str, MaybeDone<LocalBoxFuture<(Connection, String)>>>::new();
     for line in story.trim().lines() {
@@ -53,6 +58,11 @@ pub fn tell_at(level: &str, setup: &str, story: &str) {
         let forms: Vec<_> = expected.split('/').map(str::trim).collect();
         let expected = forms[if level == "SERIALIZABLE" { forms.len() - 1 } else { 0 }];
         let is_fine = expected == "*" && !answer.starts_with("ERROR") && answer != "…";
-        assert!(is_fine || answer == expected, "at {level}: {} gave {answer}", line.trim());
+        assert!(
+            is_fine || answer == expected,
+            "at {level}, lowering {}: {} gave {answer}",
+            world.lowers,
+            line.trim()
+        );
     }
 }
