@@ -96,7 +96,10 @@ impl Tables {
             let is_computed = index.predicate.is_some()
                 || index.keys.iter().any(|key| matches!(key.source, KeySource::Expression(_)));
             let list = if entry.unique && is_computed { &mut batch.unique } else { &mut batch.rows };
-            list.push((entry.key, Layout::encode_entry(&row_key)));
+            list.push((
+                entry.key,
+                Bytes::copy_from_slice(layout.write_entry(place, &row_key, &values, &mut scratch)),
+            ));
         }
         batch.rows.push((row_key, stored));
         Ok(())

@@ -64,10 +64,9 @@ impl Editor<'_> {
         }
         tables.retain(|table| self.require_own(table.oid).is_ok());
         for table in tables {
-            let computed = table
-                .indexes
-                .iter()
-                .filter(|index| index.ready && (index.sql().next().is_some() || !index.has_entries()));
+            let computed = table.indexes.iter().filter(|index| {
+                index.ready && (index.sql().next().is_some() || !index.is_stored_as_declared())
+            });
             let wanted = computed.filter(|index| only.is_none_or(|name| name == index.name));
             let wanted: Vec<_> = wanted.map(|index| index.oid).collect();
             if self.online {

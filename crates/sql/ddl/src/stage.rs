@@ -55,8 +55,6 @@ pub struct Stage<'a> {
     /// Present once anything is staged.
     pipeline: Option<Pipeline<'a>>,
     scratch: Vec<u8>,
-    /// The key of the latest row, as its index entries hold it.
-    pointer: Vec<u8>,
 }
 
 impl<'a> Stage<'a> {
@@ -80,7 +78,6 @@ impl<'a> Stage<'a> {
             unwatched_bytes: 0,
             pipeline: None,
             scratch: Vec::new(),
-            pointer: Vec::new(),
         }
     }
 
@@ -124,13 +121,16 @@ impl<'a> Stage<'a> {
     pub async fn push(&mut self, row: &[Value]) -> Outcome<()> {
         pace(1);
         let layout = &*self.layout;
-        if self.indexes.end > 1 {
-            Layout::write_entry(&layout.row_key(row, &mut self.scratch), &mut self.pointer);
-        }
+        let mut row_key =
+            if self.indexes.start > 0 { layout.row_key(row, &mut self.scratch) } else { Key::default() };
         for index in self.indexes.clone() {
             for entry in layout.entries(index, row, self.context, &mut self.scratch)? {
-                let value =
-                    if index == 0 { Layout::write_row(row, &mut self.scratch) } else { &self.pointer };
+                let value = if index == 0 {
+                    row_key.clone_from(&entry.key);
+                    Layout::write_row(row, &mut self.scratch)
+                } else {
+                    layout.write_entry(index, &row_key, row, &mut self.scratch)
+                };
                 let is_unique = entry.unique && layout.table.indexes[index].kind != IndexKind::RowId;
                 let place = (index == 0 && self.are_rows_new).then_some(self.rows);
                 self.buffer.push(Record { key: &entry.key, value, is_unique, place });

@@ -180,7 +180,9 @@ impl Task {
         let mut places = layout.key.clone();
         match *self {
             Task::Fill { index, .. } => {
-                let index = &layout.indexes[place_of_index(&layout.table, index)];
+                let index = place_of_index(&layout.table, index);
+                places.extend(layout.table.indexes[index].stored_columns());
+                let index = &layout.indexes[index];
                 index.keys.iter().chain(&index.predicate).for_each(|part| part.add_slots_to(&mut places));
             }
             Task::Validate { .. } => {
@@ -429,7 +431,8 @@ async fn fill(
     let (mut scratch, mut entries) = (Vec::new(), Vec::new());
     for row in rows {
         pace(1);
-        let stored = Layout::encode_entry(&layout.row_key(row, &mut scratch));
+        let row_key = layout.row_key(row, &mut scratch);
+        let stored = layout.write_entry(index, &row_key, row, &mut scratch).to_vec();
         entries.extend(
             layout.entries(index, row, context, &mut scratch)?.map(|entry| (entry, stored.clone(), row)),
         );
@@ -438,14 +441,17 @@ async fn fill(
     let keys: Vec<_> = unique().map(|(entry, ..)| entry.key.clone()).collect();
     let mut seen = HashSet::default();
     for ((entry, own, row), found) in unique().zip(transaction.get(&keys, Columns::ALL).await?) {
-        if found.is_some_and(|found| found != *own) || !seen.insert(&entry.key) {
+        let (holder, own) =
+            (found.as_deref().map(Layout::decode_entry).transpose()?, Layout::decode_entry(own)?);
+        if holder.is_some_and(|holder| holder != own) || !seen.insert(&entry.key) {
             return Err(
                 duplicate_in_new_index(unique_violation(layout, index, row, context), layout, index).into()
             );
         }
     }
     transaction.guard_schema(TableId(layout.table.oid));
-    Ok(governor::paced(entries).try_for_each(|(entry, stored, _)| transaction.put(entry.key, stored))?)
+    Ok(governor::paced(entries)
+        .try_for_each(|(entry, stored, _)| transaction.put(entry.key, stored.into()))?)
 }
 
 /// How many of the rows have their entries in an inverted index committed together. A long text has thousands.
@@ -477,7 +483,7 @@ fn load_entries(
     let (mut scratch, mut pointer, mut entries) = (Vec::new(), Vec::new(), Buffer::default());
     for row in rows {
         pace(1);
-        Layout::write_entry(&layout.row_key(row, &mut scratch), &mut pointer);
+        layout.write_entry(index, &layout.row_key(row, &mut scratch), row, &mut pointer);
         for entry in layout.entries(index, row, context, &mut scratch)? {
             entries.push(Record { key: &entry.key, value: &pointer, is_unique: false, place: None });
         }

@@ -130,10 +130,8 @@ async fn copy_table(transaction: &Transaction, from: &Table, to: &Table) -> Outc
                 pace(page.rows.len());
                 for (key, mut stored) in page.rows {
                     if place > 0 {
-                        stored = Layout::encode_entry(&moved(
-                            &Layout::decode_entry(&stored)?,
-                            to.indexes[0].storage,
-                        ));
+                        let row_key = moved(&Layout::decode_entry(&stored)?, to.indexes[0].storage);
+                        stored = Layout::redirect_entry(&stored, &row_key)?;
                     }
                     transaction.put(moved(&key, target.storage), stored)?;
                 }

@@ -230,7 +230,9 @@ impl<'a> Printer<'a> {
         ));
         let access = &parts[0];
         let is_whole = access.index == 0 && access.ranges.is_empty() && !access.ordered;
+        let has_included = parts.len() == 1 && !table.indexes[access.index].stored_columns().is_empty();
         let kind = match search {
+            _ if has_included && self.program.is_index_only(scan, access.index) => "Index Only Scan",
             _ if !is_whole => "Index Scan",
             Some(_) => "Index Search",
             None => "Seq Scan",

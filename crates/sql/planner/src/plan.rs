@@ -626,6 +626,13 @@ pub struct CounterBound {
 }
 
 impl Program {
+    /// Whether the index's entries say all that the scan needs. A change to any of that writes the entry, so it is
+    /// enough to have read the index. A statement that writes or locks wants the rows themselves.
+    #[inline]
+    pub fn is_index_only(&self, scan: &Scan, index: usize) -> bool {
+        !self.writes && matches!(scan.reading, protocol::Reading::Columns(_)) && scan.is_covered_by(index)
+    }
+
     /// A query that no client wrote.
     pub fn internal(plan: Plan, outputs: Vec<Expr>, slots: usize) -> Program {
         let (columns, parameters, ctes, without_deltas) = Default::default();

@@ -2,6 +2,7 @@
 
 mod advisory_locks;
 mod contention;
+mod covering_indexes;
 mod crowds;
 mod databases;
 mod deltas;

@@ -46,6 +46,9 @@ pub(crate) struct Load {
     /// Text that each past order has in a further column: a barcode, an address, notes, and beyond 150 bytes its tickets as JSON
     #[arg(long, default_value_t = 150, value_name = "BYTES")]
     pub details: u16,
+    /// Have the index of a fan's orders include all that her list shows. Every sale's summary then says so
+    #[arg(long, conflicts_with = "resume")]
+    pub covering_index: bool,
     /// Drop the benchmark's four tables first
     #[arg(long)]
     pub replace: bool,

@@ -14,6 +14,7 @@ use crate::session::Session;
 use crate::stock::SEATS_PER_EVENT;
 
 const SCHEMA: &str = include_str!("../../../../benchmarks/onsale/schema.sql");
+const COVERING_INDEX: &str = "orders_of_account";
 const WALLETS_PER_BATCH: i64 = 50_000;
 pub const OPENING_BALANCE: i64 = 100_000_000;
 
@@ -52,7 +53,7 @@ pub async fn load(load: &Load, meeting: &mut Meeting<'_>) -> Result<()> {
     let mut first = Session::open(&load.urls, 0, &[]).await?;
     let history = History::new(load);
     if meeting.is_chair() && !load.resume {
-        create_tables(&mut first, load.replace).await?;
+        create_tables(&mut first, load).await?;
         if history.has_details() {
             apply(&mut first, "ALTER TABLE orders ADD COLUMN IF NOT EXISTS details text", None).await?;
         }
@@ -118,14 +119,25 @@ async fn without_loaded(
     Ok(unloaded)
 }
 
-async fn create_tables(session: &mut Session<'_>, replace: bool) -> Result<()> {
-    for table in ["orders", "seats", "inventory", "wallets"].iter().filter(|_| replace) {
+async fn create_tables(session: &mut Session<'_>, load: &Load) -> Result<()> {
+    for table in ["orders", "seats", "inventory", "wallets"].iter().filter(|_| load.replace) {
         apply(session, &format!("DROP TABLE IF EXISTS {table}"), None).await?;
     }
     for statement in SCHEMA.split(';').map(str::trim).filter(|statement| !statement.is_empty()) {
         apply(session, statement, None).await.context("creating the tables (--replace drops old ones)")?;
     }
+    if load.covering_index {
+        let columns = "(account_id) INCLUDE (order_id, event_id, total, status)";
+        apply(session, &format!("CREATE INDEX {COVERING_INDEX} ON orders {columns}"), None).await?;
+        apply(session, "DROP INDEX IF EXISTS orders_by_account", None).await?;
+    }
     Ok(())
+}
+
+/// Whether the tables were loaded with `--covering-index`.
+pub async fn has_covering_index(urls: &[client::Url]) -> Result<bool> {
+    let query = format!("SELECT 1 WHERE to_regclass('{COVERING_INDEX}') IS NOT NULL");
+    Session::new(urls, 0, &[]).finds(&query).await
 }
 
 pub async fn insert(session: &mut Session<'_>, batch: &Batch) -> Result<()> {

@@ -13,7 +13,7 @@ const SHOP: &str = "bench_shop";
 pub async fn as_seller(client: &Client, prepares: bool) -> Result<Client> {
     let mut owner = Session::open(&client.urls, 0, &[]).await?;
     if client.as_superuser
-        || !finds(&mut owner, "SELECT 1 FROM pg_roles WHERE rolname = current_user AND rolsuper").await?
+        || !owner.finds("SELECT 1 FROM pg_roles WHERE rolname = current_user AND rolsuper").await?
     {
         return Ok(client.clone());
     }
@@ -28,7 +28,7 @@ pub async fn as_seller(client: &Client, prepares: bool) -> Result<Client> {
 /// Changes only what is amiss, since a change of schema would disturb a sale that is under way.
 async fn prepare(owner: &mut Session<'_>, urls: &[Url]) -> Result<()> {
     let mut statements = Vec::new();
-    if !finds(owner, &format!("SELECT 1 FROM pg_roles WHERE rolname = '{SHOP}'")).await? {
+    if !owner.finds(&format!("SELECT 1 FROM pg_roles WHERE rolname = '{SHOP}'")).await? {
         match owner.persist(async |it| it.run(&format!("CREATE ROLE {SHOP} LOGIN")).await).await {
             // Another run, or a try that ended in doubt, has made it.
             Err(error) if matches!(error.code(), "42710" | "23505") => {}
@@ -36,8 +36,7 @@ async fn prepare(owner: &mut Session<'_>, urls: &[Url]) -> Result<()> {
         }
     }
     for table in ["wallets", "inventory", "seats", "orders"] {
-        if !finds(owner, &format!("SELECT 1 WHERE has_table_privilege('{SHOP}', '{table}', 'UPDATE')"))
-            .await?
+        if !owner.finds(&format!("SELECT 1 WHERE has_table_privilege('{SHOP}', '{table}', 'UPDATE')")).await?
         {
             statements.push(format!("GRANT SELECT, INSERT, UPDATE ON {table} TO {SHOP}"));
         }
@@ -51,8 +50,4 @@ async fn prepare(owner: &mut Session<'_>, urls: &[Url]) -> Result<()> {
         owner.persist(async |it| it.run(&statements.join("; ")).await).await?;
     }
     Session::open(urls, 0, &[]).await.map(drop)
-}
-
-async fn finds(session: &mut Session<'_>, query: &str) -> Result<bool> {
-    Ok(session.persist(async |it| it.query(query, |_| {}).await).await? > 0)
 }

@@ -31,6 +31,7 @@ pub fn sell(client: &Client, course: impl Fn(&[Verdict]) -> Option<Plan>) -> Res
             meeting.announce(()).await?;
         }
         let catalogue = Catalogue::discover(client, &first, meeting).await?;
+        let is_covered = meeting.is_chair() && crate::load::has_covering_index(&client.urls).await?;
         let seller = crate::role::as_seller(client, meeting.is_chair()).await?;
         if meeting.is_chair() {
             meeting.announce(()).await?;
@@ -39,7 +40,7 @@ pub fn sell(client: &Client, course: impl Fn(&[Verdict]) -> Option<Plan>) -> Res
         meeting.report((), Duration::ZERO).await?;
         let rounds = run_rounds(client, meeting, &mut driver, course).await?;
         let closing = close(client, meeting, driver, &first).await?;
-        Ok(meeting.is_chair().then(|| Summary::of(&rounds, closing, &seller.urls[0].user)))
+        Ok(meeting.is_chair().then(|| Summary::of(&rounds, closing, &seller.urls[0].user, is_covered)))
     }))?;
     let Some(summary) = summary else { return Ok(()) };
     let json = serde_json::to_string(&summary)?;

@@ -78,6 +78,11 @@ impl<'a> Session<'a> {
         self.connection = None;
     }
 
+    /// Whether `query` has any row.
+    pub async fn finds(&mut self, query: &str) -> anyhow::Result<bool> {
+        Ok(self.persist(async |it| it.query(query, |_| {}).await).await? > 0)
+    }
+
     /// Repeats `work`, which must be safe to repeat, through conflicts and lost connections.
     pub async fn persist<T>(
         &mut self,

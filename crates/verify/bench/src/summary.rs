@@ -205,6 +205,8 @@ pub struct Summary {
     steered: bool,
     /// That of the fans' connections.
     role: String,
+    /// Fans' orders were listed from an index that includes their columns, which the benchmark's own schema lacks.
+    covering_index: bool,
     seed: u64,
     started_at_ms: u64,
     /// The last round that was no trial. Failing that, the fastest that passed, or else the first.
@@ -230,7 +232,7 @@ pub struct Summary {
 
 impl Summary {
     /// `closing` has what was found out after the `rounds`.
-    pub fn of(rounds: &[Round], closing: Record, role: &str) -> Summary {
+    pub fn of(rounds: &[Round], closing: Record, role: &str, covering_index: bool) -> Summary {
         let passed = rounds.iter().filter(|round| round.verdict().passed);
         let Round { record, figures, slowest } = (rounds.iter().rfind(|round| round.verdict().is_hold))
             .or(passed.max_by_key(|round| round.verdict().rate as u64))
@@ -260,6 +262,7 @@ impl Summary {
             parts: record.parts.len(),
             steered: record.is_steered,
             role: role.to_owned(),
+            covering_index,
             seed: record.seed,
             started_at_ms: record.started_at_ms,
             figures: figures.clone(),

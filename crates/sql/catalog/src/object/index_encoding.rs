@@ -18,7 +18,8 @@ pub enum IndexEncoding {
     NoEntries,
     /// One entry for each [term](types::Terms) of each key of each row.
     Inverted,
-    /// As `AscendingKeys`, but with each key in its [declared order](Index::stored_order).
+    /// As `AscendingKeys`, but with each key in its [declared order](Index::stored_order), and with the
+    /// [included columns](Index::stored_columns).
     DeclaredOrder,
 }
 
@@ -48,6 +49,13 @@ impl Index {
         Order { descending: declared.descending != self.keys[0].descending, ..declared }
     }
 
+    /// The places of the included columns that each entry holds. A primary key's entries are the rows themselves.
+    #[inline]
+    pub fn stored_columns(&self) -> &[usize] {
+        let stores_them = self.encoding == IndexEncoding::DeclaredOrder && self.kind != IndexKind::PrimaryKey;
+        if stores_them { &self.included } else { &[] }
+    }
+
     /// Whether its entries have the order and the columns that its declaration promises.
     pub fn is_stored_as_declared(&self) -> bool {
         match self.encoding {
@@ -56,9 +64,8 @@ impl Index {
                 (self.included.is_empty() || self.kind == IndexKind::PrimaryKey)
                     && self.keys.iter().all(|key| !key.descending && !key.nulls_first)
             }
-            IndexEncoding::DeclaredOrder => self.included.is_empty() || self.kind == IndexKind::PrimaryKey,
             IndexEncoding::NoEntries => false,
-            IndexEncoding::Inverted => true,
+            IndexEncoding::DeclaredOrder | IndexEncoding::Inverted => true,
         }
     }
 }

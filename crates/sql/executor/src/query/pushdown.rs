@@ -158,7 +158,7 @@ impl Execution<'_> {
             // Each group would be one row.
             0 if scan.layout.key.iter().all(is_grouped) => return None,
             0 => decoded(scan),
-            _ if keys == Columns::NONE && self.is_index_only(scan, scan.access.index) => Columns::ALL,
+            _ if keys == Columns::NONE && self.program.is_index_only(scan, scan.access.index) => Columns::ALL,
             _ => return None,
         };
         let reduction = Reduction::new(condition, columns, Goal::Groups { keys, measures });

@@ -200,7 +200,7 @@ impl Execution<'_> {
             && reader.renewal.is_none()
         {
             reader.reduction = Some(self.reduction_to_rows(scan));
-        } else if self.is_index_only(scan, access.index) {
+        } else if self.program.is_index_only(scan, access.index) {
             reader.covering = Some((scan.layout.clone(), access.index));
         }
         reader.expect(self.rows_expected_of(scan).await?, sharing, self.transaction);
@@ -224,14 +224,6 @@ impl Execution<'_> {
         }
         keys.give_to(&mut reader);
         Ok(reader.keys_to_read())
-    }
-
-    /// Whether the index's entries say all that the scan needs. A change to any of that moves the entry, so it is
-    /// enough to have read the index. A statement that writes or locks wants the rows themselves.
-    pub(super) fn is_index_only(&self, scan: &Scan, index: usize) -> bool {
-        !self.program.writes
-            && matches!(scan.reading, transaction::Reading::Columns(_))
-            && scan.is_covered_by(index)
     }
 }
 

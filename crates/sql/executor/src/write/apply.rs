@@ -240,7 +240,7 @@ pub async fn write(
             if layout.indexes[index].is_inverted() {
                 let [gone, added] = layout.inverted_changes(index, [old, new], context)?;
                 gone.into_iter().try_for_each(|key| transaction.delete(key))?;
-                let entry = row_keys[1].as_ref().map(Layout::encode_entry).unwrap_or_default();
+                let entry = row_keys[1].as_ref().map(Layout::encode_pointer).unwrap_or_default();
                 puts.extend(added.into_iter().map(|key| (key, entry.clone())));
                 continue;
             }
@@ -261,7 +261,9 @@ pub async fn write(
             }
             // A row with a new primary key may have slipped past the scan that fills the index.
             let is_exact = definition.ready && !layout.indexes[index].is_unsteady;
-            let moves = before != after || !is_exact && row_keys[0] != row_keys[1];
+            let holds_other = row_keys[0] != row_keys[1]
+                || old.zip(new).is_some_and(|(old, new)| layout.changes_included(index, old, new));
+            let moves = before != after || !is_exact && holds_other;
             if let (true, Some(before), Some(row_key)) = (moves, before, &row_keys[0])
                 && (is_exact || Box::pin(is_own(transaction, &before, row_key)).await?)
             {
@@ -277,11 +279,11 @@ pub async fn write(
             }
             if index == 0 {
                 puts.push((after.key, layout.encode(new, &mut scratch)));
-            } else if moves || row_keys[0] != row_keys[1] {
+            } else if moves || holds_other {
                 // A duplicate waits to see what becomes of a row that is getting another key.
                 vacated.extend((locks_keys && !moves && after.unique).then(|| after.key.clone()));
-                Layout::write_entry(row_key, &mut scratch);
-                puts.push((after.key, Bytes::copy_from_slice(&scratch)));
+                let entry = layout.write_entry(index, row_key, new, &mut scratch);
+                puts.push((after.key, Bytes::copy_from_slice(entry)));
             }
         }
     }
@@ -360,7 +362,7 @@ async fn is_own(transaction: &Transaction, entry: &Entry, row_key: &Key) -> Outc
     }
     let reading = Reading::Required(Columns::ALL);
     let stored = transaction.get(std::slice::from_ref(&entry.key), reading).await?.remove(0);
-    Ok(stored.is_none_or(|stored| stored == Layout::encode_entry(row_key)))
+    Ok(stored.as_deref().map(Layout::decode_entry).transpose()?.is_none_or(|holder| holder == *row_key))
 }
 
 /// Frees a key of an [unsteady](planner::plan::IndexLayout::is_unsteady) index, unless its row still has it. A writer

@@ -147,7 +147,7 @@ async fn add_copies(
         pace(1);
         let mut copy = mirror.values.iter().map(|it| it.compute(row, context)).collect::<Result<Vec<_>>>()?;
         complete_copy(&mirror.layout, &mut copy, context, &layout.table, &mirror.checks)?;
-        let entry = Layout::encode_entry(&mirror.layout.row_key(&copy, &mut scratch));
+        let entry = Layout::encode_pointer(&mirror.layout.row_key(&copy, &mut scratch));
         transaction.put(entry_key(layout, successor, row, &mut scratch), entry)?;
         changes.push(Change::Row { old: None, new: Some(copy) });
     }

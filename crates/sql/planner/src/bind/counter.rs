@@ -26,9 +26,10 @@ pub fn make_deltas(
     let reads_assigned = |expr: &Expr| expr.reads(|slot| slots.contains(&slot));
     let indexed = layout.indexes.iter().flat_map(|index| index.keys.iter().chain(&index.predicate));
     let mut structural = indexed.chain(layout.generated.iter().map(|(_, value)| value));
-    let mut referring = layout.table.foreign_keys.iter().flat_map(|key| &key.columns);
+    let included = layout.table.indexes.iter().flat_map(|index| index.stored_columns());
+    let mut copied = layout.table.foreign_keys.iter().flat_map(|key| &key.columns).chain(included);
     if structural.any(|expr| reads_assigned(&expr.shifted(first)))
-        || referring.any(|place| slots.contains(&(first + place)))
+        || copied.any(|place| slots.contains(&(first + place)))
         || outputs.iter().any(|output| reads_assigned(&output.value))
     {
         return None;

@@ -149,6 +149,8 @@ fn through(scan: &Scan, index: usize, conjuncts: &[Expr], wish: &Wish) -> Choice
     // Of two that seem alike, a key from another table is likelier to be selective than a given value.
     let is_joined = ranges[0].expressions().any(|key| key.reads(|_| true));
     let cost = if is_joined { 0.99 * cost } else { cost };
+    // An index was given included columns so that its rows need not be fetched.
+    let cost = if scan.layout.table.indexes[index].stored_columns().is_empty() { cost } else { 0.995 * cost };
     ranges.retain(|range| !range.prefix.is_empty() || !range.limits.is_empty() || range.pattern.is_some());
     let access = Access { index, ranges, ordered: direction.is_some(), reverse: direction == Some(true) };
     Choice { access, rows: rows.max(1.0), cost }

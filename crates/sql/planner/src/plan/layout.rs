@@ -1,18 +1,19 @@
 //! A table made ready for use: its expressions bound, and its rows and index entries as bytes.
 //!
 //! A row is stored under its primary key, with every column in a cell. An index entry holds the key
-//! of its row. Its own key is the indexed values, followed by the primary key unless those values
+//! of its row, and its included columns. Its own key is the indexed values, followed by the primary key unless those values
 //! must be unique: so two rows that would break uniqueness write the same key, and conflict.
+
+mod entry;
 
 use std::ops::Range;
 use std::rc::Rc;
 
 use bytes::Bytes;
-use catalog::{ColumnState, Index, Table, corrupt};
-use protocol::row::Cell;
+use catalog::{ColumnState, Index, Table};
 use protocol::{Key, TableId};
 use types::key::Order;
-use types::{Collation, Environment, Error, Result, Type, Value, code};
+use types::{Collation, Environment, Error, Result, Value, code};
 
 use crate::plan::expression::{Expr, Slot};
 use crate::plan::{Calendar, Pinned, PinnedSettings};
@@ -214,68 +215,6 @@ impl Layout {
             return Err(Error::new(code::PROGRAM_LIMIT_EXCEEDED, message));
         }
         Ok(())
-    }
-
-    pub fn encode_entry(row_key: &Key) -> Bytes {
-        protocol::row::from_cells([Cell::Bytes(row_key)])
-    }
-
-    /// As [`Self::encode_entry`], in place of what `out` had.
-    pub fn write_entry(row_key: &Key, out: &mut Vec<u8>) {
-        out.clear();
-        Cell::Bytes(row_key).write(out);
-    }
-
-    pub fn decode_entry(mut entry: &[u8]) -> Result<Key> {
-        match Cell::take(&mut entry) {
-            Ok(Cell::Bytes(key)) => Ok(Key::from(key)),
-            _ => Err(corrupt("an index entry cannot be read")),
-        }
-    }
-
-    /// Whether a column can be had from the entries of `index`. A key keeps only enough of some types to order
-    /// them, so 1.0 and 1.00 look alike there.
-    pub fn covers(&self, index: usize, place: usize) -> bool {
-        let is_exact = matches!(
-            self.table.columns[place].ty,
-            Type::INT2
-                | Type::INT4
-                | Type::INT8
-                | Type::BOOL
-                | Type::TEXT
-                | Type::VARCHAR
-                | Type::UUID
-                | Type::DATE
-                | Type::TIMESTAMP
-                | Type::TIMESTAMPTZ
-        );
-        is_exact
-            && [0, index]
-                .iter()
-                .flat_map(|&index| &self.indexes[index].keys)
-                .any(|key| key.as_slot() == Some(place) && key.ty == self.table.columns[place].ty)
-    }
-
-    /// The row that an entry leads to, right only in the columns that the index [covers](Self::covers).
-    pub fn row_from_entry(
-        &self,
-        index: usize,
-        key: &Key,
-        entry: &[u8],
-        scratch: &mut Vec<u8>,
-    ) -> Result<Bytes> {
-        let mut row = smallvec::SmallVec::<[Value; 8]>::new();
-        for (index, key) in [(index, key), (0, &Layout::decode_entry(entry)?)] {
-            let mut columns = key.columns();
-            for (place, part) in self.indexes[index].keys.iter().enumerate() {
-                let value = self.indexes[index].decode(place, &mut columns)?;
-                if let Some(place) = part.as_slot().filter(|&place| self.table.columns[place].ty == part.ty) {
-                    row.resize(row.len().max(place + 1), Value::Null);
-                    row[place] = value;
-                }
-            }
-        }
-        Ok(self.encode(&row, scratch))
     }
 
     pub fn encode(&self, row: &[Value], scratch: &mut Vec<u8>) -> Bytes {

@@ -36,8 +36,9 @@ impl<'a> NetEffect<'a> {
 
     /// For the change of an entry in a unique index.
     pub fn add_entry(&mut self, rank: usize, before: Option<Image>, after: Option<Image>) -> Result<()> {
-        if let Some((old, _)) = before.zip(after).filter(|(old, new)| old != new) {
-            let key = Layout::decode_entry(&self.overflow.read(&old)?)?;
+        let Some((old, new)) = before.zip(after) else { return Ok(()) };
+        let key = Layout::decode_entry(&self.overflow.read(&old)?)?;
+        if key != Layout::decode_entry(&self.overflow.read(&new)?)? {
             let bytes = key.len();
             self.rows.push((rank, key), [None, None], bytes);
         }

@@ -1,6 +1,7 @@
 //! Every version that each key has had, in the one true order. Nothing is ever forgotten.
 
 use bytes::Bytes;
+use protocol::row;
 use protocol::message::read::{Page, Scan};
 use protocol::row::{self, Columns};
 use protocol::{Changes, Epoch, Key, KeyRange, Operation, TableId};
@@ -28,6 +29,18 @@ impl Version {
             Operation::Delete => self.is_load,
             _ => false,
         }
+    }
+
+    /// Whether it is a loaded index entry, and `later` gives it other included columns in the `commit` that writes its row.
+    /// That write is held to the usual rule.
+    pub fn is_entry_renewed_by(&self, later: Operation, commit: &Changes) -> bool {
+        fn row_key(entry: &[u8]) -> Option<&[u8]> {
+            if let Ok(row::Cell::Bytes(key)) = row::cells(entry).next()? { Some(key) } else { None }
+        }
+        let (Operation::Put(new), Some(key)) = (later, self.row.as_deref().and_then(row_key)) else { return false };
+        self.is_load
+            && row_key(new) == Some(key)
+            && commit.iter().any(|it| it.key == key && matches!(it.operation, Operation::Put(_)))
     }
 }
 
