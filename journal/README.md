@@ -123,6 +123,7 @@ A page tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITEC
 - [A wide cluster](a-wide-cluster.md): where a round trip goes, and a budget that could not count
 - [Starved machines](starved-machines.md): moving the two roles that nobody can go around, and a gateway's clients
 - [Two questions for real machines](two-questions-for-real-machines.md): what a beat costs a round trip, and whether steering settles
+- [The REVOKE waits](the-revoke-waits.md): a lease in epochs, so that an ordinary role's writes ask nobody
 - [A beat for each link](a-beat-for-each-link.md): the parts of a round trip, and which traffic a switch may hold
 - [A thousand hosts](a-thousand-hosts.md): topologies as differences, and what else grew with the square
 - [Slow routers](slow-routers.md): races between twins, and copies of requests for snapshots, both since removed

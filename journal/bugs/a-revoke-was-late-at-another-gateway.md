@@ -27,4 +27,4 @@ still went by old rights, which is fixed. An open cursor stays readable, as docu
 
 For every role but the founder, each later statement of an interactive transaction takes one more round trip, and waits while no sequencer
 answers. Statements that arrive together share it, and READ COMMITTED's new snapshot serves for it. To have the `REVOKE` wait for every
-gateway would be cheaper, but takes leases to be right for one that is cut off.
+gateway would be cheaper, but takes leases to be right for one that is cut off. [That came later](../the-revoke-waits.md).
