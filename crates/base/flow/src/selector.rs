@@ -176,7 +176,8 @@ impl<P: Copy + Eq + Hash> ReplicaSelector<P> {
         self.peers.get(&peer).map(|peer| peer.answered_at).filter(|time| *time > Time::ZERO)
     }
 
-    fn expected(&self, peer: P, now: Time) -> Duration {
+    /// How long a request to the peer is expected to take.
+    pub fn expected(&self, peer: P, now: Time) -> Duration {
         let Some(peer) = self.peers.get(&peer).filter(|peer| now - peer.asked_at < MEMORY) else {
             return self.usual.mean().min(BACKOFF.longest);
         };

@@ -1,10 +1,11 @@
-//! Steers appends to a journal that is known to be awake.
+//! Steers appends to the least busy of the nearest journals that are known to be awake.
 //!
-//! A gateway stays with one journal while it answers promptly, and keeps an eye on two others. When
-//! a journal pauses, only the appends already on their way are caught. Choosing afresh for each
-//! append would walk into every pause in the cluster, and would send more, smaller messages.
-//!
+//! A gateway's thread stays with one journal while it answers promptly, and keeps an eye on two others. Choosing among
+//! all of them for each append would walk into every pause in the cluster, and would send more, smaller messages.
 //! It prefers a journal whose leader is on the gateway's own machine, unless that is clearly slower than another.
+//!
+//! If a second leader is on that machine, each append goes to whichever of the two has the shorter *backlog*. Appends
+//! that are merely on their way do not count, or the two would take turns, and each batch would be half as full.
 //!
 //! A machine that loses packets answers promptly most of the time. So a leader elsewhere that has fallen silent, or
 //! whose connection has broken, is *shunned* for a while, however it answers then.
@@ -39,6 +40,8 @@ pub struct Journals {
     selector: ReplicaSelector<JournalId>,
     /// The one in use, and since when.
     current: Option<(JournalId, Time)>,
+    /// Another that is as near and as quick, and takes the appends while it is less busy.
+    alternative: Option<JournalId>,
     /// Replicas of journals, each with the end of its time.
     shunned: BTreeMap<NodeId, Time>,
     surveyed: Time,
@@ -69,7 +72,17 @@ impl Default for Journals {
     fn default() -> Journals {
         let (journals, current, shunned, surveyed, last_number, patience, stopwatch) = Default::default();
         let selector = ReplicaSelector::with_probe_weight(PROBES_PER_APPEND);
-        Journals { journals, selector, current, shunned, surveyed, last_number, patience, stopwatch }
+        Journals {
+            alternative: None,
+            journals,
+            selector,
+            current,
+            shunned,
+            surveyed,
+            last_number,
+            patience,
+            stopwatch,
+        }
     }
 }
 
@@ -89,13 +102,19 @@ impl Journals {
             self.shunned.get(&self.journals[id].leader).is_some_and(|until| now < *until)
                 && !is_local(&topology.journals[id], topology, config)
         };
-        if let Some((id, since)) = self.current
-            && is_usable(&id)
-            && !is_shunned(&id)
-            && !self.selector.is_overdue(id, now)
-            && now - since < LONGEST_STAY
+        let is_prompt =
+            |id: &JournalId| is_usable(id) && !is_shunned(id) && !self.selector.is_overdue(*id, now);
+        if let Some((id, since)) =
+            self.current.filter(|(id, since)| is_prompt(id) && now - *since < LONGEST_STAY)
         {
-            return Some(id);
+            let is_less_busy = |other: &JournalId| {
+                let quickest = self.selector.expected(id, now).min(self.selector.expected(*other, now));
+                let due = quickest + quickest / 2 + timing::RESOLUTION + self.patience.get(config);
+                is_prompt(other) && self.backlog(*other, due, now) < self.backlog(id, due, now)
+            };
+            let Some(other) = self.alternative.filter(is_less_busy) else { return Some(id) };
+            (self.current, self.alternative) = (Some((other, since)), Some(id));
+            return Some(other);
         }
         let mut candidates: Vec<JournalId> = self.journals.keys().copied().filter(is_usable).collect();
         if !candidates.iter().all(is_shunned) {
@@ -105,7 +124,17 @@ impl Journals {
         candidates.sort_by_key(|id| !is_local(&topology.journals[id], topology, config));
         let chosen = self.selector.choose(&candidates, now)?;
         self.current = Some((chosen, now));
+        self.alternative = candidates.into_iter().find(|&other| {
+            other != chosen
+                && is_local(&topology.journals[&other], topology, config)
+                && self.selector.choose(&[other, chosen], now) == Some(other)
+        });
         Some(chosen)
+    }
+
+    /// How many appends the journal has left unanswered for longer than `due`.
+    fn backlog(&self, id: JournalId, due: Duration, now: Time) -> usize {
+        self.journals[&id].unanswered.partition_point(|append| now - append.sent > due)
     }
 
     fn is_awake(&self, id: JournalId, now: Time) -> bool {
@@ -134,7 +163,7 @@ impl Journals {
             self.shunned.retain(|_, until| now < *until);
             let open = topology.journals.iter().filter(|(_, spec)| spec.open);
             let local = open.clone().filter(|(_, spec)| is_local(spec, topology, config));
-            let local = local.choose(&mut context.random);
+            let local = local.choose_multiple(&mut context.random, JOURNALS_SURVEYED);
             for (&id, spec) in
                 open.choose_multiple(&mut context.random, JOURNALS_SURVEYED).into_iter().chain(local)
             {
@@ -241,4 +270,71 @@ fn successor(topology: &Topology, journal: JournalId, replica: NodeId) -> NodeId
     let replicas = topology.journals.get(&journal).map_or(&[][..], |spec| &spec.replicas);
     let after = replicas.iter().skip_while(|&&other| other != replica).nth(1);
     after.or(replicas.first()).copied().unwrap_or(replica)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use protocol::{Message, NodeSpec, Role};
+    use std::task::Waker;
+
+    /// Appends once a millisecond for four seconds, beside two leaders. `takes` gives the milliseconds that one of them
+    /// needs for an append at some time. A probe is always answered as quickly as if the journal were idle.
+    /// Returns how many appends took over 10 ms, and how often the journal was changed.
+    fn sell(takes: impl Fn(usize, u64) -> u64) -> (usize, usize) {
+        let (mut topology, config) =
+            (Topology::empty(1), Config { machine: Some("here".into()), ..Config::default() });
+        let leaders = [0, 1].map(|id| {
+            let leader = topology.add_node(NodeSpec::new(Role::Journal, "", "here"));
+            topology
+                .journals
+                .insert(JournalId(id), JournalSpec { replicas: vec![leader], open: true, founding: false });
+            leader
+        });
+        let (mut journals, mut context) =
+            (Journals::default(), Context::new(NodeId(9), 1, Waker::noop().clone()));
+        let (mut answers, mut chosen) = (Vec::<(u64, NodeId, u64)>::new(), Vec::new());
+        for millis in 100..4_100 {
+            context.now = Time::ZERO + Duration::from_millis(millis);
+            for (_, leader, number) in answers.extract_if(.., |(due, ..)| *due <= millis) {
+                journals.receive(
+                    leader,
+                    AppendReply::Durable { number, term: 1 },
+                    &topology,
+                    |_| {},
+                    &mut context,
+                );
+            }
+            journals.survey(&topology, &config, &mut context);
+            if let Some(id) = journals.choose(&topology, &config, &mut context) {
+                let append = Append { wants_position: true, ..Append::default() };
+                journals.append(id, AttemptId::default(), append, &mut context);
+                chosen.push((id, takes(id.0 as usize, millis)));
+            }
+            for (leader, message) in context.outbox.drain(..) {
+                let Message::Append(Append { number, wants_position, .. }) = message else { continue };
+                let time = if wants_position { takes(usize::from(leader == leaders[1]), millis) } else { 2 };
+                answers.push((millis + time, leader, number));
+            }
+        }
+        (
+            chosen.iter().filter(|it| it.1 > 10).count(),
+            chosen.windows(2).filter(|it| it[0].0 != it[1].0).count(),
+        )
+    }
+
+    #[test]
+    fn two_calm_journals_do_not_take_turns() {
+        let (_, changes) = sell(|_, _| 4);
+        assert!(changes <= 16, "{changes} changes in 16 stays");
+    }
+
+    #[test]
+    fn a_journal_is_left_while_its_queue_is_still_short() {
+        // In turn, each gets busier for half a second, too gradually ever to be overdue.
+        let (slow, _) = sell(|journal, millis| {
+            4 + if millis / 500 % 2 == journal as u64 { millis % 500 / 20 } else { 0 }
+        });
+        assert!(slow < 100, "{slow} of 4,000 appends queued");
+    }
 }
