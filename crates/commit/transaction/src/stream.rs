@@ -10,6 +10,7 @@
 pub mod notifications;
 mod schema_lease;
 mod schema_log;
+mod settled;
 
 pub use schema_lease::{LEASE, SchemaLease};
 pub use schema_log::SchemaLog;
@@ -53,9 +54,10 @@ pub struct Stream {
     advanced: Time,
     /// The last cut from the proxy, and when it came.
     last_cut: Option<(Arc<Cut>, Time)>,
+    settled: settled::Settled,
     /// The newest generation that any snapshot has named.
     pub generation: Generation,
-    /// The last tentative snapshot turned out to be as new as the fresh one.
+    /// When the last tentative snapshot was taken, the gateway knew an epoch as new as the fresh one turned out to be.
     pub was_current: Cell<bool>,
     proxy: Option<NodeId>,
     gateway: Option<NodeId>,
@@ -111,6 +113,7 @@ impl Stream {
             position: None,
             advanced: Time::ZERO,
             last_cut: None,
+            settled: Default::default(),
             generation: Generation::default(),
             was_current: Cell::new(false),
             proxy: config.proxy,
@@ -145,6 +148,7 @@ impl Stream {
             attempts.judge_by_cut(last, &cut, now);
             checkers.judge_by_cut(last, &cut, now);
         }
+        self.settled.hear_cut(cut.epoch, now);
         self.last_cut = Some((cut, now));
         self.has_new_cut = true;
     }
@@ -180,6 +184,13 @@ impl Stream {
         let position = self.position?;
         let usable = self.last_cut.as_ref().filter(|(cut, _)| cut.schema_changed <= position);
         Some(usable.map_or(position, |(cut, _)| cut.epoch.max(position)))
+    }
+
+    /// An epoch with the schema of `newest`, at which a request will not have to wait for the stream. In a quiet
+    /// cluster it is `newest` itself, which may well be the fresh snapshot too.
+    pub fn tentative_epoch(&self, newest: Epoch, now: Time) -> Epoch {
+        let settled = self.settled.epoch(now).max(self.position).filter(|_| !self.was_current.get());
+        settled.map_or(newest, |settled| settled.max(self.topology().generation.first_epoch()).min(newest))
     }
 
     /// The newest that any snapshot, cut or topology has named.
@@ -290,6 +301,7 @@ impl Stream {
                         .iter()
                         .for_each(|(epoch, changes)| self.apply(*epoch, changes, attempts, context.now));
                     (self.position, self.advanced) = (Some(through), context.now);
+                    self.settled.hear_batch(through, context.now);
                     if let Some(gateway) = self.gateway {
                         self.lockers.follow_stream(gateway, &self.followed, through);
                     }

@@ -1,8 +1,8 @@
 //! Running a first statement while its snapshot is still on its way.
 //!
 //! A fresh snapshot takes a round trip. A statement that locks rows by their keys need not wait for it. It reads
-//! them at a *tentative* snapshot, the newest epoch that the gateway happens to know, and sends a check with its
-//! lock request. The rows, the grant and the fresh snapshot then come back together.
+//! them at a *tentative* snapshot, a recent epoch that storage and the checkers have had time to apply, and sends a
+//! check with its lock request. The rows, the grant and the fresh snapshot then come back together.
 //!
 //! A grant promises that its keys do not change from its snapshot to its deadline, within its generation. If
 //! the fresh snapshot lies in that span, the statement would have read just the same there. So the transaction
@@ -43,8 +43,10 @@ impl Transaction {
         let waited = self.gain_admission().await?;
         let (mut state, newest) = (self.state(), self.database.stream(|stream| stream.newest_epoch()));
         state.waited = waited;
-        if let Some(epoch) = newest.filter(|_| state.snapshot.is_none() && !state.was_held_back) {
-            (state.id, state.snapshot) = (self.database.transaction_id(epoch), Some(epoch));
+        if let Some(newest) = newest.filter(|_| state.snapshot.is_none() && !state.was_held_back) {
+            let now = self.database.now();
+            let epoch = self.database.stream(|stream| stream.tentative_epoch(newest, now));
+            (state.id, state.snapshot) = (self.database.transaction_id(newest), Some(epoch));
             state.in_use = Some(self.database.use_snapshot(epoch));
             state.trace.note(format_args!("starts at the tentative snapshot {epoch}"));
             state.tentative =
@@ -114,7 +116,7 @@ impl Transaction {
         let mut state = self.state();
         let Some(Tentative { read, .. }) = state.tentative.take() else { return Ok(()) };
         let was_current = state.snapshot >= Some(fresh);
-        self.database.stream(|stream| stream.was_current.set(was_current));
+        self.database.stream(|stream| stream.was_current.set(state.id.began >= fresh));
         let snapshot = state.snapshot.map_or(fresh, |snapshot| snapshot.max(fresh));
         state.set_snapshot(snapshot);
         state.waited = state.waited.max(waited);
