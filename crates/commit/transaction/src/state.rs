@@ -4,6 +4,7 @@
 //! [`Reading::Schema`], is what it would read at its present snapshot. A refresh moves the snapshot only
 //! after checkers confirm that. READ COMMITTED gives this up: see [`read_committed`].
 
+mod absence;
 pub(crate) mod buffer;
 pub(crate) mod change_list;
 mod departures;

@@ -33,6 +33,9 @@ pub use self::spill::Spill;
 const BATCH_ROWS: usize = 8192;
 /// The rows that are held back may take one part in this many of the memory that the statement has left.
 const HELD_SHARE_OF_MEMORY: usize = 3;
+/// Up to this many are kept as values, while they take one part in so many of what could be held back.
+const MOST_UNDECIDED_ROWS: usize = 2 * BATCH_ROWS;
+const UNDECIDED_SHARE_OF_ROOM: usize = 16;
 
 /// When a load that is not staged makes its writes.
 #[derive(Clone, Copy)]
@@ -119,12 +122,27 @@ impl<'a> Load<'a> {
             return Ok(());
         }
         self.keep(row)?;
-        let is_many = self.rows.len() >= BATCH_ROWS
-            || self.memory.bytes() >= self.context.services.bulk.stride.batch_bytes;
-        if is_many && matches!(self.route, Route::Undecided) {
+        if self.has_many_rows() && matches!(self.route, Route::Undecided) {
+            if self.may_stay_undecided() {
+                return Ok(());
+            }
             self.route = Box::pin(self.choose_route()).await?;
         }
-        self.write_if_due().await
+        if self.rows.len() < BATCH_ROWS { Ok(()) } else { Box::pin(self.write_if_due()).await }
+    }
+
+    fn has_many_rows(&self) -> bool {
+        self.rows.len() >= BATCH_ROWS || self.memory.bytes() >= self.context.services.bulk.stride.batch_bytes
+    }
+
+    /// A load of this size into a table that others use is an ordinary write. To give its rows to a stage meanwhile
+    /// would only encode and decode each of them once more.
+    fn may_stay_undecided(&self) -> bool {
+        let room =
+            self.context.services.bulk.shared_table_bytes.min(governor::memory_left() / HELD_SHARE_OF_MEMORY);
+        self.rows.len() < MOST_UNDECIDED_ROWS
+            && self.memory.bytes() < room / UNDECIDED_SHARE_OF_ROOM
+            && !self.context.state.borrow().staged.own_storage.contains(&self.layout.table.indexes[0].storage)
     }
 
     /// Waits for `work`, such as the next rows, without holding up those that are being staged.
@@ -136,6 +154,7 @@ impl<'a> Load<'a> {
     }
 
     pub async fn finish(mut self) -> Outcome<()> {
+        self.is_read_whole = matches!(self.route, Route::Undecided) && self.has_many_rows();
         let mut provisions = None;
         if let Route::Replacing(held) = &self.route
             && held.old_rows.is_none()

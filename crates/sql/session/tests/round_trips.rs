@@ -1,6 +1,7 @@
 //! What a transaction does not wait for, once its statements have been seen, and that it changes no answer.
 
 use crate::support::{Connection, World};
+use futures_util::future::join_all;
 use protocol::{Node, NodeId};
 use std::time::Duration;
 
@@ -209,7 +210,7 @@ fn workers_that_share_a_queue_do_not_take_turns_at_its_head() {
     };
     let before = questions();
     let take = "BEGIN; SELECT id FROM jobs ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED";
-    let taken = futures_util::future::join_all(workers.iter_mut().map(|worker| worker.ask(take)));
+    let taken = join_all(workers.iter_mut().map(|worker| worker.ask(take)));
     let taken: std::collections::BTreeSet<_> = world.cluster.block_on(taken).into_iter().collect();
     assert_eq!(taken.len(), 40, "{taken:?}");
     assert!(questions() - before < 40 * 8, "{} questions to checkers", questions() - before);
@@ -266,4 +267,25 @@ fn a_gateway_that_slept_through_a_change_commits_only_if_no_right_was_lost() {
         assert_eq!(timed(&mut world, &mut clerk, "COMMIT").1, end, "{change}");
         assert_eq!(world.ask(&mut owner, "SELECT count(*) FROM notes"), rows);
     }
+}
+
+#[test]
+fn a_load_beyond_the_old_keys_takes_a_lookup_for_each_bucket_and_still_meets_duplicates() {
+    let mut world = World::new();
+    let mut clerk =
+        world.set_up("CREATE TABLE sales (id int PRIMARY KEY); INSERT INTO sales VALUES (1), (15000)");
+    let load = |first: u32| format!("INSERT INTO sales SELECT generate_series({first}, {})", first + 4999);
+    assert_eq!(world.ask(&mut clerk, "BEGIN; SELECT id FROM sales WHERE id = 1"), "BEGIN; id:int4; 1");
+    let before = count(&clerk, "lookups");
+    assert_eq!(world.ask(&mut clerk, &load(2)), "INSERT 0 5000");
+    assert!(count(&clerk, "lookups") - before < 300, "{} lookups", count(&clerk, "lookups") - before);
+    world.ask(&mut clerk, "SAVEPOINT loaded");
+    for (first, whose) in
+        [(5001, "its own"), (10001, "the last"), (12000, "one between"), (15000, "the first")]
+    {
+        assert_eq!(world.ask(&mut clerk, &load(first)), "ERROR 23505", "{whose}");
+        world.ask(&mut clerk, "ROLLBACK TO loaded");
+    }
+    world.ask(&mut clerk, "DELETE FROM sales WHERE id IN (5001, 15000)");
+    assert_eq!([5001, 12000].map(|first| world.ask(&mut clerk, &load(first))), ["INSERT 0 5000"; 2]);
 }

@@ -65,7 +65,8 @@ impl History {
 
     pub fn lines(&self, numbers: Range<i64>) -> String {
         let mut random = SmallRng::seed_from_u64(numbers.start as u64);
-        let mut lines = String::new();
+        let mut lines =
+            String::with_capacity(numbers.clone().count() * (LINE_BYTES + 16 + self.details_bytes));
         for number in numbers {
             self.write_order(number, &mut random, &mut lines).expect("a string takes any text");
         }

@@ -203,7 +203,9 @@ impl Oracle {
     fn check_stranger(&self, snapshot: Epoch, changes: &Changes) -> Result<(), String> {
         for change in changes.iter().filter(|change| change.operation != Operation::Mark) {
             let unseen = self.history.versions_after(change.key, snapshot);
-            if !unseen.iter().all(|it| it.may_be_passed_by(change.operation) || it.is_entry_renewed_by(change.operation, changes)) {
+            if !unseen.iter().all(|it| {
+                it.may_be_passed_by(change.operation) || it.is_entry_renewed_by(change.operation, changes)
+            }) {
                 return Err(format!("lost update: {:?} was written after {snapshot}", Key::from(change.key)));
             }
         }

@@ -26,6 +26,8 @@ use crate::write::change_list;
 
 /// A statement with more unique keys than this is a bulk load, and meets its rivals at commit.
 const MOST_QUEUED_FOR: usize = 64;
+/// More new keys than this take several round trips to look up, so one more to scan for them costs little.
+const MOST_LOOKED_UP: usize = protocol::limits::KEYS_PER_TURN;
 /// A transaction keeps only a few rows at hand. A larger statement shares its round trips among many rows.
 pub(super) const MOST_PREFETCHED: usize = 16;
 
@@ -308,7 +310,12 @@ pub async fn write(
         Box::pin(remove_if_left_over(context, transaction, layout, probe.index, key)).await?;
     }
     if !probed.is_empty() {
-        let (found, mut seen) = (transaction.get(&probed, Columns::NONE).await?, HashSet::default());
+        let found = match probed.len() > MOST_LOOKED_UP {
+            true => Box::pin(transaction.get_likely_absent(&probed)).await?,
+            false => transaction.get(&probed, Columns::NONE).await?,
+        };
+        let mut seen = HashSet::default();
+        seen.reserve(if probed.len() > 1 { probed.len() } else { 0 });
         let mut is_taken =
             |place: usize| found[place].is_some() || probed.len() > 1 && !seen.insert(&probed[place]);
         if let Some(Probe { change, index }) =

@@ -1,7 +1,6 @@
 //! Every version that each key has had, in the one true order. Nothing is ever forgotten.
 
 use bytes::Bytes;
-use protocol::row;
 use protocol::message::read::{Page, Scan};
 use protocol::row::{self, Columns};
 use protocol::{Changes, Epoch, Key, KeyRange, Operation, TableId};
@@ -37,7 +36,9 @@ impl Version {
         fn row_key(entry: &[u8]) -> Option<&[u8]> {
             if let Ok(row::Cell::Bytes(key)) = row::cells(entry).next()? { Some(key) } else { None }
         }
-        let (Operation::Put(new), Some(key)) = (later, self.row.as_deref().and_then(row_key)) else { return false };
+        let (Operation::Put(new), Some(key)) = (later, self.row.as_deref().and_then(row_key)) else {
+            return false;
+        };
         self.is_load
             && row_key(new) == Some(key)
             && commit.iter().any(|it| it.key == key && matches!(it.operation, Operation::Put(_)))
