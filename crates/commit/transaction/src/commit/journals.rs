@@ -331,9 +331,9 @@ mod tests {
 
     #[test]
     fn a_journal_is_left_while_its_queue_is_still_short() {
-        // In turn, each gets busier for half a second, too gradually ever to be overdue.
+        // In turn, each gets busier for a while, too gradually ever to be overdue.
         let (slow, _) = sell(|journal, millis| {
-            4 + if millis / 500 % 2 == journal as u64 { millis % 500 / 20 } else { 0 }
+            4 + if millis / 430 % 2 == journal as u64 { millis % 430 / 10 } else { 0 }
         });
         assert!(slow < 100, "{slow} of 4,000 appends queued");
     }
