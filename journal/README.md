@@ -89,6 +89,7 @@ A page tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITEC
 - [A notification is a key](notifications.md): LISTEN and NOTIFY with no new message
 - [Collations as sort keys](sort-keys.md): Unicode, with nothing below the binder knowing of it
 - [Text search](text-search.md): PostgreSQL's stems from two releases of Snowball
+- [Inverted indexes](inverted-indexes.md): an entry for each term and row, in sixteen buckets
 - [Temporary tables](temporary-tables.md): ordinary tables, in a schema that is held by a lease
 - [Ranges as records](ranges-as-records.md): a new type with no new kind of value, and what PostgreSQL's own scripts say of us
 - [What a value forgets](what-a-value-forgets.md): the wrong answers among those, which had one cause, and the differences that remain

@@ -243,15 +243,18 @@ pub enum IndexMethod {
     Hash,
     Brin,
     Gin,
+    /// Only for `tsvector` and trigrams.
+    Gist,
 }
 
 impl IndexMethod {
     /// Each with its name and its oid in `pg_am`.
-    pub const ALL: [(IndexMethod, &str, Oid); 4] = [
+    pub const ALL: [(IndexMethod, &str, Oid); 5] = [
         (Self::Btree, "btree", 403),
         (Self::Hash, "hash", 405),
         (Self::Brin, "brin", 3580),
         (Self::Gin, "gin", 2742),
+        (Self::Gist, "gist", 783),
     ];
 
     pub fn name(self) -> &'static str {

@@ -390,7 +390,11 @@ fn index_key(
     };
     let mut operator_class = strings(&element.opclass)?.pop();
     if let Some(ty) = key_type {
-        let class = editor.catalog.operator_class(method, ty, operator_class)?;
+        let class =
+            editor.catalog.operator_class(method, ty, operator_class).map_err(|error| match method {
+                IndexMethod::Gist => Error::unsupported("an index using gist"),
+                _ => error,
+            })?;
         // Naming the default is the same as naming none.
         operator_class
             .take_if(|_| editor.catalog.operator_class(method, ty, None).is_ok_and(|it| it.oid == class.oid));

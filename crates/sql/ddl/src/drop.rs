@@ -499,7 +499,11 @@ impl Editor<'_> {
 }
 
 pub fn kind_name(kind: ast::ObjectType) -> String {
-    kind.as_str_name().trim_start_matches("OBJECT_").replace('_', " ").to_lowercase()
+    kind.as_str_name()
+        .replace("OBJECT_TS", "TEXT_SEARCH_")
+        .trim_start_matches("OBJECT_")
+        .replace('_', " ")
+        .to_lowercase()
 }
 
 pub fn missing(kind: ast::ObjectType, name: Name) -> Error {

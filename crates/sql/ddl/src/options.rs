@@ -23,10 +23,10 @@ enum Values {
 impl Values {
     /// `None` if that is no parameter of an index with this `method`, or without one, of a table.
     fn of(name: &str, method: Option<IndexMethod>) -> Option<Values> {
-        use IndexMethod::{Brin, Btree, Gin, Hash};
+        use IndexMethod::{Brin, Btree, Gin, Gist, Hash};
         use Values::{Boolean, Integers, Reals};
         Some(match (method, name) {
-            (None | Some(Btree | Hash), "fillfactor") => Integers(10., 100.),
+            (None | Some(Btree | Gist | Hash), "fillfactor") => Integers(10., 100.),
             (Some(Btree), "deduplicate_items")
             | (Some(Brin), "autosummarize")
             | (Some(Gin), "fastupdate") => Boolean,

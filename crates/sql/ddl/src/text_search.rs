@@ -1,6 +1,6 @@
 //! CREATE, ALTER and DROP TEXT SEARCH CONFIGURATION. Parsers, templates and dictionaries are only those built in.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use catalog::{Holder, Object, Oid, Privileges, Schema, SearchConfiguration, denied};
@@ -177,7 +177,9 @@ fn change_mapping(
     dictionaries: &[Oid],
 ) -> Result<()> {
     let all = || TokenKind::ALL.iter().map(|it| it.1).collect();
-    for alias in if alter.tokentype.is_empty() { all() } else { strings(&alter.tokentype)? } {
+    for alias in
+        BTreeSet::from_iter(if alter.tokentype.is_empty() { all() } else { strings(&alter.tokentype)? })
+    {
         let unknown =
             || Error::new(code::INVALID_PARAMETER_VALUE, format!("token type \"{alias}\" does not exist"));
         let kind = TokenKind::ALL.iter().find(|it| it.1 == alias).ok_or_else(unknown)?.0 as u8;

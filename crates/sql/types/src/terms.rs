@@ -76,7 +76,9 @@ impl Terms {
             (Type::TSVECTOR, _) => Terms::Lexemes,
             (Type::JSONB, Some("jsonb_path_ops")) => Terms::Leaves,
             (Type::JSONB, _) => Terms::LeavesAndKeys,
-            (_, Some("gin_trgm_ops")) if ty.category() == Category::String => Terms::Trigrams,
+            (_, Some("gin_trgm_ops" | "gist_trgm_ops")) if ty.category() == Category::String => {
+                Terms::Trigrams
+            }
             _ if ty.element().is_some() => Terms::Elements,
             _ => Terms::Whole,
         }

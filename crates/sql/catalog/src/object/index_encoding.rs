@@ -29,7 +29,7 @@ impl IndexEncoding {
         match method {
             IndexMethod::Btree => IndexEncoding::DeclaredOrder,
             IndexMethod::Hash | IndexMethod::Brin => IndexEncoding::AscendingKeys,
-            IndexMethod::Gin => IndexEncoding::Inverted,
+            IndexMethod::Gin | IndexMethod::Gist => IndexEncoding::Inverted,
         }
     }
 }

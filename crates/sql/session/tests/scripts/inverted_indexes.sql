@@ -69,6 +69,16 @@ SELECT word, (SELECT count(*) FROM events WHERE words @@ word) FROM unnest('{qui
 SELECT id FROM events WHERE words @@ 'quiet' FOR UPDATE;
 --> id:int4
 --> 207
+DROP INDEX events_words_idx, events_title_tags_idx;
+--> DROP INDEX
+CREATE INDEX ON events USING gist (words, title gist_trgm_ops);
+--> CREATE INDEX
+TABLE found;
+--> rare:int4[] | latest:int4[] | common:int8 | prefix:int8 | negation:int8 | phrase:int8 | pattern:int8 | misspelt:int8 | either:int8 | empty:int8 | contained:int8 | partial:int8 | beyond:int8
+--> {357,1000,2057} | {1000,2057,108,158} | 388 | 57 | 267 | 4 | 2 | 3 | 14 | 391 | 4 | 1 | 4
+SELECT indexdef FROM pg_indexes WHERE indexname = 'events_words_title_idx';
+--> indexdef:text
+--> CREATE INDEX events_words_title_idx ON public.events USING gist (words, title gist_trgm_ops)
 TRUNCATE events;
 --> TRUNCATE TABLE
 TABLE found;

@@ -21,7 +21,13 @@ pub struct Extension {
 impl Extension {
     pub const ALL: &[Extension] = &[
         Extension { name: "btree_gin", version: "1.3", functions: "" },
-        Extension { name: "citext", version: "1.6", functions: "citext_cmp citext_eq citext_hash citext_ne" },
+        Extension {
+            name: "citext",
+            version: "1.6",
+            functions: "citext citext_cmp citext_eq citext_ge citext_gt citext_hash citext_larger citext_le citext_lt \
+                citext_ne citext_pattern_cmp citext_pattern_ge citext_pattern_gt citext_pattern_le citext_pattern_lt \
+                citext_smaller",
+        },
         // Its view is in `pg_catalog` whether or not it has been created.
         Extension { name: "pg_stat_statements", version: "1.10", functions: "" },
         Extension {
