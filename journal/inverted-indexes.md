@@ -34,7 +34,7 @@ A million events with six lexemes each, a whole cluster on eight cores of a busy
 
 ## What failed
 
-- Counting a word that all have took 15.8 s, eleven times the scan, since each row was fetched by its key. A search that passes 16,384 entries now samples the table's size, and gives up at a quarter of it.
+- Counting a word that all have took 15.8 s, eleven times the scan, since each row was fetched by its key. A search that passes 16,384 entries now samples the table's size, and gives up at a quarter of it. A build at opt-level 1 then took 2.7 s, and its scan 2.3 s.
 - `FROM events, to_tsquery(…) q` scanned the table. Telling the planner that the call gives one row was not enough, as the test of plans showed: the order by cost knows nothing of these indexes. Such a join now goes by the rules.
 - Just after a load or a rewrite of 200,000 rows, on three cores shared with compilers, the first read timed out waiting for storage in four of five cases. One of those was a read by key. The answers after it were right.
 
