@@ -2,7 +2,6 @@
 
 Before it knows their width, a reader (crates/sql/executor/src/execute/reader.rs) fetches 256 rows by key, or a row from each of 256 buckets.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long, takes gigabytes.
 from rig import *
 from _roles import *

@@ -2,7 +2,6 @@
 
 `fetch` (crates/sql/executor/src/execute/reader.rs) takes a list's rows in pieces only if the reader has no range.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long, takes gigabytes.
 from rig import *
 from _roles import *

@@ -2,7 +2,6 @@
 
 Only a statement that just reads fetches such rows in pieces (`may_put_off` in crates/sql/executor/src/execute/scan.rs).
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long, takes gigabytes.
 from rig import *
 from _roles import *

@@ -49,6 +49,8 @@ pub enum Event {
 
 pub struct Group {
     config: Config,
+    /// What the timing allows for a round trip between regions.
+    distance: Duration,
     raft: raft::Raft<Log>,
     process_nonce: OnceCell<u64>,
     peers: BTreeMap<NodeId, Peer>,
@@ -111,6 +113,7 @@ impl Group {
         let raft = raft::Raft::new(&raft_config, log, &slog::Logger::root(slog::Discard, slog::o!()));
         Ok(Group {
             config,
+            distance: Duration::ZERO,
             raft: raft.map_err(|error| Fatal(error.to_string()))?,
             process_nonce: OnceCell::new(),
             peers: BTreeMap::new(),
@@ -141,6 +144,13 @@ impl Group {
             let heartbeats = if self.wanted.replicas == replicas { self.wanted.heartbeats } else { 0 };
             self.wanted = membership::Wanted { version, replicas: replicas.to_vec(), heartbeats };
         }
+    }
+
+    /// Says how far apart the replicas may be. TCP takes a round trip to make up for a lost packet, or to widen its window
+    /// for a burst, and a leader's heartbeats wait behind that.
+    pub fn allow_for(&mut self, distance: Duration) {
+        let allowed = std::mem::replace(&mut self.distance, distance.min(protocol::timing::STEP_TIMEOUT));
+        self.config.timing.election = self.config.timing.election - 2 * allowed + 2 * self.distance;
     }
 
     /// Prepares for this process to stop: it passes on the leadership, and never takes it again.

@@ -2,6 +2,7 @@
 //!
 //! They describe the machines that a cluster is expected to run on, and so belong together: to suit a slower or a
 //! faster fleet, change them here. They decide only how soon something is noticed or tried again, never an answer.
+//! Between regions, the limits that end in a failover also allow for the [distance](crate::Topology::distance).
 
 use std::time::Duration;
 

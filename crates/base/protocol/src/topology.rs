@@ -75,6 +75,10 @@ pub struct Topology {
     pub stand_ins: BTreeMap<NodeId, NodeId>,
     #[serde(default, skip_serializing_if = "is_default")]
     pub standing: Standing,
+    /// The round trip between the zones, as placement has measured it, or zero if that is too short to matter. The
+    /// limits after which a node counts as failed allow for it.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub distance: Duration,
     #[serde(skip)]
     pub lineage: Lineage,
 }
@@ -256,6 +260,7 @@ impl Topology {
             spent: Default::default(),
             stand_ins: BTreeMap::new(),
             standing: Standing::Primary,
+            distance: Duration::ZERO,
             lineage: Lineage::default(),
         }
     }

@@ -121,10 +121,12 @@ impl Checker {
 
     /// How long the locks of a former checker are waited for, if at all.
     fn timeout_for(&self, owner: PartitionOwner, succession: &Succession) -> Option<Duration> {
-        match succession.well.contains(&owner) {
+        let timeout = match succession.well.contains(&owner) {
             true => Some(self.config.lease + succession.grace),
             false => succession.hard_to_reach.contains(&owner).then_some(timing::STALL),
-        }
+        };
+        // The two may have to connect first.
+        Some(timeout?.saturating_add(self.subscriber.topology().distance.saturating_mul(3)))
     }
 
     pub(crate) fn receive_locks(&mut self, from: NodeId, mut transfer: LockTransfer, context: &mut Context) {

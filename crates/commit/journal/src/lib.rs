@@ -147,6 +147,7 @@ impl Journal {
         self.id = self.id.or_else(|| known.find_map(|node| journal_of(node, &topology)));
         if let Some(spec) = self.id.and_then(|id| topology.journals.get(&id)) {
             self.group.want(topology.version, &spec.replicas);
+            self.group.allow_for(topology.distance);
         }
         self.intake.pacer.adopt(&topology, self.config.batch_spacing);
         self.topology = topology;

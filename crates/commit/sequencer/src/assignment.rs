@@ -73,7 +73,8 @@ impl PartitionAssignment {
             incarnation: owner.incarnation,
             epoch: None,
             arriving_bytes: 0,
-            healthy_until: Time::ZERO + benefit(owner.node),
+            // It has to hear of the election before it can report.
+            healthy_until: Time::ZERO + benefit(owner.node) + topology.distance.saturating_mul(2),
             grace: Duration::ZERO,
             trusted_at: Time::ZERO,
         };

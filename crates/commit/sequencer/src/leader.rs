@@ -105,6 +105,14 @@ impl Leader {
         }
     }
 
+    /// Lengthens the `usual` limits by the round trips that a report, or a ping, may need between regions.
+    pub fn allow_for(&mut self, distance: Duration, usual: &Config) {
+        let distance = distance.min(timing::STEP_TIMEOUT);
+        self.config.checker_timeout = usual.checker_timeout + 2 * distance;
+        self.watermark.timeout = usual.router_timeout + distance;
+        self.assignment.paths.distance = distance;
+    }
+
     pub fn join(&mut self, router: NodeId, seen: CutId, history: &History, context: &mut Context) {
         context.send(router, FromSequencer::Leader { leader: context.me, term: self.term });
         if matches!(self.continuity.check(router, seen), Relation::Ahead | Relation::Diverged) {

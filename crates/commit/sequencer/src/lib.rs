@@ -113,6 +113,7 @@ impl Sequencer {
         group.want(seed.version, &seed.sequencer);
         let (questions, mut audience) = (VecDeque::new(), Audience::default());
         audience.adopt(&seed, config.few_gateways);
+        group.allow_for(seed.distance);
         Ok(Sequencer {
             alarm: Alarm::default(),
             seen: CutsSeen::default(),
@@ -229,6 +230,7 @@ impl Sequencer {
         if let Some(topology) = committed.filter(|topology| topology.version > self.topology.version) {
             self.group.want(topology.version, &topology.sequencer);
             self.audience.adopt(topology, self.config.few_gateways);
+            self.group.allow_for(topology.distance);
             self.topology = topology.clone();
         }
         Ok(())
@@ -357,6 +359,7 @@ impl Node for Sequencer {
             });
             leader.clock.advance(context.now);
             leader.has_large_audience = self.audience.is_large();
+            leader.allow_for(self.topology.distance, &self.config);
             wake = wake.min(leader.tick(&mut self.group, history, &self.alarm.losses, context)?);
         }
         if let Some((router, request, after)) = self.questions.pop_front() {

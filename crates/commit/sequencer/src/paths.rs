@@ -30,6 +30,8 @@ pub struct Paths {
     paths: BTreeMap<NodeId, Path>,
     /// Our own network has been at fault more than once, so until then we look for an heir.
     leaves_until: Time,
+    /// Each ping may take this much longer.
+    pub distance: Duration,
 }
 
 #[derive(Default)]
@@ -72,7 +74,7 @@ impl Paths {
     /// The last leader may have left for lapses of its own, so the checkers `beside` it start with one.
     pub fn new(beside: impl Iterator<Item = NodeId>) -> Paths {
         let paths = beside.map(|checker| (checker, Path { last_lapse: Some(Time::ZERO), ..Path::default() }));
-        Paths { paths: paths.collect(), leaves_until: Time::ZERO }
+        Paths { paths: paths.collect(), leaves_until: Time::ZERO, distance: Duration::ZERO }
     }
 
     /// Takes over the last leader's blame, of which so much is `left`.
@@ -114,7 +116,7 @@ impl Paths {
             // A ping is lost with its connection.
             if path.lapses_at.is_none() || now - path.pinged_at >= LAPSE {
                 context.send(peer, Detour::Ping);
-                path.lapses_at.get_or_insert(now + LAPSE);
+                path.lapses_at.get_or_insert(now + LAPSE + self.distance);
                 path.pinged_at = now;
             }
         }
@@ -232,7 +234,7 @@ mod tests {
         let suspect = Path { is_suspect: true, ..Path::default() };
         let paths =
             [(checker, suspect), (third, Path { answered_at: Some(Time::ZERO), ..Path::default() })].into();
-        let mut paths = Paths { paths, leaves_until: Time::ZERO };
+        let mut paths = Paths { paths, leaves_until: Time::ZERO, distance: Duration::ZERO };
         let config = Config { checker_probation: Duration::ZERO, ..Config::default() };
         paths.blame_suspects(me, &topology, &config, Time::ZERO);
         assert!(paths.is_blamed(checker, Time::ZERO + FURTHER_LAPSE));

@@ -31,7 +31,7 @@ pub struct Watermark {
     routers: BTreeMap<NodeId, Router>,
     /// The furthest that any replica of each journal has reported.
     committed: BTreeMap<JournalId, Position>,
-    timeout: Duration,
+    pub timeout: Duration,
 }
 
 impl Watermark {

@@ -30,6 +30,9 @@ const LANES_OF_A_PARTITION: u64 = 4;
 /// How many batches of loads may be under way at once, for each journal.
 const LANES_OF_A_JOURNAL: u64 = 4 * LANES_OF_A_PARTITION;
 
+/// Storage may take seconds over a larger write set, so its commit returns only once that is done.
+const SLOW_TO_APPLY_BYTES: usize = 16 << 20;
+
 /// Is ready once the client no longer wants a commit to go on.
 pub type Stop<'a> = &'a dyn Fn(&mut task::Context) -> Poll<()>;
 
@@ -65,14 +68,41 @@ impl Transaction {
         stop: Stop<'_>,
         wait: Wait,
     ) -> Result<Option<Epoch>> {
-        self.make_attempts(lock_holder, stop, wait).await.inspect_err(|error| {
+        let epoch = self.make_attempts(lock_holder, stop, wait).await.inspect_err(|error| {
             // Its caller may go on to stage the rows, in commits that need lanes of their own.
             self.lane().inspect(|lane| self.leave_queue(lane));
             match error {
                 Error::Conflict(key) if self.state().writes.get(key).is_some() => self.learn_from_loss(key),
                 _ => {}
             }
-        })
+        })?;
+        if let Some(epoch) = epoch.filter(|_| self.state().writes.bytes() > SLOW_TO_APPLY_BYTES) {
+            // It has committed, whatever becomes of this.
+            _ = unless_stopped(stop, Box::pin(self.await_storage(epoch))).await;
+        }
+        Ok(epoch)
+    }
+
+    /// Waits until a replica of each bucket that was written has applied `epoch`. Otherwise the client's next read would
+    /// wait for that, and a read may wait only two seconds.
+    async fn await_storage(&self, epoch: Epoch) -> Result<()> {
+        let mut samples = vec![None; protocol::BUCKETS];
+        for (key, _) in self.state().writes.iter() {
+            samples[usize::from(key.bucket())].get_or_insert_with(|| protocol::KeyRange::only(key.clone()));
+        }
+        let reader = self.database.begin_reading_at(epoch);
+        let (samples, tries) = (
+            Vec::from_iter(samples.into_iter().flatten()),
+            self.state().writes.bytes() / SLOW_TO_APPLY_BYTES,
+        );
+        for _ in 0..tries {
+            reader.read_patiently();
+            if !matches!(reader.size_bytes(samples.clone()).await, Err(Error::Unavailable(_))) {
+                break;
+            }
+            reader.end_statement();
+        }
+        Ok(())
     }
 
     async fn make_attempts(

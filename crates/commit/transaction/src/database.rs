@@ -52,6 +52,8 @@ use subscriber::Subscriber;
 pub struct Config {
     /// The machine that we are on, where messages to others cross a network.
     pub machine: Option<String>,
+    /// Whether the process can spare so many more bytes. `None` if it has no limit.
+    pub has_room: Option<fn(usize) -> bool>,
     /// The gateway that we are a thread of, by way of which others can ask us.
     pub gateway: Option<NodeId>,
     /// The node in this process that gets snapshots and cuts straight from the sequencer.
@@ -101,6 +103,7 @@ impl Default for Config {
     fn default() -> Config {
         Config {
             machine: None,
+            has_room: None,
             gateway: None,
             proxy: None,
             shapes: Shapes::default(),
@@ -219,8 +222,8 @@ impl Database {
             admission: Admission::new(&config.admission),
             stream: Stream::new(me, seed, &config),
             snapshot_patience: Patience::default(),
-            reads: Reads::default(),
             single_reads: SingleReads::default(),
+            reads: Reads::new(&config),
             cached: config.cache.clone().map(Cached::new),
             holds: Holds::default(),
             questions: Questions::default(),

@@ -87,6 +87,9 @@ pub enum Error {
     /// No storage node has the part of the row log that a reader needs next. 55000.
     #[error("the changes that it needs are no longer kept")]
     HistoryLost,
+    /// The rows that one exchange with storage brought would not fit in the process. 53200.
+    #[error("out of memory for the rows that the statement reads at once")]
+    OutOfMemory,
     /// The cluster is [sealed](protocol::Standing::Sealed). 25006.
     #[error("this cluster has handed over to its standby, and takes no more commits")]
     Sealed,

@@ -80,6 +80,7 @@ fn serve(me: NodeId, directory: &Directory) -> Result<Fatal> {
                 gateway: Some(me),
                 proxy: Some(me),
                 most_patience: Duration::from_millis(site.tuning.beat.into()),
+                has_room: Some(governor::process_has_room),
                 ..Default::default()
             };
             transactions.subscriber.host = Some(me);

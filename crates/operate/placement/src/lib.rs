@@ -10,6 +10,7 @@
 //! that it was worked out from. So placement keeps nothing on disk, anyone can take over at any
 //! moment, and sales go on without it.
 
+mod distance;
 mod groups;
 mod node;
 mod partitions;

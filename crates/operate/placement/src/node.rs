@@ -1,5 +1,6 @@
 //! The rounds: ask, wait for the answers, plan, propose. Between them, glances at what has to move quickly.
 
+use crate::distance::Distance;
 use crate::partitions::Partitions;
 use crate::survey::Survey;
 use crate::{Config, groups, ranges};
@@ -48,6 +49,7 @@ pub struct Placement {
     survey: Option<Survey>,
     history: ranges::History,
     partitions: Partitions,
+    distance: Distance,
     next_round: Time,
     next_glance: Time,
     /// The host has yet to answer in this round. Its later answers, to glances, would make storage look behind.
@@ -67,6 +69,7 @@ impl Placement {
             survey,
             history,
             partitions,
+            distance: Distance::default(),
             next_round,
             next_glance: Time::ZERO,
             awaits_host: false,
@@ -81,6 +84,7 @@ impl Placement {
         context.send(self.host, Admin::Inspect);
         self.awaits_host = true;
         survey.open_round(&self.topology);
+        self.distance.open_round(context.now);
         self.plan_at = context.now + self.config.round / 2;
         for (&node, spec) in self.topology.nodes.iter().filter(|(node, _)| **node != self.host) {
             match spec.role {
@@ -117,6 +121,7 @@ impl Placement {
         }
         let (mut next, mut steps) = (Topology::clone(&self.topology), Steps::default());
         next.maintenance.retain(|_, until| survey.epoch < *until);
+        self.distance.plan(&mut next);
         groups::plan(&mut next, survey, &self.config, &mut steps);
         ranges::plan(&mut next, survey, &mut self.history, &self.config, &mut steps);
         if next != *self.topology {
@@ -160,6 +165,7 @@ impl Node for Placement {
             Message::Load(load) => {
                 if let Some(survey) = &mut self.survey {
                     survey.hear_load(from, load);
+                    self.distance.hear(from, &self.topology, context.now);
                 }
             }
             _ => {}

@@ -7,7 +7,7 @@
 use crate::node::Steps;
 use crate::sites;
 use crate::survey::Survey;
-use protocol::{NodeId, Topology};
+use protocol::{NodeId, Role, Topology};
 
 /// Notes that `successor` takes the place of `leaver`, which is not yet marked as draining for that.
 pub fn note_succession(topology: &mut Topology, survey: &Survey, leaver: NodeId, successor: NodeId) {
@@ -27,7 +27,15 @@ pub fn note_succession(topology: &mut Topology, survey: &Survey, leaver: NodeId,
 /// The relief of `node`, if it has one that can take over now.
 pub fn ready_relief(topology: &Topology, survey: &Survey, node: NodeId) -> Option<NodeId> {
     let relief = *topology.stand_ins.get(&node)?;
-    (survey.has_lasted(relief) && !topology.nodes.get(&relief)?.draining).then_some(relief)
+    let spec = topology.nodes.get(&relief)?;
+    // Each kind of change holds commits up for a moment, so the roles go back one after another.
+    let turn = match spec.role {
+        Role::Sequencer => 0,
+        Role::Journal => 2,
+        Role::Router => 4,
+        _ => 6,
+    };
+    (survey.has_lasted(relief, turn) && !spec.draining).then_some(relief)
 }
 
 /// A stand-in on the machine of a fellow's relief takes that relief for its own. Two such would block each other for ever.

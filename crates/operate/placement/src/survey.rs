@@ -190,9 +190,9 @@ impl Survey {
         self.contacts.get(&node).is_some_and(|contact| contact.word.is_some() && contact.suspicion == 0)
     }
 
-    /// Whether it has answered for as long as a node that was dead needs to become sound.
-    pub fn has_lasted(&self, node: NodeId) -> bool {
-        self.is_sound(node) && self.contacts[&node].answered_rounds >= self.rounds_until_dead / 2
+    /// Whether it has answered for as long as a node that was dead needs to become sound, and `more` rounds.
+    pub fn has_lasted(&self, node: NodeId, more: u32) -> bool {
+        self.is_sound(node) && self.contacts[&node].answered_rounds >= self.rounds_until_dead / 2 + more
     }
 
     /// Whether its disk has been far slower than its peers' for as long as it takes a silent node to be dead.

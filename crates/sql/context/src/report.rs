@@ -29,6 +29,7 @@ impl Failure {
             Cause::InTheFuture(_) => (code::INVALID_PARAMETER_VALUE, None),
             Cause::OutcomeUnknown => (code::STATEMENT_COMPLETION_UNKNOWN, None),
             Cause::NotificationsMissed(_) => (code::ADMIN_SHUTDOWN, None),
+            Cause::OutOfMemory => (code::OUT_OF_MEMORY, None),
             Cause::Sealed => (code::READ_ONLY_SQL_TRANSACTION, None),
             Cause::HistoryLost => (code::OBJECT_NOT_IN_PREREQUISITE_STATE, None),
             _ => (code::SERIALIZATION_FAILURE, None),

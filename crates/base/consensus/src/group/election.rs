@@ -88,7 +88,7 @@ impl Group {
     /// How long to wait for a campaign. It doubles each time, so that slow disks can finish one.
     fn random_timeout(&self, limit: Duration, context: &mut Context) -> Duration {
         let wait = (self.config.timing.heartbeat * (1 << self.timers.campaigns.min(8))).min(limit);
-        wait + up_to(wait, context)
+        self.distance + wait + up_to(wait, context)
     }
 
     pub(super) fn run_timers(&mut self, context: &mut Context) {

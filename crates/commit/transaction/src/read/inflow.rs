@@ -30,6 +30,8 @@ pub struct Inflow {
     pub time: Duration,
     /// The part of the latest gaps that too few bytes have followed so far. What arrives at once may be read in several pieces.
     unexplained: Duration,
+    /// The size of the answers that have come since the transaction last asked for anything.
+    pub unclaimed_bytes: usize,
     /// The latest of each replica.
     trials: Vec<Trial>,
 }

@@ -32,14 +32,22 @@ const NO_REPLICA_REMEMBERS: Error = Error::Unavailable("a replica that still has
 
 /// How many lookups may be under way that were first sent to one replica.
 const WINDOW: usize = limits::KEYS_PER_TURN;
+/// While answers are long, the window holds only about this much of them, since they may all arrive in one turn.
+const WINDOW_BYTES: usize = 8 << 20;
 /// While lookups are held, all replicas have queues. One that is answering then has this many times as long.
 const CROWDED_TIMEOUT: u32 = 5;
 
 /// Many answers of this size fill a link too, so each counts as a piece. The driver tells of the pieces of long ones.
 const SMALLEST_PIECE_BYTES: usize = 4 << 10;
 
+/// Answers arrive between a statement's turns, where no limit on its memory is checked. So beyond this much for one
+/// exchange, they are taken only while the process has room.
+const LARGE_EXCHANGE_BYTES: usize = 16 << 20;
+
 #[derive(Default)]
 pub struct Reads {
+    /// See [`Config::has_room`].
+    has_room: Option<fn(usize) -> bool>,
     /// Bounded by the number of transactions, each of which has a bounded number in flight.
     pending: HashMap<u64, Pending>,
     /// The latest pending read with each hash of snapshot and lookup.
@@ -53,6 +61,8 @@ pub struct Reads {
     next_sweep: Time,
     /// How much of each replica's window is in use.
     under_way: HashMap<NodeId, usize>,
+    /// A running mean of the sizes of the last few answers.
+    answer_bytes: usize,
     /// Reads of which a spare copy may yet arrive, each with when it ended. Beyond the most, the oldest is forgotten.
     spare: VecDeque<(u64, Time, SharedInflow)>,
     /// The ids of trials, oldest first, each with that of the read that it is for. Beyond the most, the oldest is forgotten.
@@ -158,6 +168,10 @@ enum AskState {
 }
 
 impl Reads {
+    pub fn new(config: &Config) -> Reads {
+        Reads { has_room: config.has_room, ..Reads::default() }
+    }
+
     pub fn start(
         &mut self,
         snapshot: Epoch,
@@ -167,6 +181,7 @@ impl Reads {
         inflow: &SharedInflow,
         sender: Sender<Result<Answer>>,
     ) {
+        inflow.borrow_mut().unclaimed_bytes = 0;
         let hash = self.by_hash.hasher().hash_one((snapshot, &lookup));
         let duplicate = self.by_hash.get(&hash).and_then(|id| self.pending.get_mut(id));
         let duplicate = duplicate.filter(|duplicate| !duplicate.is_held() || duplicate.timeout <= timeout);
@@ -217,7 +232,9 @@ impl Reads {
             Answer::Elsewhere => self.selector.failed(from),
             _ => self.selector.answered(from, id, now),
         }
-        if let bytes @ SMALLEST_PIECE_BYTES..=limits::FULL_BUFFER_BYTES = row_bytes(&answer) {
+        let bytes = row_bytes(&answer);
+        self.answer_bytes = (7 * self.answer_bytes + bytes) / 8;
+        if (SMALLEST_PIECE_BYTES..=limits::FULL_BUFFER_BYTES).contains(&bytes) {
             self.note_piece(from, id, bytes, now);
         }
         let Some(pending) = self.pending.get_mut(&id) else { return self.end_trial(id, now) };
@@ -232,6 +249,12 @@ impl Reads {
                     self.spare.drain(..self.spare.len().saturating_sub(limits::BACKLOG - 1));
                     self.spare.push_back((id, now, pending.inflow.clone()));
                 }
+                let earlier_bytes = pending.inflow.borrow().unclaimed_bytes;
+                pending.inflow.borrow_mut().unclaimed_bytes += bytes;
+                if earlier_bytes > LARGE_EXCHANGE_BYTES && self.has_room.is_some_and(|has_room| !has_room(0))
+                {
+                    return self.refuse_exchange_of(id);
+                }
                 return self.finish(id, Ok(answer));
             }
             (Answer::AskAgain, _) => {
@@ -245,6 +268,16 @@ impl Reads {
         };
         if std::mem::replace(&mut ask.state, state) == AskState::Waiting {
             self.to_send.push(id);
+        }
+    }
+
+    /// Fails all of the transaction's lookups, so that it lets go at once of the answers that it has.
+    #[cold]
+    fn refuse_exchange_of(&mut self, id: u64) {
+        let inflow = self.pending[&id].inflow.clone();
+        let own = self.pending.iter().filter(|(_, read)| std::rc::Rc::ptr_eq(&read.inflow, &inflow));
+        for id in Vec::from_iter(own.map(|(id, _)| *id)) {
+            self.finish(id, Err(Error::OutOfMemory));
         }
     }
 
@@ -402,7 +435,10 @@ impl Reads {
         }
         let read = &self.pending[&id];
         if read.first_choice.is_none() {
-            replicas.retain(|node| self.under_way.get(node).is_none_or(|count| *count < WINDOW));
+            let has_room = |count: &usize| {
+                *count < WINDOW && count.saturating_sub(limits::SHORT_LIST) * self.answer_bytes < WINDOW_BYTES
+            };
+            replicas.retain(|node| self.under_way.get(node).is_none_or(has_room));
         }
         self.sort_by_preference(range.id, &read.lookup, &mut replicas);
         // Latencies would send a whole wave of a bulk scan to whichever replica had been spared the last one.

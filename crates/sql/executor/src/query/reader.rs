@@ -389,7 +389,9 @@ pub async fn fetch(transaction: &Transaction, readers: &mut [Reader]) -> Outcome
         readers.iter().map(keys).sum::<usize>() > FIRST_PIECE_KEYS && readers.iter().all(|it| it.may_put_off)
     };
     if is_too_many(readers, |reader| reader.points.len())
-        && readers.iter().all(|reader| !reader.indirect && reader.ranges.is_empty())
+        && readers
+            .iter()
+            .all(|reader| !reader.indirect && (reader.ranges.is_empty() || reader.order.is_none()))
     {
         for Reader { points, put_off, order, .. } in &mut *readers {
             points.sort_by(|left, right| directed(left.columns(), right.columns(), *order == Some(true)));
