@@ -50,6 +50,7 @@ A page tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITEC
 - [A few base times](a-few-base-times.md): fewer tuned constants, how they are counted, and the mechanisms that went
 - [Losing a machine](losing-a-machine.md): five waits that ran one after the other
 - [Losing a zone](losing-a-zone.md): stand-ins that go home, ranges that wait, and a second fault
+- [Losing a region](losing-a-region.md): a standby that never finishes restoring, and limits that follow the distance
 - [Slow is worse than dead](slow-is-worse-than-dead.md): a stalling gateway, a vanished client and a slow disk
 - [One way around a slow peer](one-way-around-a-slow-peer.md): one selector, credit, token bucket and back-off, and a count of what is left
 - [Levelling off](levelling-off.md): why memory and disk kept growing, and what still does

@@ -86,3 +86,20 @@ The design says that a large write set does not hold up the stream. It does: an 
 reads wait while storage applies it. A router also holds about three times its shard's share of the entry
 while it passes, whatever its memory limit. Both shrink as shards and ranges are added. Removing them
 would mean streaming the rows to storage before they commit, and making them visible afterwards. That is [what is done](large-transactions.md) beyond 255 MiB.
+
+## One row of 40 MB
+
+On 95166280, with five machines on eight idle cores and a slot, one `COPY` of such a row and thirty of 1 MB held others up for 0.3 to 1.1 s. Beyond what they use when idle, its commit cost:
+
+| role, over all its processes | processor time | fresh memory |
+|---|--:|--:|
+| storage | 3.3 to 5.2 s | 2,740 to 4,410 MB |
+| journals | 0.9 s | 220 MB |
+| routers | 0.6 s | 280 MB |
+| switches | 0.6 s | 7 MB |
+| checkers, which are sent the rows | 0.2 s | 140 MB |
+
+So most of it is storage's copies. Huge pages changed nothing, because every process refuses them. **This is not mended.**
+
+A commit of over 16 MiB now returns only once a replica of each bucket has applied it, so that its own client's next read need not wait. With one wait of 8 s, a lightly optimized build on a crowded core still failed
+`limits/a_read_after_a_load_of_narrow_rows_needs_no_retry.py`. The wait is now that long for each 16 MiB.

@@ -1,0 +1,35 @@
+# Losing a region
+
+A cluster could not outlast its region. Now there are [two ways](../docs/regions.md): regions as zones, and a standby. In twenty drills a standby took commits within 0.5 s of its primary's death, and lacked at most the last 1.0 s.
+
+## A standby
+
+It is a restore that goes on with each new segment of a continuous backup. So the two clusters share nothing but an archive, may differ in size, and no commit waits.
+
+| question | options | choice |
+|---|---|---|
+| How is only one whole epoch shown? | One transaction for each segment, which may be far over 255 MiB. Or many, with logins refused | Many. A standby therefore serves no reads |
+| What if two commands apply at once? | Repeating a segment is harmless, but not beside somebody who is further on in it, or on the next | One row names the applier and its step, and each commit requires it. `promote` simply takes over, so it needs no running follower |
+| What is the seal? | A file of its own, which the shipper would have to look for and could miss. Or a segment of no epochs | The segment. The conditional write that already orders segments decides the race, and a plain restore reads it as it is |
+| How does the old primary stop? | The marker of a restore, which also stops reads and leaves open transactions free to commit. Or a field of the topology, under which the sequencer orders no entry | The field. The lost commits can still be read there, and `demote` is the same field, set first |
+| Are sequences moved ahead? | No distance is safe for all, and a `smallint` has no room | They are as of that epoch, as on PostgreSQL's asynchronous standby |
+
+`DRILLS=21 tests/bugs/run feed/a_standby_has_an_unbroken_prefix_of_a_lost_primarys_commits.py` has six clients, and eight kills among both clusters' processes and the two commands in each drill.
+In twenty the primary was killed whole. Every audit was clean, and no commit was there that began after a lost one. That was a lightly optimized build on three cores, at a few hundred commits a second, with the archive in a directory.
+
+**Not shown.** One thread ships, and one applies, so neither will keep up with 150,000 commits a second. Both could be divided by bucket. The cost of shipping was not measured: [a consumer of the row log](the-row-log.md) costs 8%.
+One try, with `bench cold` on b48e2c66, gave 18, 951 and 1,462 commits a second without a backup and 1,325 and 1,192 with one. The machine's load was 1,500, so that says nothing.
+The simulator has no standby, so the seal and the applier's row have tests, and no mutants.
+
+## Regions as zones
+
+With the limits as they were, `simulator -s lost-region` passed 30 seeds at 30 and 70 ms. Its network has no TCP, which needs a round trip to widen its window or repeat a packet, and its processors are never busy.
+On real processes a ping's limit of 150 ms left 80, and a checker's locks were waited for for 100.
+
+So placement measures the round trip to the furthest zone, and puts it in the topology. Each node could have timed its own peers, but a slow machine would then lengthen its own limits. Only a whole zone's best answer in three rounds counts.
+Elections, checkers' reports, pings, routers' reports and the hand-over of locks follow it. Leases of locks do not, since renewals come at a steady pace over any distance. A commit's deadline already followed what was measured.
+
+| run of `tests/promises/check zones` | outcome |
+|---|---|
+| Seed 250859431, 70 ms, before the limits followed the distance. Nine machines on three cores that builds shared, 99% busy | **Failed** B6, D6, D8, D9, D27, D35 and D39: gaps of 3 to 39 s, 113 lost hand-overs of locks, and one zone not spread again within 90 s. No answer was wrong, and no commit lost |
+| Seed 896544248, 70 ms, with those limits. Eight cores, 65% busy | Stopped 16 s into its first outage, because the cores were wanted. A lone update of eight partitions took 0.40 to 0.47 s at the median. The longest gap was 1.33 s, before the fault, and 1.05 s after it. Not judged |
