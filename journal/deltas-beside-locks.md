@@ -28,6 +28,8 @@ That may cost a needless 40001, which is why it is never reported as a deadlock.
 A stamp replaces a cell, within the same operation as the amounts. To a checker it is a delta of zero to its column, so whoever read the column conflicts with it. A transaction whose deltas pass others
 has all of its reads validated, so a blind write is as safe there as the sum is.
 
+With 32 clients on ten rows, checkouts with a stamp made 2,495 commits a second, those with a plain delta 2,287, and those with a lock 1,001. One run of 2 s each.
+
 Only dates and timestamps can be stamps. An integer could be another statement's counter, whose value a checker works out from amounts alone. Text would be safe, but `SET tries = tries + 1, worker = 'me'`
 is written for its lock. A trigger that sets the time still makes the update an ordinary one.
 

@@ -42,6 +42,13 @@ impl Key {
         ((hash ^ (hash >> 32)).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 56) as u8
     }
 
+    /// The same table and columns in another bucket.
+    pub fn in_bucket(&self, bucket: u8) -> Key {
+        let mut key = self.clone();
+        key.0[0] = bucket;
+        key
+    }
+
     /// Before every key.
     pub fn start() -> Key {
         Key::default()

@@ -19,6 +19,7 @@ mod node;
 mod range_map;
 pub mod reduce;
 pub mod row;
+mod spread;
 mod table_id;
 pub mod term;
 mod throttled;
@@ -37,6 +38,7 @@ pub use message::Message;
 pub use meter::Meter;
 pub use node::{Context, FORKED, Fatal, Node, Report, Time};
 pub use range_map::RangeMap;
+pub use spread::Spread;
 pub use table_id::TableId;
 pub use throttled::Throttled;
 pub use topology::{

@@ -13,6 +13,7 @@ pub fn span(lookup: &Lookup) -> KeyRange {
     let cut = |key: &Key| Key::from(&key[..key.len().min(limits::BOUND_BYTES)]);
     match lookup {
         Lookup::Key(key) => KeyRange::only(cut(key)),
+        Lookup::Merge(merge) => KeyRange::only(cut(&merge.scan.range.start)),
         Lookup::Departures(query) => KeyRange::only(cut(&query.keys.start)),
         Lookup::Scan(Scan { range, .. }) | Lookup::Size(range) => {
             let start = cut(&range.start);

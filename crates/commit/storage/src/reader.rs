@@ -65,7 +65,9 @@ fn is_answered_ahead(asker: Asker, subject: &Subject, ahead: Option<&Ahead>) -> 
             let run = if *reverse { known.leading_to(&range.end) } else { known.around(&range.start) };
             run.is_some() && !range.is_empty()
         }
-        Subject::Read(Lookup::Size(_) | Lookup::Departures(_)) | Subject::Probe(_) => false,
+        Subject::Read(Lookup::Size(_) | Lookup::Departures(_) | Lookup::Merge(_)) | Subject::Probe(_) => {
+            false
+        }
     }
 }
 
@@ -316,6 +318,16 @@ impl Reader {
             (Subject::Read(Lookup::Scan(scan)), Some(_)) => {
                 let sink = Sink::of(&scan);
                 self.start_scan(asker, Cursor::new(scan, sink), store, context)?;
+            }
+            (Subject::Read(Lookup::Merge(merge)), Some(version)) => {
+                let page =
+                    crate::merge::first_rows(&merge, &version.rows, version.held, self.config.page_bytes)?;
+                self.charge(asker, page.rows.iter().map(|(_, row)| row.len()).sum(), context.now);
+                // Each bucket is a read of its own, for the bound on a turn's work.
+                self.turn_bytes +=
+                    merge.buckets().len() * RATIONS_PER_TURN * self.config.reader_bytes_per_turn
+                        / (4 * READS_PER_TURN);
+                asker.answer(Answer::Page(page), context);
             }
             (Subject::Read(Lookup::Departures(query)), _) => {
                 // Even an empty page may have taken this much work.

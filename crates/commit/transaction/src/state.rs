@@ -12,6 +12,7 @@ mod following;
 pub(crate) mod found_rows;
 pub(crate) mod lease;
 mod long_holders;
+mod merge;
 pub(crate) mod moves;
 pub(crate) mod nesting;
 pub(crate) mod past;
@@ -576,10 +577,8 @@ impl Transaction {
         filters: &[Filter],
         reading: Reading,
     ) -> Result<Vec<Option<Bytes>>> {
-        if let [key] = keys
-            && self.intends_to_write(key)
-        {
-            Box::pin(self.take_intention_lock(key)).await?;
+        if self.intends_to_write(keys.iter()) {
+            Box::pin(self.take_intention_locks(keys, true)).await?;
         }
         let (no_match, earlier) = (Selection::of(filters, &[]), earlier_snapshot(reading));
         let mut rows = Vec::with_capacity(keys.len());
@@ -687,6 +686,14 @@ impl Transaction {
                 state.note_filtered(reading, &scan.filters, selection, || Target::Range(covered));
                 pages.push(page);
             }
+        }
+        if let [Page { rows, .. }] = &pages[..]
+            && matches!(reading, Reading::Columns(_))
+            && scans[0].reduction.is_none()
+            && self.intends_to_write(rows.iter().map(|(key, _)| key))
+        {
+            let keys = Vec::from_iter(rows.iter().map(|(key, _)| key.clone()));
+            Box::pin(self.take_intention_locks(&keys, false)).await?;
         }
         Ok(pages)
     }

@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use catalog::{
-    Catalog, Check, ForeignKey, Index, IndexEncoding, IndexKey, IndexKind, IndexMethod, KeySource, Object,
-    Oid, Options, ReferentialAction, Table, Validity,
+    Catalog, Check, ForeignKey, Index, IndexKey, IndexKind, IndexMethod, KeySource, Object, Oid, Options,
+    ReferentialAction, Table, Validity,
 };
 use context::Context;
 use context::failure::Outcome;
@@ -99,7 +99,6 @@ impl Editor<'_> {
                 &mut table,
                 Index {
                     method,
-                    encoding: IndexEncoding::for_new(method),
                     included,
                     predicate,
                     nulls_distinct: !create.nulls_not_distinct,
@@ -124,7 +123,7 @@ impl Editor<'_> {
 
     fn add_index(&mut self, table: &mut Table, index: Index) {
         self.tasks.push(Task::Fill { table: table.oid, index: index.oid, replaces: None });
-        table.indexes.push(Index { ready: !self.online, ..index });
+        table.indexes.push(Index { ready: !self.online, encoding: index.best_encoding(table), ..index });
     }
 
     /// A primary key takes the place of the table's first index, and the caller moves the rows.

@@ -6,7 +6,7 @@
 //! Invariant: an index serves queries and keeps its keys unique throughout. One commit gives it the entries of its
 //! stand-in, and removes that.
 
-use catalog::{Index, IndexEncoding, Object, Oid, Table, undefined_relation};
+use catalog::{Index, Object, Oid, Table, undefined_relation};
 use parser::{Name, ast, refuse};
 use types::Result;
 
@@ -87,7 +87,7 @@ impl Editor<'_> {
             table.indexes.push(Index {
                 oid,
                 storage,
-                encoding: IndexEncoding::for_new(index.method),
+                encoding: index.best_encoding(old),
                 name,
                 ready: false,
                 comment: None,

@@ -233,7 +233,7 @@ impl Editor<'_> {
         for index in table.indexes.iter_mut().filter(is_wanted) {
             refuse([(!index.ready, "changing the meaning of an index that is being built")])?;
             index.storage = self.catalog.allocate_oid();
-            index.encoding = catalog::IndexEncoding::for_new(index.method);
+            index.encoding = index.best_encoding(self.catalog.table(table.oid));
             self.tasks.push(Task::Fill { table: table.oid, index: index.oid, replaces: None });
         }
         if self.tasks.len() > tasks_before {

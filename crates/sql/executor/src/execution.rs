@@ -281,7 +281,10 @@ impl<'a> Execution<'a> {
                 Box::pin(self.aggregate(keys, calls, *is_sorted, input()))
             }
             Node::Window(windows) => Box::pin(self.window(windows, input())),
-            Node::Sort { keys, keep } => Box::pin(self.sort(keys, keep, input())),
+            Node::Sort { keys, keep, is_presorted: true } if self.repeated_statement().is_none() => {
+                Box::pin(self.sort_in_runs(keys, keep, input()))
+            }
+            Node::Sort { keys, keep, .. } => Box::pin(self.sort(keys, keep, input())),
             Node::Distinct(keys) => Box::pin(self.distinct(keys, input())),
             Node::Limit(limit) => Box::pin(self.limit(limit, input())),
             Node::Append(union) => Box::pin(self.append(union, &plan.inputs)),

@@ -190,12 +190,19 @@ impl<'a> Printer<'a> {
                 if *is_sorted { "GroupAggregate" } else { "Aggregate" }.into()
             }
             Node::Window(_) => "Window".into(),
-            Node::Sort { keys, keep } => {
+            Node::Sort { keys, keep, is_presorted } => {
                 let keys = keys
                     .iter()
                     .map(|key| self.slots(&[key.slot]) + if key.descending { " DESC" } else { "" });
                 details.push(("Sort Key", keys.collect::<Vec<_>>().join(", ")));
-                if keep.is_some() { "Top-N Sort" } else { "Sort" }.into()
+                if *is_presorted {
+                    "Incremental Sort"
+                } else if keep.is_some() {
+                    "Top-N Sort"
+                } else {
+                    "Sort"
+                }
+                .into()
             }
             Node::Distinct(_) => "Distinct".into(),
             Node::Limit(_) => "Limit".into(),

@@ -4,6 +4,7 @@ mod contest;
 mod distinct;
 mod effect;
 pub(crate) mod first_key;
+mod first_rows;
 mod group;
 mod hash_join;
 mod inverted;

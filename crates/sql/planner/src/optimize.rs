@@ -289,11 +289,37 @@ impl Optimized {
     }
 }
 
-fn sort(input: Plan, keys: Vec<SortKey>, conjuncts: Vec<Expr>, wish: &Wish) -> Optimized {
+fn sort(mut input: Plan, keys: Vec<SortKey>, conjuncts: Vec<Expr>, wish: &Wish) -> Optimized {
+    let may_sort_runs = wish.limit.is_some() && keys.len() > 1 && has_short_runs(&mut input, keys[0].slot);
+    let spare = may_sort_runs.then(|| (input.clone(), conjuncts.clone()));
     let input = optimize(input, conjuncts, &Wish { order: keys.clone(), limit: wish.limit.clone() });
     let ordered = keys.starts_with(&wish.order);
-    let plan = if input.ordered { input.plan } else { input.plan.then(Node::Sort { keys, keep: None }) };
+    if let Some((plan, conjuncts)) = spare.filter(|_| !input.ordered) {
+        // The row after the last that is wanted shows that its run has ended.
+        let limit = wish.limit.clone().map(Limit::with_one_more);
+        let runs = optimize(plan, conjuncts, &Wish { order: keys[..1].to_vec(), limit });
+        if runs.ordered {
+            let plan = runs.plan.then(Node::Sort { keys, keep: None, is_presorted: true });
+            return Optimized { plan, ordered, rows: runs.rows };
+        }
+    }
+    let plan = if input.ordered {
+        input.plan
+    } else {
+        input.plan.then(Node::Sort { keys, keep: None, is_presorted: false })
+    };
     Optimized { plan, ordered, rows: input.rows }
+}
+
+/// Whether `slot` is a time or an amount in a small plan. Few rows share one, so an index on it does most of a sort.
+fn has_short_runs(plan: &mut Plan, slot: Slot) -> bool {
+    use types::Type;
+    let ty = estimate::scan_of(plan, slot).map(|scan| scan.layout.table.columns[slot - scan.first].ty);
+    matches!(
+        ty,
+        Some(Type::TIMESTAMPTZ | Type::TIMESTAMP | Type::DATE | Type::NUMERIC | Type::FLOAT8 | Type::INT8)
+    ) && join::size(plan) <= join::LARGEST_TRIAL
+        && !plan.is_volatile()
 }
 
 /// The form that a condition on `node`'s rows takes on those of one input, if it can move there.
@@ -428,6 +454,15 @@ fn guess_rows(node: &Node, input_rows: f64) -> f64 {
 }
 
 impl Limit {
+    fn with_one_more(self) -> Limit {
+        match self.count.as_constant() {
+            Some(&Value::Int(count @ 0..)) => {
+                Limit { count: Expr::constant(count.saturating_add(1), self.count.ty), ..self }
+            }
+            _ => self,
+        }
+    }
+
     /// Whether it costs nothing to evaluate twice.
     pub(crate) fn is_plain(&self) -> bool {
         [&self.count, &self.offset]

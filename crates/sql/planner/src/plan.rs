@@ -218,6 +218,8 @@ pub enum Node {
     Sort {
         keys: Vec<SortKey>,
         keep: Option<Limit>,
+        /// The input comes in the order of the first key, so the first rows can be given before all have been read.
+        is_presorted: bool,
     },
     /// The first row for each value of these slots.
     Distinct(Vec<Slot>),

@@ -143,3 +143,18 @@ fn those_who_read_their_counter_after_adding_to_it_come_to_queue() {
     let (_, retries) = crowd(STOCK, |_, _| statements.map(String::from).into());
     assert!(retries < 40, "{retries} retries for 200 commits");
 }
+
+#[test]
+fn those_who_read_a_list_or_a_range_and_write_it_back_come_to_queue() {
+    let tiers = "CREATE TABLE tiers (event int, tier int, n int, PRIMARY KEY (event, tier)); INSERT INTO tiers VALUES (1, 1), (1, 2)";
+    for rows in ["event = 1", "event = 1 AND tier IN (1, 2)"] {
+        let statements = |client, round| {
+            vec![
+                format!("SELECT * FROM tiers WHERE {rows}"),
+                format!("UPDATE tiers SET n = {client}0{round} WHERE {rows}"),
+            ]
+        };
+        let (_, retries) = crowd(tiers, statements);
+        assert!(retries < 40, "{retries} retries for 200 commits of {rows}");
+    }
+}

@@ -8,7 +8,9 @@ const SHOP: &str = "
     CREATE TABLE fans (id int PRIMARY KEY, email text UNIQUE, city int);
     CREATE INDEX ON fans (city);
     INSERT INTO fans SELECT n, 'f' || n, n / 2 FROM generate_series(0, 999) n;
-    CREATE TABLE orders (id int PRIMARY KEY, fan int, event int, status text, rank int, code text, gone bool);
+    CREATE TABLE orders (id int PRIMARY KEY, fan int, event int, status text, rank int, code text, gone bool, made date);
+    CREATE INDEX by_day ON orders (made);
+    CREATE INDEX by_status_and_day ON orders (status, made);
     CREATE INDEX by_status ON orders (status);
     CREATE INDEX by_event ON orders (event, status);
     CREATE INDEX by_fan ON orders (fan);
@@ -18,7 +20,9 @@ const SHOP: &str = "
     CREATE INDEX open_by_rank ON orders (rank) WHERE status IN ('new', 'held');
     INSERT INTO orders SELECT n, n * 7 % 997, CASE WHEN n % 3 > 0 THEN 0 ELSE nullif(n % 41, 5) END,
         CASE WHEN n % 211 = 0 THEN 'held' WHEN n < 400 THEN 'new' ELSE 'paid' END, nullif(n % 11, 3),
-        CASE n WHEN 1 THEN '' WHEN 2 THEN NULL ELSE 'c' || n END, n % 10 = 0 FROM generate_series(1, 3000) n;
+        CASE n WHEN 1 THEN '' WHEN 2 THEN NULL ELSE 'c' || n END, n % 10 = 0, date '2027-01-01' + nullif(n / 3, 7)
+        FROM generate_series(1, 3000) n;
+    DELETE FROM orders WHERE id BETWEEN 150 AND 197 OR id = 2995;
     CREATE TABLE twin AS SELECT * FROM orders";
 
 fn shop() -> (World, Connection) {
@@ -44,6 +48,7 @@ fn a_query_for_a_few_indexed_rows_reads_few() {
         "SELECT * FROM orders WHERE fan = 77 OR id = 5 OR status = 'held'",
         "SELECT * FROM orders WHERE code = 'c77' AND gone = false",
         "SELECT * FROM orders WHERE code = 'c77' AND gone IS FALSE",
+        "SELECT * FROM orders ORDER BY made DESC, fan LIMIT 5",
         "SELECT min(id), max(id), max(fan) FROM orders",
         "SELECT * FROM orders ORDER BY rank DESC, id LIMIT 5",
         "SELECT * FROM orders WHERE event = 0 ORDER BY rank NULLS FIRST, code LIMIT 5",
@@ -79,14 +84,6 @@ fn a_prepared_statement_follows_its_parameters_and_a_growing_table() {
     ];
     calls.iter().for_each(|call| _ = world.ask(&mut connection, &format!("EXECUTE {call}")));
     world.ask(&mut connection, "INSERT INTO orders SELECT * FROM twin; SELECT pg_sleep(2)");
-    let lookups = |connection: &Connection| {
-        protocol::Node::report(&connection.database)
-            .metrics
-            .into_iter()
-            .find(|it| it.0 == "gateway_lookups_total")
-            .unwrap()
-            .1
-    };
     for call in calls {
         world.ask(&mut connection, &format!("EXECUTE {call}"));
         let before = lookups(&connection);
@@ -101,7 +98,10 @@ fn a_prepared_statement_follows_its_parameters_and_a_growing_table() {
 
 #[test]
 fn every_path_gives_the_rows_that_a_table_without_indexes_does() {
-    const CONDITIONS: [&str; 19] = [
+    const CONDITIONS: [&str; 22] = [
+        "id < 100 * $1",
+        "id >= 2990 + $1",
+        "made BETWEEN '2027-01-03' AND date '2027-01-09' + $1",
         "status = $2",
         "status = 'paid'",
         "status IN ('new', 'held')",
@@ -122,7 +122,10 @@ fn every_path_gives_the_rows_that_a_table_without_indexes_does() {
         "CASE WHEN $2 = 'paid' THEN true ELSE status = $2 END",
         "EXISTS (SELECT FROM fans f WHERE f.id = fan AND city = $1)",
     ];
-    const FORMS: [&str; 10] = [
+    const FORMS: [&str; 13] = [
+        "SELECT id FROM ? ORDER BY id LIMIT 12",
+        "SELECT id FROM ? ORDER BY made DESC, id DESC LIMIT 8",
+        "SELECT id FROM ? ORDER BY made, code DESC LIMIT 8",
         "SELECT count(*), sum(id) FROM ?",
         "SELECT count(*) FROM ?",
         "SELECT min(rank), max(rank), max(id) FROM ?",
@@ -199,4 +202,27 @@ fn explain_counts_what_a_filter_removes_also_as_json() {
         &format!("SELECT {fields} FROM (SELECT $j${json}$j$::jsonb -> 0 -> 'Plan' p) j"),
     );
     assert_eq!(answer, "by_fan 1 2");
+}
+
+fn lookups(connection: &Connection) -> u64 {
+    let metrics = protocol::Node::report(&connection.database).metrics;
+    metrics.into_iter().find(|it| it.0 == "gateway_lookups_total").unwrap().1
+}
+
+#[test]
+fn a_page_in_order_does_not_ask_every_bucket() {
+    let (mut world, mut connection) = shop();
+    for (query, answer) in [
+        ("SELECT id FROM orders WHERE id > 147 ORDER BY id LIMIT 3", "148; 149; 198"),
+        ("SELECT id FROM orders WHERE id <= 256 ORDER BY id DESC LIMIT 3", "256; 255; 254"),
+        ("SELECT id FROM orders ORDER BY id DESC LIMIT 3 OFFSET 4", "2996; 2994; 2993"),
+        ("SELECT min(fan) + max(id) FROM orders", "3000"),
+        ("SELECT id FROM orders WHERE made < '2027-01-03' ORDER BY id + 0", "1; 2; 3; 4; 5"),
+    ] {
+        let before = lookups(&connection);
+        assert_eq!(world.ask(&mut connection, query), answer, "{query}");
+        assert!(lookups(&connection) - before < 24, "{query} made {} lookups", lookups(&connection) - before);
+    }
+    world.ask(&mut connection, "BEGIN; DELETE FROM orders WHERE id = 3000; INSERT INTO orders VALUES (4000)");
+    assert_eq!(world.ask(&mut connection, "SELECT id FROM orders ORDER BY id DESC LIMIT 2"), "4000; 2999");
 }

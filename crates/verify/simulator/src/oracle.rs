@@ -280,11 +280,25 @@ impl Oracle {
                     None => check_page(scan, page, truth.collect()),
                 }
             }
+            (Lookup::Merge(merge), Answer::Page(page)) if page.rest.as_ref() == Some(&merge.scan.range) => {
+                check_page(&merge.scan, page, Vec::new())
+            }
+            (Lookup::Merge(merge), Answer::Page(page)) => {
+                let covered = covered(&merge.scan, page);
+                let mut truth = Vec::new();
+                for keys in
+                    merge.buckets().map(|bucket| covered.in_bucket(bucket)).filter(|keys| !keys.is_empty())
+                {
+                    truth.extend(self.history.rows(&keys, at).map(|(key, row)| (key.clone(), row.clone())));
+                }
+                truth.sort_by(|left, right| left.0.columns().cmp(right.0.columns()));
+                check_page(&merge.scan, page, truth)
+            }
             // An estimate has no truth.
             (Lookup::Size(_), _) => Ok(()),
             // A client judges what it makes of these.
             (Lookup::Departures(_), _) => Ok(()),
-            (Lookup::Scan(_), _) => Err("that is no page".into()),
+            (Lookup::Scan(_) | Lookup::Merge(_), _) => Err("that is no page".into()),
         };
         verdict
             .unwrap_or_else(|fault| panic!("wrong answer: {replica} gives {answer:?} for {read:?}: {fault}"));

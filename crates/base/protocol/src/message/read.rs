@@ -27,6 +27,57 @@ pub enum Lookup {
     /// About how much disk these keys take. Replicas may differ about that.
     Size(KeyRange),
     Departures(Box<DepartureQuery>),
+    Merge(Box<Merge>),
+}
+
+/// The same scan in several buckets, of which only the first rows in the order of their columns are wanted.
+///
+/// The answer is one [`Page`], in that order. Its `rest` is given in the first bucket, and is the rest of every bucket. It
+/// may be all that was asked for: storage merges only what it can quickly, and plain scans must then do the work.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Merge {
+    /// That of the first bucket, within one table. It has no reduction.
+    pub scan: Scan,
+    pub last_bucket: u8,
+}
+
+impl Merge {
+    pub fn buckets(&self) -> std::ops::RangeInclusive<u8> {
+        self.scan.range.start.bucket()..=self.last_bucket
+    }
+}
+
+impl KeyRange {
+    /// For a range within one table, the same in another bucket.
+    pub fn in_bucket(&self, bucket: u8) -> KeyRange {
+        KeyRange { start: self.start.in_bucket(bucket), end: self.end.in_bucket(bucket) }
+    }
+}
+
+impl Page {
+    /// Makes one page of the rows that several buckets have given for `scan`, each at least up to `self.rest`. It keeps
+    /// the first of them, as far as no bucket can have another in between.
+    pub fn settle(&mut self, scan: &Scan) {
+        if let Some(KeyRange { start, end }) = &self.rest {
+            self.rows
+                .retain(|(key, _)| if scan.reverse { key[1..] >= end[1..] } else { key[1..] < start[1..] });
+        }
+        self.rows.sort_unstable_by(|(left, _), (right, _)| match scan.reverse {
+            true => right[1..].cmp(&left[1..]),
+            false => left[1..].cmp(&right[1..]),
+        });
+        if let Some((next, _)) = self.rows.get(scan.limit as usize) {
+            let rest = scan.rest_from(next);
+            self.rest = Some(rest);
+            self.settle(scan);
+        }
+    }
+
+    /// Notes that some bucket has this `rest` of `scan`, given in any bucket.
+    pub fn leave(&mut self, rest: &KeyRange, scan: &Scan) {
+        let rest = rest.in_bucket(scan.range.start.bucket());
+        self.rest = self.rest.take().filter(|known| known.covers(&rest)).or(Some(rest));
+    }
 }
 
 /// Asks which rows of `table` have left some of `keys`, from a position in the change log to the end of an epoch.
@@ -63,6 +114,16 @@ pub struct Scan {
 }
 
 impl Scan {
+    /// What is left of a scan within one table from `key` on, in its direction. The key may be in any bucket.
+    pub fn rest_from(&self, key: &Key) -> KeyRange {
+        let (key, range) = (key.in_bucket(self.range.start.bucket()), self.range.clone());
+        if self.reverse {
+            KeyRange { end: key.successor(), ..range }
+        } else {
+            KeyRange { start: key, ..range }
+        }
+    }
+
     /// Asks for every row of `range`, in order.
     pub fn whole(range: KeyRange) -> Scan {
         Scan {

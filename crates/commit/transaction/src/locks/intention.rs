@@ -11,7 +11,7 @@
 use super::checkers::Lapse;
 use super::queue_entries::Standing;
 use crate::state::State;
-use crate::state::buffer::{Target, Write};
+use crate::state::buffer::Write;
 use crate::{Error, Result, Transaction, Wait};
 use futures_util::future::{Either, select};
 use protocol::message::check::QueueMode;
@@ -39,6 +39,9 @@ const WASTE_COST: Duration = Duration::from_millis(250);
 /// It takes locks while it has more than this, so a conflict now and then changes nothing.
 const LEAST_CREDIT: Duration = Duration::from_secs(3);
 const MOST_CREDIT: Duration = timing::IDLE_TIMEOUT;
+
+/// A query that reads more rows at once takes no lock.
+const MOST_ROWS: usize = 8;
 
 /// Beyond this many queries with credit, those whose credit has run out are forgotten, and new ones wait.
 const MOST_CONTESTED: usize = limits::HINTS;
@@ -145,9 +148,7 @@ impl State {
         };
         let has_read = |query: &&Query| {
             let mut reads = self.reads.iter().take(query.reads.end).skip(query.reads.start);
-            reads.any(|read| {
-                matches!(&read.target, Target::Key(own) if own == key) && read.columns.overlaps(written)
-            })
+            reads.any(|read| read.target.contains(key) && read.columns.overlaps(written))
         };
         self.intentions.queries.iter().find(has_read).map(|query| query.shape)
     }
@@ -174,8 +175,13 @@ impl Transaction {
         self.state().intentions.wish = None;
     }
 
-    /// Whether the running query should lock `key` before it reads it.
-    pub(crate) fn intends_to_write(&self, key: &Key) -> bool {
+    /// Whether the running query should lock these rows, which it reads together.
+    #[inline]
+    pub(crate) fn intends_to_write<'k>(&self, mut keys: impl ExactSizeIterator<Item = &'k Key>) -> bool {
+        (1..=MOST_ROWS).contains(&keys.len()) && keys.all(|key| self.may_take_intention_lock(key))
+    }
+
+    fn may_take_intention_lock(&self, key: &Key) -> bool {
         let state = self.state();
         state.intentions.wish.is_some_and(|wish| key.table() == Some(wish.table))
             && state.can_refresh()
@@ -187,18 +193,17 @@ impl Transaction {
             && !state.queue_entries.holds(key, QueueMode::Hint)
     }
 
-    /// Fails only with [`Error::Rerun`].
-    pub(crate) async fn take_intention_lock(&self, key: &Key) -> Result<()> {
+    /// Fails only with [`Error::Rerun`]. Rows that `are_unread` are fetched meanwhile.
+    pub(crate) async fn take_intention_locks(&self, keys: &[Key], are_unread: bool) -> Result<()> {
         let Some(wish) = self.state().intentions.wish.take() else { return Ok(()) };
         let began = self.database.now();
         let limit = (wish.give_up.max(began) - began).min(self.count_wait(Duration::ZERO) / 2);
-        self.read_ahead(key.clone());
+        keys.iter().filter(|_| are_unread).for_each(|key| self.read_ahead(key.clone()));
         self.state().intentions.is_queueing = true;
-        let locking =
-            Box::pin(self.await_keys(std::slice::from_ref(key), QueueMode::Hint, true, Wait::Forever));
+        let locking = Box::pin(self.await_keys(keys, QueueMode::Hint, true, Wait::Forever));
         let locked = match select(locking, pin!(self.database.sleep(limit))).await {
             Either::Left((locked, _)) => locked,
-            Either::Right(_) => Err(Error::LockNotAvailable(key.clone())),
+            Either::Right(_) => Err(Error::LockNotAvailable(keys[0].clone())),
         };
         self.count_wait(self.database.now() - began);
         self.state().intentions.is_queueing = false;
@@ -206,7 +211,7 @@ impl Transaction {
         self.abandon_early_checks(&mut self.state());
         match locked {
             Ok(()) => {
-                self.hold_for_a_while(key, wish);
+                keys.iter().for_each(|key| self.hold_for_a_while(key, wish));
                 Ok(())
             }
             Err(Error::Rerun) => {
@@ -261,10 +266,16 @@ impl Transaction {
     pub(crate) fn account_for_intention_locks(&self) {
         self.settle_intention_locks(|_| true);
         let (now, state) = (self.database.now(), &mut *self.state());
-        for IntentionLock { key, wish, .. } in std::mem::take(&mut state.intentions.locks) {
-            self.database.contested(|contested| match state.writes.get(&key) {
+        let locks = std::mem::take(&mut state.intentions.locks);
+        // Otherwise the row whose change it waited out may be one that it did not need.
+        let has_written_all =
+            |shape| locks.iter().all(|it| it.wish.shape != shape || state.writes.get(&it.key).is_some());
+        for IntentionLock { key, wish, .. } in &locks {
+            self.database.contested(|contested| match state.writes.get(key) {
                 None => contested.charge(wish.shape, now),
-                Some(_) if wish.was_spared => contested.earn(wish.shape, &key, now),
+                Some(_) if wish.was_spared && has_written_all(wish.shape) => {
+                    contested.earn(wish.shape, key, now)
+                }
                 Some(_) => {}
             });
         }

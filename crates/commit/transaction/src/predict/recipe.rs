@@ -1,6 +1,6 @@
 //! How a key is made from the values that a transaction has seen.
 
-use protocol::{Key, TableId};
+use protocol::{Key, Spread, TableId};
 use smallvec::SmallVec;
 use std::ops::Range;
 
@@ -43,6 +43,7 @@ pub enum Recipe {
     /// The key's columns are the values of these ages, and then some bytes that are always the same.
     FromValues {
         table: TableId,
+        spread: Spread,
         ages: SmallVec<[u8; 8]>,
         suffix: SmallVec<[u8; 8]>,
     },
@@ -55,7 +56,7 @@ impl Recipe {
     }
 
     fn from_values(key: &Key, values: &Values) -> Option<Recipe> {
-        let (mut rest, mut ages) = (key.columns(), SmallVec::new());
+        let (mut rest, mut ages) = (key.columns(), SmallVec::<[u8; 8]>::new());
         let mut ages_known = 0..values.places.len().min(u8::MAX.into()) as u8;
         while let Some((age, after)) =
             ages_known.find_map(|age| Some((age, rest.strip_prefix(values.get(age.into())?)?)))
@@ -63,8 +64,14 @@ impl Recipe {
             ages.push(age);
             (rest, ages_known.start) = (after, 0);
         }
-        let recipe = Recipe::FromValues { table: key.table()?, ages, suffix: SmallVec::from_slice(rest) };
-        (recipe.key(values).as_ref() == Some(key)).then_some(recipe)
+        let (table, first_bytes) = (key.table()?, values.get((*ages.first()?).into())?.len());
+        let home = Spread::StripedFrom(key.bucket()).bucket(key.columns(), 0);
+        let fits = |spread: &Spread| spread.bucket(key.columns(), first_bytes) == key.bucket();
+        let spread = [Spread::ByFirstColumn, Spread::Striped].into_iter().find(fits);
+        // Any key fits the last spread, and a constant one may begin like a value by chance. An entry that is striped
+        // so has a time and a primary key.
+        let spread = spread.or((ages.len() > 1 && first_bytes > 2).then_some(Spread::StripedFrom(home)))?;
+        Some(Recipe::FromValues { table, spread, ages, suffix: SmallVec::from_slice(rest) })
     }
 
     /// Whether it gives the same key for different values.
@@ -76,13 +83,14 @@ impl Recipe {
     pub fn key(&self, values: &Values) -> Option<Key> {
         match self {
             Recipe::Always(key) => Some(key.clone()),
-            Recipe::FromValues { table, ages, suffix } => {
-                let mut key = Key::new(Key::bucket_for(values.get((*ages.first()?).into())?), *table, &[]);
+            Recipe::FromValues { table, spread, ages, suffix } => {
+                let mut key = Key::new(0, *table, &[]);
+                let first_bytes = values.get((*ages.first()?).into())?.len();
                 for &age in ages {
                     key.extend(values.get(age.into())?);
                 }
                 key.extend(suffix);
-                Some(key)
+                Some(key.in_bucket(spread.bucket(key.columns(), first_bytes)))
             }
         }
     }

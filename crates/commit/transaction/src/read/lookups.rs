@@ -241,7 +241,7 @@ impl Reads {
         let Some(ask) = pending.asks.iter_mut().find(|ask| ask.node == from) else { return };
         let state = match (&answer, &pending.lookup) {
             (Answer::Row(_), Lookup::Key(_))
-            | (Answer::Page(_), Lookup::Scan(_))
+            | (Answer::Page(_), Lookup::Scan(_) | Lookup::Merge(_))
             | (Answer::Departures { .. }, Lookup::Departures(_))
             | (Answer::Size { .. }, Lookup::Size(_)) => {
                 self.stopwatch.add(now - pending.began.unwrap_or(now));
@@ -645,6 +645,8 @@ fn piece_for<'a>(lookup: &Lookup, topology: &'a Topology) -> &'a (KeyRange, Rang
         Lookup::Key(key) => topology.ranges.get(key),
         Lookup::Departures(query) => topology.ranges.get(&query.keys.start),
         Lookup::Size(keys) => topology.ranges.get(&keys.start),
+        Lookup::Merge(merge) if merge.scan.reverse => topology.ranges.get(&merge.scan.range.end),
+        Lookup::Merge(merge) => topology.ranges.get(&merge.scan.range.start),
         Lookup::Scan(scan) if !scan.reverse => topology.ranges.get(&scan.range.start),
         Lookup::Scan(scan) => {
             let pieces = topology.ranges.pieces();

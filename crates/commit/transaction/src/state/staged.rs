@@ -66,6 +66,7 @@ impl Staged {
             Lookup::Key(key) => key,
             Lookup::Scan(scan) => &scan.range.start,
             Lookup::Size(keys) => &keys.start,
+            Lookup::Merge(merge) => &merge.scan.range.start,
             Lookup::Departures(_) => return snapshot,
         };
         self.epoch_of(key).unwrap_or(snapshot)

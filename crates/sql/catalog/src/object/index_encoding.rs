@@ -4,10 +4,12 @@
 //! included columns. Storage keeps its encoding for life. So a better way to store an index is a new variant, which an
 //! existing index gets only by being rebuilt.
 
+use protocol::{Key, Spread};
 use serde::{Deserialize, Serialize};
+use types::Type;
 use types::key::Order;
 
-use super::{Index, IndexKind, IndexMethod};
+use super::{Index, IndexKind, IndexMethod, KeySource, Table};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum IndexEncoding {
@@ -19,15 +21,15 @@ pub enum IndexEncoding {
     /// One entry for each [term](types::Terms) of each key of each row.
     Inverted,
     /// As `AscendingKeys`, but with each key in its [declared order](Index::stored_order), and with the
-    /// [included columns](Index::stored_columns).
-    DeclaredOrder,
+    /// [included columns](Index::stored_columns). Only an index that need not be unique may be striped.
+    DeclaredOrder(Spread),
 }
 
 impl IndexEncoding {
-    /// That of an index which is built now.
+    /// That of an index which is built now, unless [its columns call for another](Index::best_encoding).
     pub fn for_new(method: IndexMethod) -> IndexEncoding {
         match method {
-            IndexMethod::Btree => IndexEncoding::DeclaredOrder,
+            IndexMethod::Btree => IndexEncoding::DeclaredOrder(Spread::ByFirstColumn),
             IndexMethod::Hash | IndexMethod::Brin => IndexEncoding::AscendingKeys,
             IndexMethod::Gin | IndexMethod::Gist => IndexEncoding::Inverted,
         }
@@ -35,6 +37,36 @@ impl IndexEncoding {
 }
 
 impl Index {
+    /// The encoding with which it would be built now, as an index of `table`.
+    ///
+    /// Times are read by ranges. A flag has few values, and so as a rule has a word that comes before a time.
+    pub fn best_encoding(&self, table: &Table) -> IndexEncoding {
+        let type_at = |place: usize| match self.keys.get(place)?.source {
+            KeySource::Column(column) => Some(table.columns[column].ty),
+            KeySource::Expression(_) => None,
+        };
+        let is_time =
+            |place| matches!(type_at(place), Some(Type::TIMESTAMPTZ | Type::TIMESTAMP | Type::DATE));
+        let has_few_values = |ty: Type| {
+            ty == Type::BOOL
+                || ty.enumeration_id().is_some()
+                || matches!(ty, Type::TEXT | Type::VARCHAR | Type::INT2) && is_time(1)
+        };
+        if (self.kind, self.method) != (IndexKind::Plain, IndexMethod::Btree) {
+            IndexEncoding::for_new(self.method)
+        } else if is_time(0) {
+            IndexEncoding::DeclaredOrder(Spread::StripedFrom(Key::bucket_for(self.name.as_bytes())))
+        } else if type_at(0).is_some_and(has_few_values) {
+            IndexEncoding::DeclaredOrder(Spread::Striped)
+        } else {
+            IndexEncoding::DeclaredOrder(Spread::ByFirstColumn)
+        }
+    }
+
+    pub fn spread(&self) -> Spread {
+        if let IndexEncoding::DeclaredOrder(spread) = self.encoding { spread } else { Spread::ByFirstColumn }
+    }
+
     pub fn has_entries(&self) -> bool {
         self.encoding != IndexEncoding::NoEntries
     }
@@ -42,7 +74,7 @@ impl Index {
     /// How the key at `place` is stored. An index is read as easily backwards, so one whose first key is descending is
     /// stored with every direction reversed.
     pub fn stored_order(&self, place: usize) -> Order {
-        if self.encoding != IndexEncoding::DeclaredOrder {
+        if !matches!(self.encoding, IndexEncoding::DeclaredOrder(_)) {
             return Order::default();
         }
         let declared = Order::new(self.keys[place].descending, self.keys[place].nulls_first);
@@ -52,7 +84,8 @@ impl Index {
     /// The places of the included columns that each entry holds. A primary key's entries are the rows themselves.
     #[inline]
     pub fn stored_columns(&self) -> &[usize] {
-        let stores_them = self.encoding == IndexEncoding::DeclaredOrder && self.kind != IndexKind::PrimaryKey;
+        let stores_them =
+            matches!(self.encoding, IndexEncoding::DeclaredOrder(_)) && self.kind != IndexKind::PrimaryKey;
         if stores_them { &self.included } else { &[] }
     }
 
@@ -65,7 +98,7 @@ impl Index {
                     && self.keys.iter().all(|key| !key.descending && !key.nulls_first)
             }
             IndexEncoding::NoEntries => false,
-            IndexEncoding::DeclaredOrder | IndexEncoding::Inverted => true,
+            IndexEncoding::DeclaredOrder(_) | IndexEncoding::Inverted => true,
         }
     }
 }

@@ -133,6 +133,7 @@ pub fn foresee_keys(context: &Context, version: Epoch, layout: &Layout, row: &[V
             keys: Vec::new(),
             collations: Vec::new(),
             orders: Vec::new(),
+            spread: Default::default(),
             predicate: Vec::new(),
             settings: None,
         };

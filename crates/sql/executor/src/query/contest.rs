@@ -57,7 +57,7 @@ pub(super) fn is_due_for_review(rivals: &Rivals) -> bool {
 pub(super) fn favoured_access(scan: &Scan) -> &Access {
     match scan.rivals.as_ref().map(|rivals| &rivals.paths[rivals.favourite.get()]) {
         Some(Path { parts, unless })
-            if parts.len() == 1 && unless.is_empty() && !parts[0].asks_every_bucket() =>
+            if parts.len() == 1 && unless.is_empty() && !parts[0].asks_every_bucket(scan) =>
         {
             &parts[0]
         }
@@ -70,14 +70,14 @@ impl Execution<'_> {
     pub(crate) async fn contest(&self, scan: &Scan, rivals: &Rivals) -> Outcome<Reader> {
         let (favourite, is_review) = (rivals.favourite.get(), is_due_for_review(rivals));
         let mut places = SmallVec::<[usize; 16]>::from_iter(0..rivals.paths.len());
-        places.sort_by_key(|&place| (rivals.paths[place].asks_every_bucket(), place != favourite));
+        places.sort_by_key(|&place| (rivals.paths[place].asks_every_bucket(scan), place != favourite));
         let mut runners = SmallVec::<[(usize, Option<Runner>); 2]>::new();
         let (mut budget, mut best) = (FIRST_BUDGET, None::<(usize, usize)>);
         while best.is_none() && budget <= LAST_BUDGET {
             for &place in &places {
                 let path = &rivals.paths[place];
                 let limit = best.map_or(budget, |(_, cost)| cost / 2);
-                let entrance_fee = match path.asks_every_bucket() {
+                let entrance_fee = match path.asks_every_bucket(scan) {
                     _ if place == favourite && best.is_none() => 0,
                     true => ROUND_TRIP + EVERY_BUCKET,
                     false if is_review => 2 * LOOKUP,
@@ -154,11 +154,11 @@ impl Execution<'_> {
             if !is_tracked {
                 (reader.reading, reader.renewal) = (Reading::Schema, None);
             }
-            if !streams || part.asks_every_bucket() {
+            if !streams || part.asks_every_bucket(scan) {
                 // Storage would drop the rows' keys, or go through a whole table in one wave.
                 reader.reduction = None;
             }
-            match part.asks_every_bucket() {
+            match part.asks_every_bucket(scan) {
                 true if part.index == 0 => reader.held_filters = std::mem::take(&mut reader.filters),
                 true => {}
                 false => cost += LOOKUP * reader.lookups(),

@@ -93,7 +93,8 @@ impl Execution<'_> {
                 {
                     reader = Box::pin(self.contest(scan, paths)).await?;
                     let winner = &paths.paths[paths.favourite.get()];
-                    rivals.take_if(|_| winner.asks_every_bucket() || winner.parts[0].index == access.index);
+                    rivals
+                        .take_if(|_| winner.asks_every_bucket(scan) || winner.parts[0].index == access.index);
                 }
                 let (mut any, mut more) = (false, true);
                 while more && self.next_match(scan, &mut reader).await? {

@@ -23,6 +23,7 @@ use smallvec::SmallVec;
 use transaction::{LockMode, Past, Reading, Transaction};
 use types::Value;
 
+use super::first_rows::FirstRows;
 use crate::locking::first_run::Renewal;
 
 /// The most rows that one wave asks for, over all its ranges.
@@ -42,6 +43,8 @@ const PAGE_ROWS: usize = 4096;
 pub const MOST_REQUESTED_AHEAD: usize = 16;
 /// A scan of this many ranges is as a rule of every bucket.
 pub const WIDE_RANGES: usize = 64;
+/// With this many, it is as a rule of a [striped](protocol::Spread) index.
+const STRIPES: usize = 8;
 /// A wave after the first that asks for this many rows yields to short reads at storage.
 const BULK_WAVE_ROWS: usize = 16_384;
 
@@ -57,6 +60,8 @@ pub(super) enum Stepping {
 
 pub struct Reader {
     pub(super) stepping: Stepping,
+    /// Present while it wants only the next few rows in order, of every bucket.
+    pub(super) first_rows: Option<Box<FirstRows>>,
     /// Its filters, while it steps without them.
     pub(super) held_filters: Vec<Filter>,
     pub points: SmallVec<[Key; 1]>,
@@ -112,6 +117,7 @@ impl Reader {
         let (points, ranges, filters, waiting, ready) = Default::default();
         Reader {
             stepping: Stepping::No,
+            first_rows: None,
             held_filters: Vec::new(),
             points,
             ranges,
@@ -177,10 +183,19 @@ impl Reader {
         let share = FIRST_WAVE_ROWS / sharing / self.ranges.len().max(1);
         self.page = share.clamp(32, PAGE_ROWS).min(wanted).max(1);
         (self.follow, self.lookahead) = (self.page, wanted);
-        if self.order.is_some() && self.ranges.len() >= WIDE_RANGES {
+        let is_striped = self.indirect && self.ranges.len() >= STRIPES;
+        if self.order.is_some() && (self.ranges.len() >= WIDE_RANGES || is_striped) {
             // The first rows in order are spread over the buckets by their hash, so none is likely to have many.
             // A margin makes a second wave rare, which is worth its rows only if a wave is a round trip.
-            let margin = if transaction.is_cached(&self.ranges[0].start) { 1 } else { 6 };
+            let is_cached = transaction.is_cached(&self.ranges[0].start);
+            let margin = if is_cached {
+                1
+            } else if self.ranges.len() < WIDE_RANGES {
+                3
+            } else {
+                6
+            };
+            self.first_rows = FirstRows::of(self, wanted).filter(|_| !is_cached && sharing == 1);
             self.page = self.page.min((wanted / self.ranges.len()).saturating_mul(2).saturating_add(margin));
         }
     }
@@ -200,6 +215,11 @@ impl Reader {
 
     pub(super) fn waiting(&self) -> &[(Key, Bytes)] {
         &self.waiting
+    }
+
+    /// Adds rows that come after all those that are waiting, in order.
+    pub(super) fn add_waiting(&mut self, rows: impl IntoIterator<Item = (Key, Bytes)>) {
+        self.waiting.extend(rows);
     }
 
     pub(super) fn is_empty_handed(&self) -> bool {
@@ -272,7 +292,10 @@ impl Reader {
             if self.lookups() == 0 {
                 return Ok(false);
             }
-            fetch(transaction, std::slice::from_mut(self)).await?;
+            match self.first_rows.take() {
+                Some(first_rows) => Box::pin(self.fetch_first_rows(first_rows, transaction)).await?,
+                None => fetch(transaction, std::slice::from_mut(self)).await?,
+            }
             if self.stepping == Stepping::ByWaves {
                 return Ok(true);
             }
@@ -280,7 +303,7 @@ impl Reader {
     }
 
     /// An entry does not have the table's columns. All of it matters, since it says which row is meant.
-    fn reading_of_index(&self) -> Reading {
+    pub(super) fn reading_of_index(&self) -> Reading {
         if self.indirect { super::inverted::in_full(self.reading) } else { self.reading }
     }
 

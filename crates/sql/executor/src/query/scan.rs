@@ -12,7 +12,7 @@ use planner::expression::{Comparison, Expr};
 use planner::plan::{Access, IndexLayout, KeyBounds, KeyValues, Layout, MAX_KEY_BYTES, Pushed, Scan};
 use protocol::reduce::Reduction;
 use protocol::row::{Filter, Test};
-use protocol::{Key, KeyRange};
+use protocol::{Key, KeyRange, Spread};
 use smallvec::SmallVec;
 use transaction::LockMode;
 use types::Value;
@@ -44,13 +44,28 @@ impl Prefixes<'_> {
             self.index.encode(self.columns, value, self.scratch);
             if self.columns == 0 {
                 self.keys.push(extended(
-                    &Key::new(Key::bucket_for(self.scratch), self.index.storage, &[]),
+                    &Key::new(self.index.spread.home(self.scratch), self.index.storage, &[]),
                     self.scratch,
                 ));
             }
             self.keys.extend(leading.iter().map(|key| extended(key, self.scratch)));
         }
         self.columns += 1;
+    }
+
+    /// Has each key stand in every bucket in which its entries may be.
+    #[inline]
+    fn spread(&mut self) {
+        let IndexLayout { spread, storage, .. } = *self.index;
+        if self.columns == 0 {
+            let homes = spread.common_home().map_or(0..=u8::MAX, |home| home..=home);
+            self.keys.extend(homes.map(|bucket| Key::new(bucket, storage, &[])));
+        }
+        if spread != Spread::ByFirstColumn {
+            for key in std::mem::take(&mut self.keys) {
+                self.keys.extend(Spread::stripes(key.bucket()).map(|bucket| key.in_bucket(bucket)));
+            }
+        }
     }
 }
 
@@ -159,8 +174,9 @@ impl Execution<'_> {
         if let Some(statement) = self.repeated_statement() {
             Box::pin(self.read_as_at_first(statement, scan, &mut reader)).await?;
         }
-        if reader.ranges.len() >= WIDE_RANGES && access.index == scan.access.index && reader.renewal.is_none()
-        {
+        let may_be_long = reader.ranges.len() >= WIDE_RANGES
+            || scan.layout.indexes[access.index].spread.common_home().is_some();
+        if may_be_long && access.index == scan.access.index && reader.renewal.is_none() {
             Box::pin(self.narrow_by_search(scan, &mut reader)).await?;
         }
         // A statement that writes or locks may move on to a later snapshot, at which an entry's row could be gone.
@@ -204,6 +220,9 @@ impl Execution<'_> {
             reader.covering = Some((scan.layout.clone(), access.index));
         }
         reader.expect(self.rows_expected_of(scan).await?, sharing, self.transaction);
+        if reader.first_rows.is_some() {
+            Box::pin(self.guess_at_first_rows(scan, access, &mut reader)).await?;
+        }
         Ok(reader)
     }
 
@@ -300,16 +319,15 @@ pub(crate) trait Bounding {
         }
         let locks_rows = scan.locks.is_some() && scan.access.index == 0 && scan.limit.is_none();
         let most = match prefixes.columns {
-            0 => MOST_ENUMERATED,
+            0 if index.spread == Spread::ByFirstColumn => MOST_ENUMERATED,
             known if locks_rows && known + 1 == index.keys.len() => MOST_REQUESTED_AHEAD as i64,
             _ => 0,
         };
         if let Some(values) = few_integers(&lower, &upper, most) {
             prefixes.extend(&values);
             (lower, upper) = (Bound::Unbounded, Bound::Unbounded);
-        } else if prefixes.columns == 0 {
-            prefixes.keys.extend((0..=u8::MAX).map(|bucket| Key::new(bucket, index.storage, &[])));
         }
+        prefixes.spread();
         let next_column = index.keys.get(prefixes.columns).and_then(Expr::as_slot);
         let excludes_nulls = |(column, pushed): &(u16, Pushed)| {
             next_column == Some(usize::from(*column)) && matches!(pushed, Pushed::IsNull(false))

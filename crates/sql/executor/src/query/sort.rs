@@ -28,6 +28,30 @@ impl Execution<'_> {
         self.emit_sorted(rows, &input.live).await
     }
 
+    /// For an input that is in the order of the first key: sorts and emits each run of rows that agree in that.
+    pub(crate) async fn sort_in_runs(
+        &self,
+        keys: &[SortKey],
+        keep: &Option<Limit>,
+        input: &Plan,
+    ) -> Outcome<()> {
+        let (keep, mut cursor, mut next) = (self.rows_wanted(keep).await?, self.open(input), Vec::new());
+        let mut has_more = cursor.next().await?;
+        while has_more {
+            let mut rows = self.sorter(SortKey::among(keys, &input.live), input.live.len()).keeping(keep);
+            let leading = self.get(keys[0].slot);
+            while has_more && self.get(keys[0].slot) == leading {
+                rows.push([], &input.live)?;
+                has_more = cursor.next().await?;
+            }
+            next.clear();
+            self.save(&input.live, &mut next);
+            self.emit_sorted(rows, &input.live).await?;
+            self.restore(&input.live, &next);
+        }
+        Ok(())
+    }
+
     /// Records in the first key cannot be ordered if their first fields differ in type. `known` is that of earlier rows.
     #[inline]
     pub(super) fn require_like_records(&self, key: Option<Slot>, known: &mut Option<Type>) -> Result<()> {

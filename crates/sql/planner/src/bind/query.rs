@@ -449,7 +449,7 @@ impl Binder<'_> {
         let distinct = slots[order.len()..].to_vec();
         if !order.is_empty() {
             order.iter_mut().for_each(|key| key.slot = slots[key.slot]);
-            plan = plan.then(Node::Sort { keys: order, keep: None });
+            plan = plan.then(Node::Sort { keys: order, keep: None, is_presorted: false });
         }
         if !select.distinct_clause.is_empty() {
             plan = plan.then(Node::Distinct(distinct));

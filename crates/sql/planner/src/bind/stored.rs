@@ -220,6 +220,7 @@ impl Binder<'_> {
                     collations: Vec::new(),
                     terms: Vec::new(),
                     orders: Vec::new(),
+                    spread: index.spread(),
                     predicate,
                     settings: None,
                     reads_times: false,
@@ -314,6 +315,7 @@ impl Binder<'_> {
         }
         Ok(IndexLayout {
             orders,
+            spread: index.spread(),
             storage: TableId(index.storage),
             terms: inverted
                 .map(|(value, key)| types::Terms::for_key(value.ty, key.operator_class.as_deref()))

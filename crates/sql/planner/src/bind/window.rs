@@ -325,7 +325,7 @@ impl Binder<'_> {
             let keys: Vec<_> = partition.chain(windows[0].order.iter().copied()).collect();
             if !sorted_by.starts_with(&keys) {
                 sorted_by.clone_from(&keys);
-                plan = plan.then(Node::Sort { keys, keep: None });
+                plan = plan.then(Node::Sort { keys, keep: None, is_presorted: false });
             }
             windows.sort_by_key(Window::is_aggregate);
             plan = plan.then(Node::Window(windows));

@@ -30,6 +30,10 @@ pub fn scan(mut scan: Scan, mut conjuncts: Vec<Expr>, wish: &Wish) -> Optimized 
     conjuncts.retain(|conjunct| scan.rivals.is_some() || !is_ensured(&scan, &access, conjunct));
     scan.pushed = conjuncts.iter().filter_map(|conjunct| pushed(&scan, conjunct)).collect();
     scan.limit = wish.limit.clone().filter(|_| ordered || wish.order.is_empty());
+    if scan.rivals.is_some() {
+        // What an index would have ensured comes first, so that a cast is not tried on rows that it was never meant for.
+        conjuncts.sort_by_cached_key(|conjunct| pushed(&scan, conjunct).is_none());
+    }
     (scan.access, scan.filter) = (access, conjuncts);
     // A subquery is worth running only for rows that pass the rest.
     scan.filter.sort_by_key(Expr::waits);

@@ -8,7 +8,7 @@ use crate::plan::{Join, JoinKind, JoinMethod, Node, Plan, Scan, Slots};
 /// For so few left rows, a round trip each is better than reading all of a table that may be large.
 const FEW_ROWS: f64 = 100.0;
 /// The most operators in a plan that is optimized on trial, since trials nest.
-const LARGEST_TRIAL: usize = 12;
+pub(super) const LARGEST_TRIAL: usize = 12;
 
 pub(super) fn optimize_join(mut plan: Plan, mut conjuncts: Vec<Expr>, wish: &Wish) -> Optimized {
     let volatile = conjuncts.extract_if(.., |conjunct| conjunct.is_volatile()).collect();
@@ -174,7 +174,7 @@ pub(super) fn rows_on_trial(plan: &Plan, conjuncts: &[Expr]) -> f64 {
     optimize(plan.clone(), conjuncts.to_vec(), &Wish::default()).rows
 }
 
-fn size(plan: &Plan) -> usize {
+pub(super) fn size(plan: &Plan) -> usize {
     1 + plan.inputs.iter().map(size).sum::<usize>()
 }
 

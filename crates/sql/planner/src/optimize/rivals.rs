@@ -34,13 +34,13 @@ impl Candidate {
     }
 
     /// Whether it does about as well as `other`, whatever the data.
-    fn outdoes(&self, other: &Candidate, wish: &Wish) -> bool {
+    fn outdoes(&self, other: &Candidate, scan: &Scan, wish: &Wish) -> bool {
         other.path.parts.len() == 1
             && self.path.parts.len() == 1
             && self.path.unless.iter().all(|guard| other.path.unless.contains(guard))
             && self.narrowed.is_superset(&other.narrowed)
             && (self.path.is_ordered() || !other.path.is_ordered() || wish.limit.is_none())
-            && (!self.path.asks_every_bucket() || other.path.asks_every_bucket())
+            && (!self.path.asks_every_bucket(scan) || other.path.asks_every_bucket(scan))
     }
 }
 
@@ -63,7 +63,7 @@ pub(super) fn of(scan: &Scan, conjuncts: &[Expr], wish: &Wish, chosen: &mut Acce
     all.sort_by(|left, right| left.cost.total_cmp(&right.cost));
     let mut kept = Vec::<Candidate>::new();
     for candidate in all {
-        if !kept.iter().any(|earlier| earlier.outdoes(&candidate, wish)) && kept.len() < MOST_PATHS {
+        if !kept.iter().any(|earlier| earlier.outdoes(&candidate, scan, wish)) && kept.len() < MOST_PATHS {
             kept.push(candidate);
         }
     }

@@ -79,7 +79,8 @@ fn lift_volatile_conditions(plan: &mut Plan) {
     match &mut plan.node {
         // A join reads as it goes. To sort by nothing makes it read all first.
         Node::Join(_) if is_calm => {
-            *plan = std::mem::take(plan).then(Node::Sort { keys: Vec::new(), keep: None })
+            *plan =
+                std::mem::take(plan).then(Node::Sort { keys: Vec::new(), keep: None, is_presorted: false })
         }
         Node::Scan(scan) if scan.limit.is_none() => {
             let volatile = scan.filter.extract_if(.., |it| Expr::is_volatile(it)).collect();

@@ -11,7 +11,7 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use catalog::{ColumnState, Index, Table};
-use protocol::{Key, TableId};
+use protocol::{Key, Spread, TableId};
 use types::key::Order;
 use types::{Collation, Environment, Error, Result, Value, code};
 
@@ -54,6 +54,7 @@ pub struct IndexLayout {
     pub terms: Vec<types::Terms>,
     /// For each key, how it is stored. Empty if all are ascending, with nulls last.
     pub orders: Vec<Order>,
+    pub spread: Spread,
     pub predicate: Vec<Expr>,
     /// Present if it calls a function that claims to be immutable. An entry must be the same whoever computes it.
     pub settings: Option<PinnedSettings>,
@@ -94,7 +95,8 @@ impl IndexLayout {
         !self.reads_times || !self.is_unsteady && calendar.is_some() && self.calendar().as_ref() == calendar
     }
 
-    /// The key, or the start of the keys, with these leading values. There must be at least one.
+    /// The key, or the start of the keys, with these leading values. There must be at least one, and the
+    /// index must not be striped.
     pub fn key<'a>(&self, values: impl IntoIterator<Item = &'a Value>, scratch: &mut Vec<u8>) -> Key {
         scratch.clear();
         let mut bucket = None;
@@ -187,7 +189,7 @@ impl Layout {
         if layout.is_inverted() || !layout.admits(row, environment)? {
             return Ok(None);
         }
-        let (mut bucket, mut has_null) = (None, false);
+        let (mut first_bytes, mut has_null) = (None, false);
         scratch.clear();
         for (place, part) in layout.keys.iter().enumerate() {
             let value = match part.as_slot() {
@@ -196,12 +198,13 @@ impl Layout {
             };
             has_null |= value.is_null();
             layout.encode(place, value, scratch);
-            bucket.get_or_insert_with(|| Key::bucket_for(scratch));
+            first_bytes.get_or_insert(scratch.len());
         }
         let unique = definition.is_unique() && !(definition.nulls_distinct && has_null);
         let order = layout.order(layout.keys.len());
         self.key.iter().filter(|_| !unique).for_each(|&place| order.encode(&row[place], scratch));
-        let key = Key::new(bucket.expect("a key has a column"), layout.storage, scratch);
+        let bucket = layout.spread.bucket(scratch, first_bytes.expect("a key has a column"));
+        let key = Key::new(bucket, layout.storage, scratch);
         self.check_key_size(index, &key)?;
         Ok(Some(Entry { key, unique }))
     }

@@ -146,7 +146,7 @@ fn stages_of(plan: &Plan, depth: usize) -> Option<Vec<Stage>> {
             let Node::Scan(scan) = &plan.inputs[1].node else { return None };
             begin(&mut stages, Source::Join(*kind, Read::of(scan)?))
         }
-        Node::Sort { keys, keep: _ } => {
+        Node::Sort { keys, keep: _, is_presorted: false } => {
             begin(&mut stages, Source::Sort(SortKey::among(keys, &plan.inputs[0].live)))
         }
         Node::Aggregate { keys, calls, is_sorted: _ }
@@ -166,6 +166,7 @@ fn stages_of(plan: &Plan, depth: usize) -> Option<Vec<Stage>> {
         | Node::With { .. }
         | Node::CteScan { .. }
         | Node::Recursive { .. }
+        | Node::Sort { is_presorted: true, .. }
         | Node::Window(_)
         | Node::Distinct(_)
         | Node::Append(_)
@@ -214,7 +215,10 @@ impl Read {
             Pushed::IsNull(_) => true,
             Pushed::Compare(_, value) => are_calm([value]),
         };
+        // Only a reader can take the first rows of several stripes.
+        let is_striped = scan.layout.indexes[scan.access.index].spread != protocol::Spread::ByFirstColumn;
         let is_short = !ranges.is_empty()
+            && (!is_striped || limit.is_none())
             && ranges.iter().all(is_narrow)
             && are_calm(filter)
             && pushed.iter().all(is_pushed_calmly)

@@ -6,7 +6,7 @@
 use std::cell::Cell;
 
 use super::expression::Expr;
-use super::{Access, KeyBounds, SortKey};
+use super::{Access, KeyBounds, Scan, SortKey};
 
 #[derive(Clone, Debug, Default)]
 pub struct Rivals {
@@ -43,14 +43,17 @@ impl Path {
         matches!(&self.parts[..], [only] if only.ordered)
     }
 
-    pub fn asks_every_bucket(&self) -> bool {
-        self.parts.iter().any(Access::asks_every_bucket)
+    pub fn asks_every_bucket(&self, scan: &Scan) -> bool {
+        self.parts.iter().any(|part| part.asks_every_bucket(scan))
     }
 }
 
 impl Access {
     /// A range of integers with two ends is taken to be short, and so to be read value by value.
-    pub fn asks_every_bucket(&self) -> bool {
+    pub fn asks_every_bucket(&self, scan: &Scan) -> bool {
+        if scan.layout.indexes[self.index].spread.common_home().is_some() {
+            return false;
+        }
         let is_short = |range: &KeyBounds| range.limits.len() > 1 && range.limits[0].1.ty.is_integer();
         self.ranges.is_empty() || self.ranges.iter().any(|range| range.prefix.is_empty() && !is_short(range))
     }

@@ -8,18 +8,21 @@ pub const SCHEMA: &str = "
     INSERT INTO gates SELECT n, 0, '2027-01-01', 0, '2027-01-01', '2027-01-09' FROM generate_series(0, 1) n;
     CREATE TABLE guards (guard int PRIMARY KEY, gate int, shift int);
     CREATE INDEX ON guards (gate);
-    CREATE INDEX ON guards (shift);";
+    CREATE INDEX ON guards (shift);
+    CREATE TABLE passes (number int);
+    CREATE INDEX ON passes (number);";
 
 const AUDIT: &str = "
     SELECT 'a lost day', gate FROM gates WHERE gate IN (0, 1) AND today - days <> '2027-01-01'
     UNION ALL SELECT 'closed before it opens', gate FROM gates WHERE gate IN (0, 1) AND opens >= closes
-    UNION ALL SELECT 'two guards', min(gate) FROM guards WHERE gate = 0 AND shift = 0 HAVING count(*) > 1";
+    UNION ALL SELECT 'two guards', min(gate) FROM guards WHERE gate = 0 AND shift = 0 HAVING count(*) > 1
+    UNION ALL SELECT 'a number twice', number FROM passes GROUP BY number HAVING count(*) > 1";
 
 impl Buyer {
     pub(super) async fn tend_gates(&mut self) -> Result<()> {
         let gate = self.up_to(1);
         let update = |assignments: &str| format!("UPDATE gates SET {assignments} WHERE gate = {gate}");
-        let last = match self.up_to(4) {
+        let last = match self.up_to(5) {
             0 => {
                 self.begin().await?;
                 let today = self
@@ -46,6 +49,11 @@ impl Buyer {
                     Some(guard) => format!("DELETE FROM guards WHERE guard = {guard}"),
                     None => format!("INSERT INTO guards VALUES ({}, 0, 0)", self.up_to(99)),
                 }
+            }
+            4 => {
+                self.say("BEGIN ISOLATION LEVEL SERIALIZABLE").await?;
+                let last = self.number("SELECT number FROM passes ORDER BY number DESC LIMIT 1").await?;
+                format!("INSERT INTO passes VALUES ({})", last.unwrap_or(0) + 1)
             }
             _ => return self.audit(AUDIT).await,
         };
