@@ -6,7 +6,9 @@
 //! The main session, at the home router, is always open. When the stream falls silent it is hedged: a backup is
 //! opened beside it, and closed once the main one has drawn level again. So a false alarm costs three messages.
 //! But a router that loses packets draws level time and again, so after its second lapse the backup stays for a while.
+//! And a router that is only slow loses the main session in a [race](crate::race).
 
+use crate::race::Races;
 use crate::restarts::Restarts;
 use crate::routers::Routers;
 use crate::session::Session;
@@ -32,7 +34,9 @@ pub struct Feed {
     unfinished: Vec<Changes>,
     unfinished_bytes: u64,
     main: Option<Session>,
+    /// During a race, it is the challenger.
     backup: Option<Session>,
+    races: Races,
     /// When the main session last brought a batch.
     main_heard_at: Time,
     /// Until then, a lapse of the main session is not its first.
@@ -62,6 +66,7 @@ impl Feed {
             unfinished_bytes: 0,
             main: None,
             backup: None,
+            races: Races::default(),
             main_heard_at: Time::ZERO,
             distrusted_until: Time::ZERO,
             keeps_backup_until: Time::ZERO,
@@ -111,20 +116,48 @@ impl Feed {
         if from_main {
             self.hear_main(router, context.now);
         }
+        let is_racing = self.races.is_running();
+        let lead_ms = self.races.note_batch(from_main, batch.through, context.now);
         if batch.end() > place {
-            routers.switches += u64::from(!from_main && self.serving != Some(router));
-            self.serving = Some(router);
+            if !is_racing {
+                routers.switches += u64::from(!from_main && self.serving != Some(router));
+                self.serving = Some(router);
+            }
             let end = batch.end();
             self.advance(batch, routers, context.now);
             assert_eq!(self.place(), end, "a batch from {router} did not lead from {place:?} to its end");
         }
-        if from_main
+        if let Some(lead_ms) = lead_ms {
+            self.end_race(lead_ms, routers, context);
+        } else if from_main
             && level
+            && !is_racing
             && context.now >= self.keeps_backup_until
             && let Some(backup) = self.backup.take()
         {
             routers.close(backup.router, backup.number);
             self.serving = Some(router);
+        }
+    }
+
+    fn end_race(&mut self, lead_ms: f64, routers: &mut Routers, context: &Context) {
+        let (Some(main), Some(mut other)) = (&mut self.main, self.backup.take()) else { return };
+        let is_home = routers.home(&self.ranges[0].start, context.me) == Some(other.router);
+        if self.races.judge(other.router, is_home, lead_ms) {
+            std::mem::swap(main, &mut other);
+            (main.may_replay, main.credit.renew_at) = (true, Time::ZERO);
+            (self.serving, self.main_heard_at) = (Some(main.router), context.now);
+            routers.switches += 1;
+        }
+        routers.close(other.router, other.number);
+    }
+
+    /// Home challenges any other router.
+    fn start_race(&mut self, home: Option<NodeId>, routers: &Routers, context: &mut Context) {
+        let mut others = routers.staying(&self.ranges[0].start).filter(|router| Some(*router) != home);
+        if let Some(challenger) = if self.races.winner.is_some() { home } else { others.next() } {
+            self.backup = Some(Session { may_replay: false, ..Session::open(challenger, context) });
+            self.races.start(self.through);
         }
     }
 
@@ -220,8 +253,12 @@ impl Feed {
 
     pub fn tick(&mut self, routers: &mut Routers, context: &mut Context) -> Time {
         let home = routers.home(&self.ranges[0].start, context.me);
-        if self.main.as_ref().map(|session| session.router) != home {
-            replace(&mut self.main, home, routers, context);
+        let stays = |winner| routers.staying(&self.ranges[0].start).any(|router| router == winner);
+        self.races.winner.take_if(|winner| Some(*winner) == home || !stays(*winner));
+        let wanted = self.races.winner.or(home);
+        if self.main.as_ref().map(|session| session.router) != wanted {
+            self.abandon_race(routers, context);
+            replace(&mut self.main, wanted, routers, context);
             self.alarm_at = context.now + self.stride.duration() + routers.config.timeout(&self.gaps);
         }
         let is_exhausted =
@@ -231,9 +268,22 @@ impl Feed {
             // The silence is of our own making.
             self.alarm_at = context.now + routers.config.max_timeout;
         } else if context.now >= self.alarm_at {
+            self.abandon_race(routers, context);
             self.sound_alarm(routers, context);
+        } else if self.races.is_due()
+            && self.backup.is_none()
+            && self.stride == Stride::EVERY_CUT
+            && !is_exhausted
+        {
+            self.start_race(home, routers, context);
         }
         self.alarm_at.min(self.renew_sessions(routers, context))
+    }
+
+    fn abandon_race(&mut self, routers: &mut Routers, context: &mut Context) {
+        if self.races.note_silence() {
+            replace(&mut self.backup, None, routers, context);
+        }
     }
 
     fn renew_sessions(&mut self, routers: &mut Routers, context: &mut Context) -> Time {

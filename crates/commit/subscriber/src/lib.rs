@@ -10,6 +10,7 @@
 
 mod doze;
 mod feed;
+mod race;
 mod restarts;
 mod routers;
 mod seen;

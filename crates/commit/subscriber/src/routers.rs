@@ -39,7 +39,7 @@ impl Routers {
     }
 
     /// Those of `key` that are not being drained.
-    fn staying(&self, key: &[u8]) -> impl Iterator<Item = NodeId> + Clone {
+    pub fn staying(&self, key: &[u8]) -> impl Iterator<Item = NodeId> + Clone {
         let stays = |router: &NodeId| self.topology.nodes.get(router).is_some_and(|spec| !spec.draining);
         self.of_shard(key).iter().copied().filter(stays)
     }
