@@ -31,6 +31,7 @@ mod second_history;
 mod sessions;
 mod switches;
 mod trace;
+mod weather;
 mod workload;
 mod world;
 

@@ -41,11 +41,16 @@ pub enum Effect {
     },
 }
 
+const BEAT: Duration = Duration::from_millis(2);
 const WITHIN_A_MACHINE: Duration = Duration::from_micros(50);
 
 pub struct Network {
     /// Their hosts are short of processors, so whatever passes through them takes 3 to 8 ms longer.
     pub starved: Vec<NodeId>,
+    /// Every link takes twice as long.
+    pub is_in_slow_spell: bool,
+    /// A visitor's requests to these nodes leave on a beat, as they do from a busy switch.
+    pub behind_switches: protocol::HashSet<NodeId>,
     /// Pairs of nodes that run on one machine, and so reach each other at once.
     pub neighbours: protocol::HashSet<[NodeId; 2]>,
     /// Where each node is, and how much longer the way between two regions takes.
@@ -54,19 +59,25 @@ pub struct Network {
     latency_micros: u64,
     disturbances: Vec<Disturbance>,
     last_arrival: HashMap<(NodeId, NodeId), Time>,
+    /// When each link's newest packet of requests left, or will.
+    last_packet: HashMap<(NodeId, NodeId), Time>,
 }
 
 impl Network {
     pub fn new(dice: Dice, latency_micros: u64) -> Network {
-        let (starved, neighbours, regions, disturbances) = Default::default();
+        let (starved, neighbours, disturbances, is_in_slow_spell, behind_switches, last_arrival, last_packet) =
+            Default::default();
         Network {
             starved,
             neighbours,
-            regions,
             dice,
             latency_micros,
             disturbances,
-            last_arrival: HashMap::default(),
+            is_in_slow_spell,
+            behind_switches,
+            last_arrival,
+            last_packet,
+            regions: Default::default(),
         }
     }
 
@@ -90,8 +101,16 @@ impl Network {
             return smallvec![now + WITHIN_A_MACHINE];
         }
         let dice = &mut self.dice;
-        let mut arrival =
-            now + Duration::from_micros(dice.between(self.latency_micros..=2 * self.latency_micros));
+        let mut departure = now;
+        if from.is_visitor() && self.behind_switches.contains(&to) {
+            let packet = self.last_packet.entry((from, to)).or_default();
+            if *packet < now {
+                *packet = now.max(*packet + BEAT);
+            }
+            departure = *packet;
+        }
+        let wire_micros = dice.between(self.latency_micros..=2 * self.latency_micros);
+        let mut arrival = departure + Duration::from_micros(wire_micros << u8::from(self.is_in_slow_spell));
         let (regions, distance) = &self.regions;
         if !distance.is_zero() && regions.get(&from) != regions.get(&to) {
             arrival = arrival + *distance;

@@ -87,6 +87,10 @@ pub struct Contention {
     /// The share of the other servers that is starved
     #[arg(long, default_value_t = 0)]
     starved_percent: u32,
+    /// Be as unkind as real hosts: starvation wanders and stops processes, gateways too, the whole network has slow
+    /// spells, and requests wait for their link's beat
+    #[arg(long)]
+    bad_weather: bool,
     /// What a checker of the real cluster spends on each message to or from a gateway
     #[arg(long, default_value_t = 0.0)]
     message_micros: f64,
@@ -315,6 +319,10 @@ impl Contention {
         routers.truncate(self.starved_routers);
         others.retain(|_| dice.percent(self.starved_percent));
         cluster.world.network.starved = [routers, others].concat();
+        if self.bad_weather {
+            let asked = topology.nodes_in(Role::Storage).chain(topology.nodes_in(Role::Checker));
+            cluster.world.network.behind_switches = asked.collect();
+        }
     }
 
     fn freeze_until(&self, end: Time, cluster: &mut Cluster, dice: &mut Dice) {
@@ -325,7 +333,11 @@ impl Contention {
             Frozen::Processes => cluster.world.running().into_iter().map(|id| vec![id]).collect(),
             _ => cluster.topology().journals.values().map(|journal| journal.replicas.clone()).collect(),
         };
+        let mut weather = self.bad_weather.then(|| crate::weather::Weather::new(dice.fork()));
         while cluster.world.now() < end || !thaws.is_empty() {
+            weather
+                .iter_mut()
+                .for_each(|weather| weather.act(&mut cluster.world, |id| thaws.contains_key(&id)));
             let now = cluster.world.now();
             thaws.extract_if(.., |_, thaw| *thaw <= now).for_each(|(id, _)| cluster.world.pause(id, false));
             for group in &groups {
@@ -342,6 +354,7 @@ impl Contention {
             }
             cluster.block_on(cluster.clock().sleep(Duration::from_millis(1)));
         }
+        weather.into_iter().for_each(|weather| weather.clear(&mut cluster.world));
     }
 }
 
