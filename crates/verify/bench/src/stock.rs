@@ -6,9 +6,11 @@
 //! last run did not all get equally far, some checkouts are refused, and count as refusals.
 
 use std::sync::atomic::{AtomicI64, Ordering};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use client::{Connection, Url};
+use serde::{Deserialize, Serialize};
 
 use crate::arguments::Client;
 use crate::meeting::Meeting;
@@ -65,6 +67,15 @@ pub struct Catalogue {
     parts: i64,
 }
 
+/// Where a part left off in each event.
+#[derive(Serialize, Deserialize)]
+struct Memo {
+    parts: i64,
+    own: Vec<i64>,
+    /// Of all parts. A run with another number of them goes on from there.
+    furthest: Vec<i64>,
+}
+
 impl Catalogue {
     pub async fn discover(client: &Client, plan: &Plan, meeting: &mut Meeting<'_>) -> Result<Catalogue> {
         let mut session = Session::open(&client.urls, 0, &[]).await?;
@@ -74,8 +85,12 @@ impl Catalogue {
         let part = i64::from(client.company.part.index);
         let guess: Vec<_> = pairs_sold(&events).map(|sold| sold + part).collect();
         let parts = client.parts_for(false).len() as i64;
-        let known: Option<Vec<i64>> = meeting.recall(memo_subject(&events, parts)).await?;
-        let places = known.filter(|places| places.len() == guess.len()).unwrap_or(guess);
+        let known: Option<Memo> = meeting.recall(pairs_sold(&events).sum()).await?;
+        let places = match known.filter(|memo| memo.own.len() == guess.len()) {
+            Some(memo) if memo.parts == parts => memo.own,
+            Some(memo) => memo.furthest.iter().map(|place| place + part).collect(),
+            None => guess,
+        };
         let mut catalogue = Catalogue {
             accounts,
             event_on_sale: 0,
@@ -93,7 +108,12 @@ impl Catalogue {
     /// Once every part has stopped selling.
     pub async fn leave_off(&self, urls: &[Url], meeting: &mut Meeting<'_>) -> Result<()> {
         let events = Session::new(urls, 0, &[]).persist(read_events).await?;
-        meeting.remember(memo_subject(&events, self.parts), &self.next_places).await
+        let own: Vec<_> = self.next_places.iter().map(|place| place.load(Ordering::Relaxed)).collect();
+        let all = meeting.report(own.clone(), Duration::ZERO).await?;
+        let furthest = (0..own.len())
+            .map(|event| all.iter().filter_map(|places| places.get(event)).fold(0, |a, b| a.max(*b)));
+        let furthest = meeting.announce(furthest.collect()).await?;
+        meeting.remember(pairs_sold(&events).sum(), &Memo { parts: self.parts, own, furthest }).await
     }
 
     /// Those besides the one on sale. Their ids start at 1.
@@ -137,11 +157,6 @@ impl Catalogue {
         );
         Ok(())
     }
-}
-
-/// Where a part left off holds only while nothing more has been sold, and as many parts sell.
-fn memo_subject(events: &[Event], parts: i64) -> i64 {
-    pairs_sold(events).sum::<i64>() << 16 | parts
 }
 
 /// For events 1 and up, without the stadiums.

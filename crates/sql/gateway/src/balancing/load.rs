@@ -20,10 +20,10 @@ pub struct RecentWaits(VecDeque<(u64, u64)>);
 impl RecentWaits {
     /// Takes the workers' reports, and returns the recent mean if there have been waits enough.
     pub fn sample(&mut self, clients: Clients, workers: &[Report]) -> Option<Duration> {
-        // Each is one round trip, and neither includes a wait for another transaction's lock.
+        // Neither includes a wait for another transaction's lock.
         let stage = match clients {
             Clients::Readers => "lookup",
-            Clients::Writers => "check",
+            Clients::Writers => "receipt",
         };
         let [count, micros] = ["waits", "wait_microseconds"].map(|unit| {
             let name = format!("gateway_{unit}_total{{stage=\"{stage}\"}}");

@@ -10,9 +10,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use client::{Statement, Url};
-use futures_util::StreamExt;
-use futures_util::future::try_join_all;
 use futures_util::stream::FuturesUnordered;
+use futures_util::{StreamExt, TryStreamExt};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tokio::sync::mpsc;
@@ -30,6 +29,8 @@ use crate::traffic::Traffic;
 
 /// A trial ends once fans wait this long for a connection.
 const TRIAL_BACKLOG_MAX: Duration = Duration::from_secs(3);
+/// A login with a password takes milliseconds of processor time, so thousands at once would time out on a starved machine.
+const LOGINS_AT_ONCE: usize = 256;
 const BACKOFF_MS_MAX: u64 = 64;
 /// A database that is wrong in many ways is reported for the first few.
 const PROBLEMS_MAX: usize = 8;
@@ -56,7 +57,8 @@ pub(super) async fn work(
     let mix = scenario.mix();
     let mut statements: Vec<Statement> = shop::BUYING.into_iter().chain(shop::BROWSING).collect();
     statements.extend(shop::REFUNDING.iter().filter(|_| mix.refunds > 0.0));
-    let mut sessions = try_join_all(numbers.map(|number| Session::open(urls, number, &statements))).await?;
+    let opening = futures_util::stream::iter(numbers).map(|number| Session::open(urls, number, &statements));
+    let mut sessions: Vec<_> = opening.buffered(LOGINS_AT_ONCE).try_collect().await?;
     let acknowledged = &RefCell::default();
     while ready.send(Ok(())).await.is_ok()
         && let Some(run) = &tasks.recv().await
