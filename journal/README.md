@@ -129,6 +129,8 @@ A page tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITEC
 - [Two questions for real machines](two-questions-for-real-machines.md): what a beat costs a round trip, and whether steering settles
 - [The REVOKE waits](the-revoke-waits.md): a lease in epochs, so that an ordinary role's writes ask nobody
 - [A beat for each link](a-beat-for-each-link.md): the parts of a round trip, and which traffic a switch may hold
+- [Two weights for a gateway](two-weights.md): steering that settles, two pools, and the load generator
+- [The wide run](the-wide-run.md): what sets the p99 with 48 journals and 300 subscribers
 - [A thousand hosts](a-thousand-hosts.md): topologies as differences, and what else grew with the square
 - [Slow routers](slow-routers.md): races between twins, and copies of requests for snapshots, both since removed
 - [One machine is many](one-machine-is-many.md): how `up` hosts a cluster

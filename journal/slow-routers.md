@@ -1,6 +1,6 @@
 # Going around a router that is only slow
 
-*Races and trials have since given way to [one replica selector](one-way-around-a-slow-peer.md).*
+*Trials have since given way to [one replica selector](one-way-around-a-slow-peer.md). Races went too, and [came back](a-beat-for-each-link.md#a-starved-router).*
 
 ## The problem
 

@@ -189,6 +189,7 @@ impl Feed {
                 self.epochs.push_back((epoch, changes));
             }
         }
+        self.races.note_advance(batch.through.since(self.through), now - self.advanced_at);
         self.through = batch.through;
         // A longer stride hides how far apart the cuts are.
         if self.stride.duration() < Cut::IDLE_INTERVAL {

@@ -1,12 +1,15 @@
 //! Finds out whether another router of the shard would bring a stream sooner.
 //!
-//! A router on a starved machine is never silent for long, yet every read at its subscribers waits for it. So now and then a
-//! feed takes a few batches from a *challenger* as well, and measures which router is ahead. Epochs rise by about one for each
+//! A router on a starved machine is never silent for long, yet every read at its subscribers waits for it. So a feed whose batches
+//! come late now and then takes a few batches from a *challenger* as well, and measures which router is ahead. Epochs rise by about one for each
 //! millisecond, so the mean difference between the two routers' epochs is the difference in time.
 
 use protocol::{Epoch, NodeId, Time};
+use std::time::Duration;
 
-/// Batches are counted and not time, so races add about 4% to the batches at any rate, and wake no idle cluster.
+/// A batch is late if this much more time has passed since the last than its epoch says. A steady stream has no races.
+const LATE: Duration = Duration::from_millis(3);
+/// Batches are counted and not time, so races add 4% to the batches at most, and wake no idle cluster.
 const BATCHES_BETWEEN_RACES: u32 = 256;
 /// A silence counts as this many batches, since it may be the start of a slow spell.
 const BATCHES_FOR_A_SILENCE: u32 = BATCHES_BETWEEN_RACES / 4;
@@ -25,6 +28,7 @@ pub struct Races {
     pub winner: Option<NodeId>,
     home_lag_ms: f64,
     batches_since: u32,
+    was_late: bool,
     running: Option<Race>,
 }
 
@@ -44,11 +48,16 @@ impl Races {
     }
 
     pub fn is_due(&self) -> bool {
-        self.batches_since >= BATCHES_BETWEEN_RACES
+        self.batches_since >= BATCHES_BETWEEN_RACES && (self.was_late || self.winner.is_some())
+    }
+
+    /// The stream has moved on by `epochs`, after this `gap`.
+    pub fn note_advance(&mut self, epochs: Duration, gap: Duration) {
+        self.was_late |= gap >= epochs + LATE;
     }
 
     pub fn start(&mut self, through: Epoch) {
-        self.batches_since = 0;
+        (self.batches_since, self.was_late) = (0, false);
         self.running =
             Some(Race { through: [through; 2], batches: [0; 2], measured: None, epoch_micros: 0.0 });
     }
