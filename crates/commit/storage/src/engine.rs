@@ -47,6 +47,7 @@ pub enum Effort {
     Memory,
     /// It may also wait for the disk.
     Disk,
+    /// It may also read long rows.
     #[default]
     Any,
 }
@@ -55,6 +56,7 @@ pub enum Effort {
 pub enum Delay {
     Disk,
     DeletedRows,
+    LongRow,
 }
 
 /// What the engine says when it meets damage.

@@ -6,6 +6,7 @@ use protocol::{Changes, Epoch, Key, KeyRange, Operation};
 use smallvec::{SmallVec, smallvec};
 use std::borrow::Cow;
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 pub type Operations<'a> = SmallVec<[Operation<'a>; 2]>;
 
@@ -28,17 +29,36 @@ pub fn by_key(changes: &Changes) -> impl Iterator<Item = (&[u8], Operations<'_>)
     })
 }
 
+/// The offsets, the first key and the last key of each run of changes whose keys are in the same `group`.
+pub fn runs(
+    changes: &Changes,
+    group: fn(&[u8]) -> &[u8],
+) -> impl Iterator<Item = (Range<usize>, &[u8], &[u8])> {
+    let mut keys = changes.with_offsets().map(|(offset, change)| (offset, change.key)).peekable();
+    std::iter::from_fn(move || {
+        let (start, first) = keys.next()?;
+        let last = std::iter::from_fn(|| keys.next_if(|(_, key)| group(key) == group(first))).last();
+        let end = keys.peek().map_or(changes.as_bytes().len(), |(offset, _)| *offset);
+        Some((start..end, first, last.map_or(first, |(_, key)| key)))
+    })
+}
+
 /// What the operations leave of a row. Only a delta needs the `stored` one.
 pub fn fold<'a>(
     key: &[u8],
     operations: Operations<'a>,
     stored: impl Fn() -> Result<Option<Bytes>>,
 ) -> Result<Outcome<'a>> {
+    let length =
+        |operation: &Operation| if let Operation::Extend(piece) = operation { piece.len() } else { 0 };
+    let mut further_bytes: usize = operations.iter().map(length).sum();
     operations.into_iter().try_fold(Outcome::Unchanged, |outcome, operation| match operation {
         Operation::Put(row) | Operation::Load(row) => Ok(Outcome::Row(row.into())),
         Operation::Extend(piece) => match outcome {
             Outcome::Row(mut row) => {
+                row.to_mut().reserve_exact(further_bytes);
                 row.to_mut().extend_from_slice(piece);
+                further_bytes -= piece.len();
                 Ok(Outcome::Row(row))
             }
             _ => Err(Error::Failed(format!("a piece of the row at {:?} has no beginning", Key::from(key)))),

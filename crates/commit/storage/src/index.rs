@@ -160,7 +160,7 @@ impl<S> Index<S> {
         self.write(self.now, key, Some(row.into()), Caching::Keep);
     }
 
-    pub fn put_uncached(&mut self, key: &[u8], row: &[u8]) {
+    pub fn put_uncached<'a>(&mut self, key: &[u8], row: impl Into<Cow<'a, [u8]>>) {
         self.write(self.now, key, Some(row.into()), Caching::Bypass);
     }
 

@@ -8,7 +8,7 @@ use crate::load;
 use crate::log_copier::LogCopier;
 use crate::quarantine::{Quarantine, Step};
 use crate::reader::{Asker, Reader, Subject};
-use crate::store::{Owner, PendingEpoch, Store};
+use crate::store::{Owner, PendingEpoch, Progress, Store};
 use protocol::format::LAYOUT_VERSION;
 use protocol::message::admin::Admin;
 use protocol::message::load::{GetLoad, KeptRange, Load};
@@ -73,7 +73,7 @@ pub struct Storage<E: Engine> {
     /// The newest epoch that readers, routers or the sequencer's topology have shown to exist.
     newest_known: Epoch,
     advanced_at: Option<Time>,
-    is_ready: bool,
+    last_turn: Time,
     next_report: Time,
     /// Drawn when it is first asked for.
     process_nonce: Option<u64>,
@@ -108,7 +108,7 @@ impl<E: Engine> Storage<E> {
             congestion: (false, Time::ZERO),
             newest_known: Epoch(0),
             advanced_at: None,
-            is_ready: false,
+            last_turn: Time::ZERO,
             next_report: Time::ZERO,
             process_nonce: None,
             corruptions: 0,
@@ -305,9 +305,12 @@ impl<E: Engine> Storage<E> {
                         self.foresee_from(0)?;
                     }
                     let was_amid_epoch = self.store.is_amid_epoch();
-                    if !self.store.apply(&mut pending, slice_bytes)? {
+                    let progress = self.store.apply(&mut pending, slice_bytes)?;
+                    if progress != Progress::Applied {
                         self.backlog.push_front(Pending::Epoch(pending));
-                        break;
+                        return Ok(
+                            context.now + timing::RESOLUTION * u32::from(progress == Progress::Waiting)
+                        );
                     }
                     self.copier.note_applied(pending.epoch, pending.changes);
                     // The copier has a turn only between two epochs.
@@ -480,11 +483,9 @@ impl<E: Engine> Storage<E> {
         self.subscribe();
     }
 
-    /// Brings up to date what the sequencer and the operator are told.
-    fn take_stock(&mut self, now: Time) {
-        // A node that replays old epochs keeps advancing, and perhaps nobody reads from it. Its routers tell the present.
-        self.newest_known = self.newest_known.max(self.subscriber.seen().cut().epoch);
-        let is_current = self.advanced_at.is_some_and(|at| now - at < STALE)
+    fn is_ready(&self) -> bool {
+        let is_current = self.store.has_begun()
+            && self.advanced_at.is_some_and(|at| self.last_turn - at < STALE)
             && self.newest_known <= self.store.applied().after(STALE);
         let ranges = &self.subscriber.topology().ranges;
         let is_counted_on = |keys: &KeyRange| ranges.get(&keys.start).1.replicas.contains(&self.me);
@@ -492,9 +493,14 @@ impl<E: Engine> Storage<E> {
         let replicas = self.store.replicas().iter();
         let mut incomplete = replicas.filter(|it| !self.store.is_whole(it) || unlogged.overlaps(&it.keys));
         // Files in quarantine are soon deleted, so this is no time to stop another replica.
-        self.is_ready = is_current
-            && !self.quarantine.has_files()
-            && !incomplete.any(|replica| is_counted_on(&replica.keys));
+        is_current && !self.quarantine.has_files() && !incomplete.any(|replica| is_counted_on(&replica.keys))
+    }
+
+    /// Brings up to date what the sequencer is told.
+    fn take_stock(&mut self, now: Time) {
+        self.last_turn = now;
+        // A node that replays old epochs keeps advancing, and perhaps nobody reads from it. Its routers tell the present.
+        self.newest_known = self.newest_known.max(self.subscriber.seen().cut().epoch);
         if now < self.next_report {
             return;
         }
@@ -652,6 +658,7 @@ impl<E: Engine> Node for Storage<E> {
             ("storage_reads_too_old_total", counters.too_old),
             ("storage_long_scans_total", counters.long_scans),
             ("storage_reads_from_disk_total", counters.from_disk),
+            ("storage_disk_reads_waiting", self.reader.disk_reads() as u64),
             ("storage_copied_files_total", self.copier.copied_files),
             ("storage_copied_pages_total", self.copier.copied_pages),
             ("storage_copied_bytes_total", self.copier.copied_bytes),
@@ -674,7 +681,7 @@ impl<E: Engine> Node for Storage<E> {
         let metrics = metrics.into_iter().chain(disk).map(|(name, value)| (name.into(), value));
         let metrics = metrics.chain(store.missing_ranges(self.subscriber.topology()));
         Report {
-            ready: self.is_ready,
+            ready: self.is_ready(),
             leader: false,
             epoch: Some(store.applied()),
             metrics: metrics.chain(self.subscriber.metrics()).collect(),

@@ -118,6 +118,16 @@ enum DiskRead {
     Slice(Box<Cursor>),
 }
 
+/// One reader's reads of long rows, which another thread makes one after another until they have used up a ration.
+#[derive(Default)]
+struct LongReads {
+    /// The id of the one that is under way.
+    running: u64,
+    sent_bytes: usize,
+    /// A reader has only thousands of reads in flight.
+    parked: VecDeque<(Asker, DiskRead)>,
+}
+
 struct Waiting {
     until: Time,
     requests: Vec<(Asker, Subject)>,
@@ -163,6 +173,8 @@ pub struct Reader {
     disk_queue: VecDeque<(Time, Asker, DiskRead)>,
     /// The bytes of this turn's long answers. A gateway and a snapshot stand for a transaction.
     rations_used: BTreeMap<(NodeId, Epoch), usize>,
+    /// For no more readers than there may be reads from the disk.
+    long_reads: BTreeMap<(NodeId, Epoch), LongReads>,
     /// When each was sent, oldest first. Beyond the most, the oldest is forgotten.
     huge_answers: VecDeque<(Time, Asker)>,
     pub counters: Counters,
@@ -185,6 +197,7 @@ impl Reader {
             background: Background::default(),
             disk_reads: Background::default(),
             disk_queue: VecDeque::new(),
+            long_reads: BTreeMap::new(),
             rations_used,
             huge_answers,
             counters,
@@ -195,6 +208,12 @@ impl Reader {
     pub fn abandon_jobs(&mut self) {
         self.background.abandon_all();
         self.disk_reads.abandon_all();
+        self.long_reads.clear();
+    }
+
+    /// How many reads other threads are making, or are yet to make, from the disk.
+    pub fn disk_reads(&self) -> usize {
+        self.disk_reads.running().len() + self.disk_queue.len()
     }
 
     pub fn receive(&mut self, asker: Asker, subject: Subject) {
@@ -309,8 +328,8 @@ impl Reader {
             }
             (Subject::Read(Lookup::Key(key)), Some(version)) if version.held.around(&key).is_some() => {
                 match version.rows.get_with(&key, Effort::Memory) {
-                    Err(Error::Slow(_)) => {
-                        self.read_from_disk(asker, DiskRead::Row(key), &version, store, context)
+                    Err(Error::Slow(delay)) => {
+                        self.read_from_disk(asker, DiskRead::Row(key), delay, &version, store, context)
                     }
                     row => self.answer_with_row(asker, row?, context),
                 }
@@ -374,11 +393,18 @@ impl Reader {
         &mut self,
         asker: Asker,
         read: DiskRead,
+        delay: Delay,
         view: &View<E::Snapshot>,
         store: &Store<E>,
         context: &mut Context,
     ) {
-        if self.disk_reads.running().len() >= self.config.most_disk_reads {
+        let (reader, is_long) = ((asker.node, asker.snapshot), delay == Delay::LongRow);
+        if let Some(LongReads { running, parked, .. }) = self.long_reads.get_mut(&reader).filter(|_| is_long)
+        {
+            if *running != asker.id && parked.iter().all(|(other, _)| other.id != asker.id) {
+                parked.push_back((asker, read));
+            }
+        } else if self.disk_reads.running().len() >= self.config.most_disk_reads {
             match self.disk_queue.len() < self.config.most_queued_disk_reads {
                 true => self.disk_queue.push_back((context.now + self.config.most_lag, asker, read)),
                 false => self.refuse(asker, store.applied(), context),
@@ -388,9 +414,12 @@ impl Reader {
                 DiskRead::Row(key) => Work::Row(key, view.rows.stored()),
                 DiskRead::Slice(cursor) => {
                     let most = self.next_slice(&cursor);
-                    Work::page(cursor, view, most, Effort::Disk)
+                    Work::page(cursor, view, most, if is_long { Effort::Any } else { Effort::Disk })
                 }
             };
+            if is_long {
+                self.long_reads.insert(reader, LongReads { running: asker.id, ..LongReads::default() });
+            }
             self.counters.from_disk += 1;
             store.engine.read_from_disk(self.disk_reads.job(asker, work, context.waker.clone()));
         }
@@ -408,17 +437,60 @@ impl Reader {
             && budget.next().is_some()
             && let Some((_, asker, read)) = self.disk_queue.pop_front()
         {
-            match read {
-                DiskRead::Row(key) => self.serve(asker, Subject::Read(Lookup::Key(key)), store, context)?,
-                DiskRead::Slice(cursor) => self.start_scan(asker, *cursor, store, context)?,
-            }
+            self.resume(asker, read, store, context)?;
             self.finish_disk_reads(store, context)?;
+        }
+        Ok(())
+    }
+
+    fn resume<E: Engine>(
+        &mut self,
+        asker: Asker,
+        read: DiskRead,
+        store: &Store<E>,
+        context: &mut Context,
+    ) -> Result<()> {
+        match read {
+            DiskRead::Row(key) => self.serve(asker, Subject::Read(Lookup::Key(key)), store, context),
+            DiskRead::Slice(cursor) => self.start_scan(asker, *cursor, store, context),
+        }
+    }
+
+    /// If it was a long read that has `ended`, starts its reader's next, or tells the others to come again.
+    fn continue_long_reads<E: Engine>(
+        &mut self,
+        ended: Asker,
+        bytes: usize,
+        store: &Store<E>,
+        context: &mut Context,
+    ) -> Result<()> {
+        let reader = (ended.node, ended.snapshot);
+        if self.long_reads.get(&reader).is_none_or(|reads| reads.running != ended.id) {
+            return Ok(());
+        }
+        let mut reads = self.long_reads.remove(&reader).expect("it has just been found");
+        reads.sent_bytes += bytes;
+        while let Some((asker, read)) = reads.parked.pop_front() {
+            if reads.sent_bytes >= self.config.reader_bytes_per_turn {
+                asker.answer(Answer::AskAgain, context);
+                continue;
+            }
+            self.resume(asker, read, store, context)?;
+            if let Some(next) = self.long_reads.get_mut(&reader) {
+                *next = LongReads { running: next.running, ..reads };
+                break;
+            }
         }
         Ok(())
     }
 
     fn finish_disk_reads<E: Engine>(&mut self, store: &Store<E>, context: &mut Context) -> Result<()> {
         while let Some((asker, outcome)) = self.disk_reads.poll() {
+            let bytes = match &outcome {
+                Ok(Done::Row(Some(row))) => row.len(),
+                Ok(Done::Page(cursor, _)) => cursor.seen_bytes,
+                _ => 0,
+            };
             match outcome {
                 Ok(_) if self.has_had_its_ration(asker) => asker.answer(Answer::AskAgain, context),
                 Ok(Done::Row(row)) => self.answer_with_row(asker, row, context),
@@ -427,6 +499,7 @@ impl Reader {
                 Err(_) if store.rows_at(asker.snapshot).is_none() => {}
                 Err(error) => return Err(error),
             }
+            self.continue_long_reads(asker, bytes, store, context)?;
         }
         Ok(())
     }
@@ -529,8 +602,8 @@ impl Reader {
     ) {
         let due = context.now + LONG_SCAN_WAIT;
         match (self.view_for_more(asker, &cursor, store), delay) {
-            (Some(view), Some(Delay::Disk)) => {
-                self.read_from_disk(asker, DiskRead::Slice(cursor.into()), &view, store, context);
+            (Some(view), Some(delay @ (Delay::Disk | Delay::LongRow))) => {
+                self.read_from_disk(asker, DiskRead::Slice(cursor.into()), delay, &view, store, context);
             }
             (Some(_), Some(Delay::DeletedRows)) if self.bulk_scans.len() < MOST_DELAYED_SCANS => {
                 self.bulk_scans.push_back(LongScan { asker, cursor, due });

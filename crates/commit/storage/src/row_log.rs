@@ -15,7 +15,8 @@ mod repair;
 pub use holes::Hole;
 
 use crate::Config;
-use crate::engine::{Engine, Result, Snapshot};
+use crate::engine::{Effort, Engine, Error, Result, Snapshot};
+use crate::fold::runs;
 use crate::index::Index;
 use crate::record::Record;
 use bytes::Bytes;
@@ -128,34 +129,64 @@ impl RowLog {
             && self.logged.around(change.key).is_some()
     }
 
-    /// Logs changes of the next epoch, with the rows that they find, until it has written about `most_bytes`.
-    /// Returns the offset of the first change that is left.
+    /// Logs changes of the next epoch, with the rows that they find, until it has written about `most_bytes`. It stops short of a key
+    /// that alone would take more. Returns the offset of the first change that is left.
     pub fn append(
         &self,
         epoch: Epoch,
-        all: &Changes,
+        changes: &Changes,
         most_bytes: usize,
         index: &mut Index<impl Snapshot>,
     ) -> Result<usize> {
         assert!(self.start < epoch, "{epoch} is logged after trimming through {}", self.start);
-        let mut changes = all.with_offsets().filter(|(_, change)| self.takes(change)).peekable();
-        let (mut entry, mut written_bytes) = (ChangesBuilder::default(), 0);
-        while let Some(&(offset, Change { key, .. })) = changes.peek() {
-            if written_bytes >= most_bytes {
-                return Ok(offset);
+        let (mut entry, mut last, mut written_bytes, mut end) = (ChangesBuilder::default(), &[][..], 0, 0);
+        for (offsets, key, _) in runs(changes, |key| key) {
+            let of_key = changes.between(offsets.clone());
+            if of_key.iter().any(|change| self.takes(&change)) {
+                let found = match index.newest().get_with(key, Effort::Disk) {
+                    Err(Error::Slow(_)) => break,
+                    found => found?,
+                };
+                if written_bytes.max(offsets.len() + found.as_ref().map_or(0, Bytes::len)) > most_bytes {
+                    break;
+                }
+                push_key(
+                    &mut entry,
+                    key,
+                    found.as_deref(),
+                    of_key.iter().filter(|change| self.takes(change)),
+                );
+                last = key;
             }
-            if let Some(row) = index.newest().get(key)? {
-                entry.push(Change { key, attempt: FOUND, operation: Operation::Put(&row) });
-            }
-            while let Some((_, change)) = changes.next_if(|(_, change)| change.key == key) {
-                entry.push(change);
-            }
-            if entry.offset() >= ENTRY_BYTES || changes.peek().is_none() {
+            if entry.offset() >= ENTRY_BYTES {
                 written_bytes += entry.offset();
-                index.put_uncached(&entry_key(epoch, key), std::mem::take(&mut entry).finish().as_bytes());
+                index.put_uncached(&entry_key(epoch, last), into_vec(std::mem::take(&mut entry)));
             }
+            end = offsets.end;
         }
-        Ok(all.as_bytes().len())
+        if entry.offset() > 0 {
+            index.put_uncached(&entry_key(epoch, last), into_vec(entry));
+        }
+        Ok(end)
+    }
+
+    /// For the `changes` of one key at which [`Self::append`] has stopped short. Returns what makes their entry and its
+    /// name, on any thread, given the row that they find.
+    pub fn long_entry(
+        &self,
+        epoch: Epoch,
+        changes: Changes,
+    ) -> impl FnOnce(Option<Bytes>) -> (Key, Vec<u8>) + use<> {
+        let are_taken = Vec::from_iter(changes.iter().map(|change| self.takes(&change)));
+        move |found| {
+            let (key, found_bytes) = (changes.key_at(0), found.as_ref().map_or(0, Bytes::len));
+            let mut entry =
+                ChangesBuilder::with_capacity(ENTRY_BYTES + found_bytes + changes.as_bytes().len());
+            let taken =
+                changes.iter().zip(are_taken).filter_map(|(change, is_taken)| is_taken.then_some(change));
+            push_key(&mut entry, key, found.as_deref(), taken);
+            (entry_key(epoch, key), into_vec(entry))
+        }
     }
 
     /// Deletes what was written ahead of an epoch that a crash kept from being applied.
@@ -288,6 +319,24 @@ impl RowLog {
         rows.scan_and_decode(&entries, visit)?;
         Ok(page)
     }
+}
+
+fn push_key<'a>(
+    entry: &mut ChangesBuilder,
+    key: &[u8],
+    found: Option<&[u8]>,
+    changes: impl Iterator<Item = Change<'a>>,
+) {
+    found
+        .into_iter()
+        .for_each(|row| entry.push(Change { key, attempt: FOUND, operation: Operation::Put(row) }));
+    changes.for_each(|change| entry.push(change));
+}
+
+/// Without a copy, because nothing else has the bytes once the changes have been dropped.
+fn into_vec(entry: ChangesBuilder) -> Vec<u8> {
+    let bytes = entry.finish().as_bytes().clone();
+    bytes.into()
 }
 
 /// An entry is filed under its last key, so a search for any position finds the entry that has it.

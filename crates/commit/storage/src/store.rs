@@ -11,10 +11,11 @@ mod apply;
 mod damage;
 mod departures;
 mod gaps;
+mod job;
 mod logging;
 
 pub use ahead::Ahead;
-pub use apply::PendingEpoch;
+pub use apply::{PendingEpoch, Progress};
 pub use gaps::{Gap, PageLimit};
 
 use crate::Config;
@@ -98,6 +99,8 @@ pub struct Store<E: Engine> {
     owner: Owner,
     applied: Epoch,
     is_amid_epoch: bool,
+    /// What that epoch is waiting for.
+    job: Option<job::Job>,
     /// From the beginning of a large epoch until the node has caught up.
     pub ahead: Option<Ahead>,
     /// All that is applied is of the history up to this cut, which may be a later one.
@@ -130,6 +133,7 @@ impl<E: Engine> Store<E> {
             owner,
             applied: Epoch(0),
             is_amid_epoch: false,
+            job: None,
             ahead: None,
             history: CutId::default(),
             loaded_at: Epoch(0),
@@ -210,6 +214,7 @@ impl<E: Engine> Store<E> {
 
     /// Returns what has been committed, and may not have reached the engine.
     fn unload(&mut self) -> Batch {
+        self.job.take().into_iter().for_each(job::Job::abandon);
         let mut unflushed = std::mem::replace(&mut self.index, Index::new(&self.config)).close();
         if self.has_begun() {
             record_position((self.applied, self.history), &mut unflushed);

@@ -132,7 +132,7 @@ fn serve(me: NodeId, directory: &Directory) -> Result<Fatal> {
                 ..Default::default()
             };
             let engine = storage::rocks::Rocks::open(&data, memory_bytes - config.cache_bytes)?;
-            let (was_damaged, engine) = (engine.was_damaged, engine.with_scanners(share.storage_scanners)?);
+            let (was_damaged, engine) = (engine.was_damaged, engine.with_scanners(share.storage_scanners));
             drive(
                 storage::Storage::new(me, seed, engine, config).after_corruptions(was_damaged.into()),
                 endpoint,

@@ -415,6 +415,9 @@ impl MemorySnapshot {
             (0, Effort::Memory) => Err(Error::Slow(Delay::Disk)),
             (1, Effort::Memory) if keys_passed == 3 => Err(Error::Slow(Delay::Disk)),
             (2, Effort::Memory | Effort::Disk) if keys_passed == 16 => Err(Error::Slow(Delay::DeletedRows)),
+            (3, Effort::Memory) if keys_passed == 0 && self.commit % 4 == 3 => {
+                Err(Error::Slow(Delay::LongRow))
+            }
             _ => Ok(()),
         }
     }

@@ -4,6 +4,7 @@
 //! flushed from all column families at once, which is the engine's invariant.
 
 mod batch;
+mod compaction;
 mod damage;
 mod file;
 mod long;
@@ -11,13 +12,15 @@ mod manifest;
 mod pool;
 mod saved;
 mod scratch;
+mod waits;
 
 use super::{
     Complaint, Damage, Delay, Effort, Engine, Error, FailedRead, Result, Scratch, Snapshot, Space, Walk,
 };
 use batch::RocksWriter;
 use bytes::Bytes;
-use file::{RocksFile, Table};
+use compaction::{Compaction, Settings};
+use file::RocksFile;
 use long::{Family, STAND_IN, Staged};
 use pool::Pool;
 use protocol::{Epoch, Key, KeyRange};
@@ -33,6 +36,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::mpsc::channel;
 use std::thread::JoinHandle;
+use std::time::Duration;
+use waits::DiskWaits;
 
 type DB = rocksdb::DBWithThreadMode<rocksdb::MultiThreaded>;
 
@@ -41,13 +46,15 @@ const MIB: usize = 1 << 20;
 const TABLE_FORMAT_VERSION: i32 = 7;
 const WRITE_BUFFERS: u64 = 4;
 /// RocksDB slows writers down at twice as many files in level 0, and stops them at thrice.
-const CONGESTED_FILES: i32 = 16;
+const CONGESTED_FILES: i32 = 2 * compaction::LOADING_FILES + 4;
 /// Of compaction that is overdue, which takes disk space as well.
 const CONGESTED_BYTES: u64 = 16 << 30;
 /// How many reads may wait for the disk at once.
 const DISK_READERS: usize = 16;
-/// On a busy core, this gives a thread for bulk scans a third of the share of any other.
+/// On a busy core, this gives a thread for bulk scans or for a flush a third of the share of any other.
 const SCANNERS_NICENESS: i32 = 5;
+/// And this gives compaction a tenth.
+const COMPACTION_NICENESS: i32 = 10;
 /// Zstandard at its quickest. A block is too small to show what a table's rows have in common, so each file has a
 /// dictionary, which is trained on its beginning.
 const COLD_COMPRESSION: [(&str, &str); 2] = [
@@ -65,6 +72,8 @@ const DELETED_RUN_KEYS: usize = 16_384;
 /// Each one makes reads of its write buffer slower, so a buffer that has this many is flushed.
 const MOST_RANGE_DELETIONS: usize = 1024;
 
+const REWRITE_DELAY: &str = "bottommost_file_compaction_delay";
+
 pub struct Rocks {
     /// `None` only while it is being erased or opened again.
     database: Option<Arc<DB>>,
@@ -73,10 +82,14 @@ pub struct Rocks {
     unlogged: WriteOptions,
     staged: Staged,
     writing: Option<JoinHandle<()>>,
+    tuning: Option<JoinHandle<()>>,
     is_congested: bool,
     memory_bytes: u64,
-    /// Started once the store has outgrown its memory.
-    disk_readers: Option<Pool>,
+    /// Whether the store has outgrown its memory.
+    is_large: bool,
+    compaction: Compaction,
+    disk_readers: Pool,
+    waits: Arc<DiskWaits>,
     /// Without them, jobs for the background are run at once.
     scanners: Option<Pool>,
     saved: Saved,
@@ -93,6 +106,7 @@ impl Rocks {
     /// Opens or creates a store that uses about `memory_bytes`, and threads in proportion. One that
     /// is too damaged to open is set aside.
     pub fn open(directory: &Path, memory_bytes: usize) -> Result<Rocks> {
+        start_compaction_threads(memory_bytes)?;
         let mut rocks = Rocks::closed(directory.join("rows"), options(memory_bytes), memory_bytes);
         _ = std::fs::remove_dir_all(rocks.incoming_directory());
         _ = std::fs::remove_dir_all(rocks.erased_directory());
@@ -117,9 +131,9 @@ impl Rocks {
     }
 
     /// Gives it `threads` for bulk scans.
-    pub fn with_scanners(mut self, threads: usize) -> Result<Rocks> {
-        self.scanners = Some(Pool::start("scanner", threads, SCANNERS_NICENESS)?);
-        Ok(self)
+    pub fn with_scanners(mut self, threads: usize) -> Rocks {
+        self.scanners = Some(Pool::new("scanner", threads, SCANNERS_NICENESS));
+        self
     }
 
     fn closed(directory: PathBuf, options: Options, memory_bytes: usize) -> Rocks {
@@ -130,10 +144,14 @@ impl Rocks {
             options,
             unlogged: unlogged(),
             writing: None,
+            tuning: None,
             staged: Staged::default(),
             is_congested: false,
             memory_bytes: memory_bytes as u64,
-            disk_readers: None,
+            is_large: false,
+            compaction: Compaction::default(),
+            disk_readers: Pool::new("disk reader", DISK_READERS, 0),
+            waits: Arc::new(DiskWaits::new()),
             scanners: None,
             files_begun: 0,
             has_damaged_file: false,
@@ -168,6 +186,7 @@ impl Rocks {
     }
 
     fn open_with(&mut self, options: &Options) -> Result<()> {
+        self.compaction.told = None;
         manifest::check(&self.directory)?;
         // Whatever keeps them from being listed, opening will tell of it.
         let names = DB::list_cf(options, &self.directory).unwrap_or_default();
@@ -188,11 +207,17 @@ impl Rocks {
 
     fn close(&mut self) {
         self.staged = Staged::default();
-        self.await_writer();
+        self.await_threads();
         self.saved.wait();
         if let Some(database) = self.database.take() {
             drop(Arc::into_inner(database).expect("every snapshot has been dropped"));
         }
+    }
+
+    /// They keep the store open.
+    fn await_threads(&mut self) {
+        self.await_writer();
+        _ = self.tuning.take().map(JoinHandle::join);
     }
 
     /// Its job tells how it went.
@@ -216,14 +241,27 @@ impl Rocks {
     /// Beyond that, most of the store is cold and is read from the disk. The last level, which has nine tenths
     /// of it, is then worth a slower compression.
     fn adapt_to_size(&mut self) -> Result<()> {
-        if self.disk_readers.is_none()
-            && self.property(properties::LIVE_SST_FILES_SIZE)? > 4 * self.memory_bytes
-        {
+        let stored_bytes = self.property(properties::LIVE_SST_FILES_SIZE)?;
+        if !self.is_large && stored_bytes > 4 * self.memory_bytes {
             tracing::info!("the store has outgrown its memory, so its oldest rows will be compressed harder");
             self.database().set_options(&COLD_COMPRESSION)?;
             let by_name = COLD_COMPRESSION.map(|(name, value)| format!("{name}={value}")).join(";");
             self.options = self.options.get_options_from_string(by_name)?;
-            self.disk_readers = Some(Pool::start("disk reader", DISK_READERS, 0)?);
+            self.is_large = true;
+            self.waits.abstain_for(Duration::MAX);
+        }
+        if let Some(Settings { level_zero_files, rewrite_delay }) = self.compaction.review(stored_bytes) {
+            let database = self.database().clone();
+            let (files, seconds) = (level_zero_files.to_string(), rewrite_delay.as_secs().to_string());
+            // RocksDB syncs a file of its options. Should that fail, the old ones serve too.
+            let earlier = self.tuning.take();
+            self.tuning = Some(std::thread::spawn(move || {
+                _ = earlier.map(JoinHandle::join);
+                _ = database.set_options(&[
+                    ("level0_file_num_compaction_trigger", &files),
+                    (REWRITE_DELAY, &seconds),
+                ]);
+            }));
         }
         Ok(())
     }
@@ -253,9 +291,8 @@ impl Rocks {
 }
 
 impl Drop for Rocks {
-    /// The thread that writes a batch keeps the store open.
     fn drop(&mut self) {
-        self.await_writer();
+        self.await_threads();
     }
 }
 
@@ -268,6 +305,21 @@ fn flush(database: &DB, must_wait: bool) -> Result<()> {
     let (families, mut options) = (Vec::from_iter(families(database)), FlushOptions::new());
     options.set_wait(must_wait);
     Ok(database.flush_cfs_opt(&Vec::from_iter(&families), &options)?)
+}
+
+/// With only one, level 0 would take it all during a load, and the next level would swell.
+fn compaction_threads(memory_bytes: usize) -> i32 {
+    (memory_bytes / (512 * MIB)).clamp(3, 8) as i32 - 1
+}
+
+/// RocksDB's threads have the priority of the thread that starts them. Its own low priority is so low that they could starve.
+fn start_compaction_threads(memory_bytes: usize) -> Result<()> {
+    let mut environment = rocksdb::Env::new()?;
+    let starter = std::thread::Builder::new().spawn(move || {
+        _ = rustix::process::nice(COMPACTION_NICENESS);
+        environment.set_low_priority_background_threads(compaction_threads(memory_bytes));
+    })?;
+    starter.join().map_err(|_| Error::Failed("cannot start the threads for compaction".into()))
 }
 
 fn unlogged() -> WriteOptions {
@@ -303,7 +355,9 @@ fn options(memory_bytes: usize) -> Options {
 
     // Or the blocks of the files that compaction deletes would stay until they had filled the cache.
     let uncache = "uncache_aggressiveness=300";
-    let by_name = format!("{uncache};memtable_max_range_deletions={MOST_RANGE_DELETIONS}");
+    let delay = Compaction::AT_FIRST.rewrite_delay.as_secs();
+    let by_name =
+        format!("{uncache};{REWRITE_DELAY}={delay};memtable_max_range_deletions={MOST_RANGE_DELETIONS}");
     let options = Options::default().get_options_from_string(&by_name);
     let mut options = options.expect("RocksDB has these options");
     options.create_if_missing(true);
@@ -318,8 +372,7 @@ fn options(memory_bytes: usize) -> Options {
     options.set_target_file_size_base(write_buffer.clamp(16 * MIB, 64 * MIB) as u64);
     options.set_level_zero_slowdown_writes_trigger(2 * CONGESTED_FILES);
     options.set_level_zero_stop_writes_trigger(3 * CONGESTED_FILES);
-    // One job is for flushes. With only one more, level 0 would take it all during a load, and the next level would swell.
-    options.set_max_background_jobs((memory_bytes / (512 * MIB)).clamp(3, 8) as i32);
+    options.set_max_background_jobs(compaction_threads(memory_bytes) + 1);
     options.set_max_file_opening_threads(1);
     // A journal may share the disk, and its syncs must not queue behind a whole file of ours.
     options.set_bytes_per_sync(MIB as u64);
@@ -355,20 +408,25 @@ impl Engine for Rocks {
     fn commit(&mut self) -> Result<RocksSnapshot> {
         std::mem::take(&mut self.staged).write(self.database(), &self.unlogged)?;
         let owned = Owned::new(self.database().clone(), |database| database.snapshot());
-        Ok(RocksSnapshot { owned, may_be_on_disk: self.disk_readers.is_some() })
+        Ok(RocksSnapshot { owned, waits: self.waits.clone() })
     }
 
     fn batch_writer(&mut self) -> RocksWriter {
-        // A file's writer takes the last level's compression, but this one will soon be compacted.
-        let mut quickly = self.options.clone();
-        quickly.set_bottommost_compression_type(DBCompressionType::Lz4);
-        quickly.set_bottommost_compression_options(0, 0, 0, 0, false);
-        let table = (!self.has_damaged_file).then(|| Table::new(self.next_incoming_path(), quickly));
-        RocksWriter { database: self.database().clone(), options: self.options.clone(), table }
+        self.compaction.note_batch();
+        RocksWriter {
+            database: self.database().clone(),
+            options: self.options.clone(),
+            path: (!self.has_damaged_file).then(|| self.next_incoming_path()),
+            deleted_bytes: self.compaction.deleted_bytes.clone(),
+        }
     }
 
     fn run_writer(&mut self, job: impl FnOnce() + Send + 'static) -> Result<()> {
         self.await_writer();
+        let job = move || {
+            _ = rustix::process::nice(SCANNERS_NICENESS);
+            job();
+        };
         self.writing = Some(std::thread::Builder::new().name("flusher".into()).spawn(job)?);
         Ok(())
     }
@@ -422,7 +480,7 @@ impl Engine for Rocks {
     /// A turn then waits for its slowest read from the disk, and not for the sum of them. Errors are
     /// left for the real reads to find.
     fn prefetch<'a>(&self, keys: impl Iterator<Item = &'a [u8]>) {
-        let Some(readers) = &self.disk_readers else { return };
+        let Some(readers) = self.is_large.then_some(&self.disk_readers) else { return };
         let (keys, (unfinished, all_finished)) = (Vec::from_iter(keys.map(Key::from)), channel::<()>());
         for share in keys.chunks(keys.len().div_ceil(readers.threads()).max(1)) {
             let (share, database, unfinished) = (share.to_vec(), self.database().clone(), unfinished.clone());
@@ -438,10 +496,7 @@ impl Engine for Rocks {
     }
 
     fn read_from_disk(&self, job: impl FnOnce() + Send + 'static) {
-        match &self.disk_readers {
-            Some(readers) => readers.run(job),
-            None => self.run_in_background(job),
-        }
+        self.disk_readers.run(job);
     }
 
     fn run_in_background(&self, job: impl FnOnce() + Send + 'static) {
@@ -541,30 +596,29 @@ self_cell::self_cell! {
 
 pub struct RocksSnapshot {
     owned: Owned,
-    /// While a store is small, all of it is in some cache.
-    may_be_on_disk: bool,
+    waits: Arc<DiskWaits>,
 }
 
 impl RocksSnapshot {
-    fn must_avoid_disk(&self, effort: Effort) -> bool {
-        effort == Effort::Memory && self.may_be_on_disk
-    }
-
-    /// RocksDB cannot see the page cache, so it errs on the side of the disk.
-    fn read_options(&self, effort: Effort) -> ReadOptions {
+    fn read_with<T>(&self, effort: Effort, read: impl FnOnce(ReadOptions) -> T) -> T {
         let mut options = ReadOptions::default();
-        if self.must_avoid_disk(effort) {
-            options.set_read_tier(ReadTier::BlockCache);
-        }
         if effort != Effort::Any {
             options.set_max_skippable_internal_keys(MOST_SKIPPED_KEYS);
         }
-        options
+        if effort != Effort::Memory {
+            return read(options);
+        }
+        self.waits.watch(|must_avoid_files| {
+            if must_avoid_files {
+                options.set_read_tier(ReadTier::BlockCache);
+            }
+            read(options)
+        })
     }
 
     fn long_value(&self, key: &[u8], effort: Effort) -> Result<rocksdb::DBPinnableSlice<'_>> {
-        if self.must_avoid_disk(effort) {
-            return Err(Error::Slow(Delay::Disk));
+        if effort != Effort::Any {
+            return Err(Error::Slow(Delay::LongRow));
         }
         long::read(self.owned.borrow_owner(), self.owned.borrow_dependent(), key)
             .map_err(|error| error.during(FailedRead::Key(key.into())))
@@ -577,16 +631,19 @@ impl RocksSnapshot {
         walk: Walk,
         visit: impl FnMut(&[u8], &[u8]) -> ControlFlow<()>,
     ) -> Result<()> {
-        let mut options = self.read_options(walk.effort);
-        options.fill_cache(!walk.bulk);
-        walk_through(self.owned.borrow_dependent(), options, keys, walk.reverse, visit)
+        let read = |mut options: ReadOptions| {
+            options.fill_cache(!walk.bulk);
+            walk_through(self.owned.borrow_dependent(), options, keys, walk.reverse, visit)
+        };
+        self.read_with(walk.effort, read)
             .map_err(|error| error.during(FailedRead::Scan { keys: keys.clone(), reverse: walk.reverse }))
     }
 }
 
 impl Snapshot for RocksSnapshot {
     fn get_with(&self, key: &[u8], effort: Effort) -> Result<Option<Bytes>> {
-        let value = self.owned.borrow_dependent().get_pinned_opt(key, self.read_options(effort));
+        let value =
+            self.read_with(effort, |options| self.owned.borrow_dependent().get_pinned_opt(key, options));
         let value = match value.map_err(|error| Error::from(error).during(FailedRead::Key(key.into())))? {
             Some(value) if *value == *STAND_IN => Some(self.long_value(key, effort)?),
             short => short,

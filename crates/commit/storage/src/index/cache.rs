@@ -105,7 +105,7 @@ impl<S: Snapshot + Send + Sync + 'static> Index<S> {
                     _ = sender.send(fill);
                 };
                 match delay {
-                    Delay::Disk => engine.read_from_disk(job),
+                    Delay::Disk | Delay::LongRow => engine.read_from_disk(job),
                     Delay::DeletedRows => engine.run_in_background(job),
                 }
             }

@@ -109,8 +109,8 @@ fn refer(entry: Entry, extent: Extent, page: &mut Vec<u8>) {
 
 impl History {
     fn read(&self, Extent { offset, length, checksum }: Extent, effort: Effort) -> Result<Bytes> {
-        if effort == Effort::Memory && length > limits::CHUNK_BYTES {
-            return Err(Error::Slow(Delay::Disk));
+        if effort != Effort::Any && length > limits::CHUNK_BYTES {
+            return Err(Error::Slow(Delay::LongRow));
         }
         let bytes = self.file.read(offset, length, effort)?;
         // A restart gets rid of the file.

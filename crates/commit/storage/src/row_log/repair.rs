@@ -78,7 +78,7 @@ fn merge(epoch: Epoch, mut changes: &[Change], index: &mut Index<impl Snapshot>)
             if merged.peek().is_none_or(|next| next.key != change.key && piece.offset() >= ENTRY_BYTES) {
                 index.put_uncached(
                     &entry_key(epoch, change.key),
-                    std::mem::take(&mut piece).finish().as_bytes(),
+                    &std::mem::take(&mut piece).finish().as_bytes()[..],
                 );
             }
         }

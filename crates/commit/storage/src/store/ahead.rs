@@ -8,9 +8,9 @@
 
 use super::{PendingEpoch, Store};
 use crate::engine::{Engine, Result};
-use crate::fold::{by_key, emptied};
+use crate::fold::{by_key, emptied, runs};
 use crate::version::table_prefix;
-use protocol::{Changes, Epoch, HashSet, Key, KeyRange, KeySet, Topology, limits};
+use protocol::{Epoch, HashSet, Key, KeyRange, KeySet, Topology, limits};
 use std::ops::Range;
 
 /// What a batch takes besides its changes.
@@ -105,15 +105,4 @@ impl<E: Engine> Store<E> {
         self.ahead = Some(Ahead { through: epoch, ..ahead });
         Ok(())
     }
-}
-
-/// The offsets, the first key and the last key of each run of changes whose keys are in the same `group`.
-fn runs(changes: &Changes, group: fn(&[u8]) -> &[u8]) -> impl Iterator<Item = (Range<usize>, &[u8], &[u8])> {
-    let mut keys = changes.with_offsets().map(|(offset, change)| (offset, change.key)).peekable();
-    std::iter::from_fn(move || {
-        let (start, first) = keys.next()?;
-        let last = std::iter::from_fn(|| keys.next_if(|(_, key)| group(key) == group(first))).last();
-        let end = keys.peek().map_or(changes.as_bytes().len(), |(offset, _)| *offset);
-        Some((start..end, first, last.map_or(first, |(_, key)| key)))
-    })
 }

@@ -3,11 +3,24 @@
 //! Invariant: all its rows have its stamp. So no reader of an earlier epoch sees them, and no flush takes any before it has ended.
 
 use super::Store;
+use super::job::{Job, Made};
 use crate::engine::{Effort, Engine, Error, Result, Snapshot};
-use crate::fold::{Operations, Outcome, by_key, emptied, fold};
+use crate::fold::{Operations, Outcome, by_key, emptied, fold, runs};
 use crate::index::{Caching, Stamp};
-use protocol::{Changes, Epoch, KeyRange, Operation};
+use protocol::{Changes, Epoch, Key, KeyRange, Operation, limits};
 use smallvec::{SmallVec, smallvec};
+use std::borrow::Cow;
+
+/// Another thread puts together the changes of a key that take more than this.
+const HUGE_BYTES: usize = limits::BYTES_PER_TURN;
+
+#[derive(PartialEq)]
+pub enum Progress {
+    Working,
+    /// For another thread.
+    Waiting,
+    Applied,
+}
 
 /// An epoch that has been taken from the stream.
 pub struct PendingEpoch {
@@ -33,16 +46,19 @@ impl<E: Engine> Store<E> {
         self.is_amid_epoch
     }
 
-    /// Goes through about `bytes` more of the next epoch. Returns whether that was the last of it.
-    pub fn apply(&mut self, pending: &mut PendingEpoch, bytes: usize) -> Result<bool> {
+    /// Goes through about `bytes` more of the next epoch.
+    pub fn apply(&mut self, pending: &mut PendingEpoch, bytes: usize) -> Result<Progress> {
         let epoch = pending.epoch;
         assert!(self.applied < epoch, "{epoch} came after {}", self.applied);
         self.is_amid_epoch = true;
+        if !self.finish_job(epoch)? {
+            return Ok(Progress::Waiting);
+        }
         if self.row_log.is_wanted() && !pending.to_row_log.is_empty() {
             let logged = self.log_rows(epoch, &take_front(&mut pending.to_row_log.clone(), bytes))?;
             pending.to_row_log = pending.to_row_log.between(logged..pending.to_row_log.as_bytes().len());
-            if !pending.to_row_log.is_empty() {
-                return Ok(false);
+            if !pending.to_row_log.is_empty() || self.job.is_some() {
+                return Ok(Progress::Working);
             }
         }
         self.log.append(epoch, &take_front(&mut pending.to_change_log, bytes), &mut self.index);
@@ -53,10 +69,13 @@ impl<E: Engine> Store<E> {
             if part.is_empty() {
                 pending.to_write.pop();
             }
-            self.write_rows(epoch, &front)?;
+            match front.as_bytes().len() > HUGE_BYTES.min(4 * bytes) && by_key(&front).nth(1).is_none() {
+                true => self.start_huge_row(epoch, front)?,
+                false => self.write_rows(epoch, &front)?,
+            }
         }
-        if !pending.to_write.is_empty() || !pending.to_change_log.is_empty() {
-            return Ok(false);
+        if self.job.is_some() || !pending.to_write.is_empty() || !pending.to_change_log.is_empty() {
+            return Ok(Progress::Working);
         }
         self.index.enter(epoch);
         let mut slice = pending.changes.slicer();
@@ -67,6 +86,38 @@ impl<E: Engine> Store<E> {
         }
         (self.applied, self.is_amid_epoch) = (epoch, false);
         self.commit(epoch);
+        Ok(Progress::Applied)
+    }
+
+    /// The `changes` are those of one key.
+    fn start_huge_row(&mut self, epoch: Epoch, changes: Changes) -> Result<()> {
+        let first = changes.iter().find(|change| change.operation.is_stored());
+        let is_put = first.is_some_and(|it| matches!(it.operation, Operation::Put(_) | Operation::Load(_)));
+        if !is_put || self.held.around(changes.key_at(0)).is_none() {
+            return self.write_rows(epoch, &changes);
+        }
+        self.job = Some(Job::start(&self.engine, move || {
+            let (key, operations) = by_key(&changes).next().expect("it has a change");
+            Ok(match fold(key, operations, || Ok(None))? {
+                Outcome::Row(row) => Made::Row(key.into(), Some(row.into_owned())),
+                Outcome::Deleted => Made::Row(key.into(), None),
+                Outcome::Unchanged => unreachable!("{:?} is put", Key::from(key)),
+            })
+        }));
+        Ok(())
+    }
+
+    /// Writes what another thread has made for `epoch`. Returns false if it is still at work.
+    fn finish_job(&mut self, epoch: Epoch) -> Result<bool> {
+        let Some(job) = &self.job else { return Ok(true) };
+        match job.poll()? {
+            None => return Ok(false),
+            Some(Made::Row(key, row)) => {
+                self.set_row(&key, row.map(Cow::Owned), Stamp::of(epoch), Caching::Keep)
+            }
+            Some(Made::RowLogEntry(key, entry)) => self.index.put_uncached(&key, entry),
+        }
+        self.job = None;
         Ok(true)
     }
 
@@ -98,17 +149,21 @@ impl<E: Engine> Store<E> {
         let row = match fold(key, operations, || self.index.at(stamp).get(key)) {
             Ok(Outcome::Unchanged) => return Ok(()),
             Ok(Outcome::Deleted) => None,
-            Ok(Outcome::Row(row)) => {
-                self.empty_ranges.write(key, &row);
-                Some(row)
-            }
+            Ok(Outcome::Row(row)) => Some(row),
             // A delta that does not fit shows that the row changed in a gap, so a peer's will take its place.
             Err(Error::Misfit(_)) if !is_held => return Ok(()),
             Err(error) => return Err(error),
         };
+        self.set_row(key, row, stamp, caching);
+        Ok(())
+    }
+
+    fn set_row(&mut self, key: &[u8], row: Option<Cow<[u8]>>, stamp: Stamp, caching: Caching) {
+        if let Some(row) = &row {
+            self.empty_ranges.write(key, row);
+        }
         self.index.write(stamp, key, row, caching);
         self.rows_written += 1;
-        Ok(())
     }
 
     /// Deletes the rows that `keys` had before `stamp`, in a time that does not depend on how many there are.
@@ -125,17 +180,16 @@ impl<E: Engine> Store<E> {
     }
 }
 
-/// Takes off at least `bytes`, and never parts the changes of one key.
+/// Takes off about `bytes`, and never parts the changes of one key. A key that has more than that is taken alone.
 fn take_front(changes: &mut Changes, bytes: usize) -> Changes {
-    let (all, mut previous) = (std::mem::take(changes), None);
+    let all = std::mem::take(changes);
     let length = all.as_bytes().len();
     if length <= bytes {
         return all;
     }
-    let first_left = all.with_offsets().find(|(offset, change)| {
-        previous.replace(change.key).is_some_and(|previous| previous != change.key) && *offset >= bytes
-    });
-    let end = first_left.map_or(length, |(offset, _)| offset);
+    let fitting = runs(&all, |key| key)
+        .take_while(|(offsets, ..)| offsets.start == 0 || offsets.start.max(offsets.len()) < bytes);
+    let end = fitting.last().map_or(length, |(offsets, ..)| offsets.end);
     *changes = all.between(end..length);
     all.between(0..end)
 }

@@ -1,9 +1,11 @@
 //! The store's side of the [row log](crate::row_log): which keys are logged, and the rows that an epoch finds.
 
 use super::Store;
-use crate::engine::{Engine, Result};
+use super::job::{Job, Made};
+use crate::engine::{Effort, Engine, Error, Result, Snapshot};
+use crate::fold::runs;
 use protocol::message::row_log::{LogPage, ReadLog};
-use protocol::{Changes, Epoch, KeySet};
+use protocol::{Changes, Epoch, Key, KeySet, limits};
 
 impl<E: Engine> Store<E> {
     /// Only rows that are held are right. A range that is being copied is logged once all of it is there.
@@ -22,12 +24,23 @@ impl<E: Engine> Store<E> {
     /// A deletion is a few bytes, however long its row, so nothing bounds the rows that an epoch finds. They are
     /// therefore committed in parts, ahead of the epoch. Nobody reads the log beyond what has been applied.
     pub(super) fn log_rows(&mut self, epoch: Epoch, changes: &Changes) -> Result<usize> {
-        let logged = changes.iter().filter(|change| self.row_log.takes(change));
+        let logged = changes.iter().filter(|change| self.row_log.takes(change)).take(limits::KEYS_PER_TURN);
         let uncached = logged.filter(|change| !self.index.knows(change.key));
         self.engine.prefetch(uncached.map(|change| change.key));
         let logged = self.row_log.append(epoch, changes, self.config.page_bytes, &mut self.index)?;
         self.index.commit();
-        Ok(logged)
+        let Some((offsets, key, _)) = runs(changes, |key| key).next().filter(|_| logged == 0) else {
+            return Ok(logged);
+        };
+        let (rows, make) =
+            (self.index.newest(), self.row_log.long_entry(epoch, changes.between(offsets.clone())));
+        let (found, stored, key) = (rows.get_with(key, Effort::Disk), rows.stored(), Key::from(key));
+        self.job = Some(Job::start(&self.engine, move || {
+            let (name, entry) =
+                make(if let Err(Error::Slow(_)) = found { stored.get(&key)? } else { found? });
+            Ok(Made::RowLogEntry(name, entry))
+        }));
+        Ok(offsets.end)
     }
 
     /// Takes in a page of another node's log, which begins in epoch `first`.

@@ -580,6 +580,25 @@ mod on_rocksdb {
         }
     }
 
+    #[test]
+    fn rows_that_come_in_key_order_go_straight_to_the_last_level() {
+        use storage::engine::{BatchWriter, Engine, Snapshot};
+        let (directory, row) = (tempfile::tempdir().unwrap(), noise(1000));
+        let mut engine = Rocks::open(directory.path(), 32 << 20).unwrap();
+        let key =
+            |bucket, number: u32| protocol::Key::new(bucket, protocol::TableId(99), &number.to_be_bytes());
+        for first in [0, 3000, 6000] {
+            let run = |bucket| (first..first + 3000).map(move |number| key(bucket, number));
+            let keys = Vec::from_iter(run(1).chain([key(2, 0)]).chain(run(3)));
+            engine.batch_writer().write(&[], keys.iter().map(|key| (&key[..], Some(&row[..])))).unwrap();
+        }
+        assert_eq!(engine.commit().unwrap().first_keys(&KeyRange::all(), usize::MAX).unwrap().len(), 18_001);
+        drop(engine);
+        let database = rocksdb::DB::open(&Default::default(), directory.path().join("rows")).unwrap();
+        let files = database.live_files().unwrap();
+        assert_eq!(files.iter().filter(|file| (file.level, file.num_entries) == (6, 3000)).count(), 6);
+    }
+
     fn noise(bytes: usize) -> bytes::Bytes {
         let mut noise = vec![0; bytes];
         SmallRng::seed_from_u64(1).fill(&mut noise[..]);

@@ -306,6 +306,19 @@ impl World {
     fn turn(&mut self) {
         (self.now, self.epoch) = (self.now + TURN, self.epoch.after(TURN));
         self.stream();
+        self.deliver_and_tick();
+    }
+
+    /// Other threads take real time, which must not count as the world's.
+    fn await_disk_reads(&mut self) {
+        let waits = |(name, count): &(String, u64)| name == "storage_disk_reads_waiting" && *count > 0;
+        while self.nodes.values().any(|(node, _)| node.report().metrics.iter().any(waits)) {
+            std::thread::yield_now();
+            self.deliver_and_tick();
+        }
+    }
+
+    fn deliver_and_tick(&mut self) {
         for (from, to, message) in std::mem::take(&mut self.in_flight) {
             match (to, message, self.nodes.get_mut(&to)) {
                 (ROUTER, Message::ToRouter(message), _) => self.route(from, message),
@@ -385,6 +398,9 @@ impl World {
         let deadline = self.now + Duration::from_secs(2);
         while self.replies.is_empty() {
             assert!(self.now < deadline, "no reply");
+            if self.now + Duration::from_secs(1) > deadline {
+                self.await_disk_reads();
+            }
             self.turn();
         }
         self.replies.remove(0)

@@ -1,75 +1,161 @@
-//! Hands RocksDB a sorted batch as one table file, which costs about half of what a write buffer and its flush do.
+//! Hands RocksDB a sorted batch as table files, which it takes in all at once.
+//!
+//! As a rule there is one file, which goes to level 0. But a long run of rows between which the store has none gets a file of its own. That
+//! can go straight to the last level, so a load or an index build in key order is written once and never compacted.
 
 use super::file::Table;
 use super::long::{self, Staged};
-use super::{DB, flush, unlogged};
+use super::{DB, MIB, MOST_SKIPPED_KEYS, flush, unlogged};
 use crate::engine::{BatchWriter, Result};
-use protocol::KeyRange;
-use rocksdb::{IngestExternalFileOptions, Options};
+use crate::version::table_prefix;
+use protocol::{Key, KeyRange};
+use rocksdb::{DBCompressionType, IngestExternalFileOptions, Options, ReadOptions, properties};
+use rustix::process::{Resource, getrlimit};
 use std::fs::File;
 use std::io::{self, BufReader};
+use std::ops::Range;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+/// A shorter run is not worth a file.
+const LEAST_RUN_BYTES: usize = 2 * MIB;
+/// Each file is kept open. Once the last level has this many, runs are left to compaction, which makes larger ones.
+const MOST_FILES: u64 = 8192;
+const LAST_LEVEL: usize = 6;
+/// A guess at the disk that a deleted row took.
+const DELETED_ROW_BYTES: u64 = 128;
 
 pub struct RocksWriter {
     pub(super) database: Arc<DB>,
     pub(super) options: Options,
-    /// `None` while the store has a damaged file. RocksDB reads other files to find a level for a new one.
-    pub(super) table: Option<Table>,
+    /// What the names of its files begin with. `None` while the store has a damaged file, since RocksDB
+    /// reads other files to find a level for a new one.
+    pub(super) path: Option<PathBuf>,
+    pub(super) deleted_bytes: Arc<AtomicU64>,
+}
+
+type Row<'a> = (&'a [u8], Option<&'a [u8]>);
+
+/// What a first look at a batch shows.
+#[derive(Default)]
+struct Survey {
+    bytes: usize,
+    deleted_rows: u64,
+    /// Whether it writes a long value, or may replace one.
+    has_long: bool,
+    /// The indexes of the rows of each run that is to have its own file.
+    runs: Vec<Range<usize>>,
 }
 
 impl BatchWriter for RocksWriter {
-    fn write<'a>(
-        self,
-        wiped: &[KeyRange],
-        rows: impl Iterator<Item = (&'a [u8], Option<&'a [u8]>)> + Clone,
-    ) -> Result<()> {
-        let RocksWriter { database, options, table } = self;
-        if let Some(mut table) = table
-            && write_table(&database, &mut table, wiped, rows.clone())?
-        {
-            return if table.is_open { ingest(&database, table) } else { Ok(()) };
+    fn write<'a>(self, wiped: &[KeyRange], rows: impl Iterator<Item = Row<'a>> + Clone) -> Result<()> {
+        let (database, survey) = (&*self.database, self.survey(wiped, rows.clone()));
+        let ranges = Vec::from_iter(wiped.iter().map(|keys| rocksdb::Range::new(&keys.start, &keys.end)));
+        let wiped_bytes: u64 = database.get_approximate_sizes(&ranges).into_iter().sum();
+        self.deleted_bytes.fetch_add(wiped_bytes + survey.deleted_rows * DELETED_ROW_BYTES, Relaxed);
+        if let Some(path) = self.path.as_ref().filter(|_| !survey.has_long) {
+            return self.write_files(path, &survey.runs, wiped, rows);
         }
         // Files cannot be added to both column families in one step, but their write buffers can be flushed in one.
-        let mut staged = Staged::default();
-        wiped.iter().for_each(|keys| staged.delete_range(&database, &keys.start, &keys.end));
+        let mut staged = Staged::with_capacity(survey.bytes + survey.bytes / 8);
+        wiped.iter().for_each(|keys| staged.delete_range(database, &keys.start, &keys.end));
         rows.for_each(|(key, row)| match row {
-            Some(row) => staged.put(&database, &options, key, row),
-            None => staged.delete(&database, key),
+            Some(row) => staged.put(database, &self.options, key, row),
+            None => staged.delete(database, key),
         });
-        staged.write(&database, &unlogged())?;
-        flush(&database, true)
+        staged.write(database, &unlogged())?;
+        flush(database, true)
     }
 }
 
-/// Gives up, and returns false, if the batch has to do with a long value.
-fn write_table<'a>(
-    database: &DB,
-    table: &mut Table,
-    wiped: &[KeyRange],
-    rows: impl Iterator<Item = (&'a [u8], Option<&'a [u8]>)>,
-) -> Result<bool> {
-    let long_family = database.cf_handle(long::FAMILY);
-    if long_family.is_some() && !wiped.is_empty() {
-        return Ok(false);
-    }
-    // A file's range deletions leave its own rows alone.
-    wiped.iter().try_for_each(|keys| table.add(|file| file.delete_range(&keys.start[..], &keys.end[..])))?;
-    for (key, row) in rows {
-        let may_have_been_long = long_family.as_ref().is_some_and(|it| database.key_may_exist_cf(it, key));
-        match row {
-            _ if may_have_been_long || row.is_some_and(long::is_long) => return Ok(false),
-            Some(row) => table.add(|file| file.put(key, row))?,
-            None => table.add(|file| file.delete(key))?,
+impl RocksWriter {
+    fn survey<'a>(&self, wiped: &[KeyRange], rows: impl Iterator<Item = Row<'a>>) -> Survey {
+        let (database, mut rows) = (&self.database, rows.enumerate().peekable());
+        let long_family = database.cf_handle(long::FAMILY);
+        let mut survey = Survey { has_long: long_family.is_some() && !wiped.is_empty(), ..Survey::default() };
+        let files = database.property_value(properties::num_files_at_level(LAST_LEVEL)).ok().flatten();
+        let most_files = getrlimit(Resource::Nofile).current.map_or(MOST_FILES, |it| MOST_FILES.min(it / 4));
+        // The files must not overlap, and the last one has the wipes. The logs are trimmed all the time, but they come after all rows.
+        let may_divide = files.and_then(|files| files.parse().ok()).is_some_and(|it: u64| it < most_files)
+            && wiped.iter().all(|keys| keys.start >= Key::end());
+        while let Some(&(start, (first, _))) = rows.peek() {
+            let (before, mut end, mut last) = (survey.bytes, start, first);
+            while let Some((_, (key, row))) =
+                rows.next_if(|(_, it)| table_prefix(it.0) == table_prefix(first))
+            {
+                survey.bytes += key.len() + row.map_or(0, <[u8]>::len);
+                survey.deleted_rows += u64::from(row.is_none());
+                survey.has_long = survey.has_long
+                    || row.is_some_and(long::is_long)
+                    || long_family.as_ref().is_some_and(|family| database.key_may_exist_cf(family, key));
+                (end, last) = (end + 1, key);
+            }
+            let is_long_run = survey.bytes - before >= LEAST_RUN_BYTES && *last < *Key::end();
+            if may_divide && is_long_run && self.has_no_rows(first, last) {
+                survey.runs.push(start..end);
+            }
         }
+        survey
     }
-    Ok(true)
-}
 
-fn ingest(database: &DB, mut table: Table) -> Result<()> {
-    table.finish()?;
-    // RocksDB's writer drops its file from the page cache. Readers and compaction are about to need it.
-    io::copy(&mut BufReader::with_capacity(super::MIB / 4, File::open(&table.path)?), &mut io::sink())?;
-    let mut options = IngestExternalFileOptions::default();
-    options.set_move_files(true);
-    Ok(database.ingest_external_file_opts(&options, vec![&table.path])?)
+    fn has_no_rows(&self, first: &[u8], last: &[u8]) -> bool {
+        let mut options = ReadOptions::default();
+        options.set_iterate_upper_bound(&Key::from(last).successor()[..]);
+        options.set_max_skippable_internal_keys(MOST_SKIPPED_KEYS);
+        let mut rows = self.database.raw_iterator_opt(options);
+        rows.seek(first);
+        !rows.valid() && rows.status().is_ok()
+    }
+
+    fn write_files<'a>(
+        &self,
+        path: &Path,
+        runs: &[Range<usize>],
+        wiped: &[KeyRange],
+        mut rows: impl Iterator<Item = Row<'a>>,
+    ) -> Result<()> {
+        // A file's writer takes the last level's compression, which is wasted on one that will soon be compacted.
+        let mut passing = self.options.clone();
+        passing.set_bottommost_compression_type(DBCompressionType::Lz4);
+        passing.set_bottommost_compression_options(0, 0, 0, 0, false);
+        let (mut tables, mut written) = (Vec::new(), 0);
+        let mut write = |count: usize, is_run: bool, wiped: &[KeyRange]| -> Result<()> {
+            let options = if is_run { &self.options } else { &passing };
+            let mut table = Table::new(path.with_extension(format!("{}.sst", tables.len())), options.clone());
+            // A file's range deletions leave its own rows alone.
+            wiped
+                .iter()
+                .try_for_each(|it| table.add(|file| file.delete_range(&it.start[..], &it.end[..])))?;
+            rows.by_ref().take(count).try_for_each(|(key, row)| match row {
+                Some(row) => table.add(|file| file.put(key, row)),
+                None => table.add(|file| file.delete(key)),
+            })?;
+            if table.is_open {
+                table.finish()?;
+                if !is_run {
+                    // RocksDB's writer drops its file from the page cache. Readers and compaction are about to need it.
+                    io::copy(
+                        &mut BufReader::with_capacity(MIB / 4, File::open(&table.path)?),
+                        &mut io::sink(),
+                    )?;
+                }
+                tables.push(table);
+            }
+            Ok(())
+        };
+        for run in runs {
+            write(run.start - written, false, &[])?;
+            write(run.len(), true, &[])?;
+            written = run.end;
+        }
+        write(usize::MAX, false, wiped)?;
+        if tables.is_empty() {
+            return Ok(());
+        }
+        let mut options = IngestExternalFileOptions::default();
+        options.set_move_files(true);
+        Ok(self.database.ingest_external_file_opts(&options, tables.iter().map(|it| &it.path).collect())?)
+    }
 }

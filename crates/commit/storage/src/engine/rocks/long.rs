@@ -31,7 +31,7 @@ pub fn options(of_first_family: &Options) -> Options {
     table.disable_cache();
     table.set_bloom_filter(FILTER_BITS_PER_KEY, false);
     options.set_block_based_table_factory(&table);
-    options
+    options.get_options_from_string(format!("{}=0", super::REWRITE_DELAY)).expect("RocksDB has this option")
 }
 
 pub fn family_or_new<'a>(database: &'a DB, of_first_family: &Options) -> Result<Family<'a>> {
@@ -60,6 +60,10 @@ pub struct Staged {
 }
 
 impl Staged {
+    pub fn with_capacity(bytes: usize) -> Staged {
+        Staged { batch: WriteBatch::with_capacity_bytes(bytes), ..Staged::default() }
+    }
+
     pub fn put(&mut self, database: &DB, options: &Options, key: &[u8], value: &[u8]) {
         if !is_long(value) {
             self.delete_long(database, key);

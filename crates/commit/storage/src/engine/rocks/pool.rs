@@ -10,7 +10,9 @@ type Job = Box<dyn FnOnce() + Send>;
 /// Its users bound the number of jobs. Once it is dropped, its threads finish those that are left and end.
 pub struct Pool {
     shared: Arc<Shared>,
+    name: &'static str,
     threads: usize,
+    niceness: i32,
 }
 
 #[derive(Default)]
@@ -22,22 +24,15 @@ struct Shared {
 #[derive(Default)]
 struct Queue {
     jobs: VecDeque<Job>,
+    started_threads: usize,
+    idle_threads: usize,
     is_closed: bool,
 }
 
 impl Pool {
-    /// Each thread adds `niceness` to its own.
-    pub fn start(name: &str, threads: usize, niceness: i32) -> std::io::Result<Pool> {
-        let pool = Pool { shared: Arc::default(), threads };
-        for _ in 0..threads {
-            let shared = pool.shared.clone();
-            std::thread::Builder::new().name(name.into()).spawn(move || {
-                // On Linux this changes only the calling thread.
-                _ = rustix::process::nice(niceness);
-                std::iter::from_fn(|| shared.next_job()).for_each(|job| job());
-            })?;
-        }
-        Ok(pool)
+    /// Up to `threads` are started as jobs find none idle. Each adds `niceness` to its own.
+    pub fn new(name: &'static str, threads: usize, niceness: i32) -> Pool {
+        Pool { shared: Arc::default(), name, threads, niceness }
     }
 
     pub fn threads(&self) -> usize {
@@ -45,7 +40,19 @@ impl Pool {
     }
 
     pub fn run(&self, job: impl FnOnce() + Send + 'static) {
-        self.shared.lock().jobs.push_back(Box::new(job));
+        let mut queue = self.shared.lock();
+        queue.jobs.push_back(Box::new(job));
+        if queue.jobs.len() > queue.idle_threads && queue.started_threads < self.threads {
+            let (shared, niceness) = (self.shared.clone(), self.niceness);
+            let started = std::thread::Builder::new().name(self.name.into()).spawn(move || {
+                // On Linux this changes only the calling thread.
+                _ = rustix::process::nice(niceness);
+                std::iter::from_fn(|| shared.next_job()).for_each(|job| job());
+            });
+            queue.started_threads += usize::from(started.is_ok());
+            assert!(queue.started_threads > 0, "cannot start a {} thread: {started:?}", self.name);
+        }
+        drop(queue);
         self.shared.has_changed.notify_one();
     }
 }
@@ -63,8 +70,11 @@ impl Shared {
     }
 
     fn next_job(&self) -> Option<Job> {
-        let woken =
-            self.has_changed.wait_while(self.lock(), |queue| queue.jobs.is_empty() && !queue.is_closed);
-        woken.expect("no job runs under the lock").jobs.pop_front()
+        let mut queue = self.lock();
+        queue.idle_threads += 1;
+        let woken = self.has_changed.wait_while(queue, |queue| queue.jobs.is_empty() && !queue.is_closed);
+        let mut queue = woken.expect("no job runs under the lock");
+        queue.idle_threads -= 1;
+        queue.jobs.pop_front()
     }
 }

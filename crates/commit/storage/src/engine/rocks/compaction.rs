@@ -1,0 +1,68 @@
+//! Adapts RocksDB's compaction to what the store is going through.
+
+use protocol::timing;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+/// How many files level 0 gathers before they are compacted. Each slows a scan that misses the cache, but to merge many at once
+/// takes a third off the work of a load.
+const USUAL_FILES: i32 = 4;
+pub const LOADING_FILES: i32 = 16;
+/// A store is being loaded while batches follow each other this soon, and so many have.
+const LOADING_INTERVAL: Duration = Duration::from_secs(8);
+const LOADING_BATCHES: u32 = 3;
+
+/// RocksDB rewrites each file of the last level once the snapshots from before it have gone, to free what was deleted. That
+/// would compress all of a load twice. So it is put off this long…
+const REWRITE_DELAY: Duration = timing::CLIENT_ABSENCE.saturating_mul(7);
+/// …unless this share of the store has been deleted. Then it goes on for long enough that those snapshots have gone.
+const DELETED_SHARE: u64 = 16;
+const LEAST_DELETED_BYTES: u64 = 1 << 20;
+const REWRITING: Duration = Duration::from_secs(1800);
+
+#[derive(Default)]
+pub struct Compaction {
+    last_batch: Option<Instant>,
+    quick_batches: u32,
+    /// An estimate, since the last level was last rewritten. Writers of batches add to it.
+    pub deleted_bytes: Arc<AtomicU64>,
+    rewrites_since: Option<Instant>,
+    /// What RocksDB has been told since it was opened.
+    pub told: Option<Settings>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub struct Settings {
+    pub level_zero_files: i32,
+    pub rewrite_delay: Duration,
+}
+
+impl Compaction {
+    pub const AT_FIRST: Settings = Settings { level_zero_files: USUAL_FILES, rewrite_delay: REWRITE_DELAY };
+
+    pub fn note_batch(&mut self) {
+        self.quick_batches = if self.is_last_batch_recent() { self.quick_batches + 1 } else { 1 };
+        self.last_batch = Some(Instant::now());
+    }
+
+    fn is_last_batch_recent(&self) -> bool {
+        self.last_batch.is_some_and(|last| last.elapsed() < LOADING_INTERVAL)
+    }
+
+    /// The settings that RocksDB should have, if it has others.
+    pub fn review(&mut self, stored_bytes: u64) -> Option<Settings> {
+        if self.deleted_bytes.load(Relaxed) > LEAST_DELETED_BYTES.max(stored_bytes / DELETED_SHARE) {
+            self.deleted_bytes.store(0, Relaxed);
+            self.rewrites_since = Some(Instant::now());
+        }
+        let is_loading = self.quick_batches >= LOADING_BATCHES && self.is_last_batch_recent();
+        let rewrites = self.rewrites_since.is_some_and(|it| it.elapsed() < REWRITING);
+        let settings = Settings {
+            level_zero_files: if is_loading { LOADING_FILES } else { USUAL_FILES },
+            rewrite_delay: if rewrites { Duration::ZERO } else { REWRITE_DELAY },
+        };
+        (self.told.replace(settings).unwrap_or(Self::AT_FIRST) != settings).then_some(settings)
+    }
+}

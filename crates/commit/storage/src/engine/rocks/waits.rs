@@ -1,0 +1,54 @@
+//! Decides whether the node's own thread may read files.
+//!
+//! RocksDB cannot tell beforehand whether a block is in the page cache. If it is, reading it takes a fifth of what it costs to
+//! hand the read to another thread. If it is not, every other reader waits for the disk too. So the thread goes ahead until a read has
+//! really waited for the disk, and then keeps off the files for a multiple of that time.
+
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+/// A quicker read is not worth asking the kernel about.
+const SUSPECT: Duration = Duration::from_micros(60);
+/// So readers keep the thread waiting for the disk for one part in this many of its time.
+const ABSTINENCE_PER_WAIT: u32 = 200;
+const LONGEST_ABSTINENCE: Duration = protocol::timing::IDLE_TIMEOUT;
+
+pub struct DiskWaits {
+    origin: Instant,
+    /// Counted from `origin`.
+    abstains_until_micros: AtomicU64,
+    /// What the thread had read from the disk when the kernel was last asked.
+    read_bytes: AtomicU64,
+}
+
+impl DiskWaits {
+    pub fn new() -> DiskWaits {
+        DiskWaits { origin: Instant::now(), abstains_until_micros: 0.into(), read_bytes: 0.into() }
+    }
+
+    /// Runs `read`, and tells it whether it must keep off the files.
+    pub fn watch<T>(&self, read: impl FnOnce(bool) -> T) -> T {
+        let began = self.origin.elapsed();
+        if began < Duration::from_micros(self.abstains_until_micros.load(Relaxed)) {
+            return read(true);
+        }
+        let (outcome, took) = (read(false), self.origin.elapsed() - began);
+        if took > SUSPECT
+            && thread_read_bytes().is_none_or(|bytes| self.read_bytes.swap(bytes, Relaxed) != bytes)
+        {
+            self.abstain_for(took * ABSTINENCE_PER_WAIT);
+        }
+        outcome
+    }
+
+    pub fn abstain_for(&self, duration: Duration) {
+        let until = self.origin.elapsed() + duration.min(LONGEST_ABSTINENCE);
+        self.abstains_until_micros.store(until.as_micros() as u64, Relaxed);
+    }
+}
+
+fn thread_read_bytes() -> Option<u64> {
+    let counters = std::fs::read_to_string("/proc/thread-self/io").ok()?;
+    counters.lines().find_map(|line| line.strip_prefix("read_bytes: ")?.parse().ok())
+}
