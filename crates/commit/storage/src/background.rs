@@ -6,16 +6,19 @@
 use crate::engine::{Delay, Effort, Result, Snapshot};
 use crate::index::{Excerpt, Stored};
 use crate::reader::Asker;
+use crate::row_log::PageReader;
 use crate::scan::Cursor;
 use crate::store::{PageLimit, View};
 use bytes::Bytes;
 use protocol::Key;
+use protocol::message::probe::Finding;
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::task::Waker;
 
 /// What one job is to read.
 pub enum Work<S> {
     Row(Key, Stored<S>),
+    RowLog(Box<PageReader>, Excerpt<S>),
     Page { cursor: Box<Cursor>, rows: Excerpt<S>, most: PageLimit, effort: Effort },
 }
 
@@ -29,6 +32,7 @@ impl<S: Snapshot> Work<S> {
 /// What a job has read.
 pub enum Done {
     Row(Option<Bytes>),
+    Finding(Option<Finding>),
     /// With the reason, if it has stopped short.
     Page(Box<Cursor>, Option<Delay>),
 }
@@ -60,6 +64,9 @@ impl Background {
             // The rows are dropped first, because whoever has the outcome may close the engine.
             let done = match work {
                 Work::Row(key, rows) => rows.get(&key).map(Done::Row),
+                Work::RowLog(reader, rows) => reader
+                    .read(&rows, &rows.keys.end, Effort::Any)
+                    .map(|page| Done::Finding(page.map(Finding::RowLog))),
                 Work::Page { mut cursor, rows, most, effort } => cursor
                     .advance(&rows, &rows.keys, most, effort, None)
                     .map(|delay| Done::Page(cursor, delay)),

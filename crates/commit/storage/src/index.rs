@@ -20,6 +20,7 @@ mod block;
 mod cache;
 mod entry;
 mod flush;
+mod growth;
 mod history;
 mod log;
 mod overlay;
@@ -43,6 +44,7 @@ use bytes::Bytes;
 use cache::Cache;
 use entry::{Entry, Link, Value};
 use flush::Flushes;
+use growth::Growth;
 use log::WriteLog;
 use protocol::{Epoch, Key, KeyRange};
 use smallvec::SmallVec;
@@ -68,6 +70,7 @@ pub struct Index<S> {
     cache: Cache,
     cache_bytes: usize,
     flushes: Flushes<S>,
+    growth: Growth,
     /// The engine's newest snapshot. `None` while the index is closed.
     base: Option<Arc<S>>,
     /// How often that has been replaced.
@@ -91,6 +94,7 @@ impl<S> Index<S> {
             cache,
             cache_bytes: config.cache_bytes,
             flushes: Flushes::new(config.write_buffer_bytes),
+            growth: Growth::default(),
             base: None,
             base_number: 0,
             flushed,
@@ -179,6 +183,7 @@ impl<S> Index<S> {
         if !keys.is_empty() {
             self.wipes.push(Wipe { keys: keys.clone(), stamp });
             self.flushes.note_wipe();
+            self.growth.forget(keys);
         }
     }
 
@@ -190,11 +195,15 @@ impl<S> Index<S> {
             Entry { key, stamp, link: Link::NONE, value: row.as_deref().map_or(Value::Deleted, Value::Row) };
         self.flushes.note_write(stamp, entry.size_bytes() + long_row.as_ref().map_or(0, Bytes::len));
         let is_apart = long_row.is_some() || (caching == Caching::Bypass && row.is_some());
+        let stored_bytes =
+            |it: &Entry| if let Value::Row(row) = it.value { key.len() + row.len() } else { 0 };
+        let mut growth = long_row.as_ref().map_or(stored_bytes(&entry), Bytes::len) as i64;
         self.edit_entry(key, |block, place, log| {
             match place.map(|index| block.entry(index)) {
                 Ok(old) => {
                     assert!(old.stamp <= stamp, "{:?} gets {stamp:?} after {:?}", Key::from(key), old.stamp);
                     entry.link = old.link;
+                    growth -= stored_bytes(&old) as i64;
                 }
                 Err(_) if block.is_complete => entry.link = Link::ABSENT,
                 Err(_) => {}
@@ -206,6 +215,7 @@ impl<S> Index<S> {
             };
             Some(Entry { link, value: if is_apart { Value::Apart } else { entry.value }, ..entry })
         });
+        self.growth.add(key, growth);
     }
 
     /// Sets the entry of `key` to what `make` returns, given its block and its place there.

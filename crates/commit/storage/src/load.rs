@@ -1,6 +1,7 @@
 //! Tells placement and clients where the reads and the bytes are.
 
 use crate::engine::{Effort, Engine, Error, Result, Snapshot, Walk};
+use crate::store::Store;
 use protocol::message::read::{Lookup, Scan};
 use protocol::{Key, KeyRange, limits};
 use std::ops::ControlFlow;
@@ -23,7 +24,7 @@ pub fn span(lookup: &Lookup) -> KeyRange {
 }
 
 /// About how much disk `keys` take. A few rows are counted instead, at their size before compression.
-pub fn size_bytes(engine: &impl Engine, rows: &impl Snapshot, keys: &KeyRange) -> Result<u64> {
+pub fn size_bytes(store: &Store<impl Engine>, rows: &impl Snapshot, keys: &KeyRange) -> Result<u64> {
     let mut counted = 0;
     let outcome = rows.scan(keys, Walk { effort: Effort::Disk, ..Walk::BULK }, |key, row| {
         counted += (key.len() + row.len()) as u64;
@@ -31,7 +32,7 @@ pub fn size_bytes(engine: &impl Engine, rows: &impl Snapshot, keys: &KeyRange) -
     });
     match outcome {
         Ok(()) if counted < LEAST_ESTIMATED_BYTES => Ok(counted),
-        Ok(()) | Err(Error::Slow(_)) => Ok(counted.max(engine.size_bytes(keys))),
+        Ok(()) | Err(Error::Slow(_)) => Ok(counted.max(store.index.size_bytes(keys, &store.engine))),
         Err(error) => Err(error),
     }
 }

@@ -473,7 +473,7 @@ impl<E: Engine> Storage<E> {
 
     fn stored_bytes(&self) -> u64 {
         let keys = self.store.held().union(self.store.gaps().keys());
-        keys.ranges().iter().map(|keys| self.store.engine.size_bytes(keys)).sum()
+        keys.ranges().iter().map(|keys| self.store.index.size_bytes(keys, &self.store.engine)).sum()
     }
 
     fn reassigned(&mut self) {

@@ -15,6 +15,7 @@ use crate::store::{Ahead, Gap, PageLimit, Store, View};
 use bytes::Bytes;
 use protocol::message::probe::{Contents, Finding, ProbeReply, Question};
 use protocol::message::read::{Answer, Lookup, Page, ReadReply, Scan};
+use protocol::message::row_log::ReadLog;
 use protocol::{Context, Epoch, Era, Key, KeyRange, NodeId, Time, limits, timing};
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound::{Excluded, Included};
@@ -357,7 +358,7 @@ impl Reader {
                 if let Some(keys) =
                     version.held.around(&asked.start).and_then(|run| run.intersection(&asked)) =>
             {
-                let bytes = load::size_bytes(&store.engine, &version.rows, &keys)?;
+                let bytes = load::size_bytes(store, &version.rows, &keys)?;
                 let rest = Some(KeyRange { start: keys.end, end: asked.end }).filter(|rest| !rest.is_empty());
                 asker.answer(Answer::Size { bytes, rest }, context);
             }
@@ -380,10 +381,36 @@ impl Reader {
                 asker.tell(store.changes_in(gap, asker.snapshot, limit)?, context);
             }
             (Subject::Probe(Question::RowLog(question)), _) => {
-                let page = store.read_row_log(&question, asker.snapshot, self.config.page_bytes)?;
-                asker.tell(page.map(Finding::RowLog), context);
+                self.read_row_log(asker, &question, store, context)?;
             }
             (Subject::Probe(_), None) | (Subject::Probe(Question::Durable), _) => asker.tell(None, context),
+        }
+        Ok(())
+    }
+
+    fn read_row_log<E: Engine>(
+        &mut self,
+        asker: Asker,
+        question: &ReadLog,
+        store: &Store<E>,
+        context: &mut Context,
+    ) -> Result<()> {
+        let (reader, rows) = (store.row_log_reader(question, asker.snapshot), store.index.newest());
+        match reader.map(|reader| (reader.read(&rows, &reader.entries.end, Effort::Disk), reader)) {
+            Some((Err(Error::Slow(_)), _)) if self.is_under_way(asker) => {}
+            Some((Err(Error::Slow(_)), reader))
+                if self.disk_reads.running().len() < self.config.most_disk_reads =>
+            {
+                let rows =
+                    rows.excerpt(&reader.entries, false, self.config.page_rows, self.config.page_bytes);
+                store.engine.read_from_disk(self.disk_reads.job(
+                    asker,
+                    Work::RowLog(reader.into(), rows),
+                    context.waker.clone(),
+                ));
+            }
+            None | Some((Err(Error::Slow(_)), _)) => asker.tell(None, context),
+            Some((page, _)) => asker.tell(page?.map(Finding::RowLog), context),
         }
         Ok(())
     }
@@ -492,6 +519,7 @@ impl Reader {
                 _ => 0,
             };
             match outcome {
+                Ok(Done::Finding(finding)) => asker.tell(finding, context),
                 Ok(_) if self.has_had_its_ration(asker) => asker.answer(Answer::AskAgain, context),
                 Ok(Done::Row(row)) => self.answer_with_row(asker, row, context),
                 Ok(Done::Page(cursor, delay)) => self.end_slice(asker, *cursor, delay, store, context),
@@ -675,6 +703,7 @@ impl Reader {
     fn send_bulk_pages<E: Engine>(&mut self, store: &Store<E>, context: &mut Context) -> Result<()> {
         while let Some((asker, outcome)) = self.background.poll() {
             match outcome {
+                Ok(Done::Finding(finding)) => asker.tell(finding, context),
                 Ok(Done::Page(cursor, _)) => self.finish_long_scan(asker, *cursor, context),
                 Ok(Done::Row(row)) => self.answer_with_row(asker, row, context),
                 // The files of a saved snapshot have been removed under it. Its reader will ask again.

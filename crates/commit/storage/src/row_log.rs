@@ -10,9 +10,11 @@
 //! With no slot, nothing is read or written.
 
 mod holes;
+mod reading;
 mod repair;
 
 pub use holes::Hole;
+pub use reading::PageReader;
 
 use crate::Config;
 use crate::engine::{Effort, Engine, Error, Result, Snapshot};
@@ -20,12 +22,10 @@ use crate::fold::runs;
 use crate::index::Index;
 use crate::record::Record;
 use bytes::Bytes;
-use protocol::codec::Malformed;
 use protocol::message::probe::LogPosition;
 use protocol::message::row_log::{FOUND, LogPage, ReadLog};
 use protocol::{Change, Changes, ChangesBuilder, Epoch, Key, KeyRange, KeySet, Operation, TableId};
 use serde::{Deserialize, Serialize};
-use std::ops::ControlFlow::{Break, Continue};
 
 /// A large epoch is divided into entries of about this size, so that a page can end in the middle of it.
 const ENTRY_BYTES: usize = crate::LOG_ENTRY_BYTES;
@@ -258,16 +258,10 @@ impl RowLog {
         all.filter(|(own, after)| *after >= epoch && !own.intersection(keys).is_empty()).map(|it| it.1).min()
     }
 
-    /// Answers `question` up to the end of epoch `through`, which must be applied in `rows`. The page ends once
+    /// Prepares to answer `question` up to the end of epoch `through`, which must be applied. The page ends once
     /// `most_bytes` have been looked at.
-    pub fn read(
-        &self,
-        rows: &impl Snapshot,
-        question: &ReadLog,
-        mut through: Epoch,
-        most_bytes: usize,
-    ) -> Result<LogPage> {
-        let ReadLog { keys: asked, tables, from } = question;
+    pub fn reader(&self, question: &ReadLog, mut through: Epoch, most_bytes: usize) -> PageReader {
+        let ReadLog { keys: asked, from, .. } = question;
         let mut keys = KeySet::default();
         for span in self.spans.iter().filter(|span| self.start.max(span.after) < from.epoch) {
             let (covered, end) = (span.keys.intersection(asked), span.through.unwrap_or(through));
@@ -282,7 +276,7 @@ impl RowLog {
         through = ahead.map(|hole| hole.after).fold(through, Epoch::min);
         let lost: KeySet =
             open().filter(|hole| hole.is_lost).flat_map(|hole| hole.keys.ranges()).cloned().collect();
-        let mut page = LogPage {
+        let page = LogPage {
             is_overrun: from.epoch <= self.overrun_through,
             keys,
             awaited: self.awaited_keys(Some(from.epoch)).intersection(asked),
@@ -291,33 +285,8 @@ impl RowLog {
             changes: Vec::new(),
             rest: LogPosition::start_of(through.next()),
         };
-        if page.keys.is_empty() {
-            return Ok(page);
-        }
-        let mut seen_bytes = 0;
-        let visit = |name: &[u8], entry: &[u8]| {
-            let (epoch, last) = name[Record::RowLog.key(&[]).len()..].split_first_chunk().ok_or(Malformed)?;
-            let (epoch, changes) = (Epoch(u64::from_be_bytes(*epoch)), Bytes::copy_from_slice(entry));
-            let is_wanted = |key: &[u8]| {
-                (epoch, key) >= (from.epoch, &from.key[..])
-                    && page.keys.around(key).is_some()
-                    && tables.include(key)
-            };
-            let mut wanted = ChangesBuilder::default();
-            Changes::try_from(changes)?.iter().filter(|it| is_wanted(it.key)).for_each(|it| wanted.push(it));
-            if wanted.offset() > 0 {
-                page.changes.push((epoch, wanted.finish()));
-            }
-            seen_bytes += entry.len();
-            if seen_bytes < most_bytes {
-                return Ok(Continue(()));
-            }
-            page.rest = LogPosition { epoch, key: Key::from(last).successor() };
-            Ok::<_, Malformed>(Break(()))
-        };
         let entries = KeyRange { start: entry_key(from.epoch, &from.key), end: end_of(through) };
-        rows.scan_and_decode(&entries, visit)?;
-        Ok(page)
+        PageReader { page, entries, question: question.clone(), most_bytes }
     }
 }
 

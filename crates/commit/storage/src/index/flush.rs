@@ -140,6 +140,7 @@ impl<S: Send + Sync + 'static> Index<S> {
         let ((sender, receiver), page_bytes) = (sync_channel(1), 2 * self.tree.block_bytes());
         self.flushes.running = Some((receiver, std::mem::take(&mut self.flushes.committed_bytes)));
         self.flushes.wipes = 0;
+        self.growth.note_flush_started();
         engine.run_writer(move || _ = sender.send(batch.flush(writer, scratch, page_bytes)))
     }
 
@@ -157,6 +158,7 @@ impl<S: Send + Sync + 'static> Index<S> {
         self.flushes.past.push_back((Arc::new(history), self.base().clone()));
         self.set_base(snapshot);
         self.log.release(self.flushed);
+        self.growth.note_flush_ended();
         Ok(true)
     }
 

@@ -4,6 +4,7 @@ use super::Store;
 use super::job::{Job, Made};
 use crate::engine::{Effort, Engine, Error, Result, Snapshot};
 use crate::fold::runs;
+use crate::row_log::PageReader;
 use protocol::message::row_log::{LogPage, ReadLog};
 use protocol::{Changes, Epoch, Key, KeySet, limits};
 
@@ -53,16 +54,9 @@ impl<E: Engine> Store<E> {
     }
 
     /// `None` if this node has yet to get to where the question begins.
-    pub fn read_row_log(
-        &self,
-        question: &ReadLog,
-        through: Epoch,
-        most_bytes: usize,
-    ) -> Result<Option<LogPage>> {
+    pub fn row_log_reader(&self, question: &ReadLog, through: Epoch) -> Option<PageReader> {
         let through = through.min(self.applied);
         let has_reached = self.has_begun() && question.from.epoch <= through;
-        has_reached
-            .then(|| self.row_log.read(&self.index.newest(), question, through, most_bytes))
-            .transpose()
+        has_reached.then(|| self.row_log.reader(question, through, self.config.page_bytes))
     }
 }

@@ -1,0 +1,58 @@
+//! Reads the entries for one page of the row log. That needs nothing but the rows, so any thread can do it.
+
+use crate::engine::{Delay, Effort, Error, Result, Snapshot, Walk};
+use crate::record::Record;
+use bytes::Bytes;
+use protocol::codec::Malformed;
+use protocol::message::probe::LogPosition;
+use protocol::message::row_log::{LogPage, ReadLog};
+use protocol::{Changes, ChangesBuilder, Epoch, Key, KeyRange, limits};
+use std::ops::ControlFlow::{Break, Continue};
+
+pub struct PageReader {
+    /// As it would be if there were no entries.
+    pub(super) page: LogPage,
+    pub entries: KeyRange,
+    pub(super) question: ReadLog,
+    pub(super) most_bytes: usize,
+}
+
+impl PageReader {
+    /// Looks at the entries up to `end` at most. `None` if that gets the asker no further.
+    pub fn read(&self, rows: &impl Snapshot, end: &Key, effort: Effort) -> Result<Option<LogPage>> {
+        let (mut page, ReadLog { tables, from, .. }) = (self.page.clone(), &self.question);
+        if page.keys.is_empty() {
+            return Ok(Some(page));
+        }
+        let (mut seen_bytes, mut rest, mut outcome) = (0, None, Ok(Continue(())));
+        let mut visit = |name: &[u8], entry: &[u8]| {
+            if entry.len() > limits::BYTES_PER_TURN && effort != Effort::Any {
+                return Err(Error::Slow(Delay::LongRow));
+            }
+            let (epoch, last) = name[Record::RowLog.key(&[]).len()..].split_first_chunk().ok_or(Malformed)?;
+            let (epoch, changes) = (Epoch(u64::from_be_bytes(*epoch)), Bytes::copy_from_slice(entry));
+            let is_wanted = |key: &[u8]| {
+                (epoch, key) >= (from.epoch, &from.key[..])
+                    && page.keys.around(key).is_some()
+                    && tables.include(key)
+            };
+            let mut wanted = ChangesBuilder::default();
+            Changes::try_from(changes)?.iter().filter(|it| is_wanted(it.key)).for_each(|it| wanted.push(it));
+            if wanted.offset() > 0 {
+                page.changes.push((epoch, wanted.finish()));
+            }
+            seen_bytes += entry.len();
+            rest = Some(LogPosition { epoch, key: Key::from(last).successor() });
+            Ok(if seen_bytes < self.most_bytes { Continue(()) } else { Break(()) })
+        };
+        let keys = KeyRange { start: self.entries.start.clone(), end: end.clone() };
+        rows.scan(&keys, Walk { effort, ..Walk::BULK }, |name, entry| {
+            outcome = visit(name, entry);
+            *outcome.as_ref().unwrap_or(&Break(()))
+        })?;
+        if outcome?.is_continue() && *end == self.entries.end {
+            return Ok(Some(page));
+        }
+        Ok(rest.map(|rest| LogPage { rest, ..page }))
+    }
+}
