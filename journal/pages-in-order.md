@@ -47,3 +47,17 @@ With two hashed indexes it made 10,540, 9,776 and 10,368 a second, and with two 
 
 A contested query queued only for a single row found by key. With 32 clients on ten rows, a list of two rows cost 0.49 retries for each commit and a short range 0.70, against 0.01 by key. Both now queue.
 They then cost 0.02, and make 846 and 828 commits a second, beside 896 by key and 1,001 with `FOR UPDATE`. A query whose rows are not all written earns no credit, or it would make writers of different rows take turns.
+
+## The mutants of `gates`
+
+The six mutants of issue 45 were planted by hand behind a switch in one build (the first in an equivalent form), and
+not through the mutants' own runner. Without the switch, seeds 0 to 59 pass. With it:
+
+| Mutant | First seed that fails | What it breaks |
+|---|---|---|
+| Checkers take no note of a committed stamp | 4 | "a lost day" |
+| A pending stamp lets readers pass | 9 | "a lost day" |
+| A stamp despite a CHECK that ties its column | 29 | "closed before it opens" |
+| The path that a scan took is not tracked | 6 | "two guards" |
+| A merge counts as a read of its first bucket only | 4 | "a number twice" |
+| A merge passes over a bucket that it cannot read | 22 | the oracle's answer |
