@@ -33,3 +33,4 @@ Elections, checkers' reports, pings, routers' reports and the hand-over of locks
 |---|---|
 | Seed 250859431, 70 ms, before the limits followed the distance. Nine machines on three cores that builds shared, 99% busy | **Failed** B6, D6, D8, D9, D27, D35 and D39: gaps of 3 to 39 s, 113 lost hand-overs of locks, and one zone not spread again within 90 s. No answer was wrong, and no commit lost |
 | Seed 896544248, 70 ms, with those limits. Eight cores, 65% busy | Stopped 16 s into its first outage, because the cores were wanted. A lone update of eight partitions took 0.40 to 0.47 s at the median. The longest gap was 1.33 s, before the fault, and 1.05 s after it. Not judged |
+| Seed 589132114, 30 ms, with those limits and one outage. Three cores, 97% busy | **Failed** D6: a gap of 1.54 s, where 1.3 is allowed, while the zone took its places back. So letting the roles take turns has not cured that. Not traced. All else held |
