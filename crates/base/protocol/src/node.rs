@@ -56,12 +56,22 @@ pub struct Context {
     /// Asks for a turn from outside one: a finished sync, say, or a client with work to send.
     pub waker: Waker,
     pub outbox: Vec<(NodeId, Message)>,
+    /// A node may set this in its tick. Its thread then need not be woken more often, even by its clients.
+    pub nap: Duration,
 }
 
 impl Context {
     pub fn new(me: NodeId, seed: u64, waker: Waker) -> Context {
         let random = SmallRng::seed_from_u64(seed);
-        Context { me, now: Time::ZERO, last_turn: Duration::ZERO, random, waker, outbox: Vec::new() }
+        Context {
+            me,
+            now: Time::ZERO,
+            last_turn: Duration::ZERO,
+            random,
+            waker,
+            outbox: Vec::new(),
+            nap: Duration::ZERO,
+        }
     }
 
     pub fn send(&mut self, to: NodeId, message: impl Into<Message>) {

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 /// No timer is finer than this, so no timeout or poll is shorter.
 pub const RESOLUTION: Duration = Duration::from_millis(1);
-/// By default no commit or snapshot is held back for longer, so that it can share a journal's batch, a cut or a request.
+/// Between machines, no commit or snapshot is held back for longer, so that it can share a journal's batch, a cut or a request.
 pub const LONGEST_BEAT: Duration = Duration::from_millis(4);
 /// A round trip between busy machines. To ask again sooner than this would only repeat a request that is on its way.
 pub const ROUND_TRIP: Duration = Duration::from_millis(5);

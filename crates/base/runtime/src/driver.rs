@@ -239,6 +239,7 @@ impl<N: Node> Driver<N> {
         }
         network.driver.set(Some(task.waker().clone()));
         let wanted = node.tick(context)?;
+        crate::nap::allow(std::mem::take(&mut context.nap));
         if let Some(metrics) = &self.outgoing_metrics {
             *metrics.lock().expect("a panic ends the process") = node.report().metrics;
         }

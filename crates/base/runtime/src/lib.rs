@@ -21,6 +21,7 @@ mod listener;
 mod machine;
 mod mailbox;
 mod metrics;
+mod nap;
 mod nearby;
 mod pace;
 mod protocols;
@@ -52,6 +53,8 @@ use std::time::Instant;
 pub fn block_on<T>(future: impl Future<Output = T>) -> T {
     tokio::runtime::Builder::new_current_thread()
         .enable_all()
+        .on_thread_park(nap::before_parking)
+        .on_thread_unpark(nap::after_parking)
         .build_local(Default::default())
         .expect("the system has room for an event loop")
         .block_on(future)

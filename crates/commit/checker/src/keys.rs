@@ -93,12 +93,15 @@ pub struct ReadWriteSet {
 #[derive(Default)]
 pub struct Keys {
     tables: BTreeMap<Prefix, Rc<Table>>,
+    /// The same. There are 256 for each of SQL's tables, and to search the tree for every key would miss the cache several times.
+    tables_by_number: protocol::HashMap<u64, Rc<Table>>,
 }
 
 impl Keys {
     pub fn slot(&mut self, key: &[u8]) -> Rc<Slot> {
         let (prefix, hash) = (Prefix::of(key), FixedState::default().hash_one(key));
-        let table = self.tables.entry(prefix).or_insert_with(|| Rc::new(Table::new(prefix)));
+        let add_table = || self.tables.entry(prefix).or_insert_with(|| Rc::new(Table::new(prefix))).clone();
+        let table = self.tables_by_number.entry(prefix.0).or_insert_with(add_table);
         let mut slots = table.slots.borrow_mut();
         let alike = slots.iter_hash(hash).filter(|(other, _)| *other == hash);
         if let Some(slot) = alike.filter_map(|(_, slot)| slot.upgrade()).find(|slot| *slot.key == *key) {
@@ -162,6 +165,9 @@ impl Keys {
             slots.shrink_to(ample, |(hash, _)| *hash);
             if !table.order_was_used.take() {
                 table.sorted.take();
+            }
+            if slots.is_empty() {
+                self.tables_by_number.remove(&table.prefix.0);
             }
             !slots.is_empty()
         });

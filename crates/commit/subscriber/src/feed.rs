@@ -13,7 +13,6 @@ use crate::restarts::Restarts;
 use crate::routers::Routers;
 use crate::session::Session;
 use flow::Latency;
-use protocol::message::cut::Cut;
 use protocol::message::stream::{Batch, Place, Stride};
 use protocol::{Changes, Context, Epoch, KeyRange, NodeId, Time, timing};
 use std::collections::VecDeque;
@@ -192,7 +191,7 @@ impl Feed {
         self.races.note_advance(batch.through.since(self.through), now - self.advanced_at);
         self.through = batch.through;
         // A longer stride hides how far apart the cuts are.
-        if self.stride.duration() < Cut::IDLE_INTERVAL {
+        if self.stride.duration() < timing::STALL {
             self.gaps.observe((now - self.advanced_at).saturating_sub(self.stride.duration()));
         }
         self.advanced_at = now;
@@ -217,15 +216,19 @@ impl Feed {
 
     /// A cut of `epoch` exists, so even a stream that is usually quiet should move soon.
     pub fn expect(&mut self, epoch: Epoch, by: Time) {
-        if self.alarms == 0 && self.stride.is_due(self.through, epoch) {
-            self.alarm_at = self.alarm_at.min(by);
+        if self.stride.is_due(self.through, epoch) {
+            self.expect_batch_by(by);
         }
     }
 
-    /// Expects a batch `within` this time, if there must have been a cut since the last.
-    pub fn expect_overdue_cut(&mut self, within: Duration, now: Time) {
+    /// Gives the next batch no longer than it usually takes without a stride.
+    pub fn expect_batch(&mut self, config: &crate::Config, now: Time) {
+        self.expect_batch_by(now + config.timeout(&self.gaps));
+    }
+
+    fn expect_batch_by(&mut self, by: Time) {
         if self.alarms == 0 {
-            self.alarm_at = self.alarm_at.min(now.max(self.advanced_at + Cut::IDLE_INTERVAL) + within);
+            self.alarm_at = self.alarm_at.min(by);
         }
     }
 

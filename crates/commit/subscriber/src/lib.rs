@@ -257,11 +257,7 @@ impl Subscriber {
                 }
             }
             FromRouter::Batch(batch) => {
-                if !batch.epochs.is_empty() {
-                    self.rouse();
-                } else if self.is_dozing() {
-                    self.report_soon();
-                }
+                self.count_batch(&batch);
                 self.receive_batch(batch, context)
             }
             FromRouter::Trimmed { session, after } => {

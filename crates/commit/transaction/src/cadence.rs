@@ -46,6 +46,37 @@ impl Patience {
     }
 }
 
+/// How closely the transactions of all of the thread's connections follow each other.
+#[derive(Default)]
+pub struct Crowd {
+    counted_since: Time,
+    /// Of those that began while another waited for its snapshot.
+    count: u32,
+    /// In the last interval. `None` if none was counted.
+    mean_gap: Option<Duration>,
+}
+
+impl Crowd {
+    pub fn note_begin(&mut self, has_company: bool) {
+        self.count = self.count.saturating_add(has_company.into());
+    }
+
+    /// How long the thread may [nap](protocol::Context::nap). A read waits for it three times and a commit about ten, so it is
+    /// a part of their patiences. There is none unless it would gather the work of several clients: one that takes a
+    /// small pool's connections in turn seems patient too.
+    pub fn nap(&mut self, of_snapshots: Duration, of_commits: Option<Duration>, now: Time) -> Duration {
+        if now - self.counted_since >= timing::RETRY_INTERVAL {
+            let elapsed = now - std::mem::replace(&mut self.counted_since, now);
+            self.mean_gap = elapsed.checked_div(std::mem::take(&mut self.count));
+        }
+        let nap = of_snapshots / 2;
+        match self.mean_gap.is_some_and(|gap| gap <= 2 * nap) {
+            true => of_commits.map_or(nap, |patience| nap.min(patience / 4)),
+            false => Duration::ZERO,
+        }
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -57,6 +88,18 @@ mod tests {
             patience.observe(&last, now);
         }
         patience.get(&Config::default())
+    }
+
+    #[test]
+    fn only_a_crowd_of_patient_clients_lets_a_thread_nap() {
+        let millis = Duration::from_millis;
+        let nap = |transactions, of_commits| {
+            let mut crowd = Crowd::default();
+            (0..transactions).for_each(|_| crowd.note_begin(true));
+            crowd.nap(millis(2), of_commits, Time::ZERO + millis(100))
+        };
+        assert_eq!([nap(200, None), nap(200, Some(millis(2)))], [millis(1), millis(1) / 2]);
+        assert_eq!([nap(0, None), nap(40, None), nap(200, Some(Duration::ZERO))], [Duration::ZERO; 3]);
     }
 
     #[test]

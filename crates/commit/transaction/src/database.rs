@@ -6,7 +6,7 @@
 use crate::admission::backlog::Backlog;
 use crate::admission::limiter::Permit;
 use crate::admission::{self, Admission, Class};
-use crate::cadence::{Cadence, Patience};
+use crate::cadence::{Cadence, Crowd, Patience};
 use crate::commit::attempts::{Attempt, Attempts, Fate};
 use crate::commit::journals::Journals;
 use crate::locks::backoff::Cycles;
@@ -70,6 +70,8 @@ pub struct Config {
     pub most_patience: Duration,
     /// Clients are taken to have this much, however soon they come back. Only simulations raise it, to have a beat with few clients.
     pub least_patience: Duration,
+    /// The longest that a thread with a crowd of patient clients may [nap](Context::nap).
+    pub longest_nap: Duration,
     /// A read fails after this long, the wait for its snapshot included.
     pub read_timeout: Duration,
     /// A lookup is hedged once its replica has said nothing for much longer than usual, and at least this long.
@@ -113,6 +115,7 @@ impl Default for Config {
             admission: admission::Config::default(),
             most_patience: timing::LONGEST_BEAT,
             least_patience: Duration::ZERO,
+            longest_nap: Duration::ZERO,
             read_timeout: timing::MAX_DELAY - timing::HEARTBEAT,
             hedge_after: timing::JITTER,
             ask_again_after: timing::STALL,
@@ -144,6 +147,7 @@ struct Parts {
     admission: Admission,
     stream: Stream,
     snapshot_patience: Patience,
+    crowd: Crowd,
     reads: Reads,
     single_reads: SingleReads,
     cached: Option<Cached>,
@@ -222,6 +226,7 @@ impl Database {
             admission: Admission::new(&config.admission),
             stream: Stream::new(me, seed, &config),
             snapshot_patience: Patience::default(),
+            crowd: Crowd::default(),
             single_reads: SingleReads::default(),
             reads: Reads::new(&config),
             cached: config.cache.clone().map(Cached::new),
@@ -256,6 +261,7 @@ impl Database {
     pub fn note_begin(&self, cadence: &Cadence) {
         let parts = &mut *self.parts();
         parts.snapshot_patience.observe(&cadence.began, parts.now);
+        parts.crowd.note_begin(parts.stream.has_waiters());
     }
 
     /// Says that it is about to commit one that writes.
@@ -632,8 +638,14 @@ impl Node for Database {
         if parts.stream.is_flowing(context.now) {
             parts.checkers.heard_cluster_at = context.now;
         }
-        if parts.checkers.has_locks() || parts.attempts.has_any() {
+        let has_writers = parts.checkers.has_locks() || parts.attempts.has_any();
+        if has_writers {
             parts.stream.ask_for_cuts(context);
+        }
+        if !config.longest_nap.is_zero() && !parts.checkers.holds_up_anybody() {
+            let of_commits = has_writers.then(|| parts.journals.patience.get(config));
+            let nap = parts.crowd.nap(parts.snapshot_patience.for_snapshot(config), of_commits, context.now);
+            context.nap = nap.min(config.longest_nap);
         }
         let next = [
             parts.admission.tick(&config.admission, context.now),

@@ -242,6 +242,10 @@ impl Stream {
         self.waiters.push_back(Waiter { wants, since: None, waited, sender });
     }
 
+    pub fn has_waiters(&self) -> bool {
+        !self.waiters.is_empty()
+    }
+
     pub fn await_epoch(&mut self, epoch: Epoch, sender: Sender<Result<(Epoch, Duration)>>) {
         self.wait(Wants::AtLeast(epoch), sender);
     }

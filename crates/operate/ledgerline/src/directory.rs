@@ -71,9 +71,14 @@ pub struct Tuning {
     /// The memory that each gateway may fill with rows of the tables that it reads most. With 0 it keeps none [default: an eighth of its memory, up to 2048]
     #[arg(long, value_name = "MB")]
     pub gateway_cache: Option<u32>,
-    /// The longest that a busy gateway lets a commit wait for others to share its syncs. A read waits half as long
-    #[arg(long, value_name = "MS", default_value_t = Tuning::default().beat, value_parser = clap::value_parser!(u32).range(..=16))]
-    pub beat: u32,
+    /// The longest that a busy gateway lets a commit wait for others to share its syncs. A read waits half as long [default: 8 on one machine, 3 on several]
+    #[arg(long, value_name = "MS", value_parser = clap::value_parser!(u32).range(..=16))]
+    pub beat: Option<u32>,
+    /// The longest that a thread of a busy gateway sleeps through its clients' messages, to take them in together [default: 1500 on one machine, 0 on several]
+    // Naps save processor time at moderate load, and lengthen each step of a transaction. Between machines the network
+    // has used up the time for that, so turn them on there only if latency is ample. See journal/the-beat.md.
+    #[arg(long, value_name = "MICROSECONDS", value_parser = clap::value_parser!(u32).range(..=4000))]
+    pub nap: Option<u32>,
     /// The memory that each storage process uses for caches and write buffers [default: they share a third of the machine's]
     #[arg(long, value_name = "MB", value_parser = clap::value_parser!(u32).range(32..))]
     pub storage_memory: Option<u32>,
@@ -108,7 +113,8 @@ impl Default for Tuning {
             pin: false,
             gateway_memory: None,
             gateway_cache: None,
-            beat: protocol::timing::LONGEST_BEAT.as_millis() as u32,
+            beat: None,
+            nap: None,
             max_connections: 30_000,
         }
     }

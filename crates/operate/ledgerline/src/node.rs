@@ -75,12 +75,15 @@ fn serve(me: NodeId, directory: &Directory) -> Result<Fatal> {
                     .inspect_err(|error| tracing::warn!("for load balancers: {error:#}"))
                     .ok()
             });
+            // On one machine no time goes to a network, and all roles compete for the same processors.
+            let (beat_ms, nap_micros) = if switch.is_none() { (8, 1500) } else { (3, 0) };
             let mut transactions = transaction::Config {
                 machine: switch.map(|it| it.host),
                 gateway: Some(me),
                 proxy: Some(me),
-                most_patience: Duration::from_millis(site.tuning.beat.into()),
                 has_room: Some(governor::process_has_room),
+                most_patience: Duration::from_millis(site.tuning.beat.unwrap_or(beat_ms).into()),
+                longest_nap: Duration::from_micros(site.tuning.nap.unwrap_or(nap_micros).into()),
                 ..Default::default()
             };
             transactions.subscriber.host = Some(me);

@@ -135,6 +135,23 @@ fn idle_journals_and_storage_doze() {
 }
 
 #[test]
+fn storage_that_nobody_reads_is_not_woken_for_every_cut() {
+    let mut cluster = Cluster::start_with_gateways(1, 1, |_| {});
+    let write_one_row = |database: Database| async move {
+        loop {
+            transact(&database, &Cadence::default(), 1, true).await;
+        }
+    };
+    cluster.add_thread("gateway0", |database| vec![write_one_row(database.clone()).boxed_local()]);
+    pass(&mut cluster, 500);
+    let (bystander, batches) = (cluster.topology().ranges.get(&[0xff]).1.replicas[0], Rc::new(Cell::new(0)));
+    let count = batches.clone();
+    cluster.world.wiretap = Box::new(move |_, to, _| count.set(count.get() + u32::from(to == bystander)));
+    pass(&mut cluster, 1000);
+    assert!((10..=20).contains(&batches.get()), "{} batches in a second", batches.get());
+}
+
+#[test]
 fn a_client_waits_no_longer_for_a_frozen_leader_that_dozed() {
     let wait = |doze_after| {
         let mut cluster = Cluster::start_with_gateways(1, 1, |it| it.journal.group.doze_after = doze_after);

@@ -33,6 +33,8 @@ pub struct Checkers {
     generation: Generation,
     next_review: Time,
     leases: HashMap<TransactionId, Lease>,
+    /// Those of the leases' transactions for whose rows somebody has waited.
+    awaited: protocol::HashSet<TransactionId>,
     next_renewal: Time,
     /// When the gateway's stream was last seen to flow.
     pub heard_cluster_at: Time,
@@ -108,13 +110,19 @@ impl Checkers {
     pub fn note_waiter(&mut self, checker: NodeId, holder: TransactionId, waiter: Waiter) {
         if let Some(lease) = self.leases.get_mut(&holder).filter(|it| it.waiters.len() < MOST_WAITERS) {
             lease.waiters.push((checker, waiter));
+            self.awaited.insert(holder);
             self.send_previews(holder);
         }
     }
 
     /// Whether a checker has said that somebody waits for a row of `holder`.
     pub fn is_awaited(&self, holder: TransactionId) -> bool {
-        self.leases.get(&holder).is_some_and(|lease| !lease.waiters.is_empty())
+        self.awaited.contains(&holder)
+    }
+
+    /// Whether that goes for any of our transactions.
+    pub fn holds_up_anybody(&self) -> bool {
+        !self.awaited.is_empty()
     }
 
     /// Whether any of our transactions holds a lock or waits for one.
@@ -256,6 +264,7 @@ impl Checkers {
 
     /// Gives back all locks, but for those at checkers that already `know`.
     pub fn end_lease(&mut self, transaction: TransactionId, know: impl Fn(NodeId) -> bool) {
+        self.awaited.remove(&transaction);
         let checkers = self.leases.remove(&transaction).into_iter().flat_map(|lease| lease.checkers);
         for checker in checkers.filter(|&checker| !know(checker)) {
             self.release_all(transaction, checker);

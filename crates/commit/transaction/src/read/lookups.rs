@@ -49,7 +49,7 @@ pub struct Reads {
     /// See [`Config::has_room`].
     has_room: Option<fn(usize) -> bool>,
     /// Bounded by the number of transactions, each of which has a bounded number in flight.
-    pending: HashMap<u64, Pending>,
+    pending: HashMap<u64, Box<Pending>>,
     /// The latest pending read with each hash of snapshot and lookup.
     by_hash: HashMap<u64, u64>,
     /// New reads, and those that a replica has just turned down.
@@ -76,6 +76,8 @@ pub struct Reads {
     pub timeline: Timeline,
     /// Drawn afresh in each turn.
     shuffle: u64,
+    /// The replica that was last chosen for a short lookup of each range, in this turn. The turn's others follow it.
+    routes: HashMap<RangeId, NodeId>,
     sent: u64,
     merged: u64,
     hedged: u64,
@@ -211,7 +213,7 @@ impl Reads {
             waiters,
             asks,
         };
-        self.pending.insert(self.last_id, read);
+        self.pending.insert(self.last_id, Box::new(read));
         self.by_hash.insert(hash, self.last_id);
         self.to_send.push(self.last_id);
     }
@@ -299,6 +301,7 @@ impl Reads {
     ) -> Time {
         self.remember(topology, holds, config);
         self.shuffle = context.random.random();
+        self.routes.clear();
         self.release_held(topology, config, context);
         let mut to_send = std::mem::take(&mut self.to_send);
         to_send.drain(..).for_each(|id| self.send_or_hold(id, topology, config, context));
@@ -314,7 +317,19 @@ impl Reads {
         }
         read.begin(context.now);
         let (give_up, range) = (context.now + read.timeout, range_for(&read.lookup, topology).id);
-        if self.held.contains_key(&range) || !self.send_first(id, topology, config, context) {
+        let is_behind_others = self.held.contains_key(&range);
+        if let Some(&node) = self.routes.get(&range)
+            && !(is_behind_others || is_bulk(&read.lookup) || read.is_abandoned())
+            && let Some(under_way) =
+                self.under_way.get_mut(&node).filter(|count| window_has_room(**count, self.answer_bytes))
+        {
+            // The selector times one request to a replica at a time, and knows of this turn's first.
+            (*under_way, self.sent, read.first_choice) = (*under_way + 1, self.sent + 1, Some(node));
+            self.reviews.push_back((context.now + config.hedge_after, id));
+            read.asks.push(Ask { node, sent: context.now, state: AskState::Waiting, bytes: 0 });
+            let (snapshot, lookup) = (read.snapshot, read.lookup.clone());
+            context.send(node, Read { id, era: topology.era(), timeline: self.timeline, snapshot, lookup });
+        } else if is_behind_others || !self.send_first(id, topology, config, context) {
             self.held.entry(range).or_default().push_back((give_up, id));
         }
     }
@@ -435,9 +450,7 @@ impl Reads {
         }
         let read = &self.pending[&id];
         if read.first_choice.is_none() {
-            let has_room = |count: &usize| {
-                *count < WINDOW && count.saturating_sub(limits::SHORT_LIST) * self.answer_bytes < WINDOW_BYTES
-            };
+            let has_room = |count: &usize| window_has_room(*count, self.answer_bytes);
             replicas.retain(|node| self.under_way.get(node).is_none_or(has_room));
         }
         self.sort_by_preference(range.id, &read.lookup, &mut replicas);
@@ -457,6 +470,9 @@ impl Reads {
         );
         self.selector.sent(node, id, now);
         self.sent += 1;
+        if read.first_choice.is_none() && !is_bulk(&read.lookup) {
+            self.routes.insert(range.id, node);
+        }
 
         if read.asks.is_empty()
             && let Some(other) = self.selector.choose_probe(&replicas, node, now)
@@ -477,7 +493,7 @@ impl Reads {
                 },
             );
         }
-        let Pending { asks, first_choice, .. } = self.pending.get_mut(&id).expect("found above");
+        let Pending { asks, first_choice, .. } = &mut **self.pending.get_mut(&id).expect("found above");
         if first_choice.is_none() {
             *first_choice = Some(node);
             *self.under_way.entry(node).or_default() += 1;
@@ -496,7 +512,7 @@ impl Reads {
         topology: &Topology,
         context: &mut Context,
     ) {
-        let Pending { snapshot, lookup, inflow, .. } = &self.pending[&id];
+        let Pending { snapshot, lookup, inflow, .. } = &*self.pending[&id];
         replicas.retain(|&mut node| {
             let standing = inflow.borrow().standing(node, context.now);
             if standing == Standing::Untried {
@@ -609,7 +625,7 @@ impl Reads {
             *self.under_way.get_mut(&node).expect("it was counted when it was sent") -= 1;
         }
         let last = read.waiters.pop().expect("a read has a waiter");
-        read.waiters.into_iter().for_each(|waiter| waiter.send(result.clone()));
+        read.waiters.drain(..).for_each(|waiter| waiter.send(result.clone()));
         last.send(result);
     }
 
@@ -621,6 +637,11 @@ impl Reads {
             ("gateway_lookups_pending", self.pending.len() as u64),
         ]
     }
+}
+
+/// Whether a replica may be sent another lookup while `count` are under way, whose answers have about this size.
+fn window_has_room(count: usize, answer_bytes: usize) -> bool {
+    count < WINDOW && count.saturating_sub(limits::SHORT_LIST) * answer_bytes < WINDOW_BYTES
 }
 
 fn row_bytes(answer: &Answer) -> usize {
