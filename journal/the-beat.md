@@ -64,6 +64,16 @@ Beyond 16 gateways, now:
 The first rule was a wrong guess. The leader pushes no cuts to gateways, so its answers never wait for one, and everybody flocked to it.
 The leader also gets the journals' reports, which are left out here: 15,000 messages a second from 24 journals, in as many packets as their switches make of them.
 
+## Dozing
+
+An idle cluster of 48 journals and 300 subscribers on one host woke 28,000 times a second: 6,800 times for journals, 6,100 for storage, and 10,000 to measure how starved each node's supposed machine is.
+
+- A journal that has had no append for 2 s sends a tenth of its heartbeats. A gateway that finds the leader silent turns to a follower after 100 ms, and the followers then wait 150 ms more.
+  With the leader frozen just after a heartbeat, a simulated commit takes 324 ms, against 323 in a journal that never dozes.
+- A storage node that has had no request for eight cuts takes its stream every 64 ms. After 2 s without changes either, it takes it every 300. The next read waits for a round trip to the router.
+- The driver only ever set its timer earlier, so nearly every batch was followed by a needless wake-up. It now sets it later too, if it would ring before the next turn is likely.
+- On one host, only the lookouts of checkers, sequencers and gateways still wake often.
+
 ## Wrong guesses, and what was left out
 
 - **That one impatient request should quicken the beat.** Each thread asks for a snapshot now and then for its own bookkeeping, which kept the proxy at 1,640 rounds a second. With those made patient, and the rare impatient ones sent around the proxy, it made 720.
@@ -76,3 +86,5 @@ The leader also gets the journals' reports, which are left out here: 15,000 mess
 ## Runs that failed
 
 The test of sixty gateways failed twice on the first rule above, with 60,846 packets at the leader, journals' reports included. It now leaves those reports out, since it does not see the switches merge them, and its limit is 33,000 in place of 35,000.
+
+One of the storm's fixed seeds found [a node that dozed and never caught up](bugs/a-dozing-subscriber-never-reopens-its-stream.md).

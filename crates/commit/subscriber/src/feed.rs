@@ -234,7 +234,11 @@ impl Feed {
 
     /// Tells the routers in this very turn.
     pub fn set_stride(&mut self, stride: Stride) {
-        self.alarm_at = self.alarm_at + stride.duration().saturating_sub(self.stride.duration());
+        if stride.0 > self.stride.0 && self.alarms == 0 {
+            // It counts from the last batch, or changing the stride back and forth would put the alarm off for ever.
+            let timeout = self.gaps.timeout().clamp(timing::JITTER, timing::FAILURE_TIMEOUT);
+            self.alarm_at = self.alarm_at.max(self.advanced_at + stride.duration() + timeout);
+        }
         self.stride = stride;
         self.main.iter_mut().chain(&mut self.backup).for_each(|session| session.credit.renew_at = Time::ZERO);
     }
@@ -340,5 +344,18 @@ impl Feed {
 fn replace(slot: &mut Option<Session>, router: Option<NodeId>, routers: &mut Routers, context: &mut Context) {
     if let Some(old) = std::mem::replace(slot, router.map(|router| Session::open(router, context))) {
         routers.close(old.router, old.number);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn changes_of_stride_do_not_keep_putting_the_alarm_off() {
+        let mut feed = Feed::new(vec![KeyRange::all()], Epoch(0), Stride::EVERY_CUT);
+        feed.alarm_at = Time::ZERO + timing::JITTER;
+        [Stride(300), Stride::EVERY_CUT].repeat(10).into_iter().for_each(|stride| feed.set_stride(stride));
+        assert_eq!(feed.alarm_at, Time::ZERO + Stride(300).duration() + timing::JITTER);
     }
 }
