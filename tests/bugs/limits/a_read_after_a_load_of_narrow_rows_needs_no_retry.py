@@ -3,7 +3,6 @@
 Seen on 4f9b8974. Such a load is one ordinary commit. It is confirmed before storage has applied it, which took each process 2.9 s of processor time,
 and a read waits only 2 s. So that a fast machine shows it too, the three storage processes here share one processor.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long, judges a time, takes gigabytes.
 from rig import *
 

@@ -763,7 +763,8 @@ fn but_not_one_that_has_been_promised_the_row() {
         wait 300        =>
         claim S@10 y    => S turn
         claim b@10 x    => a wanted by b
-        release a       => S turn, S wanted by b
+        release a       => S wanted by b
+        claim S@10 x    => S turn
     ",
     );
 }

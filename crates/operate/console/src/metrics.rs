@@ -17,9 +17,8 @@ impl Monitor {
         page.add(&Vec::new(), "cluster_healthy", status.healthy.into());
         page.add(&Vec::new(), "cluster_single_points", status.single_points.len() as u64);
         page.add(&Vec::new(), "cluster_slow_disks", slow_disks(&status.processes).len() as u64);
-        if let Some(lag) = standby_lag(&state.topology) {
-            page.add(&Vec::new(), "standby_lag_milliseconds", lag.as_millis() as u64);
-        }
+        let lag = standby_lag(&state.topology).unwrap_or_default();
+        page.add(&Vec::new(), "standby_lag_milliseconds", lag.as_millis() as u64);
         for (role, ready) in fewest_ready_replicas(&state.topology, &status.processes) {
             page.add(&vec![("role", role.to_string())], "cluster_ready_replicas", ready as u64);
         }

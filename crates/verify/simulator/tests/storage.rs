@@ -48,11 +48,15 @@ fn propose(cluster: &mut Cluster, database: &Database, change: impl FnOnce(&mut 
 }
 
 #[test]
-fn two_slow_replicas_hold_back_only_the_writes_to_their_range() {
+fn three_silent_replicas_hold_back_only_the_writes_to_their_range_and_two_hold_back_none() {
     let mut cluster = Cluster::start_wide(|_| {});
     let database = cluster.add_gateway();
-    let slow = &replicas(&database, FIRST)[..2];
-    slow.iter().for_each(|node| cluster.world.pause(*node, true));
+    let slow = replicas(&database, FIRST);
+    slow[..2].iter().for_each(|node| cluster.world.pause(*node, true));
+    pass_millis(&mut cluster, 4_000);
+    assert_eq!(put(&mut cluster, &database, FIRST, 1), Ok(()));
+
+    cluster.world.pause(slow[2], true);
     pass_millis(&mut cluster, 4_000);
     assert_eq!(put(&mut cluster, &database, LAST, 1), Ok(()));
     assert!(put(&mut cluster, &database, FIRST, 1).is_err());
