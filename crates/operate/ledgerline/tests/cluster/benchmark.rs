@@ -98,7 +98,7 @@ fn the_audit_finds_each_kind_of_damage() {
 fn a_sale_fails_if_an_acknowledged_order_is_gone_or_the_stock_cannot_last() {
     let postgres = Postgres::start();
     ledgerline(LOAD).arg(&postgres.url).succeeds();
-    let forget = "CREATE FUNCTION forget() RETURNS trigger LANGUAGE plpgsql AS
+    let forget = "CREATE FUNCTION forget() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER AS
                     'BEGIN DELETE FROM orders WHERE order_id = NEW.order_id; RETURN NULL; END';
                   CREATE TRIGGER forget AFTER INSERT ON orders FOR EACH ROW EXECUTE FUNCTION forget()";
     query(&postgres.url, forget);
