@@ -1,4 +1,4 @@
-"""S3. A role can use a text search configuration in a schema on which it has no `USAGE`. And a role that owns a configuration can be dropped.
+"""S3: a role can use a text search configuration in a schema on which it has no `USAGE`. And a role that owns a configuration can be dropped.
 
 No table's rows are shown by either. Seen on 681fe0ad. The configuration then passes to the first superuser.
 """

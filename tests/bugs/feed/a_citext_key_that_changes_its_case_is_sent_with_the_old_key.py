@@ -1,4 +1,4 @@
-"""S2. An update that changes only the case of a `citext` primary key is sent without the old key.
+"""S2: an update that changes only the case of a `citext` primary key is sent without the old key.
 
 A consumer that compares keys as text, as a warehouse or a Kafka topic does, then keeps both rows or loses the update. Seen on 681fe0ad.
 Both spellings have one stored key, so the row does not count as moved. PostgreSQL compares the bytes.

@@ -1,4 +1,4 @@
-"""S5. With no fault, a read that comes straight after a load of 200,000 rows with an inverted index may fail with 40001. No row is lost.
+"""S5: with no fault, a read that comes straight after a load of 200,000 rows with an inverted index may fail with 40001. No row is lost.
 
 Seen on 681fe0ad. The rows have two million entries, and the commit is confirmed before storage has applied them.
 So that a fast machine shows it too, the three storage processes here share one processor.

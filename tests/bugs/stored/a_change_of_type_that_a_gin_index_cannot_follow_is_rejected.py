@@ -1,4 +1,4 @@
-"""S5. A column with a GIN index can be changed to a type that GIN cannot index, such as `jsonb` to `text`. The database's dump then does not restore.
+"""S5: a column with a GIN index can be changed to a type that GIN cannot index, such as `jsonb` to `text`. The database's dump then does not restore.
 
 Seen on 681fe0ad. The change of type does not look for the index's operator class again. PostgreSQL rejects it with 42704.
 """

@@ -1,4 +1,4 @@
-"""S2. A check or an index's predicate on a text column comes to ignore case once the column is changed to `citext`.
+"""S2: a check or an index's predicate on a text column comes to ignore case once the column is changed to `citext`.
 
 So a value that the check forbade is stored, and one that a partial unique index allowed is refused. Seen on 681fe0ad.
 The stored expression keeps its literals without a type, and they are resolved again. PostgreSQL keeps them as text.
