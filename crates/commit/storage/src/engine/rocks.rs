@@ -46,7 +46,7 @@ const MIB: usize = 1 << 20;
 const TABLE_FORMAT_VERSION: i32 = 7;
 const WRITE_BUFFERS: u64 = 4;
 /// RocksDB slows writers down at twice as many files in level 0, and stops them at thrice.
-const CONGESTED_FILES: i32 = 2 * compaction::LOADING_FILES + 4;
+const CONGESTED_FILES: i32 = 2 * compaction::MANY_FILES + 4;
 /// Of compaction that is overdue, which takes disk space as well.
 const CONGESTED_BYTES: u64 = 16 << 30;
 /// How many reads may wait for the disk at once.
@@ -61,7 +61,7 @@ const COLD_COMPRESSION: [(&str, &str); 2] = [
     ("bottommost_compression", "kZSTD"),
     (
         "bottommost_compression_opts",
-        "{enabled=true;level=1;max_dict_bytes=16384;zstd_max_train_bytes=1048576;max_dict_buffer_bytes=4194304}",
+        "{enabled=true;level=1;max_dict_bytes=16384;zstd_max_train_bytes=262144;max_dict_buffer_bytes=4194304}",
     ),
 ];
 /// How many deleted rows and old versions a scan of limited effort may pass over to get to its next row.
@@ -250,7 +250,9 @@ impl Rocks {
             self.is_large = true;
             self.waits.abstain_for(Duration::MAX);
         }
-        if let Some(Settings { level_zero_files, rewrite_delay }) = self.compaction.review(stored_bytes) {
+        if let Some(Settings { level_zero_files, rewrite_delay }) =
+            self.compaction.review(stored_bytes, stored_bytes < self.memory_bytes / 4)
+        {
             let database = self.database().clone();
             let (files, seconds) = (level_zero_files.to_string(), rewrite_delay.as_secs().to_string());
             // RocksDB syncs a file of its options. Should that fail, the old ones serve too.

@@ -73,17 +73,17 @@ impl Block {
             ^ usize::from(self.sweep_after.is_some())
     }
 
-    /// Adds to `bytes` one of each cache line that a search for `key` reads, and of the `rows` from there on.
+    /// Shows `add` a byte of each cache line that a search for `key` reads, and of the `rows` from there on.
     #[inline]
-    pub fn list_lines<'a>(&'a self, key: &[u8], rows: usize, bytes: &mut impl Extend<&'a u8>) {
+    pub fn list_lines<'a>(&'a self, key: &[u8], rows: usize, mut add: impl FnMut(&'a u8)) {
         let Range { start, end } = self.slots.candidates(key);
         if start == end && rows == 1 {
             // This is where an insertion goes.
-            return bytes.extend(self.heap.last());
+            return self.heap.last().into_iter().for_each(add);
         }
         for offset in (start..end.max(start + rows).min(self.len())).map(|index| self.slots.payload(index)) {
-            bytes.extend([&self.heap[offset]]);
-            bytes.extend(self.heap.get(offset + 48));
+            add(&self.heap[offset]);
+            add(&self.heap[(offset + 48).min(self.heap.len() - 1)]);
         }
     }
 
@@ -100,6 +100,16 @@ impl Block {
             Ok(index) => self.replace(index, entry),
             Err(index) if self.has_room_for(&entry) && self.slots.admits(entry.key) => {
                 self.insert(index, entry)
+            }
+            Err(index)
+                if self.heap.len() == self.packed_bytes as usize
+                    && self.len() > 0
+                    && self.slots.admits(entry.key) =>
+            {
+                let (spare, bytes) = Self::room(self.len(), self.heap.len(), self.spare_for(index));
+                self.heap.reserve_exact(entry.size_bytes() + bytes);
+                self.slots.reserve(1 + spare);
+                self.insert(index, entry);
             }
             Err(index) => self.splice(index..index, entry),
         }
@@ -141,15 +151,25 @@ impl Block {
         }
     }
 
+    /// How many more entries to expect, after one at `index`. Rising keys will fill whatever room they are given.
+    fn spare_for(&self, index: usize) -> usize {
+        if index == self.len() { 3 * self.len() } else { self.len() / 4 }
+    }
+
+    /// The slots and the bytes to keep free for up to `spare` entries, beside `count` that take `bytes`.
+    fn room(count: usize, bytes: usize, spare: usize) -> (usize, usize) {
+        let spare = spare.min((MOST_ENTRIES + 1).saturating_sub(count)).min(MOST_SPARE_BYTES * count / bytes);
+        (spare, spare * bytes.div_ceil(count))
+    }
+
     /// Packs the block afresh, with `entry` in place of the `replaced` ones, and with room to grow.
     #[inline(never)]
     fn splice(&mut self, replaced: Range<usize>, entry: Entry) {
         let part = |indexes: Range<usize>| indexes.map(|index| self.entry(index));
-        // Rising keys will fill whatever room they are given.
-        let spare =
-            if replaced.start == self.len() { MOST_ENTRIES.min(3 * self.len()) } else { self.len() / 4 };
-        *self =
-            self.with(part(0..replaced.start).chain([entry]).chain(part(replaced.end..self.len())), spare);
+        *self = self.with(
+            part(0..replaced.start).chain([entry]).chain(part(replaced.end..self.len())),
+            self.spare_for(replaced.start),
+        );
     }
 
     /// A block in the same state, with other entries and room for `spare` more.
@@ -159,10 +179,9 @@ impl Block {
             Block { is_complete, since, sweep_after, was_read: self.was_read.clone(), ..Block::default() };
         if let (Some(first), Some(last)) = (entries.clone().next(), entries.clone().next_back()) {
             let (count, bytes) = entries.clone().fold((0, 0), |sum, it| (sum.0 + 1, sum.1 + it.size_bytes()));
-            let spare =
-                spare.min((MOST_ENTRIES + 1).saturating_sub(count)).min(MOST_SPARE_BYTES * count / bytes);
+            let (spare, spare_bytes) = Self::room(count, bytes, spare);
             block.slots = Slots::between(first.key, last.key, count + spare);
-            block.heap = Vec::with_capacity(bytes + spare * bytes.div_ceil(count));
+            block.heap = Vec::with_capacity(bytes + spare_bytes);
             entries.for_each(|entry| block.insert(block.len(), entry));
         }
         block

@@ -71,6 +71,10 @@ impl<const PAYLOAD_BITS: u32> Slots<PAYLOAD_BITS> {
         self.slots.insert(index, self.head(key) | payload as u64);
     }
 
+    pub fn reserve(&mut self, more: usize) {
+        self.slots.reserve_exact(more);
+    }
+
     pub fn remove(&mut self, index: usize) {
         self.slots.remove(index);
     }

@@ -6,6 +6,7 @@ use super::block::Block;
 use super::entry::Stamp;
 use super::slots::Slots;
 use crate::engine::every_key;
+use crate::version::table_prefix;
 use protocol::{Key, KeyRange};
 use smallvec::SmallVec;
 use std::cell::Cell;
@@ -126,7 +127,9 @@ impl Tree {
                 if let Node::Branch(branch) = node {
                     let index = branch.child_for(key, false);
                     // A scan compares its end with its block's.
-                    bounds.extend(branch.bounds.get(index).filter(|_| *rows > 1));
+                    if *rows > 1 && index < branch.bounds.len() {
+                        bounds.push(&branch.bounds[index]);
+                    }
                     *node = &branch.children[index];
                 }
             }
@@ -138,7 +141,7 @@ impl Tree {
         }
         for (node, (key, rows)) in nodes.iter().zip(keys) {
             if let Node::Block(block) = node {
-                block.list_lines(key, *rows, &mut lines);
+                block.list_lines(key, *rows, |byte| lines.push(byte));
             }
         }
         black_box(lines.iter().fold(0, |sum, byte| sum ^ **byte));
@@ -213,7 +216,7 @@ impl Node {
         branch.children.insert(index + 1, child);
         branch.bounds.insert(index, bound);
         if branch.children.len() > most_children {
-            let middle = branch.children.len() / 2;
+            let middle = branch.middle();
             let upper = Branch::new(branch.bounds.split_off(middle), branch.children.split_off(middle));
             let bound = branch.bounds.pop().expect("it has several children");
             branch.bounds.shrink_to_fit();
@@ -234,6 +237,14 @@ impl Branch {
         let mut branch = Branch { bounds, children, ..Branch::default() };
         branch.renew_slots();
         branch
+    }
+
+    /// How many children are to stay when it is split. The keys of two tables share too little for their heads to
+    /// differ within either, so it is split between tables if it can be.
+    fn middle(&self) -> usize {
+        let (count, table) = (self.children.len(), |bound: usize| table_prefix(&self.bounds[bound]));
+        let between_tables = (4..count.saturating_sub(3)).filter(|stay| table(stay - 2) != table(stay - 1));
+        between_tables.min_by_key(|stay| stay.abs_diff(count / 2)).unwrap_or(count / 2)
     }
 
     fn renew_slots(&mut self) {

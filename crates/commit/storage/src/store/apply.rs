@@ -123,13 +123,14 @@ impl<E: Engine> Store<E> {
 
     pub(super) fn write_rows(&mut self, epoch: Epoch, changes: &Changes) -> Result<()> {
         let (stamp, caches_loads) = (Stamp::of(epoch), self.index.has_room_for_loads());
-        let mut upcoming = changes.iter().filter(|it| it.operation.is_stored()).map(|change| change.key);
-        let mut warmed = None;
+        // Where a bucket has very many changes, they are as a rule neighbours, and one stands for all.
+        let stride = if changes.as_bytes().len() > limits::FULL_BUFFER_BYTES { 8 } else { 1 };
+        let stored = changes.iter().filter(|change| change.operation.is_stored());
+        let (mut upcoming, mut warmed) =
+            (stored.step_by(stride).map(|change| (change.key, 1)), Some(&[][..]));
         for (key, operations) in by_key(changes) {
-            // A load's keys are neighbours, or else in blocks that it has just made.
-            if warmed < Some(key) && !matches!(operations[0], Operation::Load(_)) {
-                warmed =
-                    self.index.warm(upcoming.by_ref().skip_while(|next| *next < key).map(|key| (key, 1)));
+            if warmed.is_some_and(|warmed| warmed < key) {
+                warmed = self.index.warm(upcoming.by_ref());
             }
             if let Some(table) = emptied(key, &operations) {
                 let stored = self.held.union(self.gaps.keys()).within(Some(table));

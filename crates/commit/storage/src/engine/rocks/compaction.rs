@@ -8,8 +8,8 @@ use std::time::{Duration, Instant};
 
 /// How many files level 0 gathers before they are compacted. Each slows a scan that misses the cache, but to merge many at once
 /// takes a third off the work of a load.
-const USUAL_FILES: i32 = 4;
-pub const LOADING_FILES: i32 = 16;
+const FEW_FILES: i32 = 4;
+pub const MANY_FILES: i32 = 16;
 /// A store is being loaded while batches follow each other this soon, and so many have.
 const LOADING_INTERVAL: Duration = Duration::from_secs(8);
 const LOADING_BATCHES: u32 = 3;
@@ -40,7 +40,7 @@ pub struct Settings {
 }
 
 impl Compaction {
-    pub const AT_FIRST: Settings = Settings { level_zero_files: USUAL_FILES, rewrite_delay: REWRITE_DELAY };
+    pub const AT_FIRST: Settings = Settings { level_zero_files: MANY_FILES, rewrite_delay: REWRITE_DELAY };
 
     pub fn note_batch(&mut self) {
         self.quick_batches = if self.is_last_batch_recent() { self.quick_batches + 1 } else { 1 };
@@ -51,8 +51,8 @@ impl Compaction {
         self.last_batch.is_some_and(|last| last.elapsed() < LOADING_INTERVAL)
     }
 
-    /// The settings that RocksDB should have, if it has others.
-    pub fn review(&mut self, stored_bytes: u64) -> Option<Settings> {
+    /// The settings that RocksDB should have, if it has others. Readers seldom come to a store that `is_cached` as a whole.
+    pub fn review(&mut self, stored_bytes: u64, is_cached: bool) -> Option<Settings> {
         if self.deleted_bytes.load(Relaxed) > LEAST_DELETED_BYTES.max(stored_bytes / DELETED_SHARE) {
             self.deleted_bytes.store(0, Relaxed);
             self.rewrites_since = Some(Instant::now());
@@ -60,7 +60,7 @@ impl Compaction {
         let is_loading = self.quick_batches >= LOADING_BATCHES && self.is_last_batch_recent();
         let rewrites = self.rewrites_since.is_some_and(|it| it.elapsed() < REWRITING);
         let settings = Settings {
-            level_zero_files: if is_loading { LOADING_FILES } else { USUAL_FILES },
+            level_zero_files: if is_loading || (is_cached && !rewrites) { MANY_FILES } else { FEW_FILES },
             rewrite_delay: if rewrites { Duration::ZERO } else { REWRITE_DELAY },
         };
         (self.told.replace(settings).unwrap_or(Self::AT_FIRST) != settings).then_some(settings)
