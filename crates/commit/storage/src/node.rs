@@ -67,7 +67,7 @@ pub struct Storage<E: Engine> {
     /// The engine's last word on whether it is congested, and when to ask again.
     congestion: (bool, Time),
     space: Option<Space>,
-    is_disk_full: bool,
+    is_short_of_disk: bool,
     next_space_poll: Time,
     next_row_log_trim: Time,
     /// The newest epoch that readers, routers or the sequencer's topology have shown to exist.
@@ -96,7 +96,7 @@ impl<E: Engine> Storage<E> {
             is_skipping: false,
             backlog: VecDeque::new(),
             space: None,
-            is_disk_full: false,
+            is_short_of_disk: false,
             next_space_poll: Time::ZERO,
             next_row_log_trim: Time::ZERO,
             reader: Reader::new(config.clone()),
@@ -319,7 +319,7 @@ impl<E: Engine> Storage<E> {
                 Some(Pending::Through(through)) => {
                     // Old versions take disk. A reader that needs them for longer than this asks for a hold.
                     let kept =
-                        if self.is_disk_full { retention.min(self.config.hold_lease) } else { retention };
+                        if self.is_short_of_disk { retention.min(self.config.hold_lease) } else { retention };
                     self.store.advance(through, through.before(kept));
                     self.advanced_at = Some(context.now);
                 }
@@ -440,8 +440,10 @@ impl<E: Engine> Storage<E> {
         if now >= self.next_space_poll {
             (self.space, self.next_space_poll) = (engine.space(), now + SPACE_POLL);
             self.store.release_history();
-            self.is_disk_full = self.room_bytes() == Some(0);
-            if self.is_disk_full {
+            // The history gives way well before holds and the row log have to.
+            self.is_short_of_disk =
+                self.room_bytes().is_some_and(|room| room < self.store.index.history_bytes());
+            if self.room_bytes() == Some(0) {
                 self.store.holds.evict_oldest(&mut self.store.engine);
             }
         }
@@ -638,6 +640,7 @@ impl<E: Engine> Node for Storage<E> {
             ("storage_versions", store.index.snapshots() as u64),
             ("storage_durable_epoch", self.flusher.durable.epoch.0),
             ("storage_disk_bytes", self.stored_bytes()),
+            ("storage_history_bytes", store.index.history_bytes()),
             ("storage_change_log_bytes", store.log.size_bytes(&store.engine)),
             ("storage_row_log_bytes", store.row_log.size_bytes(&store.engine)),
             ("storage_snapshots_held", store.holds.count() as u64),

@@ -89,6 +89,11 @@ impl<S> Index<S> {
         self.flushes.past.len() + usize::from(self.base.is_some())
     }
 
+    /// The disk that old versions take.
+    pub fn history_bytes(&self) -> u64 {
+        self.flushes.past.iter().map(|(history, _)| history.size_bytes).sum()
+    }
+
     pub(super) fn stored_at(&self, stamp: Stamp) -> Stored<S> {
         if stamp >= self.flushed {
             return Stored { snapshot: self.base().clone(), history: None };

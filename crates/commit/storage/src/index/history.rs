@@ -30,6 +30,8 @@ struct Extent {
 pub struct History {
     pub after: Stamp,
     pub through: Stamp,
+    /// Its share of the file.
+    pub size_bytes: u64,
     wipes: Vec<Wipe>,
     file: Arc<dyn Scratch>,
     /// Each with its last key.
@@ -54,7 +56,7 @@ impl HistoryWriter {
         page_bytes: usize,
     ) -> Self {
         let (page, directory, unwritten, directories) = Default::default();
-        let history = History { after, through, wipes, file, directories };
+        let history = History { after, through, size_bytes: 0, wipes, file, directories };
         HistoryWriter { history, page_bytes, page, directory, unwritten }
     }
 
@@ -86,6 +88,7 @@ impl HistoryWriter {
     }
 
     fn store(&mut self, bytes: &[u8]) -> Result<Extent> {
+        self.history.size_bytes += bytes.len() as u64;
         let file = &self.history.file;
         let offset = file.size_bytes() + self.unwritten.len() as u64;
         if self.unwritten.len() + bytes.len() < limits::CHUNK_BYTES {
