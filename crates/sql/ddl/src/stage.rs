@@ -35,6 +35,9 @@ pub use self::loss::{age, explain_loss};
 use self::pipeline::{Fault, Pipeline};
 pub use self::steps::StagedSteps;
 
+/// While rows keep coming, the commits in flight take their next steps after this many.
+const ROWS_BETWEEN_STEPS: u64 = 16;
+
 /// Takes the rows for some indexes of one table, whose storage must be new and empty.
 pub struct Stage<'a> {
     context: &'a Context,
@@ -141,7 +144,11 @@ impl<'a> Stage<'a> {
         if self.buffer.bytes() > room && self.is_large() && !self.is_holding_back {
             Box::pin(self.send_all_but(room)).await?;
         }
-        self.alongside(async { Ok(()) }).await
+        if self.rows.is_multiple_of(ROWS_BETWEEN_STEPS) {
+            self.alongside(async { Ok(()) }).await
+        } else {
+            Ok(())
+        }
     }
 
     /// Waits for `work`, such as the next rows, while the staged batches go on committing.

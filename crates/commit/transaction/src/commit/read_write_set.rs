@@ -115,7 +115,7 @@ impl State {
         validated: bool,
         config: &Config,
     ) -> BTreeMap<NodeId, ReadWriteSet> {
-        let mut divider = Divider::new(self, topology, Vec::with_capacity(16));
+        let mut divider = Divider::new(self, topology, Vec::with_capacity(self.writes.iter().len() + 12));
         for (key, write) in self.writes.iter() {
             divider.keys.push((key.clone(), write.access(validated)));
             if let Write::Add { counters, .. } = write {
