@@ -36,3 +36,23 @@ impl Settled {
         settled.or(self.cuts.front()).map(|(epoch, _)| *epoch)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::time::Duration;
+
+    #[test]
+    fn it_stays_as_far_behind_the_cuts_as_the_stream_is() {
+        for lag in [0, 6] {
+            let (mut settled, at) = (Settled::default(), |millis| Time::ZERO + Duration::from_millis(millis));
+            for millis in (100..=1_000).step_by(2) {
+                settled.hear_cut(Epoch(millis), at(millis));
+                if millis % 32 == 0 {
+                    settled.hear_batch(Epoch(millis - lag), at(millis));
+                }
+            }
+            assert_eq!(settled.epoch(at(1_000)), Some(Epoch(1_000 - lag)));
+        }
+    }
+}

@@ -95,15 +95,19 @@ impl Author {
         let columns = columns.join(", ");
         let mut script =
             format!("CREATE TABLE {name} ({columns}{key}); CREATE TABLE {name}_plain ({columns})");
-        for _ in 0..self.dice.between(0..=3) {
+        for number in 0..self.dice.between(0..=3) {
+            let all_but_one = Vec::from_iter((1..COLUMNS).map(|at| format!("c{at}"))).join(", ");
+            let included = if number == 2 { format!("INCLUDE ({all_but_one})") } else { String::new() };
             let columns = self.some_columns(|author, column| format!("c{column} {}", author.direction()));
             let partial = if self.dice.percent(15) {
                 format!("WHERE {}", self.comparison(name))
             } else {
                 String::new()
             };
-            script +=
-                &format!("; CREATE {} INDEX ON {name} ({columns}) {partial}", self.one_of("||||UNIQUE"));
+            script += &format!(
+                "; CREATE {} INDEX ON {name} ({columns}) {included} {partial}",
+                self.one_of("||||UNIQUE")
+            );
         }
         script
     }

@@ -2,8 +2,10 @@
 //! commit a further write. If every gateway was told, no statement may even succeed.
 
 use super::Buyer;
+use protocol::Node;
 use std::cell::{Cell, RefCell};
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
+use transaction::Database;
 use types::Result;
 
 const SCHEMA: &str = "CREATE TABLE vault (guest bigint PRIMARY KEY, visits int);
@@ -12,12 +14,25 @@ const SCHEMA: &str = "CREATE TABLE vault (guest bigint PRIMARY KEY, visits int);
 
 /// The guests whose rights nobody has set about revoking yet.
 #[derive(Default)]
-pub struct Guests(RefCell<Vec<Rc<Guest>>>);
+pub struct Guests(RefCell<Vec<Weak<Guest>>>);
 
 struct Guest {
     number: i64,
+    gateway: Database,
     /// Set once the REVOKE has returned: whether its gateway's surveys reach everybody.
     revoked: Cell<Option<bool>>,
+}
+
+impl Guests {
+    /// Takes a guest who is still there, and whose gateway's stream is at least `lag` epochs behind that of `ours`.
+    fn take(&self, lag: u64, ours: &Database) -> Option<Rc<Guest>> {
+        let position = |gateway: &Database| gateway.report().epoch.unwrap_or_default().0;
+        let (guests, present) = (&mut *self.0.borrow_mut(), position(ours));
+        guests.retain(|guest| guest.strong_count() > 0);
+        let is_behind = |guest: Rc<Guest>| present.saturating_sub(position(&guest.gateway)) >= lag;
+        let place = guests.iter().position(|guest| guest.upgrade().is_some_and(is_behind))?;
+        guests.swap_remove(place).upgrade()
+    }
 }
 
 impl Buyer {
@@ -28,16 +43,27 @@ impl Buyer {
                 created => created.map(drop),
             };
         }
-        let guest = self.client.percent(60).then(|| self.sale.guests.0.borrow_mut().pop()).flatten();
-        let Some(guest) = guest else {
+        if self.client.percent(50) {
             return match self.visit().await {
                 Err(error) if error.code == "42501" => self.say("ROLLBACK").await.map(drop),
                 visited => visited,
             };
-        };
+        }
+        let Some(guest) = self.await_laggard().await else { return Ok(()) };
         self.say(&format!("DROP ROLE guest_{}", guest.number)).await?;
         guest.revoked.set(Some(self.reaches_everyone));
         Ok(())
+    }
+
+    /// Waits a while for a guest whose gateway is paused or cut off, and then may make do with any.
+    async fn await_laggard(&self) -> Option<Rc<Guest>> {
+        for _ in 0..self.up_to(40) {
+            if let Some(guest) = self.sale.guests.take(150, &self.client.database) {
+                return Some(guest);
+            }
+            self.client.stage.trace.clock.sleep(self.client.dice().millis(0..=100)).await;
+        }
+        self.sale.guests.take(0, &self.client.database)
     }
 
     async fn visit(&mut self) -> Result<()> {
@@ -48,9 +74,10 @@ impl Buyer {
         // Once it has the row's lock, it can write again while it is cut off.
         let write = format!("UPDATE vault SET visits = 1 WHERE guest = {number}");
         self.say(&write).await?;
-        let guest = Rc::new(Guest { number, revoked: Cell::new(None) });
-        self.sale.guests.0.borrow_mut().push(guest.clone());
-        for _ in 0..self.up_to(40) {
+        let guest =
+            Rc::new(Guest { number, gateway: self.client.database.clone(), revoked: Cell::new(None) });
+        self.sale.guests.0.borrow_mut().push(Rc::downgrade(&guest));
+        for _ in 0..self.up_to(100) {
             if guest.revoked.get().is_some() {
                 break;
             }
