@@ -306,6 +306,27 @@ impl Run {
         self.cluster.world.network.disturb(Disturbance { from, to, effect, until });
     }
 
+    /// Cuts one gateway's thread after another off for longer than a REVOKE waits, while all else is well. It may hear
+    /// nothing at all, or only nothing of the order of commits.
+    pub fn isolate_gateways(&mut self) {
+        for _ in 0..2 {
+            let (lead, length) = (self.dice.millis(500..=1_500), self.dice.millis(700..=2_000));
+            self.pass(lead);
+            let gateways = Vec::from_iter(self.gateways.keys().copied());
+            let (victim, mut from, topology) =
+                (self.dice.pick(&gateways), self.everyone(), self.cluster.topology());
+            if self.dice.percent(50) {
+                let grants = |id: &NodeId| {
+                    topology.nodes.get(id).is_some_and(|it| matches!(it.role, Role::Checker | Role::Journal))
+                };
+                from.retain(|id| !grants(id));
+            }
+            let (effect, until) = (self.dice.pick(&[Effect::Cut, Effect::Hold]), self.now() + length);
+            self.cluster.world.network.disturb(Disturbance { from, to: vec![victim], effect, until });
+            self.pass(length);
+        }
+    }
+
     fn break_connections(&mut self, victims: Vec<NodeId>) {
         let (peers, now) = (self.dice.subset(&self.everyone()), self.now());
         for (&victim, &peer) in victims.iter().flat_map(|victim| peers.iter().map(move |peer| (victim, peer)))

@@ -228,6 +228,9 @@ impl Run {
         if self.supervised.nodes.values().any(|spec| spec.zone.is_some()) {
             self.strike_zones();
         }
+        if self.sale.as_ref().is_some_and(|sale| sale.has_guests()) {
+            self.isolate_gateways();
+        }
         self.storm();
         self.cluster.world.kill(inspector, true);
         self.recover();

@@ -137,7 +137,7 @@ impl Sale {
         Sale { speciality: Some(Errand::VisitOrRevoke), ..Sale::default() }
     }
 
-    fn has_guests(&self) -> bool {
+    pub fn has_guests(&self) -> bool {
         self.speciality == Some(Errand::VisitOrRevoke)
     }
 
