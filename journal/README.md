@@ -107,6 +107,7 @@ A page tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITEC
 - [Stored SQL is bound once](stored-sql.md): text with a table of what each name meant
 - [Online builds and restores](builds-and-restores.md): what others may do between the transactions of one long job
 - [Bulk loads](bulk-loads.md): many commits under a hidden id, and one that publishes it
+- [Covering indexes, and cheaper loads](covering-indexes-and-cheaper-loads.md): included columns, and one scan in place of a bucket's lookups
 - [Large transactions](large-transactions.md): a write set that outgrows one entry is spilled to staged storage
 - [Rewrites beside writers](rewrites-beside-writers.md): the cheap copy first, and a second form of the table if that loses
 - [Importing](importing.md): moving a PostgreSQL database in while it sells
@@ -128,6 +129,7 @@ A page tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITEC
 - [Starved machines](starved-machines.md): moving the two roles that nobody can go around, and a gateway's clients
 - [Two questions for real machines](two-questions-for-real-machines.md): what a beat costs a round trip, and whether steering settles
 - [The REVOKE waits](the-revoke-waits.md): a lease in epochs, so that an ordinary role's writes ask nobody
+- [The last waits of a checkout](the-last-waits-of-a-checkout.md): an older tentative snapshot, the less busy of two journals, and a slow checker
 - [A beat for each link](a-beat-for-each-link.md): the parts of a round trip, and which traffic a switch may hold
 - [Two weights for a gateway](two-weights.md): steering that settles, two pools, and the load generator
 - [The wide run](the-wide-run.md): what sets the p99 with 48 journals and 300 subscribers

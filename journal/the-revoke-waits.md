@@ -54,3 +54,5 @@ Latency over a round trip of 40 ms, with every role on a host of its own. The fi
 - Two new tests failed at first, and we blamed a lock that their set-up had not taken. They went to the main branch unverified, and failed there for twenty minutes.
   They had found a real gap: a simple query with literals loads the catalog to read them, and that still asked. The count above uses prepared statements, and could not show it.
 - In the first 660 seeds of the scenario `rights`, no write ever overlooked a `REVOKE`. The guest still needed a lock, which a gateway that is cut off cannot get. It now takes the lock beforehand.
+  That was not enough, and five mutants outlived about a hundred seeds each: the storm seldom cuts off one gateway for long while a `REVOKE` can commit. The scenario now does that on purpose, and aims its `REVOKE`s at gateways that are behind.
+- A test of the benchmark failed with 42501 once fans had an ordinary role. Its trigger deletes orders, which that role may not do.
