@@ -3,7 +3,6 @@
 Seen on 681fe0ad. The rows have two million entries, and the commit is confirmed before storage has applied them.
 So that a fast machine shows it too, the three storage processes here share one processor.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long, judges a time, takes gigabytes.
 import contextlib
 import os
