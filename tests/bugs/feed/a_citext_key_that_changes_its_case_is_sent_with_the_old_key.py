@@ -3,7 +3,6 @@
 A consumer that compares keys as text, as a warehouse or a Kafka topic does, then keeps both rows or loses the update. Seen on 681fe0ad.
 Both spellings have one stored key, so the row does not count as moved. PostgreSQL compares the bytes.
 """
-# Expected to fail until its bug is fixed.
 import subprocess
 
 from rig import POSTGRES, Session, expect, meanwhile, server

@@ -3,7 +3,6 @@
 Seen on 681fe0ad. Another generated column is added beside the same writers. It seems that the `regconfig` in the expression
 keeps the rewrite from being done online. This is the usual way to give an existing table a search.
 """
-# Expected to fail until its bug is fixed.
 # Slow set: takes long.
 import random
 import time

@@ -2,7 +2,6 @@
 
 Seen on 681fe0ad. The change of type does not look for the index's operator class again. PostgreSQL rejects it with 42704.
 """
-# Expected to fail until its bug is fixed.
 from _dump import restored
 from rig import Session, expect_all, server
 

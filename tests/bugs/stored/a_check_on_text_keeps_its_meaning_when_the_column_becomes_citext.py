@@ -3,7 +3,6 @@
 So a value that the check forbade is stored, and one that a partial unique index allowed is refused. Seen on 681fe0ad.
 The stored expression keeps its literals without a type, and they are resolved again. PostgreSQL keeps them as text.
 """
-# Expected to fail until its bug is fixed.
 from rig import Session, expect_all, server
 
 with server() as s:

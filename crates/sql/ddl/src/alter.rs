@@ -354,6 +354,20 @@ impl Editor<'_> {
         Ok(())
     }
 
+    /// Fails if an index of the column at `place` could not have been made for the type `ty`. Its dump would not restore.
+    fn check_operator_classes(&self, table: &Table, place: usize, ty: types::Type) -> Result<()> {
+        for index in &table.indexes {
+            for key in index.keys.iter().filter(|key| key.source == catalog::KeySource::Column(place)) {
+                let class = |ty| self.catalog.operator_class(index.method, ty, key.operator_class.as_deref());
+                // An index of format 7 may never have had a class that fits.
+                if class(table.columns[place].ty).is_ok() {
+                    class(ty)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
     fn change_type(
         &mut self,
         table: &mut Table,
@@ -384,7 +398,8 @@ impl Editor<'_> {
             None => Expr::slot(place, old.ty),
         };
         if ty != old.ty {
-            self.redraft_around(table, place)?;
+            self.check_operator_classes(table, place, ty)?;
+            self.redraft_around(table, place, ty)?;
         }
         (table.columns[place].ty, table.columns[place].modifier) = (ty, modifier);
         let value = binder.assign(value, &table.columns[place])?;

@@ -106,8 +106,13 @@ impl Editor<'_> {
         };
         let added = new.columns.iter().skip(old.columns.len()).flat_map(|column| &column.default);
         let using = successor.retyped.iter().flat_map(|(_, using)| using);
+        // A built-in text search configuration can be neither changed nor dropped under the rewrite.
+        let is_built_in = |oid: &Oid| {
+            catalog.search_configuration(*oid).is_some()
+                && !catalog.search_configurations().any(|it| it.1.oid == *oid)
+        };
         Ok(values.iter().enumerate().all(is_computable)
-            && !added.chain(using).any(|sql| !sql.foundations().is_empty() || sql.extensions().next().is_some())
+            && !added.chain(using).any(|sql| !sql.foundations().iter().all(is_built_in) || sql.extensions().next().is_some())
             && self.tasks.is_empty()
             && old.indexes.iter().all(|index| index.ready)
             && (old.successor.is_none() || matches!(self.rewriting, Rewriting::Finishing(_)))

@@ -40,13 +40,13 @@ impl Editor<'_> {
 
     /// Makes drafts again of the expressions that concern a column whose type is about to change. As in PostgreSQL,
     /// their literals keep their types, and their functions and operators are chosen anew.
-    pub(super) fn redraft_around(&self, table: &mut Table, place: usize) -> Result<()> {
+    pub(super) fn redraft_around(&self, table: &mut Table, place: usize, ty: types::Type) -> Result<()> {
         let (old, binder) = (table.clone(), self.binder());
         for ((holder, known), sql) in old.sql().zip(table.sql_mut()) {
             let subject =
                 if let Holder::Trigger(_) = holder { Subject::Trigger(&old) } else { Subject::Table(&old) };
             if holder == Holder::Default(place) || known.names_column(place) {
-                *sql = Sql::redraft(&binder.print_with_types(known, subject));
+                *sql = Sql::redraft(&binder.print_with_types(known, subject, place, ty));
             }
         }
         // A default that is a bare string was read as the old type, and is cast from that.

@@ -81,7 +81,7 @@ pub fn has_full_identity(table: &Table) -> bool {
 }
 
 /// Whether the column at `place` is among those that identify a row.
-fn is_identifying(table: &Table, place: usize) -> bool {
+pub fn is_identifying(table: &Table, place: usize) -> bool {
     let is_in_key = |key: &catalog::IndexKey| key.source == catalog::KeySource::Column(place);
     has_full_identity(table) || table.indexes[0].keys.iter().any(is_in_key)
 }

@@ -17,7 +17,7 @@ use crate::command::Start;
 use crate::decoder::{Change, Commit, Decoder, Event, Events, Gathered};
 use crate::lens::Lens;
 use crate::link::{Duplex, Link, Stop};
-use crate::output::{self, Output, Row, has_full_identity};
+use crate::output::{self, Output, Row, has_full_identity, is_identifying};
 use crate::overflow::{Image, Overflow};
 use crate::sorter::Sorter;
 
@@ -306,8 +306,18 @@ impl<'a> Sender<'a> {
         governor::work(table.columns.len());
         let shows_old = after.is_none() || *is_moved || has_full_identity(table);
         let read = |row: &Image| values(table, &overflow.read(row)?);
-        let old = before.as_ref().filter(|_| shows_old).map(read).transpose()?;
         let new = after.as_ref().map(read).transpose()?;
+        // Equal keys may be spelt differently, as `citext` and `numeric` allow, and a consumer may compare the spellings.
+        let is_respelt = |old: &Vec<Value>| {
+            let mut pairs = old.iter().zip(new.iter().flatten()).enumerate();
+            pairs.any(|(place, (old, new))| is_identifying(table, place) && !old.is_identical(new))
+        };
+        let has_one_spelling =
+            |value: &Value| matches!(value, Value::Int(_) | Value::Text(_) | Value::Bytes(_));
+        let mut key = new.iter().flatten().enumerate().filter(|(place, _)| is_identifying(table, *place));
+        let needs_old = shows_old || !key.all(|(_, value)| has_one_spelling(value));
+        let old = before.as_ref().filter(|_| needs_old).map(read).transpose()?;
+        let old = old.filter(|old| shows_old || is_respelt(old));
         let row = Row { table, lsn, old: old.as_deref(), new: new.as_deref(), action: action(before, after) };
         self.output.row(row, &mut self.link)
     }

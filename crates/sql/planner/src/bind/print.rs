@@ -27,28 +27,29 @@ struct Printer<'a> {
     binder: &'a Binder<'a>,
     sql: &'a Sql,
     subject: Subject<'a>,
-    /// Even a literal that would get its type from what is around it shows that type.
-    shows_types: bool,
+    /// The place and the new type of a column that is about to change. Every literal then shows its type, even one that
+    /// would get it from what is around it.
+    retyped: Option<(usize, Type)>,
     /// For a view, every identifier in its text.
     words: BTreeSet<String>,
 }
 
 impl Binder<'_> {
     pub fn print(&self, sql: &Sql, subject: Subject) -> String {
-        self.print_with(sql, subject, false)
+        self.print_with(sql, subject, None)
     }
 
-    /// As [`Self::print`], for text that will be bound after a column has changed its type.
-    pub fn print_with_types(&self, sql: &Sql, subject: Subject) -> String {
-        self.print_with(sql, subject, true)
+    /// As [`Self::print`], for text that will be bound after the column at `place` has got the type `ty`.
+    pub fn print_with_types(&self, sql: &Sql, subject: Subject, place: usize, ty: Type) -> String {
+        self.print_with(sql, subject, Some((place, ty)))
     }
 
-    fn print_with(&self, sql: &Sql, subject: Subject, shows_types: bool) -> String {
+    fn print_with(&self, sql: &Sql, subject: Subject, retyped: Option<(usize, Type)>) -> String {
         let has_sources =
             sql.meanings().any(|meaning| matches!(meaning, Meaning::Source(_) | Meaning::Results(_)));
         let words = has_sources.then(|| Tokens::of(&sql.text).ok()).flatten();
         let words = words.map(|tokens| tokens.words()).unwrap_or_default();
-        let printer = Printer { binder: self, sql, subject, shows_types, words };
+        let printer = Printer { binder: self, sql, subject, retyped, words };
         let references = || governor::paced(sql.references());
         let names = references().filter_map(|it| Some((it.span.clone(), printer.spell(it)?)));
         replace_spans(
@@ -70,12 +71,10 @@ impl Printer<'_> {
         let (catalog, written) = (self.binder.catalog, &self.sql.text[reference.span.clone()]);
         match (&reference.meaning, self.subject) {
             (Meaning::Column(_) | Meaning::Row, Subject::Domain) => Some("VALUE".into()),
-            (Meaning::Column(place), Subject::Table(table)) => {
-                Some(quote_identifier(&table.columns[*place].name))
-            }
+            (Meaning::Column(place), Subject::Table(table)) => Some(self.column(table, *place)),
             (Meaning::Column(place), Subject::Trigger(table)) => {
                 let row = split_identifiers(written, '.').into_iter().nth_back(1)?;
-                Some(format!("{row}.{}", quote_identifier(&table.columns[*place].name)))
+                Some(format!("{row}.{}", self.column(table, *place)))
             }
             (Meaning::Row, Subject::Table(table)) => Some(whole_row(table, &table.name, written)),
             (Meaning::Row, Subject::Trigger(table)) => {
@@ -123,12 +122,20 @@ impl Printer<'_> {
                 let text = types::to_text(&value, *ty, self.binder.context).ok()?;
                 let is_cast = self.sql.text[reference.span.end..].starts_with("::");
                 let shows_type =
-                    !is_cast && (self.shows_types || matches!(*ty, Type::REGCLASS | Type::REGCONFIG));
+                    !is_cast && (self.retyped.is_some() || matches!(*ty, Type::REGCLASS | Type::REGCONFIG));
                 let cast = if shows_type { format!("::{}", self.format_type(*ty)?) } else { String::new() };
                 Some(quote_literal(&text) + &cast)
             }
             _ => None,
         }
+    }
+
+    /// What was written for a column of text must go on telling cases apart once the column is a `citext`.
+    fn column(&self, table: &Table, place: usize) -> String {
+        let column = &table.columns[place];
+        let stays_text =
+            self.retyped == Some((place, Type::CITEXT)) && matches!(column.ty, Type::TEXT | Type::VARCHAR);
+        quote_identifier(&column.name) + if stays_text { "::text" } else { "" }
     }
 
     /// The edits that turn an IN into an ANY or an ALL, which alone can name the schema of an extension's operator.
