@@ -157,10 +157,12 @@ impl<'a, F: Future> Governed<'a, F> {
                 unsafe { Fiber::with_stack_unchecked(stack, |yielder, ()| { poll_once }(Some(yielder))) }
             }
         };
-        let began = self.governor.host.now_micros();
+        let Governor { host, counted_from, running_micros, .. } = self.governor;
+        counted_from.update(|from| from.map(|_| host.now_micros()));
         let result = fiber.resume(());
-        let took = u64::try_from(self.governor.host.now_micros() - began).unwrap_or(0);
-        self.governor.running_micros.update(|sum| sum + took);
+        if let Some(began) = counted_from.get() {
+            running_micros.update(|sum| sum + u64::try_from(host.now_micros() - began).unwrap_or(0));
+        }
         match result {
             CoroutineResult::Yield(duration) => {
                 let mut pause = self.governor.host.pause(duration);

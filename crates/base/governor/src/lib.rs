@@ -47,7 +47,7 @@ pub use memory::{
     Allocator, Earmark, process_bytes, process_has_room, process_is_half_full, recycle_small_blocks,
     release_free_memory, set_process_limit,
 };
-pub use working_set::{WorkingSet, boxed};
+pub use working_set::{WorkingSet, boxed, pinned, prefetch};
 
 /// A wait that the [`Host`] provides.
 pub type Pause = Pin<Box<dyn Future<Output = ()>>>;
@@ -111,6 +111,8 @@ pub struct Governor {
     /// The session is within a [`stoppable`].
     is_stoppable: Cell<bool>,
     running_micros: Cell<u64>,
+    /// While that is being counted: when the latest poll began, or the counting if that was later.
+    counted_from: Cell<Option<i64>>,
     /// How often the present statement has been preempted.
     slices: Cell<u32>,
     /// [`Host::transactions_begun`], when the present statement began.
@@ -128,6 +130,7 @@ impl Governor {
             account: memory::Account::default(),
             is_stoppable: Cell::new(false),
             running_micros: Cell::new(0),
+            counted_from: Cell::new(None),
             slices: Cell::new(0),
             transactions_before: Cell::new(0),
             last_job: RefCell::default(),
@@ -162,6 +165,7 @@ impl Governor {
     #[inline]
     pub fn end_transaction(&self) {
         self.account.end_transaction();
+        self.counted_from.set(None);
     }
 
     /// Call this before each statement, and after the last of a request. `kept_bytes` says how much the session keeps from earlier transactions,
@@ -177,7 +181,20 @@ impl Governor {
         self.limits.get()
     }
 
-    /// For how long the session has had its thread, up to the last time that it gave it back.
+    /// Counts the [running time](Self::running_time) from now until the transaction ends. That costs two readings of
+    /// the clock for each poll.
+    #[inline]
+    pub fn start_clock(&self, now_micros: i64) {
+        self.counted_from.set(Some(now_micros));
+    }
+
+    /// Adds itself, with what it points to.
+    pub fn add_to(&self, working_set: &mut WorkingSet) {
+        working_set.add(self);
+        working_set.add(&*self.host);
+    }
+
+    /// For how long the session's transactions have had its thread, up to the last time that it gave it back.
     #[inline]
     pub fn running_time(&self) -> Duration {
         Duration::from_micros(self.running_micros.get())

@@ -9,8 +9,8 @@
 
 use crate::TableId;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
-use smallvec::SmallVec;
 use std::borrow::Borrow;
+use std::cmp::Ordering;
 use std::fmt;
 use std::hash::{Hash, Hasher};
 use std::ops::Deref;
@@ -18,20 +18,33 @@ use std::ops::Deref;
 /// Shards and partitions start out as whole buckets, so there are no more of them than this.
 pub const BUCKETS: usize = 256;
 
-/// Most keys are short enough to need no allocation.
-#[derive(Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Key(SmallVec<[u8; 24]>);
+/// The most bytes that a key holds in place.
+const SHORT_BYTES: usize = 30;
+
+/// Most keys are short. Those need no allocation, and are copied and compared a word at a time.
+#[derive(Clone, PartialEq, Eq)]
+pub struct Key(Form);
+
+#[derive(Clone, PartialEq, Eq)]
+enum Form {
+    /// The bytes beyond its length are zero.
+    Short { length: u8, bytes: [u8; SHORT_BYTES] },
+    /// Only if it does not fit in place.
+    Long(Vec<u8>),
+}
+
+const _: () = assert!(size_of::<Option<Key>>() == 32);
 
 impl Key {
     /// The length of a key's bucket and table.
     pub const PREFIX_LENGTH: usize = 5;
 
+    #[inline]
     pub fn new(bucket: u8, table: TableId, columns: &[u8]) -> Key {
-        let mut bytes = SmallVec::with_capacity(Self::PREFIX_LENGTH + columns.len());
-        bytes.push(bucket);
-        bytes.extend_from_slice(&table.0.to_be_bytes());
-        bytes.extend_from_slice(columns);
-        Key(bytes)
+        let [first, second, third, fourth] = table.0.to_be_bytes();
+        let mut key = Key::from(&[bucket, first, second, third, fourth][..]);
+        key.extend(columns);
+        key
     }
 
     /// The bucket of the rows, of any table, whose first key column is encoded as `first_column`.
@@ -45,7 +58,7 @@ impl Key {
     /// The same table and columns in another bucket.
     pub fn in_bucket(&self, bucket: u8) -> Key {
         let mut key = self.clone();
-        key.0[0] = bucket;
+        key.bytes_mut()[0] = bucket;
         key
     }
 
@@ -71,28 +84,53 @@ impl Key {
         Key::new(bucket, TableId::EMPTIED, &table.0.to_be_bytes())
     }
 
+    #[inline]
     pub fn bucket(&self) -> u8 {
         self.first().copied().unwrap_or(0)
     }
 
     /// `None` for a boundary that is too short to name a table.
+    #[inline]
     pub fn table(&self) -> Option<TableId> {
         Some(TableId(u32::from_be_bytes(self.get(1..Self::PREFIX_LENGTH)?.try_into().ok()?)))
     }
 
     /// The part that orders a table's rows across buckets.
+    #[inline]
     pub fn columns(&self) -> &[u8] {
         self.get(Self::PREFIX_LENGTH..).unwrap_or_default()
     }
 
-    pub fn extend(&mut self, bytes: &[u8]) {
-        self.0.extend_from_slice(bytes);
+    #[inline]
+    pub fn extend(&mut self, more: &[u8]) {
+        if let Form::Short { length, bytes } = &mut self.0
+            && let Some(room) = bytes.get_mut(usize::from(*length)..usize::from(*length) + more.len())
+        {
+            room.copy_from_slice(more);
+            *length += more.len() as u8;
+        } else {
+            self.extend_on_heap(more);
+        }
+    }
+
+    fn bytes_mut(&mut self) -> &mut [u8] {
+        match &mut self.0 {
+            Form::Short { length, bytes } => &mut bytes[..usize::from(*length)],
+            Form::Long(bytes) => bytes,
+        }
+    }
+
+    fn extend_on_heap(&mut self, more: &[u8]) {
+        match &mut self.0 {
+            Form::Long(bytes) => bytes.extend_from_slice(more),
+            Form::Short { .. } => self.0 = Form::Long([&self[..], more].concat()),
+        }
     }
 
     /// The very next key.
     pub fn successor(&self) -> Key {
         let mut next = self.clone();
-        next.0.push(0);
+        next.extend(&[0]);
         next
     }
 
@@ -100,22 +138,45 @@ impl Key {
     pub fn prefix_end(&self) -> Key {
         let Some(last) = self.iter().rposition(|&byte| byte != u8::MAX) else { return Key::end() };
         let mut end = Key::from(&self[..=last]);
-        end.0[last] += 1;
+        end.bytes_mut()[last] += 1;
         end
     }
 }
 
-impl Clone for Key {
+impl Default for Key {
     #[inline]
-    fn clone(&self) -> Key {
-        Key::from(&self[..])
+    fn default() -> Key {
+        Key(Form::Short { length: 0, bytes: [0; SHORT_BYTES] })
+    }
+}
+
+impl Ord for Key {
+    #[inline]
+    fn cmp(&self, other: &Key) -> Ordering {
+        let (Form::Short { length, bytes }, Form::Short { length: other_length, bytes: others }) =
+            (&self.0, &other.0)
+        else {
+            return self[..].cmp(&other[..]);
+        };
+        let head = |bytes: &[u8; SHORT_BYTES]| bytes.first_chunk().copied().map(u128::from_be_bytes);
+        let tail = |bytes: &[u8; SHORT_BYTES]| bytes.last_chunk().copied().map(u128::from_be_bytes);
+        head(bytes).cmp(&head(others)).then_with(|| (tail(bytes), length).cmp(&(tail(others), other_length)))
+    }
+}
+
+impl PartialOrd for Key {
+    #[inline]
+    fn partial_cmp(&self, other: &Key) -> Option<Ordering> {
+        Some(self.cmp(other))
     }
 }
 
 impl From<&[u8]> for Key {
     #[inline]
     fn from(bytes: &[u8]) -> Key {
-        Key(SmallVec::from_slice(bytes))
+        let mut key = Key::default();
+        key.extend(bytes);
+        key
     }
 }
 
@@ -124,7 +185,10 @@ impl Deref for Key {
 
     #[inline]
     fn deref(&self) -> &[u8] {
-        &self.0
+        match &self.0 {
+            Form::Short { length, bytes } => &bytes[..usize::from(*length).min(SHORT_BYTES)],
+            Form::Long(bytes) => bytes,
+        }
     }
 }
 
@@ -207,10 +271,12 @@ impl KeyRange {
         is_of_sql.then(|| KeyRange::with_prefix(Key::new(*bucket, table, &[])))
     }
 
+    #[inline]
     pub fn is_empty(&self) -> bool {
         self.start >= self.end
     }
 
+    #[inline]
     pub fn contains(&self, key: &[u8]) -> bool {
         &self.start[..] <= key && key < &self.end[..]
     }
@@ -256,6 +322,23 @@ mod tests {
             counts[usize::from(Key::bucket_for(&id.to_be_bytes()))] += 1;
         }
         assert!(counts.iter().all(|count| (850..1150).contains(count)), "{counts:?}");
+    }
+
+    #[test]
+    fn keys_order_as_their_bytes_do_on_both_sides_of_the_length_that_fits_in_place() {
+        let ending =
+            |length: usize, filler: u8| [0, 1, 255].map(|last| [vec![filler; length], vec![last]].concat());
+        let all = Vec::from_iter(
+            (0..SHORT_BYTES + 3).flat_map(|length| [0, 1].map(|it| ending(length, it))).flatten(),
+        );
+        for (left, right) in all.iter().flat_map(|left| all.iter().map(move |right| (left, right))) {
+            let (whole, mut grown) = (Key::from(&left[..]), Key::default());
+            right.chunks(7).for_each(|piece| grown.extend(piece));
+            assert_eq!(
+                (whole.cmp(&grown), whole == grown, &grown[..]),
+                (left.cmp(right), left == right, &right[..])
+            );
+        }
     }
 
     #[test]

@@ -51,12 +51,18 @@ impl<'a> Cell<'a> {
     }
 
     /// Takes the first cell off a row.
-    #[inline]
+    #[inline(always)]
     pub fn take(row: &mut &'a [u8]) -> Result<Cell<'a>, Malformed> {
         let (scale, high) = match *row.split_off_first().ok_or(Malformed)? {
             NULL => return Ok(Cell::Null),
             BYTES => return take_bytes(row).map(Cell::Bytes),
-            INTEGER => (0, 0),
+            INTEGER => {
+                let zigzag = take_varint(row)?;
+                return Ok(Cell::Number {
+                    mantissa: ((zigzag >> 1) as i64 ^ -((zigzag & 1) as i64)).into(),
+                    scale: 0,
+                });
+            }
             DECIMAL => (*row.split_off_first().ok_or(Malformed)?, take_varint(row)?),
             _ => return Err(Malformed),
         };

@@ -144,7 +144,7 @@ impl Transaction {
 
     fn reach_moment(&self, values: &Values, is_first_row: bool) {
         {
-            let State { predictor, reads, writes, .. } = &mut *self.state();
+            let State { predictor, reads, writes, nearby, tentative, .. } = &mut *self.state();
             let Some((name, shape)) = &predictor.shape else { return };
             if let Some(lesson) = &mut predictor.lesson {
                 // A statement that is run again finds its first row again.
@@ -162,7 +162,9 @@ impl Transaction {
             }
             let Some(shape) = shape else { return };
             let forecast = if is_first_row { &shape.at_first_row } else { &shape.at_start };
-            predictor.due_reads.extend(forecast.reads(values));
+            // As a rule an earlier moment has foreseen the same. A tentative snapshot may yet lose what is nearby.
+            let is_due = |key: &Key| tentative.is_some() || !nearby.contains(key);
+            predictor.due_reads.extend(forecast.reads(values).filter(is_due));
             if !predictor.has_checked_ahead {
                 predictor.due_check = forecast.rest(values).or(predictor.due_check.take());
             }

@@ -90,8 +90,15 @@ impl Default for BulkSizes {
 
 /// Which of a list of values are in binary, as the protocol says it: nothing for all text, one
 /// flag for all, or one flag each.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Debug, Default, PartialEq, Eq)]
 pub struct Formats(pub smallvec::SmallVec<[bool; 16]>);
+
+impl Clone for Formats {
+    #[inline]
+    fn clone(&self) -> Formats {
+        Formats(smallvec::SmallVec::from_slice(&self.0))
+    }
+}
 
 impl Formats {
     #[inline]

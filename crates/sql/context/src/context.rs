@@ -16,6 +16,7 @@ use catalog::{Catalog, FIRST_DATABASE, ForeignKey, Oid};
 use futures_util::future::LocalBoxFuture;
 use parser::Syntax;
 use planner::plan::Program;
+use protocol::{Seldom, Vacant};
 use transaction::{Isolation, Transaction, Wait};
 use types::{Error, Result, Value, code};
 
@@ -110,17 +111,17 @@ pub struct Revocable {
     pub lasting_settings: Rc<Settings>,
     pub read_only: bool,
     /// What SET CONSTRAINTS has said, in order: of which constraint or all, and whether it is deferred.
-    pub constraint_modes: Vec<(Option<Oid>, bool)>,
+    pub constraint_modes: Seldom<Vec<(Option<Oid>, bool)>>,
     /// How many checks have been put off until commit.
     pub obligations: usize,
     /// The constraints whose checks are still to be made, each with a table whose change called for that.
-    pub pending_checks: BTreeSet<(Oid, Oid)>,
-    pub staged: Staged,
+    pub pending_checks: Seldom<BTreeSet<(Oid, Oid)>>,
+    pub staged: Seldom<Staged>,
     /// As they will be once the transaction commits.
     pub channels: Channels,
     pub temporary: Option<Rc<TemporarySchema>>,
     /// The names of the temporary schemas that it has discarded, and that may not have been removed yet.
-    pub discarded_schemas: Vec<String>,
+    pub discarded_schemas: Seldom<Vec<String>>,
 }
 
 /// What a transaction has done to storage, beside its writes.
@@ -147,6 +148,20 @@ pub struct Staged {
 
 /// How much a transaction has added to what each role has.
 pub(crate) type Growth = BTreeMap<Oid, isize>;
+
+impl Vacant for Staged {
+    const VACANT: &'static Staged = &Staged {
+        own_storage: Vec::new(),
+        own_incarnations: BTreeSet::new(),
+        own_objects: BTreeSet::new(),
+        new_labels: Vec::new(),
+        leases: Vec::new(),
+        replaced: Vec::new(),
+        unspilled_bytes: 0,
+        catalog_growth: Growth::new(),
+        is_dry_run: false,
+    };
+}
 
 impl Staged {
     /// Whether its commit has to be made by `ddl::commit_within_shares`.
@@ -217,11 +232,11 @@ impl Context {
             read_only: false,
             constraint_modes,
             obligations: 0,
-            pending_checks: BTreeSet::new(),
-            staged: Staged::default(),
+            pending_checks: Seldom::default(),
+            staged: Seldom::default(),
             channels: None,
             temporary: None,
-            discarded_schemas: Vec::new(),
+            discarded_schemas: Seldom::default(),
         };
         Ok(Context {
             locks: Locks::new(services.host.random()),
@@ -269,6 +284,7 @@ impl Context {
         self.serials.borrow_mut().end_transaction(&mut self.services.sequels.borrow_mut());
     }
 
+    #[inline]
     pub fn catalog(&self) -> Rc<Catalog> {
         self.state.borrow().catalog.clone()
     }
@@ -295,9 +311,10 @@ impl Context {
     pub fn forget_obligations(&self) {
         self.deferred.borrow_mut().clear();
         self.state.borrow_mut().obligations = 0;
-        self.state.borrow_mut().pending_checks.clear();
+        self.state.borrow_mut().pending_checks = Seldom::default();
     }
 
+    #[inline]
     pub fn settings(&self) -> Ref<'_, Rc<Settings>> {
         Ref::map(self.state.borrow(), |state| &state.settings)
     }

@@ -8,7 +8,7 @@
 //! gathered, and reach the transaction only in [`Execution::finish`], unless one of its routines must see
 //! them sooner (see `nesting`).
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, LazyCell, RefCell};
 use std::future::poll_fn;
 use std::rc::Rc;
 use std::task::Poll;
@@ -16,6 +16,7 @@ use std::task::Poll;
 use context::failure::Outcome;
 use context::{Context, pace};
 use futures_util::future::LocalBoxFuture;
+use governor::pinned;
 use planner::expression::{Answers, Expr, Slot};
 use planner::plan::{JoinMethod, Node, Plan, Program, Scan};
 use protocol::{HashMap, HashSet, Key};
@@ -29,6 +30,9 @@ use crate::write::apply::{Changes, apply};
 use crate::write::with_writes;
 
 pub type Lookout<'a> = &'a dyn Fn(&[Value]);
+
+/// What few statements need. It takes next to no room until it is first used.
+type OnDemand<T> = LazyCell<Box<RefCell<T>>>;
 
 /// One run of one statement.
 pub struct Execution<'a> {
@@ -44,20 +48,20 @@ pub struct Execution<'a> {
     /// What the statement now has in temporary files.
     pub(crate) spilled_bytes: Cell<u64>,
     pub(crate) answers: Answers,
-    pub(crate) ctes: RefCell<HashMap<usize, Rc<Vec<Vec<Value>>>>>,
+    pub(crate) ctes: OnDemand<HashMap<usize, Rc<Vec<Vec<Value>>>>>,
     /// Computed once, since tools read them again for each row of another.
-    pub(crate) system_rows: RefCell<HashMap<&'static str, Rc<Vec<Vec<Value>>>>>,
+    pub(crate) system_rows: OnDemand<HashMap<&'static str, Rc<Vec<Vec<Value>>>>>,
     /// For `pg_blocking_pids`, which is as a rule called for every session.
     pub(crate) waits: std::cell::OnceCell<context::activity::Waits>,
     /// By the oid of the function.
-    pub(crate) unfinished_sets: RefCell<HashMap<catalog::Oid, routine::UnfinishedSet>>,
+    pub(crate) unfinished_sets: OnDemand<HashMap<catalog::Oid, routine::UnfinishedSet>>,
     pub(crate) generations: Cell<i64>,
-    pub(crate) rescans: RefCell<HashMap<*const Scan, rescan::Rescan>>,
+    pub(crate) rescans: OnDemand<HashMap<*const Scan, rescan::Rescan>>,
     /// From hash joins to the scans that feed them, until those pick them up.
     pub(crate) join_filters: RefCell<Vec<(*const Scan, protocol::reduce::BloomFilter)>>,
     pub(crate) changes: RefCell<Vec<Changes>>,
     /// The keys of rows that the statement has changed, where it could meet one again.
-    pub(crate) changed: RefCell<HashSet<Key>>,
+    pub(crate) changed: OnDemand<HashSet<Key>>,
     /// How many rows some operators have locked at a time, since their consumers may stop early.
     pub(crate) lock_steps: RefCell<HashMap<*const Plan, usize>>,
     /// A routine's loop fetches its rows.
@@ -70,7 +74,7 @@ pub struct Execution<'a> {
     /// Meanwhile, what that row has [carried](planner::plan::Lock::carried).
     pub(crate) carried: RefCell<HashMap<Slot, Value>>,
     /// The WITH queries that are locked as far as their readers have got.
-    pub(crate) partly_locked: RefCell<HashMap<usize, candidates::Progress>>,
+    pub(crate) partly_locked: OnDemand<HashMap<usize, candidates::Progress>>,
     /// It has begun to read some table.
     pub(crate) has_read: Cell<bool>,
     /// Once a write has had to find its rows again: the first slot of its own table, and the snapshot for all others.
@@ -94,7 +98,7 @@ pub struct Execution<'a> {
     pub(crate) has_missed_sharers: Cell<bool>,
     /// The keys of the rows that it and its routines have inserted. Nobody can have shared those, and another run
     /// might generate others, so a lock on one is no reason to start again.
-    pub(crate) inserted_keys: RefCell<std::collections::BTreeSet<protocol::Key>>,
+    pub(crate) inserted_keys: OnDemand<std::collections::BTreeSet<protocol::Key>>,
     /// When it began, if its transaction may write before it has read all. It sees none of those writes.
     pub past: Option<Past>,
     /// What the system's tables show, if the schema may change before it has read them.
@@ -150,22 +154,22 @@ impl<'a> Execution<'a> {
             memory_bytes: Cell::new(0),
             spilled_bytes: Cell::new(0),
             answers: RefCell::default(),
-            ctes: RefCell::default(),
-            system_rows: RefCell::default(),
+            ctes: OnDemand::default(),
+            system_rows: OnDemand::default(),
             waits: Default::default(),
-            unfinished_sets: RefCell::default(),
+            unfinished_sets: OnDemand::default(),
             generations: Cell::new(0),
-            rescans: RefCell::default(),
+            rescans: OnDemand::default(),
             join_filters: RefCell::default(),
             changes: RefCell::default(),
-            changed: RefCell::default(),
+            changed: OnDemand::default(),
             lock_steps: RefCell::default(),
             is_looped_over: false,
             loop_may_end_early: None,
             loop_first_batch: None,
             retested: RefCell::default(),
             carried: RefCell::default(),
-            partly_locked: RefCell::default(),
+            partly_locked: OnDemand::default(),
             has_read: Cell::new(false),
             second_look: Cell::new(None),
             first_look: Cell::new(None),
@@ -177,7 +181,7 @@ impl<'a> Execution<'a> {
             profile: None,
             can_start_again: true,
             has_missed_sharers: Cell::new(false),
-            inserted_keys: RefCell::default(),
+            inserted_keys: OnDemand::default(),
             past: program.nesting.may_be_overtaken().then(|| transaction.past()),
             first_catalog: program.nesting.is_interleaved.then(|| context.catalog()),
             caller: None,
@@ -210,7 +214,7 @@ impl<'a> Execution<'a> {
             self.note_inserted_keys(&changes)?;
         }
         if !changes.is_empty() || !self.interference.unchecked.borrow().is_empty() {
-            Box::pin(apply(self, changes, self.program.writes.then(|| self.context.lock_wait()))).await?;
+            pinned(|| apply(self, changes, self.program.writes.then(|| self.context.lock_wait()))).await?;
         }
         if !self.agenda.is_empty() {
             Box::pin(self.fire_after_triggers()).await?;
@@ -249,7 +253,10 @@ impl<'a> Execution<'a> {
             }),
             Node::Values { rows, slots } => Box::pin(self.values(rows, slots)),
             Node::Scan(scan) if scan.repeats => Box::pin(self.rescan(scan)),
-            Node::Scan(scan) => Box::pin(self.scan(scan, None)),
+            Node::Scan(scan) if scan.is_by_key && self.context.settings().lowers => {
+                pinned(|| self.scan_by_key(scan))
+            }
+            Node::Scan(scan) => pinned(|| self.scan(scan, None)),
             Node::System { table, first } => Box::pin(self.system(table, *first)),
             Node::Functions { .. } | Node::Project(_) if self.has_carried_from(&plan.node) => {
                 Box::pin(self.give_carried(plan))
@@ -275,7 +282,7 @@ impl<'a> Execution<'a> {
                 JoinMethod::Hash { left, right, keeps_order } => {
                     Box::pin(self.hash_join(join, [left, right], *keeps_order, &plan.inputs))
                 }
-                JoinMethod::Lookup => Box::pin(self.lookup_join(join, &plan.inputs)),
+                JoinMethod::Lookup => pinned(|| self.lookup_join(join, &plan.inputs)),
             },
             Node::Aggregate { keys, calls, is_sorted } => {
                 Box::pin(self.aggregate(keys, calls, *is_sorted, input()))
@@ -291,7 +298,7 @@ impl<'a> Execution<'a> {
             Node::Compare { keep_matches, all, union } => {
                 Box::pin(self.compare(*keep_matches, *all, union, &plan.inputs))
             }
-            Node::Lock(lock) => Box::pin(self.lock(lock, plan)),
+            Node::Lock(lock) => pinned(|| self.lock(lock, plan)),
             Node::Write(write) => self.write(write, input()),
         };
         self.cursor(plan, operator)

@@ -331,11 +331,12 @@ impl Execution<'_> {
 
     /// Remembers the unique keys of the new rows that a routine may go on to lock.
     pub(super) fn note_inserted_keys(&self, changes: &[Changes]) -> Outcome<()> {
-        let (mut inserted, mut scratch) = (self.outermost().inserted_keys.borrow_mut(), Vec::new());
+        let mut scratch = Vec::new();
         for Changes { layout, rows, .. } in changes {
             if self.caller.is_none() && layout.table.triggers.is_empty() {
                 continue;
             }
+            let mut inserted = self.outermost().inserted_keys.borrow_mut();
             for change in rows {
                 let Change::Row { old: None, new: Some(row) } = change else { continue };
                 if inserted.len() >= MOST_INSERTED_KEYS {

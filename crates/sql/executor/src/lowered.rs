@@ -7,7 +7,7 @@ mod read;
 
 use context::Context;
 use context::failure::{Failure, Outcome};
-use planner::expression::{Expr, Op, Slot};
+use planner::expression::{Expr, Slot};
 use planner::plan::lowered::{Lowered, Read, Source, Stage, Step};
 use planner::plan::{AggregateCall, JoinKind, Limit, Program, SortKey};
 use types::{Result, Value};
@@ -50,12 +50,11 @@ struct Frame<'a> {
 }
 
 impl Frame<'_> {
-    #[inline]
+    #[inline(always)]
     fn value(&self, expr: &Expr) -> Result<Value> {
-        match expr.op {
-            Op::Slot(slot) => Ok(self.values[slot].clone()),
-            Op::Parameter(place) => Ok(self.parameters[place].clone()),
-            _ => expr.compute_with(&self.values, self.parameters, self.context),
+        match expr.compute_at_once(&self.values, self.parameters) {
+            Some(value) => Ok(value),
+            None => expr.compute_with(&self.values, self.parameters, self.context),
         }
     }
 

@@ -1,5 +1,6 @@
 //! The operators that read, join, group and sort rows, and the memory that they may use.
 
+mod by_key;
 mod contest;
 mod distinct;
 mod effect;

@@ -18,6 +18,7 @@ use catalog::{Column, Event, corrupt};
 use context::failure::{Failure, Outcome};
 use context::pace;
 use futures_util::future::LocalBoxFuture;
+use governor::pinned;
 use planner::expression::{Comparison, Expr, Op};
 use planner::plan::{Action, Counter, Layout, Node, OnConflict, Plan, Update, Write};
 use protocol::row::{self, Cell, Columns};
@@ -50,12 +51,12 @@ impl Execution<'_> {
             return Box::pin(async { Err(Failure::CounterMatters) });
         }
         let run: LocalBoxFuture<'b, Outcome<()>> = match &write.action {
-            Action::Insert { values, on_conflict: None } => Box::pin(self.insert(write, values, input)),
+            Action::Insert { values, on_conflict: None } => pinned(|| self.insert(write, values, input)),
             Action::Insert { values, on_conflict: Some(clause) } => {
-                Box::pin(self.upsert(write, values, clause, input))
+                pinned(|| self.upsert(write, values, clause, input))
             }
-            Action::Update(update) => Box::pin(self.change_rows(write, Some(update), input)),
-            Action::Delete => Box::pin(self.change_rows(write, None, input)),
+            Action::Update(update) => pinned(|| self.change_rows(write, Some(update), input)),
+            Action::Delete => pinned(|| self.change_rows(write, None, input)),
             Action::Merge(clauses) => Box::pin(self.merge_rows(write, clauses, input)),
         };
         if !self.agenda.has_steps() {
@@ -81,7 +82,10 @@ impl Execution<'_> {
         let mut all = self.changes.borrow_mut();
         match all.iter_mut().find(|changes| changes.layout.table.oid == layout.table.oid) {
             Some(changes) => changes.rows.push(change),
-            None => all.push(Changes { layout: layout.clone(), rows: vec![change] }),
+            None => {
+                all.reserve_exact(1);
+                all.push(Changes { layout: layout.clone(), rows: vec![change] })
+            }
         }
     }
 

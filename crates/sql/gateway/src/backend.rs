@@ -206,10 +206,12 @@ impl Client for Socket {
     ) -> Result<()> {
         let start = self.output.len();
         let write_row = |out: &mut Vec<u8>| {
-            out.put_u16(columns.len() as u16);
+            out.extend_from_slice(&(columns.len() as u16).to_be_bytes());
             for (place, (value, column)) in values.iter().zip(columns).enumerate() {
-                let write = if formats.is_binary(place) { types::write_binary } else { types::write_text };
-                types::write_framed(value, out, |out| write(value, column.ty, environment, out))?;
+                types::write_framed(value, out, |out| match formats.is_binary(place) {
+                    true => types::write_binary(value, column.ty, environment, out),
+                    false => types::write_text(value, column.ty, environment, out),
+                })?;
                 if out.len() - start > i32::MAX as usize / 2 {
                     return Err(Error::new(
                         code::PROGRAM_LIMIT_EXCEEDED,

@@ -291,7 +291,12 @@ impl Socket {
     async fn fill(&mut self) -> Result<()> {
         let most_bytes = self.prepare_to_read();
         let mut input = (&mut self.input).limit(most_bytes);
-        let read = poll_fn(|task| pin!(self.stream.0.borrow_mut().read_buf(&mut input)).poll(task));
+        let room = self.output.spare_capacity_mut();
+        let read = poll_fn(|task| {
+            // The answer will go there, and the wait for it is hidden by the system call.
+            governor::prefetch(&room[..room.len().min(128)]);
+            pin!(self.stream.0.borrow_mut().read_buf(&mut input)).poll(task)
+        });
         match read.await.map_err(lost)? {
             0 => Err(lost(io::ErrorKind::UnexpectedEof.into())),
             _ => Ok(()),

@@ -316,6 +316,8 @@ pub struct Scan {
     pub statistics: Option<Rc<Statistics>>,
     /// The rules have had to guess at something that statistics would tell.
     pub wants_statistics: bool,
+    /// As a rule it names a few rows by a unique key, which costs nothing to compute twice.
+    pub is_by_key: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -692,6 +694,7 @@ impl Plan {
             statistics: None,
             rivals: None,
             wants_statistics: false,
+            is_by_key: false,
         };
         Plan::leaf(Node::Scan(Box::new(scan)))
     }

@@ -533,8 +533,7 @@ impl Session {
         let Some(statement) = prepared.statement.as_ref().filter(|_| self.status != Status::Failed) else {
             return Ok(prepared);
         };
-        let is_in_catalog = |ty: Type| ty.user_id().is_some() || ty.is_object_name();
-        if prepared.parameters.iter().any(|ty| is_in_catalog(ty.element_or_self())) {
+        if prepared.parameters.iter().any(|&ty| is_in_catalog(ty)) {
             Box::pin(self.preview_catalog()).await?;
         }
         match statement.syntax {
@@ -666,6 +665,12 @@ impl Session {
             error
         })
     }
+}
+
+/// Whether it takes the catalog to read a value of this type.
+fn is_in_catalog(ty: Type) -> bool {
+    let ty = ty.element_or_self();
+    ty.user_id().is_some() || ty.is_object_name()
 }
 
 fn uses_portals(statement: &Statement) -> bool {

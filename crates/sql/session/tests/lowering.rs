@@ -87,6 +87,24 @@ fn queries_give_the_same_rows_in_the_same_order_either_way() {
     }
 }
 
+#[test]
+fn writes_and_locking_reads_do_the_same_either_way() {
+    let statements = &[
+        "SELECT * FROM users WHERE email IN ('u' || $1::int, 'u' || $2::int) ORDER BY email DESC FOR UPDATE",
+        "UPDATE users SET credit = credit - $2 WHERE id = $1",
+        "UPDATE users SET email = 'u' || $2::int * 4 WHERE email = 'u' || $1::int RETURNING *",
+        "UPDATE lines SET count = count * 2 WHERE parent = 12 AND place BETWEEN $1 AND $1 + $2 * 3 RETURNING place",
+        "UPDATE orders SET buyer = $2, total = (SELECT credit FROM users WHERE id = $1) WHERE id = $1 RETURNING total",
+        "DELETE FROM users WHERE id IN ($1 + 8, $2 + 9) AND name IS NOT NULL RETURNING id",
+        "INSERT INTO lines VALUES ($1, $2) ON CONFLICT (parent, place) DO UPDATE SET item = 0 RETURNING *",
+        "SELECT *, $1::int FROM users WHERE id > $2 ORDER BY id",
+    ];
+    assert_alike("", statements);
+    for level in LEVELS {
+        assert_alike(&format!("BEGIN ISOLATION LEVEL {level}; SAVEPOINT start"), statements);
+    }
+}
+
 const NAME: &str = "SELECT name FROM users WHERE id = $1";
 
 /// The founder, and an ordinary role on another gateway that has run [`NAME`].

@@ -1,6 +1,7 @@
 //! SQL's tests, on a simulated cluster. They are one program, so that an edit is compiled and linked once.
 
 mod advisory_locks;
+mod allocations;
 mod contention;
 mod covering_indexes;
 mod crowds;

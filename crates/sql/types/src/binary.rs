@@ -145,7 +145,18 @@ fn read_elements(
 }
 
 /// Appends the value's binary form. NULL has none.
+#[inline]
 pub fn write_binary(value: &Value, ty: Type, environment: &dyn Environment, out: &mut Vec<u8>) -> Result<()> {
+    match (value, ty) {
+        (Value::Int(number), Type::INT4) => out.extend_from_slice(&(*number as i32).to_be_bytes()),
+        (Value::Int(number), Type::INT8) => out.extend_from_slice(&number.to_be_bytes()),
+        _ => return write_any_binary(value, ty, environment, out),
+    }
+    governor::work(1);
+    Ok(())
+}
+
+fn write_any_binary(value: &Value, ty: Type, environment: &dyn Environment, out: &mut Vec<u8>) -> Result<()> {
     governor::reserve(value.string_bytes());
     match value {
         Value::Int(number) if ty.enumeration_id().is_none() => match ty.length() {
@@ -197,7 +208,7 @@ pub fn write_framed(
     out: &mut Vec<u8>,
     write: impl FnOnce(&mut Vec<u8>) -> Result<()>,
 ) -> Result<()> {
-    out.extend((-1_i32).to_be_bytes());
+    out.extend_from_slice(&(-1_i32).to_be_bytes());
     if !value.is_null() {
         let start = out.len();
         write(out)?;

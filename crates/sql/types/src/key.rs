@@ -103,8 +103,11 @@ fn invert(bytes: &mut [u8]) {
 
 fn encode_integer(number: i64, out: &mut Vec<u8>) {
     let length = 8 - (if number < 0 { !number } else { number }).leading_zeros() as u8 / 8;
-    out.push(if number < 0 { ZERO - 1 - length } else { ZERO + length });
-    out.extend_from_slice(&number.to_be_bytes()[usize::from(8 - length)..]);
+    let mut bytes = [if number < 0 { ZERO - 1 - length } else { ZERO + length }; 9];
+    // To copy all of them and drop the excess is cheaper than a copy of varying length.
+    bytes[1..].copy_from_slice(&number.wrapping_shl(8 * u32::from(8 - length)).to_be_bytes());
+    out.extend_from_slice(&bytes);
+    out.truncate(out.len() - usize::from(8 - length));
 }
 
 /// UTF-8 has no byte like NULL, and our text none like END.

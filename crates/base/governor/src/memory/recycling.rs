@@ -16,6 +16,8 @@ const CLASS_STEP_BYTES: usize = 16;
 const LARGEST_BYTES: usize = 4 << 10;
 /// What a thread keeps of each class. Further blocks go back to mimalloc.
 const LIST_BYTES: usize = 4 * LARGEST_BYTES;
+/// So much of the block that is next in line is asked for ahead.
+const PREFETCHED_BYTES: usize = 256;
 const CLASSES: usize = LARGEST_BYTES / CLASS_STEP_BYTES + 1;
 
 /// A free block. It holds the address of the one that was freed before it.
@@ -64,6 +66,10 @@ pub(super) fn take(layout: Layout) -> Option<NonNull<u8>> {
         let block = newest.get()?;
         // SAFETY: `keep` wrote a `Block` there, and the list has owned it since.
         newest.set(unsafe { block.read() }.next);
+        // Sessions begin their statements in bursts, which use up the warm blocks and go on to cold ones.
+        if let Some(next) = newest.get() {
+            crate::working_set::prefetch_at(next.addr().get(), layout.size().min(PREFETCHED_BYTES));
+        }
         room_bytes.set(room_bytes.get() + class * CLASS_STEP_BYTES);
         Some(block.cast())
     })

@@ -64,7 +64,7 @@ pub struct Attempts {
     submitted: VecDeque<(Attempt, Sender<Fate>, Option<Time>)>,
     /// What was throttled when those that wait were last looked at.
     throttled: Throttled,
-    live: BTreeMap<AttemptId, Live>,
+    live: BTreeMap<AttemptId, Box<Live>>,
     /// Those with every grant, which wait for a journal.
     granted: VecDeque<AttemptId>,
     /// Where entries are in their journals, until a cut goes that far.
@@ -474,7 +474,7 @@ impl Attempts {
         let give_up = self.time_awake + allowed + config.commit_timeout;
         self.live.insert(
             id,
-            Live {
+            Box::new(Live {
                 due,
                 deadline,
                 generation,
@@ -492,7 +492,7 @@ impl Attempts {
                 sent_at: None,
                 sender,
                 trace,
-            },
+            }),
         );
     }
 

@@ -76,8 +76,11 @@ impl<'a> Divider<'a> {
 
     /// Each read and write set has its keys in order, and each once.
     fn finish(mut self) -> BTreeMap<NodeId, ReadWriteSet> {
-        for (key, access) in merged(std::mem::take(&mut self.keys)) {
-            self.of_key(&key).keys.push((key, access));
+        let mut keys = merged(std::mem::take(&mut self.keys)).into_iter();
+        while let Some((first, _)) = keys.as_slice().first() {
+            let (partition, checker) = self.topology.checkers.get(first);
+            let count = keys.as_slice().partition_point(|(key, _)| *key < partition.end).max(1);
+            self.of_checker(checker).keys.extend(keys.by_ref().take(count));
         }
         self.read_write_sets
     }

@@ -27,7 +27,9 @@ impl Nearby {
     }
 
     pub fn expect(&mut self, key: Key, answer: Receiver<Result<Answer>>) {
-        if self.0.len() == MOST_ROWS {
+        if self.0.is_empty() {
+            self.0.reserve(crate::state::buffer::FEW_ENTRIES);
+        } else if self.0.len() == MOST_ROWS {
             self.0.pop_front();
         }
         self.0.push_back((key, answer));

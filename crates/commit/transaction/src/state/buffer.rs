@@ -111,6 +111,8 @@ struct Details {
     previous: Option<Write>,
 }
 
+/// Lists of reads and writes start with room for so many, which most transactions never outgrow.
+pub(crate) const FEW_ENTRIES: usize = 8;
 /// From this many writes or reads on, the room for more grows by a sixteenth, and does not double.
 const MANY_ENTRIES: usize = 1 << 16;
 
@@ -168,7 +170,9 @@ impl Writes {
         let is_shared = matches!(write, Write::SharedTouch);
         let previous = self.replace(key.clone(), Some(write));
         let details = (is_shared || previous.is_some()).then(|| Box::new(Details { is_shared, previous }));
-        if self.undo.len() == self.undo.capacity() && self.undo.len() >= MANY_ENTRIES {
+        if self.undo.is_empty() {
+            self.undo.reserve(FEW_ENTRIES);
+        } else if self.undo.len() == self.undo.capacity() && self.undo.len() >= MANY_ENTRIES {
             self.undo.reserve_exact(self.undo.len() / 16);
         }
         self.undo.push(Undo { key, details });
@@ -408,7 +412,9 @@ impl ReadSet {
 
     pub fn push(&mut self, read: Read) {
         if read.required || self.reads.len() < Self::LIMIT {
-            if self.reads.len() == self.reads.capacity() && self.reads.len() >= MANY_ENTRIES {
+            if self.reads.len() == self.reads.inline_size() {
+                self.reads.reserve(FEW_ENTRIES - 1);
+            } else if self.reads.len() == self.reads.capacity() && self.reads.len() >= MANY_ENTRIES {
                 self.reads.reserve_exact(self.reads.len() / 16);
             }
             self.reads.push(read);

@@ -197,6 +197,9 @@ pub struct Recording {
     unserved: Vec<SlotScope>,
 }
 
+/// Room for the steps of most transactions.
+const FIRST_STEP_BYTES: usize = 192;
+
 impl Recording {
     /// What it counts for in the transaction's size.
     pub fn bytes(&self) -> usize {
@@ -255,6 +258,9 @@ impl Recording {
             _ => return,
         }
         let start = self.steps.len();
+        if start == 0 {
+            self.steps.reserve(FIRST_STEP_BYTES);
+        }
         put_frame(&mut self.steps, step);
         let bytes = self.steps.len() - start;
         *self.bytes_of(table) += bytes;

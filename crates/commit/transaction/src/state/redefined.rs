@@ -11,7 +11,7 @@ use super::buffer::{Read, Target};
 use super::schema::guard_key;
 use crate::{Reading, Transaction};
 use protocol::row::Columns;
-use protocol::{Key, KeyRange, TableId, limits};
+use protocol::{Key, KeyRange, Seldom, TableId, limits};
 use std::collections::BTreeMap;
 
 /// Checkers are told of each required read. Past this many reads, a further one requires its whole bucket.
@@ -20,9 +20,9 @@ const MOST_EXACT_READS: usize = 4 * limits::KEYS_PER_TURN;
 #[derive(Default)]
 pub(crate) struct Redefined {
     /// By storage, the table that it belongs to. An entry counts only while the change has not been undone.
-    tables: BTreeMap<TableId, TableId>,
+    tables: Seldom<BTreeMap<TableId, TableId>>,
     /// Where in the read set each bucket of a storage was last required whole.
-    whole_buckets: BTreeMap<(TableId, u8), usize>,
+    whole_buckets: Seldom<BTreeMap<(TableId, u8), usize>>,
 }
 
 impl Redefined {

@@ -14,18 +14,18 @@ use crate::{Error, Result, Transaction};
 use protocol::message::check::{Counter, RangeRead, ReadWriteSet, Refusal};
 use protocol::message::read::Lookup;
 use protocol::row::Columns;
-use protocol::{Change, Changes, Epoch, Key, KeyRange, Operation, TableId};
+use protocol::{Change, Changes, Epoch, Key, KeyRange, Operation, Seldom, TableId};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 /// The staged tables of one transaction.
 #[derive(Default)]
 pub(crate) struct Staged {
-    adopted: BTreeMap<TableId, Adoption>,
+    adopted: Seldom<BTreeMap<TableId, Adoption>>,
     /// For each table that is being copied, the epoch up to which [`Transaction::check_table`] has looked.
-    watched: BTreeMap<TableId, Epoch>,
+    watched: Seldom<BTreeMap<TableId, Epoch>>,
     /// For each that is a copy, the table in which others still find its rows.
-    originals: BTreeMap<TableId, TableId>,
+    originals: Seldom<BTreeMap<TableId, TableId>>,
 }
 
 struct Adoption {
@@ -149,7 +149,7 @@ impl Transaction {
 
     /// Says that `copy` takes the place of `original`. From now on, to lock a row of the one is to lock it in the other.
     pub fn note_copy(&self, copy: TableId, original: TableId) {
-        let originals = &mut self.state().staged.originals;
+        let originals = &mut *self.state().staged.originals;
         originals.insert(copy, originals.get(&original).copied().unwrap_or(original));
     }
 

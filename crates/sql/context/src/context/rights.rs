@@ -125,6 +125,7 @@ impl Drop for Borrowed<'_> {
 
 impl Context {
     /// The role whose rights count.
+    #[inline]
     pub fn role(&self) -> Oid {
         self.settings().identity.current
     }
@@ -175,7 +176,7 @@ impl Context {
             return Ok(());
         }
         // The newest catalog knows nothing of a role that this transaction has made.
-        let exist = [session, current].iter().all(|&role| catalog.role(role).is_some());
+        let exist = [session, current].iter().all(|&role| role == login || catalog.role(role).is_some());
         if !exist || !self.is_true(catalog, |roles| roles.role(login).is_some()) {
             return Err(denied("this session's role has been dropped, or is newer than its snapshot"));
         }

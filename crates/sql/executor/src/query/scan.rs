@@ -38,18 +38,33 @@ struct Prefixes<'a> {
 
 impl Prefixes<'_> {
     fn extend(&mut self, values: &[Value]) {
+        if let ([value], 0, _) | ([value], _, 1) = (values, self.columns, self.keys.len()) {
+            return self.extend_only_key(value);
+        }
         let leading = std::mem::take(&mut self.keys);
         for value in values {
             self.scratch.clear();
             self.index.encode(self.columns, value, self.scratch);
             if self.columns == 0 {
-                self.keys.push(extended(
-                    &Key::new(self.index.spread.home(self.scratch), self.index.storage, &[]),
-                    self.scratch,
-                ));
+                self.keys.push(extended(&self.home(), self.scratch));
             }
             self.keys.extend(leading.iter().map(|key| extended(key, self.scratch)));
         }
+        self.columns += 1;
+    }
+
+    /// The key without columns, in the bucket of the first column, which has just been encoded.
+    fn home(&self) -> Key {
+        Key::new(self.index.spread.home(self.scratch), self.index.storage, &[])
+    }
+
+    fn extend_only_key(&mut self, value: &Value) {
+        self.scratch.clear();
+        self.index.encode(self.columns, value, self.scratch);
+        if self.columns == 0 {
+            self.keys.push(self.home());
+        }
+        append(&mut self.keys[0], self.scratch);
         self.columns += 1;
     }
 
@@ -72,9 +87,13 @@ impl Prefixes<'_> {
 /// The result is cut to one byte more than any stored key has. It then still equals none, and sorts among them as it did.
 fn extended(key: &Key, column: &[u8]) -> Key {
     let mut key = key.clone();
+    append(&mut key, column);
+    key
+}
+
+fn append(key: &mut Key, column: &[u8]) {
     key.extend(&column[..column.len().min((MAX_KEY_BYTES + 1).saturating_sub(key.len()))]);
     governor::work_on_bytes(key.len());
-    key
 }
 
 impl Execution<'_> {
@@ -183,14 +202,8 @@ impl Execution<'_> {
         reader.may_put_off = !self.program.writes
             && scan.locks.is_none()
             && matches!(reader.reading, transaction::Reading::Columns(_));
-        // A lock request for a row that turns out not to be wanted is briefly in others' way.
         let is_one_row = reader.points.len() == 1 && reader.ranges.is_empty();
-        let wants_most = scan.limit.is_none() && (!reader.indirect || scan.filter.is_empty());
-        // Where keys are locked, FOR UPDATE and its kin may want other keys than the rows' own.
-        let locks = scan.locks.filter(|&mode| mode == LockMode::Write || !self.context.locks_keys());
-        // A path that is only tried must keep nobody waiting.
-        let locks = locks.filter(|_| scan.rivals.is_none());
-        reader.locks = locks.filter(|_| is_one_row || wants_most && !self.makes_candidates.get());
+        reader.locks = self.locks_to_request_ahead(scan, is_one_row, reader.indirect);
         if !reader.indirect {
             request_locks_beside_read(self.transaction, &reader.points, reader.locks);
         }
@@ -224,6 +237,22 @@ impl Execution<'_> {
             Box::pin(self.guess_at_first_rows(scan, access, &mut reader)).await?;
         }
         Ok(reader)
+    }
+
+    /// How the scan's rows are going to be locked, if it is worth asking for that while they are read.
+    pub(super) fn locks_to_request_ahead(
+        &self,
+        scan: &Scan,
+        is_one_row: bool,
+        is_indirect: bool,
+    ) -> Option<LockMode> {
+        // A lock request for a row that turns out not to be wanted is briefly in others' way.
+        let wants_most = scan.limit.is_none() && (!is_indirect || scan.filter.is_empty());
+        // Where keys are locked, FOR UPDATE and its kin may want other keys than the rows' own.
+        let locks = scan.locks.filter(|&mode| mode == LockMode::Write || !self.context.locks_keys());
+        // A path that is only tried must keep nobody waiting.
+        let locks = locks.filter(|_| scan.rivals.is_none());
+        locks.filter(|_| is_one_row || wants_most && !self.makes_candidates.get())
     }
 
     /// How many of the scan's rows will probably be taken.

@@ -2,7 +2,7 @@
 
 use protocol::{LockMode, Reading};
 
-use super::each_subquery;
+use super::{each_operator, each_subquery};
 use crate::plan::expression::{Expr, Slot};
 use crate::plan::{Action, Cte, JoinMethod, KeyBounds, LockWait, Node, Plan, Program, Slots};
 
@@ -10,6 +10,11 @@ pub(super) fn annotate(program: &mut Program) {
     let looked_at = looked_at(&mut program.plan, &mut program.outputs, &mut program.ctes);
     annotate_query(&mut program.plan, &mut program.outputs, &looked_at);
     program.ctes.iter_mut().for_each(|cte| annotate_query(&mut cte.plan, &mut cte.outputs, &looked_at));
+    each_operator(program, &mut |plan| {
+        if let Node::Scan(scan) = &mut plan.node {
+            scan.is_by_key = crate::plan::lowered::is_by_key(scan);
+        }
+    });
 }
 
 /// Drops the computed columns that nothing reads.

@@ -190,45 +190,61 @@ fn is_plain_call(call: &AggregateCall) -> bool {
 
 impl Read {
     fn of(scan: &Scan) -> Option<Read> {
-        let Scan {
-            filter,
-            access: Access { ranges, index: _, ordered: _, reverse: _ },
-            limit,
-            reading: Reading::Columns(_),
-            pushed,
-            locks: None,
-            rivals: None,
-            layout: _,
-            first: _,
-            decoded: _,
-            statistics: _,
-            // A stage reads once, and identical lookups share a request.
-            repeats: _,
-            // Only the optimizer looks at these.
-            unsuited: _,
-            wants_statistics: _,
-        } = scan
-        else {
-            return None;
-        };
-        let is_pushed_calmly = |(_, pushed): &(u16, Pushed)| match pushed {
-            Pushed::IsNull(_) => true,
-            Pushed::Compare(_, value) => are_calm([value]),
-        };
-        // Only a reader can take the first rows of several stripes.
-        let is_striped = scan.layout.indexes[scan.access.index].spread != protocol::Spread::ByFirstColumn;
-        let is_short = !ranges.is_empty()
-            && (!is_striped || limit.is_none())
-            && ranges.iter().all(is_narrow)
-            && are_calm(filter)
-            && pushed.iter().all(is_pushed_calmly)
-            && limit.as_ref().is_none_or(Limit::is_plain);
-        is_short.then(|| Read {
+        let only_reads = scan.locks.is_none() && matches!(scan.reading, Reading::Columns(_));
+        let is_index_only = scan.is_covered_by(scan.access.index);
+        (only_reads && is_short(scan)).then(|| Read {
             scan: scan.clone(),
-            is_index_only: scan.is_covered_by(scan.access.index),
+            is_index_only,
             is_reducible: false,
         })
     }
+}
+
+/// See [`Scan::is_by_key`]. Rows that are to be locked are named one by one even if the last column has a range.
+pub(crate) fn is_by_key(scan: &Scan) -> bool {
+    let Access { index, ranges, .. } = &scan.access;
+    let is_whole = |bounds: &KeyBounds| {
+        let is_enumerated = scan.locks.is_some() && bounds.limits.len() > 1;
+        bounds.prefix.len() + usize::from(is_enumerated) == scan.layout.indexes[*index].keys.len()
+    };
+    scan.layout.table.indexes[*index].is_unique() && ranges.iter().all(is_whole) && is_short(scan)
+}
+
+fn is_short(scan: &Scan) -> bool {
+    let Scan {
+        filter,
+        access: Access { ranges, index: _, ordered: _, reverse: _ },
+        limit,
+        reading: _,
+        pushed,
+        locks: _,
+        rivals: None,
+        layout: _,
+        first: _,
+        decoded: _,
+        is_by_key: _,
+        statistics: _,
+        // A stage reads once, and identical lookups share a request.
+        repeats: _,
+        // Only the optimizer looks at these.
+        unsuited: _,
+        wants_statistics: _,
+    } = scan
+    else {
+        return false;
+    };
+    let is_pushed_calmly = |(_, pushed): &(u16, Pushed)| match pushed {
+        Pushed::IsNull(_) => true,
+        Pushed::Compare(_, value) => are_calm([value]),
+    };
+    // Only a reader can take the first rows of several stripes.
+    let is_striped = scan.layout.indexes[scan.access.index].spread != protocol::Spread::ByFirstColumn;
+    !ranges.is_empty()
+        && (!is_striped || limit.is_none())
+        && ranges.iter().all(is_narrow)
+        && are_calm(filter)
+        && pushed.iter().all(is_pushed_calmly)
+        && limit.as_ref().is_none_or(Limit::is_plain)
 }
 
 /// Whether they may well keep to a few buckets.

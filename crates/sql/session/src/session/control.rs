@@ -3,8 +3,8 @@
 use std::rc::Rc;
 
 use bulk::load;
+use context::Revocable;
 use context::failure::{Failure, Outcome};
-use context::{Revocable, Staged};
 use parser::{Syntax, ast, literal_text, required, unpack};
 use transaction::{Isolation, Savepoint, Transaction};
 use types::{Error, Result, code};
@@ -39,6 +39,7 @@ impl Session {
             self.begin_characteristics();
             let context = &self.context;
             self.running_time_before.set(self.governor.running_time());
+            self.governor.start_clock(context.transaction_time.get());
             context.locks.have_changed.set(false);
             self.open = Some(Open {
                 transaction: Rc::new(context.services.database.begin(Isolation::Snapshot)),
@@ -102,7 +103,11 @@ impl Session {
     }
 
     /// Ends the transaction, whether or not it commits.
-    pub(super) async fn commit(&mut self) -> Outcome<()> {
+    pub(super) fn commit(&mut self) -> impl Future<Output = Outcome<()>> {
+        governor::boxed(|| self.commit_and_end())
+    }
+
+    async fn commit_and_end(&mut self) -> Outcome<()> {
         let _committing = self.context.defer_termination();
         if self.portals.iter().any(|portal| portal.held && !portal.committed) {
             Box::pin(self.store_held_portals()).await.inspect_err(|_| self.rollback())?;
@@ -253,8 +258,7 @@ impl Session {
         self.context.forget_obligations();
         let mut state = self.context.state.borrow_mut();
         state.settings = state.lasting_settings.clone();
-        state.constraint_modes.clear();
-        state.staged = Staged::default();
+        (state.constraint_modes, state.staged) = Default::default();
         self.context.has_snapshot.set(false);
         self.context.rights.forget();
         self.context.exports.withdraw(context::Exporter::Transaction);

@@ -7,16 +7,19 @@ use std::rc::Rc;
 
 use context::failure::{Outcome, stoppable};
 use governor::boxed;
-use parser::Syntax;
+use parser::{Syntax, ast};
 use planner::plan::TimeLiterals;
 use smallvec::SmallVec;
 use types::{Result, Type, Value};
 
+use super::portal::Progress;
+use super::rest::Rest;
 use super::run::is_planned_whole;
 use super::single_read::SinglePlan;
+use super::sink::Sink;
 use super::statement::Statement;
-use super::{Prepared, Session};
-use crate::{Client, Formats};
+use super::{Call, Prepared, Session, Status, is_in_catalog};
+use crate::{Client, Formats, OutputColumn};
 
 /// A Bind of the unnamed portal, perhaps a Describe of it, an Execute of all its rows, and a Sync.
 pub struct Exchange<'a> {
@@ -25,6 +28,22 @@ pub struct Exchange<'a> {
     pub parameter_formats: Formats,
     pub result_formats: Formats,
     pub describes: bool,
+}
+
+impl Exchange<'_> {
+    fn fits(&self, parameters: &[Type], columns: Option<&[OutputColumn]>) -> bool {
+        self.parameters.len() == parameters.len()
+            && self.parameter_formats.fit(parameters.len())
+            && columns.is_none_or(|columns| self.result_formats.fit(columns.len()))
+    }
+
+    /// Answers the messages before its Execute.
+    fn acknowledge(&self, columns: Option<&[OutputColumn]>, client: &mut dyn Client) {
+        client.bound();
+        if self.describes {
+            client.describe(columns.zip(Some(&self.result_formats)));
+        }
+    }
 }
 
 /// A prepared statement that can run in an [`Exchange`], since it reads nothing more from the client.
@@ -60,10 +79,7 @@ impl Session {
         self.begin_request();
         if let Some((plan, parameters)) = self.bind_single_read(target, exchange) {
             let start = client.position();
-            client.bound();
-            if exchange.describes {
-                client.describe(plan.program.columns.as_deref().zip(Some(&exchange.result_formats)));
-            }
+            exchange.acknowledge(plan.program.columns.as_deref(), client);
             match self.read_singly(&plan, &parameters, (&exchange.result_formats, start), client).await {
                 Ok(false) => {}
                 Ok(true) => {
@@ -77,7 +93,82 @@ impl Session {
                 Err(failure) => return self.conclude(Err(failure)),
             }
         }
-        boxed(|| self.exchange_by_portal(exchange, client)).await
+        if self.needs_portal(target, exchange) {
+            boxed(|| self.exchange_by_portal(exchange, client)).await
+        } else {
+            boxed(|| self.exchange_directly(target, exchange, client)).await
+        }
+    }
+
+    /// Whether the exchange is part of something larger, needs a catalog to be bound, or is wrong in some way.
+    fn needs_portal(&self, target: &Exchangeable, exchange: &Exchange) -> bool {
+        use ast::TransactionStmtKind::*;
+        let Prepared { parameters, columns, is_deferred, .. } = &*target.0;
+        let is_plain = match &target.statement().syntax {
+            Syntax::TransactionStmt(control) => {
+                !control.chain
+                    && matches!(
+                        control.kind(),
+                        TransStmtBegin | TransStmtStart | TransStmtCommit | TransStmtRollback
+                    )
+            }
+            _ => true,
+        };
+        !is_plain
+            || !self.context.settings().lowers
+            || *is_deferred
+            || self.status == Status::Failed
+            || self.history.is_some()
+            || self.portals.iter().any(|portal| !portal.name.is_empty())
+            || parameters.iter().any(|&ty| is_in_catalog(ty))
+            || !exchange.fits(parameters, columns.as_deref())
+    }
+
+    async fn exchange_directly(
+        &mut self,
+        target: &Exchangeable,
+        exchange: &Exchange<'_>,
+        client: &mut dyn Client,
+    ) -> Result<()> {
+        let (prepared, statement, formats) = (&target.0, target.statement(), &exchange.result_formats);
+        self.portals.clear();
+        governor::prefetch(&*self.begin().transaction);
+        let parameters =
+            self.read_parameters(&exchange.parameters, &prepared.parameters, &exchange.parameter_formats)?;
+        exchange.acknowledge(prepared.columns.as_deref(), client);
+        self.context.activity.begin_statement(statement.shown.get().cloned());
+        self.context.forget_effects();
+        // Only a statement that is all of its transaction can be run again unseen.
+        let may_repeat = self.is_between_transactions() && is_planned_whole(&statement.syntax);
+        let (beginning, mut attempt) = (may_repeat.then(|| self.context.mark()), 0);
+        let call = Call { statement, prepared: Some(prepared), parameters: &parameters, is_last: true };
+        let done = loop {
+            let mut sink = Sink::new(client, formats, false);
+            match (self.run(call, &mut sink).await, &beginning) {
+                (Err(failure), Some(beginning))
+                    if self.has_lost(&failure, attempt)
+                        && sink.retract()
+                        && self.make_way(&mut attempt).await =>
+                {
+                    let time = self.context.transaction_time.get();
+                    self.rollback();
+                    self.context.go_back_between_transactions(beginning);
+                    self.begin();
+                    self.context.transaction_time.set(time);
+                }
+                (done, _) => break done.inspect(|&completion| sink.complete(completion)),
+            }
+        };
+        if self.status != Status::Idle {
+            // The client may yet execute or describe it again.
+            let progress = match (&done, &prepared.columns) {
+                (Ok(completion), Some(_)) => Progress::Fetching(Rest::default(), *completion),
+                _ => Progress::Spent,
+            };
+            self.add_portal("", prepared.clone(), formats.clone(), progress, false);
+        }
+        self.conclude_at_pace(done.map(drop)).await?;
+        self.sync(client).await
     }
 
     /// `None` for anything that is amiss, too. The general way finds the right error.
@@ -100,10 +191,7 @@ impl Session {
                 prepared.parameters == program.parameters && prepared.columns.as_ref().is_some_and(is_same)
             }
         };
-        let fits = exchange.parameters.len() == program.parameters.len()
-            && exchange.parameter_formats.fit(program.parameters.len())
-            && exchange.result_formats.fit(columns.len());
-        if !is_as_told || !fits {
+        if !is_as_told || !exchange.fits(&program.parameters, Some(columns)) {
             return None;
         }
         let values =

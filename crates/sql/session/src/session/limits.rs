@@ -69,7 +69,7 @@ impl Session {
         let mut set = WorkingSet::default();
         set.add(&*self.context);
         set.add(&*self.context.locks);
-        set.add(&*self.governor);
+        self.governor.add_to(&mut set);
         set.add(&*self.canceller.0);
         set
     }

@@ -47,6 +47,10 @@ impl Rows for InTransaction<'_> {
     }
 }
 
+pub(super) fn is_lowered(program: &Program, context: &Context, sink: &Sink) -> bool {
+    program.lowered.is_some() && context.settings().lowers && sink.past.is_none() && sink.kept.is_none()
+}
+
 /// Sends the program's rows, and returns how many there were. `None`, with nothing sent, if it is to be run by its operators.
 pub(super) async fn run_lowered(
     context: &Context,
@@ -55,9 +59,6 @@ pub(super) async fn run_lowered(
     parameters: &[Value],
     sink: &mut Sink<'_>,
 ) -> Outcome<Option<u64>> {
-    if program.lowered.is_none() || sink.past.is_some() || sink.kept.is_some() {
-        return Ok(None);
-    }
     let rows = InTransaction { transaction, has_found_a_row: Cell::new(false) };
     let columns = program.columns.as_deref().unwrap_or_default();
     program.columns.iter().for_each(|columns| sink.begin(columns));

@@ -15,7 +15,7 @@ use transaction::{Isolation, Transaction};
 use types::{Error, Value, code};
 
 use super::locking::Locking;
-use super::lowered::run_lowered;
+use super::lowered::{is_lowered, run_lowered};
 use super::portal::Portal;
 use super::sink::Sink;
 use super::statement::Statement;
@@ -96,7 +96,7 @@ impl Session {
                 Syntax::TransactionStmt(control) => {
                     Completion { tag: self.control(control).await?, rows: None }
                 }
-                syntax if is_planned_whole(syntax) => self.query(call, is_alone, sink).await?,
+                syntax if is_planned_whole(syntax) => boxed(|| self.query(call, is_alone, sink)).await?,
                 _ => Box::pin(self.utility(call, is_alone, sink)).await?,
             };
             // Unused numbers of sequences travel back beside the commit.
@@ -278,11 +278,15 @@ impl Session {
                         transaction.set_first_run(first_run.take());
                     }
                     let (context, Call { statement, parameters, .. }) = (&self.context, call);
-                    let done = match run_lowered(context, &transaction, program, parameters, sink).await {
-                        Ok(None) => {
+                    let lowered = match is_lowered(program, context, sink) {
+                        true => boxed(|| run_lowered(context, &transaction, program, parameters, sink)).await,
+                        false => Ok(None),
+                    };
+                    let done = match lowered.transpose() {
+                        Some(done) => done,
+                        None => {
                             boxed(|| stream(context, &transaction, program, parameters, &lookout, sink)).await
                         }
-                        done => done.map(Option::unwrap_or_default),
                     };
                     match done {
                         Err(failure) if program.may_rewrite && failure.is_too_many_rows() => {

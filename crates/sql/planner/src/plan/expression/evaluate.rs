@@ -54,6 +54,34 @@ impl Expr {
         self.compute_with(row, &[], environment)
     }
 
+    /// A value that is already somewhere.
+    #[inline]
+    fn at_hand<'a>(&'a self, frame: &'a [Value], parameters: &'a [Value]) -> Option<&'a Value> {
+        match &self.op {
+            Op::Slot(slot) => Some(&frame[*slot]),
+            Op::Constant(value) => Some(value),
+            Op::Parameter(place) => parameters.get(*place),
+            _ => None,
+        }
+    }
+
+    /// Its value, if that is at hand or one test of values that are. Most expressions of short statements are such.
+    #[inline(always)]
+    pub fn compute_at_once(&self, frame: &[Value], parameters: &[Value]) -> Option<Value> {
+        match (&self.op, &self.arguments[..]) {
+            (Op::Compare(comparison), [left, right]) if left.ty != types::Type::RECORD => Some(compare(
+                *comparison,
+                left.at_hand(frame, parameters)?,
+                right.at_hand(frame, parameters)?,
+            )),
+            (Op::IsNull, [operand]) => Some(operand.at_hand(frame, parameters)?.is_null().into()),
+            _ => match self.at_hand(frame, parameters)? {
+                Value::Int(number) => Some(Value::Int(*number)),
+                other => Some(other.clone()),
+            },
+        }
+    }
+
     /// For an expression that never waits.
     pub fn compute_with(
         &self,
@@ -91,33 +119,13 @@ impl Expr {
     }
 }
 
-impl<'a, 'e> Evaluator<'a, 'e> {
-    /// A value that is already somewhere.
-    #[inline]
-    fn at_hand<'x>(&self, expr: &'x Expr) -> Option<&'x Value>
-    where
-        'a: 'x,
-    {
-        match &expr.op {
-            Op::Slot(slot) => Some(&self.frame[*slot]),
-            Op::Constant(value) => Some(value),
-            Op::Parameter(place) => self.parameters.get(*place),
-            _ => None,
-        }
-    }
-
+impl<'e> Evaluator<'_, 'e> {
     #[inline]
     fn value(&mut self, expr: &'e Expr) -> Step<Value> {
-        if let Some(value) = self.at_hand(expr) {
-            return Ok(value.clone());
+        match expr.compute_at_once(self.frame, self.parameters) {
+            Some(value) => Ok(value),
+            None => self.compound(expr),
         }
-        if let (Op::Compare(comparison), [left, right]) = (&expr.op, &expr.arguments[..])
-            && left.ty != types::Type::RECORD
-            && let (Some(left), Some(right)) = (self.at_hand(left), self.at_hand(right))
-        {
-            return Ok(compare(*comparison, left, right));
-        }
-        self.compound(expr)
     }
 
     fn values(&mut self, exprs: &'e [Expr]) -> Step<SmallVec<[Value; 3]>> {

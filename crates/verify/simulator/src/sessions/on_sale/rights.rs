@@ -2,6 +2,7 @@
 //! commit a further write. If every gateway was told, no statement may even succeed.
 
 use super::Buyer;
+use crate::sessions::Connection;
 use protocol::Node;
 use std::cell::{Cell, RefCell};
 use std::rc::{Rc, Weak};
@@ -66,17 +67,40 @@ impl Buyer {
         self.sale.guests.take(0, &self.client.database)
     }
 
+    fn announce_guest(&self, number: i64) -> Rc<Guest> {
+        let guest =
+            Rc::new(Guest { number, gateway: self.client.database.clone(), revoked: Cell::new(None) });
+        self.sale.guests.0.borrow_mut().push(Rc::downgrade(&guest));
+        guest
+    }
+
+    /// A guest whose queries are each all of their transaction.
+    async fn look_in(&self, number: i64) -> Result<()> {
+        let (mut connection, query) =
+            (Connection::open(self.engine.clone()), "SELECT visits FROM vault WHERE guest = 0");
+        connection.simple(&format!("SET ROLE guest_{number}")).await?;
+        let guest = self.announce_guest(number);
+        for _ in 0..self.up_to(80) {
+            let is_revoked = guest.revoked.get().is_some();
+            connection.simple(query).await?;
+            assert!(!is_revoked, "a revoked right works: guest {number} has read alone");
+            self.client.stage.trace.clock.sleep(self.client.dice().millis(0..=50)).await;
+        }
+        Ok(())
+    }
+
     async fn visit(&mut self) -> Result<()> {
         let number = self.up_to(i64::MAX);
         self.say(&format!("CREATE ROLE guest_{number} IN ROLE keyholders")).await?;
+        if self.client.percent(20) {
+            return self.look_in(number).await;
+        }
         self.say(&format!("BEGIN; SET LOCAL ROLE guest_{number}; INSERT INTO vault VALUES ({number}, 0)"))
             .await?;
         // Once it has the row's lock, it can write again while it is cut off.
         let write = format!("UPDATE vault SET visits = 1 WHERE guest = {number}");
         self.say(&write).await?;
-        let guest =
-            Rc::new(Guest { number, gateway: self.client.database.clone(), revoked: Cell::new(None) });
-        self.sale.guests.0.borrow_mut().push(Rc::downgrade(&guest));
+        let guest = self.announce_guest(number);
         for _ in 0..self.up_to(100) {
             if guest.revoked.get().is_some() {
                 break;
