@@ -1,7 +1,7 @@
 //! How long a busy line waits between writes, so that a machine keeps within its budget of them.
 //!
 //! Under half of the budget nothing waits. Beyond that the gap widens, which slows only the lines that are
-//! written to more often than that, and makes their packets fuller. It passes one round trip only to keep the whole budget.
+//! written to more often than that, and makes their packets fuller. It passes one and a half round trips only to keep the whole budget.
 //!
 //! The budget is a guess, and a fast network can take many times as much. So the gap is also held to a few of
 //! the network's own round trips: where those are short, hardly anything waits.
@@ -13,9 +13,9 @@ use std::time::Duration;
 const REVIEW_INTERVAL: Duration = timing::RETRY_INTERVAL;
 /// A shorter wait saves less than the timer costs.
 pub const LEAST_GAP: Duration = Duration::from_micros(100);
-/// A gap this long saves as much time in the machines as it costs, if it is no longer than the wire's round trip.
+/// A gap of this many of the wire's round trips saves as much time in the machines as it costs.
 /// See journal/a-beat-for-each-link.md.
-const FREE_GAP: Duration = Duration::from_millis(2);
+const ROUND_TRIPS_IN_FREE_GAP: f64 = 1.5;
 /// Beyond this the budget gives way.
 pub const WIDEST_GAP: Duration = Duration::from_millis(4);
 /// It also gives way beyond this many of the wire's round trips.
@@ -54,7 +54,7 @@ impl Pace {
         let round_trip = micros.checked_div(count).map(Duration::from_micros);
         let widest_gap =
             round_trip.map_or(WIDEST_GAP, |time| WIDEST_GAP.min(ROUND_TRIPS_IN_WIDEST_GAP * time));
-        let free_gap = round_trip.unwrap_or_default().min(FREE_GAP);
+        let free_gap = round_trip.unwrap_or_default().mul_f64(ROUND_TRIPS_IN_FREE_GAP).min(WIDEST_GAP);
         let scaled = |factor: f64| self.gap.max(LEAST_GAP).mul_f64(factor.min(1.5));
         let gap = scaled(used).min(widest_gap).max(scaled(2.0 * used).min(free_gap));
         self.gap = if gap > LEAST_GAP { gap } else { Duration::ZERO };
@@ -88,11 +88,11 @@ mod tests {
 
     #[test]
     fn a_slow_network_gets_its_beat_well_within_the_budget() {
-        for (packets_per_second, expected) in [(4_000, Duration::ZERO), (10_000, FREE_GAP)] {
+        for (packets_per_second, expected) in [(4_000, Duration::ZERO), (10_000, Duration::from_millis(3))] {
             let mut pace = Pace::new(14_000);
             for _ in 0..50 {
                 pace.sent = packets_per_second * REVIEW_INTERVAL.as_millis() as u32 / 1000;
-                pace.round_trips = Waits { count: 1, micros: 3000 };
+                pace.round_trips = Waits { count: 1, micros: 2000 };
                 pace.review(pace.reviewed + REVIEW_INTERVAL);
             }
             assert_eq!(pace.gap, expected);

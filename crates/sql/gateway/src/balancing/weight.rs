@@ -29,10 +29,11 @@ const MEMORY: Duration = timing::LEASE;
 const ATTENTION_SPAN: Duration = Duration::from_secs(60);
 /// This much delay is always tolerated, and so is a wait that is this much over the median.
 const HARMLESS_DELAY: Duration = Duration::from_millis(1);
-/// After starvation, weight returns over as long as that lasted, up to this. It may have been its clients that starved it.
+/// After starvation, weight returns over this many times as long as that lasted. It may have been its clients that starved it.
+const RISE_PER_STARVATION: u32 = 4;
 const MAX_RISE_TIME: Duration = Duration::from_secs(20);
 /// Waits of this multiple of the median neither take weight nor give it back.
-const TOLERATED_WAIT: f64 = 1.15;
+const TOLERATED_WAIT: f64 = 1.1;
 /// The weight that is lost in a second, for each unit by which waits exceed that. Clients follow a weight about a second
 /// later, so much more than this would overshoot.
 const LOAD_GAIN: f64 = 0.15;
@@ -84,13 +85,16 @@ struct Penalty {
 }
 
 impl Penalty {
-    fn follow_probes(&mut self, deserved: f64, elapsed: Duration) {
+    /// `excess` is by how much the gateway's own waits exceed what is tolerated.
+    fn follow_probes(&mut self, deserved: f64, excess: f64, elapsed: Duration) {
         // It takes two reviews in a row, because a step of load may reach one gateway's figure before its peers'.
         let deserved = deserved.min(std::mem::replace(&mut self.last_deserved, deserved));
         if deserved > 0.0 {
-            self.starved_for = (self.starved_for + elapsed).min(MAX_RISE_TIME);
+            self.starved_for = (self.starved_for + elapsed * RISE_PER_STARVATION).min(MAX_RISE_TIME);
         }
-        let regained = elapsed.div_duration_f64(self.starved_for.max(REVIEW_EVERY));
+        // Some hosts starve a machine only once it is busy. So clients stop returning as their waits near the limit.
+        let room = (-excess / (1.0 - 1.0 / TOLERATED_WAIT)).clamp(0.0, 1.0);
+        let regained = room * elapsed.div_duration_f64(self.starved_for.max(REVIEW_EVERY));
         self.starvation = deserved.max(self.starvation - regained);
         if self.starvation == 0.0 {
             // A gateway that is starved again as soon as its clients are back returns more slowly each time.
@@ -205,11 +209,11 @@ impl Weight {
                 let tolerated = median.mul_f64(clients.tolerated_delay()).max(HARMLESS_DELAY);
                 (2.0 * (delay.div_duration_f64(tolerated) - 1.0)).clamp(0.0, 1.0)
             });
-            penalty.follow_probes(deserved, REVIEW_EVERY);
             let waits = self.own.waits[index].zip(median(all.iter().map(|it| it.waits[index])));
             let excess = waits.map_or(-MAX_EXCESS, |(wait, median)| {
                 wait.div_duration_f64(median.mul_f64(TOLERATED_WAIT).max(median + HARMLESS_DELAY)) - 1.0
             });
+            penalty.follow_probes(deserved, excess, REVIEW_EVERY);
             penalty.follow_waits(excess, REVIEW_EVERY);
 
             let wanted = penalty.starvation.max(penalty.load);
@@ -313,7 +317,7 @@ mod tests {
 
     #[test]
     fn weight_returns_as_quickly_as_the_starvation_was_short() {
-        for (starved_reviews, expected) in [(3, [100, 100, 100]), (60, [10, 50, 100])] {
+        for (starved_reviews, expected) in [(3, [50, 100, 100]), (60, [10, 50, 100])] {
             let mut fleet = Fleet::of(3);
             assert_eq!(fleet.run(starved_reviews, |index, _| ([5.0, 0.1, 0.1][index], 5.0)), [0, 100, 100]);
             assert_eq!([4, 16, 20].map(|reviews| fleet.run(reviews, |_, _| (0.1, 5.0))[0]), expected);
@@ -324,7 +328,7 @@ mod tests {
     fn weight_returns_when_the_calm_peers_fall_silent() {
         let mut fleet = Fleet::of(3);
         assert_eq!(fleet.run(4, |index, _| ([5.0, 0.1, 0.1][index], 5.0))[0], 0);
-        (8..20).for_each(|review| fleet.gateways[0].review(Time::ZERO + REVIEW_EVERY * review));
+        (8..40).for_each(|review| fleet.gateways[0].review(Time::ZERO + REVIEW_EVERY * review));
         assert_eq!(fleet.gateways[0].percent(Clients::Writers), 100);
     }
 
@@ -333,7 +337,7 @@ mod tests {
         let mut fleet = Fleet::of(9);
         fleet.run(4, |_, _| (0.5, 3.0));
         fleet.run(1, |index, _| if index < 3 { (3.0, 9.0) } else { (0.5, 3.0) });
-        assert_eq!(fleet.run(4, |_, _| (3.0, 9.0)), [100; 9]);
+        assert_eq!(fleet.run(6, |_, _| (3.0, 9.0)), [100; 9]);
         assert!(fleet.history.iter().flatten().all(|weight| *weight >= 90), "{:?}", fleet.history);
     }
 
@@ -344,8 +348,23 @@ mod tests {
         let mut fleet = Fleet::of(9);
         fleet.run(120, queue);
         for weights in &fleet.history[30..] {
-            assert!((75..=79).contains(&weights[0]) && weights[1..] == [100; 8], "{weights:?}");
+            assert!((73..=77).contains(&weights[0]) && weights[1..] == [100; 8], "{weights:?}");
         }
+    }
+
+    #[test]
+    fn a_gateway_that_is_starved_only_while_it_is_busy_does_not_swing() {
+        let host = |index, share: f64| match index {
+            0 => (if share > 0.8 { 9.0 } else { 1.0 }, 11.0 + 9.0 * share),
+            _ => (1.0, 14.0),
+        };
+        let mut fleet = Fleet::of(9);
+        fleet.run(120, host);
+        assert!(
+            fleet.history[40..].iter().all(|weights| (45..=60).contains(&weights[0])),
+            "{:?}",
+            fleet.history
+        );
     }
 
     #[test]
