@@ -43,6 +43,39 @@ The three later columns are one binary, 8ed1c32a, so they show the beat by itsel
 
 `hot` gains least, since so many of its commits are waited for.
 
+## Naps
+
+That left the gateway with 70% of the cost, and twice as dear at a third of the load as at saturation. Its 16 threads each woke for every message, and a session cannot move to a busier thread.
+So a thread with a crowd of patient clients now sleeps through its messages for up to 1.5 ms, unless one of its transactions holds up another.
+
+The method is the same, on another such machine, with `--events 30 --shops box-office storefront`. The later columns are eb19ae50, which also has lowered reads. Every audit was clean.
+
+| | e0bd83f0 | `--beat 0` | `--nap 0` | beat and naps |
+|---|--:|--:|--:|--:|
+| **`peak`, commits a second** | 9,434 / 10,122 / 10,651 | 12,062 / 11,100 / 13,309 | 14,200 / 15,318 / 15,486 | 16,609 / 14,064 / 16,280 |
+| p99 of commits, ms | 81 / 65 / 58 | 52 / 55 / 48 | 41 / 43 / 37 | 38 / 42 / 42 |
+| µs for a commit | 2,294 / 2,086 / 2,006 | 1,686 / 1,763 / 1,585 | 1,433 / 1,341 / 1,352 | 1,266 / 1,443 / 1,294 |
+| … in the four small roles | 516 / 491 / 468 | 377 / 392 / 379 | 241 / 223 / 227 | 202 / 230 / 215 |
+| **At 3,600 a second,** µs | 5,031 / 4,895 / 4,854 | 4,567 / 4,552 / 4,645 | 3,011 / 2,782 / 3,045 | 2,134 / 2,191 / 2,265 |
+| median of commits, ms | 8.8 / 8.6 / 8.4 | 5.8 / 8.7 / 6.2 | 10.7 / 10.5 / 11.0 | 18.9 / 19.0 / 18.9 |
+| p99 of commits, ms | 33 / 23 / 24 | 18 / 21 / 18 | 22 / 21 / 22 | 30 / 31 / 31 |
+| median of reads, ms | 1.9 / 1.9 / 1.8 | 1.6 / 2.3 / 1.7 | 2.0 / 2.0 / 2.1 | 4.3 / 4.3 / 4.3 |
+| **`hot`, commits a second** | 13,245 / 13,006 / 14,630 | 14,038 / 14,622 / 15,622 | 15,448 / 16,162 / 15,970 | 15,586 / 15,597 / 15,476 |
+| **A lone checkout, ms** | 3.90 / 4.33 / 4.19 | 2.59 / 3.70 / 3.15 | 2.96 / 2.93 / 3.24 | 2.57 / 2.99 / 2.82 |
+| **`box-office`, checkouts a second** | | 741 / 867 / 947 | | 869 / 927 / 924 |
+| **`storefront`** | | 1,114 / 1,379 / 1,369 | | 1,276 / 1,478 / 1,602 |
+
+A commit costs 0.45 of e0bd83f0's at a third of the load, where the goal was 0.50. **At saturation it costs 0.62, and the goal of 0.40 is missed:** the gateway alone takes 0.45.
+
+**Naps are a real trade.** At a third of the load they save a quarter of the processor time, and nearly double the median latency. At saturation three runs cannot tell them from none.
+They are on for one machine, where the p99 stays under a third of the 100 ms. They are off between machines, where [an earlier try](cold-caches.md) gained little and no time is spare. `--nap 0` is for whoever has idle cores and wants the latency.
+
+Between machines the beat is 3 ms at most, which allows a wide cluster one batch for each cut. One machine played fifteen, with round trips of 7 ms, four of them starved, and the target's contention for each pair of seats.
+Over 15 s the p99 of writes was 88 / 93 / 89 ms with that beat, and 90 / 91 / 90 without. That of reads was 34 to 36 either way. No longer beat was tried there, and no other rate.
+
+Three small changes came with the naps, and were not timed by themselves: a turn's lookups choose their replica once, a checker finds a key's table by hashing, and it files its traces 64 at a time.
+The checker's 49 to 54 µs without naps are within the noise of the 48 to 56 before.
+
 ## Sixty gateways
 
 Each gateway asked all three replicas for snapshots and was sent every cut by both followers. With 60 gateways that works out at 68,000 packets a second for a follower, and [real machines' knee](two-questions-for-real-machines.md) is near 35,000.
@@ -73,6 +106,10 @@ An idle cluster of 48 journals and 300 subscribers on one host woke 28,000 times
 - A storage node that has had no request for eight cuts takes its stream every 64 ms. After 2 s without changes either, it takes it every 300. The next read waits for a round trip to the router.
 - The driver only ever set its timer earlier, so nearly every batch was followed by a needless wake-up. It now sets it later too, if it would ring before the next turn is likely.
 - On one host, only the lookouts of checkers, sequencers and gateways still wake often.
+
+By [`idle.py`](../benchmarks/onsale/idle.py), that cluster keeps 0.65 / 0.65 / 0.66 cores busy, in place of 1.79 / 1.85 / 1.77. **That is 0.36, and the goal was a third.**
+Journals fell from 0.59 to 0.12, storage from 0.79 to 0.26, the sequencer from 0.18 to 0.11 and routers from 0.16 to 0.09. The gateway and the checkers stayed at 0.08.
+What the strides of 64 ms save a wide cluster under light load has been counted in the simulator, and not timed.
 
 ## Wrong guesses, and what was left out
 
