@@ -45,3 +45,41 @@ impl HeldAnswers {
         self.0.front().map_or(Time::NEVER, |next| next.due)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use protocol::{Epoch, Message};
+    use std::task::Waker;
+
+    /// Holds an answer of a replica that has committed epoch 1 and synced epoch 3. Returns the two epochs that it
+    /// names, if it leaves once `committed` is, so long `after`.
+    fn released(committed: u64, after: Duration) -> Option<(u64, u64)> {
+        let (mut held, mut context) =
+            (HeldAnswers::default(), Context::new(NodeId(1), 0, Waker::noop().clone()));
+        let (voters, incarnations, rollback_counters) = Default::default();
+        let reply = ReadIndex {
+            voters,
+            incarnations,
+            rollback_counters,
+            committed: Snapshot::at(Epoch(1)),
+            synced: Epoch(3),
+        };
+        held.hold(NodeId(2), 0, reply, context.now);
+        context.now = context.now + after;
+        held.release(Snapshot::at(Epoch(committed)), &mut context);
+        match context.outbox.pop()? {
+            (_, Message::FromSequencer(FromSequencer::ReadIndex { reply, .. })) => {
+                Some((reply.committed.epoch.0, reply.synced.0))
+            }
+            other => panic!("{other:?} is no answer"),
+        }
+    }
+
+    #[test]
+    fn an_answer_waits_for_its_cut_and_never_hides_what_was_synced() {
+        assert_eq!(released(2, Duration::ZERO), None);
+        assert_eq!(released(4, Duration::ZERO), Some((4, 4)));
+        assert_eq!(released(2, LONGEST_WAIT), Some((2, 3)));
+    }
+}
