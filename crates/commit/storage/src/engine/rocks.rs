@@ -36,7 +36,6 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::mpsc::channel;
 use std::thread::JoinHandle;
-use std::time::Duration;
 use waits::DiskWaits;
 
 type DB = rocksdb::DBWithThreadMode<rocksdb::MultiThreaded>;
@@ -248,7 +247,8 @@ impl Rocks {
             let by_name = COLD_COMPRESSION.map(|(name, value)| format!("{name}={value}")).join(";");
             self.options = self.options.get_options_from_string(by_name)?;
             self.is_large = true;
-            self.waits.abstain_for(Duration::MAX);
+            // Until something is known of the page cache, its reads are taken to need the disk.
+            self.waits.abstain_for(protocol::timing::IDLE_TIMEOUT);
         }
         if let Some(Settings { level_zero_files, rewrite_delay }) =
             self.compaction.review(stored_bytes, stored_bytes < self.memory_bytes / 4)

@@ -7,6 +7,7 @@ use super::Index;
 use super::block::Block;
 use super::entry::{Entry, Link, Value};
 use crate::engine::{Delay, Effort, Engine, Error, Result, Snapshot, Walk};
+use crate::store::PageLimit;
 use bytes::Bytes;
 use protocol::{Key, KeyRange, KeySet, limits};
 use std::cell::{Cell, RefCell};
@@ -21,6 +22,11 @@ const FILL_ROWS: usize = 32;
 const FILL_BLOCKS: usize = 8;
 /// How many fills other threads may be reading. Further wishes are dropped.
 const MOST_FILLS: usize = 8;
+/// Until the cache is half full, the background reads a few fills at a time that are up to this many times as wide.
+/// A row then costs a tenth as much, so a crowd soon warms a store that has just started.
+const MOST_WIDENING: usize = 64;
+const MOST_WIDE_FILLS: usize = 2;
+const CACHE_BYTES_PER_WIDENING: usize = 1 << 20;
 
 #[derive(Default)]
 pub struct Cache {
@@ -50,10 +56,10 @@ struct Fill {
 
 impl Fill {
     /// Reads a few rows from the start of `keys`.
-    fn read(keys: &KeyRange, engine: &impl Snapshot, most_bytes: usize, effort: Effort) -> Result<Fill> {
+    fn read(keys: &KeyRange, engine: &impl Snapshot, most: PageLimit, effort: Effort) -> Result<Fill> {
         let (mut fill, mut bytes) = (Fill { keys: keys.clone(), rows: Vec::new() }, 0);
         engine.skim(keys, Walk { effort, ..Walk::default() }, |key, row| {
-            if fill.rows.len() == FILL_ROWS || bytes > most_bytes {
+            if fill.rows.len() == most.rows || bytes > most.bytes {
                 fill.keys.end = key.into();
                 return Break(());
             }
@@ -83,34 +89,49 @@ impl<S: Snapshot + Send + Sync + 'static> Index<S> {
         }
         while let Some(start) = self.cache.wishes.get_mut().pop() {
             let Some(run) = held.around(&start) else { continue };
-            let mut keys = KeyRange { start, end: run.end.clone() };
-            let leaves = self.tree.leaves(&keys, false).take(FILL_BLOCKS);
-            let Some(last) = leaves.take_while(|leaf| !leaf.block.is_complete).last() else { continue };
-            keys.end = last.end.min(&run.end).clone();
-            let (base, most_bytes) = (self.base().clone(), FILL_BLOCKS * self.tree.block_bytes());
-            let delay = match Fill::read(&keys, &*base, most_bytes, Effort::Memory) {
-                Err(Error::Slow(delay)) => delay,
-                fill => {
-                    self.fill(fill?);
-                    continue;
-                }
-            };
-            if self.cache.fills.len() < MOST_FILLS {
-                let (sender, receiver) = sync_channel(1);
-                self.cache.fills.push((self.base_number, receiver));
-                let job = move || {
-                    let fill = Fill::read(&keys, &*base, most_bytes, Effort::Any);
-                    // Whoever has the outcome may close the engine.
-                    drop(base);
-                    _ = sender.send(fill);
-                };
-                match delay {
-                    Delay::Disk | Delay::LongRow => engine.read_from_disk(job),
-                    Delay::DeletedRows => engine.run_in_background(job),
-                }
+            let onward = KeyRange { start, end: run.end.clone() };
+            let Some(keys) = self.incomplete_part(&onward, FILL_BLOCKS) else { continue };
+            let widening = (self.cache_bytes / CACHE_BYTES_PER_WIDENING).min(MOST_WIDENING);
+            if widening > 1
+                && self.tree.memory_bytes() < self.cache_bytes / 2
+                && self.cache.fills.len() < MOST_WIDE_FILLS
+                && let Some(keys) = self.incomplete_part(&onward, widening * FILL_BLOCKS)
+            {
+                engine.run_in_background(self.fill_job(keys, widening));
+                continue;
+            }
+            match Fill::read(&keys, &**self.base(), self.fill_limit(1), Effort::Memory) {
+                Err(Error::Slow(_)) if self.cache.fills.len() >= MOST_FILLS => {}
+                Err(Error::Slow(Delay::DeletedRows)) => engine.run_in_background(self.fill_job(keys, 1)),
+                Err(Error::Slow(_)) => engine.read_from_disk(self.fill_job(keys, 1)),
+                fill => self.fill(fill?),
             }
         }
         Ok(())
+    }
+
+    /// The beginning of `keys`, up to the first complete block or for `most_blocks`.
+    fn incomplete_part(&self, keys: &KeyRange, most_blocks: usize) -> Option<KeyRange> {
+        let leaves = self.tree.leaves(keys, false).take(most_blocks);
+        let last = leaves.take_while(|leaf| !leaf.block.is_complete).last()?;
+        Some(KeyRange { start: keys.start.clone(), end: last.end.min(&keys.end).clone() })
+    }
+
+    fn fill_limit(&self, widening: usize) -> PageLimit {
+        PageLimit { rows: widening * FILL_ROWS, bytes: widening * FILL_BLOCKS * self.tree.block_bytes() }
+    }
+
+    /// A job that must be run.
+    fn fill_job(&mut self, keys: KeyRange, widening: usize) -> impl FnOnce() + use<S> {
+        let ((sender, receiver), base, most) =
+            (sync_channel(1), self.base().clone(), self.fill_limit(widening));
+        self.cache.fills.push((self.base_number, receiver));
+        move || {
+            let fill = Fill::read(&keys, &*base, most, Effort::Any);
+            // Whoever has the outcome may close the engine.
+            drop(base);
+            _ = sender.send(fill);
+        }
     }
 }
 

@@ -103,6 +103,28 @@ fn every_epoch_matches_the_model() {
 }
 
 #[test]
+fn a_file_that_comes_as_soon_as_it_may_changes_no_other_row_and_loses_none_of_its_own() {
+    let (mut index, mut engine) = open(&Config { cache_bytes: 0, ..Config::default() });
+    let copied = KeyRange::only(b"copied"[..].into());
+    let mut file = Some(vec![(copied.start.clone(), Bytes::from("row"))]);
+    let before = index.next_stamp();
+    index.delete_range(&copied);
+    index.put(b"other", b"row");
+    for step in 0..6 {
+        if let Some(file) = file.take_if(|_| index.can_ingest(&copied)) {
+            index.ingest(&copied, file, &mut engine).unwrap();
+        }
+        match step % 3 {
+            0 => index.start_flush(&mut engine, |_| {}).unwrap(),
+            1 => assert!(!index.can_ingest(&copied) && index.poll_flush(&mut engine).unwrap()),
+            _ => while index.sweep(16) {},
+        }
+    }
+    assert_eq!(index.newest().get(&copied.start).unwrap(), Some("row".into()));
+    assert_eq!(index.at(before).get(b"other").unwrap(), None);
+}
+
+#[test]
 fn a_queue_and_a_load_leave_no_memory_behind() {
     let (mut index, mut engine) = open(&Config::default());
     let key = |table: u8, number: u64| [&[table][..], &number.to_be_bytes()].concat();

@@ -11,8 +11,8 @@ use std::time::{Duration, Instant};
 /// A quicker read is not worth asking the kernel about.
 const SUSPECT: Duration = Duration::from_micros(60);
 /// So readers keep the thread waiting for the disk for one part in this many of its time.
-const ABSTINENCE_PER_WAIT: u32 = 200;
-const LONGEST_ABSTINENCE: Duration = protocol::timing::IDLE_TIMEOUT;
+const ABSTINENCE_PER_WAIT: u32 = 8;
+const LONGEST_ABSTINENCE: Duration = protocol::timing::MAX_DELAY;
 
 pub struct DiskWaits {
     origin: Instant,
@@ -37,13 +37,13 @@ impl DiskWaits {
         if took > SUSPECT
             && thread_read_bytes().is_none_or(|bytes| self.read_bytes.swap(bytes, Relaxed) != bytes)
         {
-            self.abstain_for(took * ABSTINENCE_PER_WAIT);
+            self.abstain_for((took * ABSTINENCE_PER_WAIT).min(LONGEST_ABSTINENCE));
         }
         outcome
     }
 
     pub fn abstain_for(&self, duration: Duration) {
-        let until = self.origin.elapsed() + duration.min(LONGEST_ABSTINENCE);
+        let until = self.origin.elapsed() + duration;
         self.abstains_until_micros.store(until.as_micros() as u64, Relaxed);
     }
 }
