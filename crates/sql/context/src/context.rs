@@ -373,6 +373,8 @@ impl Context {
         let too_late = |what: &str| {
             Err(Error::new(code::ACTIVE_SQL_TRANSACTION, format!("{what} must be set before any query")))
         };
+        // The value may come from a row, and the client can see it without a query.
+        self.expect_rows();
         if Context::is_identity(name) {
             return self.set_identity(name, value, local, &self.catalog());
         }

@@ -289,3 +289,27 @@ fn a_load_beyond_the_old_keys_takes_a_lookup_for_each_bucket_and_still_meets_dup
     world.ask(&mut clerk, "DELETE FROM sales WHERE id IN (5001, 15000)");
     assert_eq!([5001, 12000].map(|first| world.ask(&mut clerk, &load(first))), ["INSERT 0 5000"; 2]);
 }
+
+#[test]
+fn no_later_statement_can_show_what_a_write_has_read_by_a_lost_right() {
+    for later in ["SELECT 1", "COPY (SELECT 1) TO STDOUT", "DECLARE rows CURSOR FOR SELECT 1"] {
+        let (mut world, mut owner, mut clerk, gateway) = clerk_at_work();
+        world.are_surveys_lost.set(true);
+        world.cluster.world.pause(gateway, true);
+        assert_eq!(world.ask(&mut owner, "REVOKE SELECT ON notes FROM clerk"), "REVOKE");
+        assert_eq!(timed(&mut world, &mut clerk, CHANGE).1, "UPDATE 1");
+        world.cluster.world.pause(gateway, false);
+        world.cluster.block_on(owner.wait(300));
+        assert_eq!(timed(&mut world, &mut clerk, later).1, "ERROR 42501", "{later}");
+    }
+    let (mut world, _, mut clerk, _) = clerk_at_work();
+    let (time, answer) = timed(
+        &mut world,
+        &mut clerk,
+        "UPDATE notes SET body = set_config('own.copy', body, false) WHERE id = 1",
+    );
+    assert!(
+        answer == "UPDATE 1" && !time.is_zero(),
+        "a write that sets something gave {answer} without asking"
+    );
+}

@@ -172,6 +172,15 @@ impl Session {
             Ok(epoch) if has_new_catalog => {
                 Box::pin(self.context.enforce_revocations(&open.before.catalog)).await.map(|()| epoch)
             }
+            // A deferred check's error may quote a row, and so may a conflict's.
+            Err(failure)
+                if (matches!(failure, Failure::Sql(_))
+                    || failure.is_conflict()
+                    || failure.is_lock_not_available())
+                    && self.context.has_unconfirmed_writes(&open.transaction) =>
+            {
+                Box::pin(self.context.confirm_lease(&open.transaction)).await.and(Err(failure))
+            }
             committed => committed,
         };
         if committed.as_ref().is_err_and(Failure::is_in_doubt) {

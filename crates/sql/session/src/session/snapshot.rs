@@ -97,6 +97,12 @@ impl Session {
         }
         let (context, open) = (&self.context, self.open.as_ref().expect("a statement runs in a transaction"));
         let transaction = open.transaction.clone();
+        if context.has_unconfirmed_writes(&transaction) {
+            // The two questions travel together.
+            transaction.begin_confirming_lease();
+            Box::pin(context.review_rights(&transaction)).await?;
+            Box::pin(context.confirm_lease(&transaction)).await?;
+        }
         if !context.has_snapshot.get() {
             transaction.set_isolation(context.isolation_level());
             if context.state.borrow().settings.has_patient_reads {

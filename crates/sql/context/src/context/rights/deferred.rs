@@ -5,6 +5,7 @@
 //!
 //! Invariant: until its rights are confirmed, a statement tells its client nothing but how many rows it has written,
 //! and does nothing that a rollback would leave, except to draw numbers. The commit's deadline covers its writes.
+//! Those may hold what it has read, so whatever could show them later confirms its rights too.
 
 use std::rc::{Rc, Weak};
 
@@ -27,7 +28,7 @@ impl Context {
     #[inline]
     pub fn defer_rights(&self, transaction: &Rc<Transaction>) {
         // Under READ COMMITTED the statement asks for a snapshot anyway.
-        let may_defer = self.rights.may_be_behind.get()
+        let may_defer = (self.rights.may_be_behind.get() || transaction.leased_version().is_some())
             && self.has_snapshot.get()
             && self.can_lose_rights()
             && transaction.isolation() != Isolation::ReadCommitted
@@ -40,6 +41,12 @@ impl Context {
     #[inline]
     pub(super) fn has_deferred_rights(&self) -> bool {
         self.rights.deferred.borrow().is_some()
+    }
+
+    /// Whether [`Self::confirm_lease`] must come before the running statement reads what earlier ones have written.
+    #[inline]
+    pub fn has_unconfirmed_writes(&self, transaction: &Transaction) -> bool {
+        transaction.leased_version().is_some() && !self.has_deferred_rights()
     }
 
     /// Keeps the next statement from going unconfirmed, after [`Self::confirm_rights`] has failed or been cancelled.
@@ -76,10 +83,7 @@ impl Context {
     pub async fn confirm_rights(&self) -> Outcome<()> {
         let transaction = self.rights.deferred.borrow().as_ref().and_then(|it| it.transaction.upgrade());
         let Some(transaction) = transaction else { return Ok(()) };
-        // They stay unsent if this fails, or is cancelled.
-        let notices = self.notices.take();
         Box::pin(self.confirm_lease(&transaction)).await?;
-        self.notices.replace(notices);
         self.rights.deferred.take();
         self.rights.may_be_behind.set(false);
         Ok(())
@@ -87,6 +91,14 @@ impl Context {
 
     /// The same for all the statements of `transaction` so far.
     pub async fn confirm_lease(&self, transaction: &Transaction) -> Outcome<()> {
+        // They stay unsent if this fails, or is cancelled.
+        let notices = self.notices.take();
+        self.check_overlooked_changes(transaction).await?;
+        self.notices.replace(notices);
+        Ok(())
+    }
+
+    async fn check_overlooked_changes(&self, transaction: &Transaction) -> Outcome<()> {
         let (version, at_snapshot) = (transaction.leased_version(), self.rights.at_snapshot.borrow().clone());
         if transaction.confirm_lease().await? {
             return Ok(());
