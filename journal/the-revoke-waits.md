@@ -43,9 +43,12 @@ Latency over a round trip of 40 ms, with every role on a host of its own. The fi
 | e0bd83f0 | 2.0 | 1.1 | 6.8 | 3.3 | 3.2 |
 | c2490a6c | 2.1 | 1.2 | 4.3 | 3.4 | 3.2 |
 
+With the target's contention and a round trip of 7 ms, on 32 cores, an ordinary role's writes had p99s of 88, 93 and 89 ms at eb19ae50, and its reads 34, 36 and 35. Each run took 15 s.
+At e0bd83f0, on 26 cores of another machine, the writes had 162 and 171. Many other changes lie between the two.
+
 ## What is left to pay
 
-- A later query that needs no storage, because its rows are cached or are its own, still waits one round trip. So does a write that fails or raises a notice, since either may quote a row.
+- A later query that needs no storage, because its rows are cached or are its own, still waits one round trip. So does a write that fails, raises a notice or changes a setting, since each may quote a row.
 - `COPY`, `EXECUTE`, `NOTIFY` and changes of schema ask first, as before.
 - If the gateway of a `REVOKE` dies after the commit, `pg_xact_status` may say `committed` before the lease has run out. Rows are safe even then.
 
@@ -55,4 +58,6 @@ Latency over a round trip of 40 ms, with every role on a host of its own. The fi
   They had found a real gap: a simple query with literals loads the catalog to read them, and that still asked. The count above uses prepared statements, and could not show it.
 - In the first 660 seeds of the scenario `rights`, no write ever overlooked a `REVOKE`. The guest still needed a lock, which a gateway that is cut off cannot get. It now takes the lock beforehand.
   That was not enough, and five mutants outlived about a hundred seeds each: the storm seldom cuts off one gateway for long while a `REVOKE` can commit. The scenario now does that on purpose, and aims its `REVOKE`s at gateways that are behind.
+  All six mutants then fell within 200 seeds. A seventh, which lifts the limit on the deadline, survived the two seeds that we tried it on. A usual deadline is far inside the lease anyway, so a unit test guards that rule.
+- A second reader found that [a write could copy a row for the next statement to show](bugs/a-copy-showed-a-revoked-row.md).
 - A test of the benchmark failed with 42501 once fans had an ordinary role. Its trigger deletes orders, which that role may not do.

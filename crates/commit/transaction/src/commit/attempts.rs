@@ -577,6 +577,10 @@ mod tests {
 
     /// Whether `next`, heard after the cut of epoch 10, shows that the entry at [`PLACE`] has committed.
     fn acknowledges(next: Cut) -> bool {
+        acknowledges_by(None, next)
+    }
+
+    fn acknowledges_by(latest_deadline: Option<Epoch>, next: Cut) -> bool {
         let (id, (sender, fate)) = (AttemptId::default(), crate::oneshot::channel());
         let attempt = Attempt {
             id,
@@ -587,7 +591,7 @@ mod tests {
             changes: Changes::default(),
             voids: 0,
             may_hurry: true,
-            latest_deadline: None,
+            latest_deadline,
             is_urgent: false,
             trace: Trace::default(),
         };
@@ -597,6 +601,12 @@ mod tests {
         attempts.placed(id, JOURNAL, PLACE);
         attempts.judge_by_cut(&cut(9, 10, Position { index: 6, term: 2 }), &next, context.now);
         fate.holds(|fate| matches!(fate, Fate::Committed(_)))
+    }
+
+    #[test]
+    fn an_entry_is_void_beyond_the_lease_of_its_statements() {
+        assert!(acknowledges_by(Some(Epoch(20)), cut(10, 20, PLACE)));
+        assert!(!acknowledges_by(Some(Epoch(19)), cut(10, 20, PLACE)));
     }
 
     #[test]
