@@ -52,7 +52,7 @@ mod tests {
                     settled.hear_batch(Epoch(millis - lag), at(millis));
                 }
             }
-            assert_eq!(settled.epoch(at(1_000)), Some(Epoch(1_000 - lag)));
+            assert_eq!(settled.epoch(at(1_001)), Some(Epoch(1_000 - lag)));
         }
     }
 }
