@@ -44,3 +44,6 @@ And a journal that restarts without a replica waits in the same way, so the clus
 | `simulator -s lost-zone`, seeds 0, 2 and 4 | `never settle` | The scenario was wrong. While the zone was away it waited for all copies to end, also those into that zone. It now watches for seven seconds, and requires that the sequencer has been mended |
 | `tests/promises/check zones`, seed 346717913: nine machines on three cores that builds shared, 100% busy | D6: a gap of 1.12 s, as a zone took its places back. The other two outages had 0.56 and 0.91 s. B6: two reads of 3.0 and 6.0 s, at a gateway whose zone had just returned | Not traced. All roles went back in the same round, and now take turns, which [has not cured it](losing-a-region.md#regions-as-zones). No answer was wrong, and each zone was spread again within 23 s |
 | The same run | B6, for 29 reads at the gateway that was being stalled | The new fault was missing from the judge's list of those in which a gateway stands still, as it does under `flap` |
+
+A second reading kept that exemption, which B6 already made for a gateway that stands still. In `check --only stall:gateway`, seed 719330174, reads there took up to 11.8 s, about as long as the fault, and at most 0.8 s elsewhere.
+The same reading restored three checks: that two replicas which report but lag throttle commits, and, in placement's story and in `lost-zone`, that journals and routers leave a lost zone without waiting.

@@ -54,11 +54,14 @@ impl Run {
         for zone in 0..crate::nemesis::zones::ZONES {
             let mut victims = self.lose_zone(zone, Time::NEVER);
             (0..7).for_each(|_| self.watch(&victims));
-            let voters = &self.cluster.topology().sequencer;
-            assert!(
-                !voters.iter().any(|id| victims.contains(id)),
-                "no progress: {voters:?} has a lost member"
-            );
+            let topology = self.cluster.topology();
+            let journals = topology.journals.values().map(|journal| &journal.replicas);
+            for group in journals.chain(topology.shards.values()).chain([&topology.sequencer]) {
+                assert!(
+                    !group.iter().any(|id| victims.contains(id)),
+                    "no progress: {group:?} has a lost member"
+                );
+            }
             let survivors = Vec::from_iter(self.gateways.keys().copied());
             self.mend_everything();
             victims.extend(self.gateways.keys().filter(|id| !survivors.contains(id)));

@@ -141,6 +141,18 @@ fn a_dead_subscriber_does_not_stop_trimming_and_is_told_so() {
 }
 
 #[test]
+fn with_two_replicas_behind_commits_are_throttled_and_nothing_is_trimmed() {
+    let mut cluster = with_small_routers();
+    STORAGE[..2].iter().for_each(|node| cluster.listener(*node).polls = false);
+    cluster.sell_for(1000);
+    cluster.run_for(15_000);
+    assert!(!cluster.listener(GATEWAY).subscriber.throttled().is_empty());
+    STORAGE[..2].iter().for_each(|node| cluster.listener(*node).polls = true);
+    wait_until_storage_agrees(&mut cluster, 1000);
+    cluster.run_until(|cluster| cluster.listener(GATEWAY).subscriber.throttled().is_empty());
+}
+
+#[test]
 fn with_two_replicas_away_nothing_is_trimmed_and_with_three_commits_are_throttled() {
     let mut cluster = with_small_routers();
     cluster.frozen.extend(&STORAGE[..2]);

@@ -351,7 +351,16 @@ fn a_lost_zone_is_covered_for_and_used_again_when_it_returns() {
     let mut fleet = Fleet::new(12, 1, 3);
     let before = fleet.topology().clone();
     fleet.silent.extend(["m2", "m5", "m8", "m11"].map(String::from));
-    fleet.run(1800);
+    fleet.run(60);
+    let topology = fleet.topology();
+    let logs = topology.journals.values().map(|it| &it.replicas).chain([&topology.sequencer]);
+    for node in logs.chain(topology.shards.values()).flatten() {
+        assert!(
+            !fleet.silent.contains(&topology.nodes[node].machine),
+            "only ranges wait, but {node} does too"
+        );
+    }
+    fleet.run(1740);
     assert!(fleet.topology().ranges == before.ranges, "its ranges wait for half an hour");
     fleet.run(30);
     fleet.settle(30);
