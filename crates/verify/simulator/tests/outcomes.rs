@@ -48,3 +48,15 @@ fn a_rerun_statement_does_not_make_a_transaction_forget_its_id() {
         assert!(transaction.commit().await.is_err());
     });
 }
+
+#[test]
+fn an_id_of_another_cluster_has_no_outcome() {
+    const DAY: u64 = 86_400_000 << 22;
+    let mut cluster = Cluster::start();
+    let database = cluster.add_gateway();
+    cluster.block_on(async {
+        let id = database.begin(Isolation::Snapshot).public_id().await.unwrap();
+        assert!(matches!(database.outcome(id + DAY / 2).await, Err(Error::InTheFuture(_))));
+        assert_eq!(database.outcome(id + 2 * DAY).await, Ok(None));
+    });
+}

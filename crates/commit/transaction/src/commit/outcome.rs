@@ -3,18 +3,23 @@
 //! A transaction with an id writes "committed" under it. Whoever asks and finds nothing there writes
 //! "aborted". The two conflict like any two writes, so the answer is final either way.
 //! Anybody may ask about an id that has not been handed out yet. It is then "aborted" too, and is never used.
+//!
+//! A standby or a restored cluster has its source's rows but not its outcomes, so it must not take the source's ids for its
+//! own. Each cluster therefore numbers its blocks of ids from an *origin* of its own.
 
 use crate::state::buffer::Write;
 use crate::{Database, Error, Isolation, LockMode, Reading, Result, Transaction, Wait};
 use bytes::Bytes;
 use protocol::message::read::Scan;
 use protocol::row::{self, Cell, Columns};
-use protocol::{Epoch, Key, KeyRange, TableId, limits, timing};
+use protocol::{Epoch, Key, KeyRange, Node, TableId, limits, timing};
 use std::ops::Range;
 use std::time::Duration;
 
-/// An id is the epoch at which its block was reserved, then this many bits of counter.
+/// An id is its block's number, then this many bits of counter. That number is the origin plus the epoch of the reservation.
 const COUNTER_BITS: u32 = 22;
+/// They span 17 years of epochs, and leave room for 34 more. A lower block is of release 0.3, whose origin was 0.
+const ORIGINS: Range<u64> = 1 << 39..1 << 40;
 const BLOCK_LIFETIME: Duration = Duration::from_secs(600);
 const RETENTION: Duration = timing::CLIENT_ABSENCE;
 /// One id in this many also pays for deleting expired outcomes, four times as many.
@@ -36,8 +41,8 @@ fn record(committed: bool) -> Bytes {
     row::from_cells([Cell::integer(committed.into())])
 }
 
-fn reserved_at(id: u64) -> Epoch {
-    Epoch(id >> COUNTER_BITS)
+fn block_of(id: u64) -> u64 {
+    id >> COUNTER_BITS
 }
 
 impl Transaction {
@@ -57,7 +62,7 @@ impl Transaction {
             // Somebody has asked about this id, and perhaps about millions after it. Nobody can have
             // asked about a block that is still to be reserved.
             self.database.public_ids(|block| {
-                if reserved_at(block.start) == reserved_at(id) {
+                if block_of(block.start) == block_of(id) {
                     *block = 0..0;
                 }
             });
@@ -77,20 +82,33 @@ impl Transaction {
 }
 
 impl Database {
-    /// What became of a transaction, asked at any gateway. `None` if it was over a day ago, or before the cluster began.
+    /// The lower half of a cluster's id is drawn anew at each founding.
+    fn origin_of_ids(&self) -> u64 {
+        let spacing = (ORIGINS.end - ORIGINS.start) >> u32::BITS;
+        ORIGINS.start + u64::from(self.topology().cluster as u32) * spacing
+    }
+
+    /// Epoch 0, at which no block is reserved, for an id from before the origin.
+    fn reserved_at(&self, id: u64) -> Epoch {
+        let origin = if block_of(id) < ORIGINS.start { 0 } else { self.origin_of_ids() };
+        Epoch(block_of(id).saturating_sub(origin))
+    }
+
+    /// What became of a transaction, asked at any gateway. `None` if it was over a day ago, or in another cluster.
     pub async fn outcome(&self, id: u64) -> Result<Option<Outcome>> {
-        // No block is reserved at epoch 0.
-        if reserved_at(id) == Epoch(0) {
+        let reserved_at = self.reserved_at(id);
+        if reserved_at == Epoch(0) {
             return Ok(None);
         }
         let key = [key_of(id)];
         self.retry(async |transaction| {
             let snapshot = transaction.snapshot().await?;
-            if reserved_at(id) > snapshot {
-                return Err(Error::InTheFuture("the transaction id"));
-            }
-            if reserved_at(id) < snapshot.before(RETENTION) {
+            let has_later_origin = block_of(id) >= ORIGINS.start && reserved_at > snapshot.after(RETENTION);
+            if has_later_origin || reserved_at < snapshot.before(RETENTION) {
                 return Ok(None);
+            }
+            if reserved_at > snapshot {
+                return Err(Error::InTheFuture("the transaction id"));
             }
             if let Some(found) = &transaction.get(&key, Columns::ALL).await?[0] {
                 return Ok(Some(if *found == record(true) { Outcome::Committed } else { Outcome::Aborted }));
@@ -107,9 +125,10 @@ impl Database {
     }
 
     async fn next_public_id(&self, now: Epoch) -> Result<u64> {
+        let origin = self.origin_of_ids();
         loop {
             let usable = |block: &mut Range<u64>| {
-                block.next().filter(|&id| now.since(reserved_at(id)) < BLOCK_LIFETIME)
+                block.next().filter(|&id| now.since(Epoch(block_of(id) - origin)) < BLOCK_LIFETIME)
             };
             if let Some(id) = self.public_ids(usable) {
                 if id % SWEEP_EVERY == SWEEP_EVERY - 1 {
@@ -128,7 +147,8 @@ impl Database {
                 transaction.hint(&reservation, LockMode::Write, Wait::Forever).await?;
                 transaction.put(reservation[0].clone(), Bytes::new())?;
                 let epoch = transaction.commit().await?.expect("the transaction writes");
-                self.public_ids(|block| *block = epoch.0 << COUNTER_BITS..(epoch.0 + 1) << COUNTER_BITS);
+                let number = origin + epoch.0;
+                self.public_ids(|block| *block = number << COUNTER_BITS..(number + 1) << COUNTER_BITS);
                 Ok(())
             })
             .await?;
@@ -137,11 +157,14 @@ impl Database {
 
     async fn sweep(&self, bucket: u8) -> Result<()> {
         let transaction = self.begin(Isolation::Snapshot);
-        let first_kept = transaction.snapshot().await?.before(RETENTION).0 << COUNTER_BITS;
-        let bound = |id: u64| Key::new(bucket, TableId::OUTCOMES, &id.to_be_bytes());
-        let range = KeyRange { start: bound(0), end: bound(first_kept) };
-        let scan = Scan { limit: 4 * SWEEP_EVERY as u32, ..Scan::whole(range) };
-        for (key, _) in transaction.scan(&[scan], Columns::NONE).await?.remove(0).rows {
+        let first_kept = transaction.snapshot().await?.before(RETENTION).0;
+        let bound = |block: u64| Key::new(bucket, TableId::OUTCOMES, &(block << COUNTER_BITS).to_be_bytes());
+        let scans = [0, self.origin_of_ids()].map(|origin| {
+            let range = KeyRange { start: bound(origin), end: bound(origin + first_kept) };
+            Scan { limit: 4 * SWEEP_EVERY as u32, ..Scan::whole(range) }
+        });
+        for (key, _) in transaction.scan(&scans, Columns::NONE).await?.into_iter().flat_map(|page| page.rows)
+        {
             transaction.delete(key)?;
         }
         transaction.commit().await.map(drop)
