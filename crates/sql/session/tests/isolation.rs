@@ -40,6 +40,34 @@ fn no_dirty_or_intermediate_read() {
 }
 
 #[test]
+fn a_write_that_moves_its_snapshot_takes_the_rows_that_are_new_there() {
+    tell(
+        "
+        a BEGIN; UPDATE t SET note = 'a' WHERE id = 1; INSERT INTO t SELECT 3, n FROM t WHERE id = 2
+        b BEGIN; UPDATE t SET n = 1                 => …
+        a COMMIT
+        b …                                         => BEGIN; UPDATE 3
+        b INSERT INTO t VALUES (4, 40); COMMIT
+        a BEGIN; UPDATE t SET n = 1 WHERE id IN (1, 4)
+        b DELETE FROM t WHERE n = 1                 => …
+        a COMMIT
+        b …                                         => DELETE 4",
+    );
+}
+
+#[test]
+fn a_cursor_that_locks_passes_over_a_row_that_got_a_new_stamp() {
+    crate::support::story::tell(
+        "CREATE TABLE t (id int PRIMARY KEY, n int, day date); INSERT INTO t VALUES (1, 0, '2020-01-01')",
+        "
+        a BEGIN; UPDATE t SET n = n + 1, day = '2020-01-02' WHERE id = 1
+        a DECLARE c CURSOR FOR SELECT day FROM t WHERE id = 1 FOR UPDATE
+        a UPDATE t SET n = n + 0, day = '2020-01-03' WHERE id = 1
+        a MOVE c                                    => MOVE 0",
+    );
+}
+
+#[test]
 fn no_read_skew_and_no_phantom() {
     tell(
         "

@@ -3,7 +3,9 @@
 //! Under READ COMMITTED it keeps to those that it found first, as in PostgreSQL. A row that was deleted and inserted
 //! again is not one of them. One that was given another key is [followed](super::following).
 //!
-//! Invariant: a statement never takes a row that its first look did not find.
+//! At the other levels the whole transaction moves to the newer snapshot, so the statement takes every row that is there.
+//!
+//! Invariant: under READ COMMITTED, a statement never takes a row that its first look did not find.
 
 use super::buffer::{SHARED, Write};
 use crate::read::holds::InUse;
@@ -13,6 +15,8 @@ use protocol::{Epoch, Key};
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
+/// A statement that has found new rows in more looks than this is up against a stream of them, and fails.
+const MOST_GROWTHS: u32 = 32;
 /// A statement that has started afresh this often fails. A routine may do so once for each row of a loop.
 const MOST_FRESH_STARTS: u32 = 128;
 
@@ -26,6 +30,10 @@ pub struct FoundRows {
     _in_use: InUse,
     /// The present keys, if any, of those that had left theirs by `snapshot`.
     moved: BTreeMap<Key, Option<Key>>,
+    /// The present look has taken other rows too.
+    has_newcomers: bool,
+    /// How many looks have.
+    growths: u32,
 }
 
 /// The snapshot at which a statement had found its rows when it first had to be run again for one of them.
@@ -80,13 +88,15 @@ impl Transaction {
 
     /// For a statement that has found these `keys` at `snapshot`, and has to look again.
     pub fn found_rows(&self, keys: Vec<Key>, snapshot: Epoch, earlier: Option<FoundRows>) -> FoundRows {
-        let first_snapshot = earlier.map_or(snapshot, |it| it.first_snapshot);
+        let (first_snapshot, growths) = earlier.map_or((snapshot, 0), |it| (it.first_snapshot, it.growths));
         FoundRows {
             keys: keys.into_iter().collect(),
             snapshot,
             first_snapshot,
             _in_use: self.database.use_snapshot(first_snapshot),
             moved: BTreeMap::new(),
+            has_newcomers: false,
+            growths,
         }
     }
 
@@ -97,8 +107,14 @@ impl Transaction {
 
     /// Whether the statement is to change a row that it meets on looking again.
     pub async fn is_about(&self, found: &mut FoundRows, key: &Key) -> Result<bool> {
+        if self.isolation() != Isolation::ReadCommitted {
+            if !found.has_newcomers && !found.keys.contains(key) {
+                (found.has_newcomers, found.growths) = (true, found.growths + 1);
+            }
+            return if found.growths > MOST_GROWTHS { Err(Error::Conflict(key.clone())) } else { Ok(true) };
+        }
         // The statement may be run again after it has locked its rows, and may have had to give them back meanwhile.
-        if self.isolation() == Isolation::ReadCommitted && found.snapshot != self.snapshot().await? {
+        if found.snapshot != self.snapshot().await? {
             self.sift(found).await?;
         }
         Ok(found.keys.contains(key))

@@ -31,9 +31,7 @@ pub(super) fn replaces(now: Option<&Write>, then: Option<&Write>) -> bool {
         (None | Some(Write::Touch | Write::SharedTouch), _) => false,
         // The older write keeps its row alive, so no other can be at that address.
         (Some(Write::Put(now)), Some(Write::Put(then))) => now.as_ptr() != then.as_ptr(),
-        (Some(Write::Add { counters: now, .. }), Some(Write::Add { counters: then, .. })) => {
-            !now.iter().map(|it| (it.column, it.amount)).eq(then.iter().map(|it| (it.column, it.amount)))
-        }
+        (Some(now @ Write::Add { .. }), Some(then @ Write::Add { .. })) => !now.amounts().eq(then.amounts()),
         _ => true,
     }
 }
