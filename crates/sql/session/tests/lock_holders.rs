@@ -989,6 +989,24 @@ fn a_locking_query_that_has_waited_keeps_to_the_rows_that_it_found() {
 }
 
 #[test]
+fn a_row_that_was_waited_for_keeps_its_place_whichever_index_wins() {
+    at_read_committed(
+        "CREATE TABLE queue (id int PRIMARY KEY, rank int, team int);
+        INSERT INTO queue SELECT i, i, i / 4 FROM generate_series(1, 100) i;
+        CREATE INDEX ON queue (rank); CREATE INDEX ON queue (team)",
+        "
+        a BEGIN; UPDATE queue SET rank = 50 WHERE id = 1
+        b SELECT rank FROM queue WHERE team = 0 ORDER BY rank, id LIMIT 2 FOR UPDATE    => …
+        a COMMIT
+        b …                                                                             => 50; 2
+        a BEGIN; UPDATE queue SET id = 0, rank = 99 WHERE id = 92
+        b SELECT rank FROM queue WHERE team = 23 ORDER BY rank, id LIMIT 2 FOR UPDATE   => …
+        a COMMIT
+        b …                                                                             => 99; 93",
+    );
+}
+
+#[test]
 fn a_row_that_is_deleted_and_inserted_by_two_rivals_is_a_new_one() {
     at_read_committed(
         "INSERT INTO done VALUES (1); CREATE TABLE steps (job int, step int, PRIMARY KEY (job, step));

@@ -19,6 +19,7 @@ use types::key::Order;
 
 use super::reader::{Reader, Stepping, WAVE_BYTES, fetch};
 use crate::Execution;
+use crate::locking::first_run::Renewal;
 
 /// Costs are in units of one index entry that is read. This is for a range that is asked for, or a row fetched by key.
 const LOOKUP: usize = 16;
@@ -244,22 +245,30 @@ impl Execution<'_> {
         let united = (runner.readers.len() > 1).then(|| row_keys(&runner.readers)).transpose()?;
         let mut reader = runner.readers.swap_remove(0);
         reader.stop_stepping(runner.passed);
+        let needs_sorting = !rivals.order.is_empty() && !runner.path.is_ordered();
+        // A row that has changed during a wait keeps the place that it had, so it is brought up to date after the sort.
+        let renewal = reader.renewal.take_if(|_| needs_sorting);
         if let Some(keys) = united {
             reader.read_only(keys);
         } else if runner.wanted.is_none() && reader.order.is_none() && !reader.waiting().is_empty() {
             // This follows the entries that it has gathered.
             fetch(self.transaction, std::slice::from_mut(&mut reader)).await?;
         }
-        if !rivals.order.is_empty() && !runner.path.is_ordered() {
-            Box::pin(self.put_in_order(scan, rivals, &mut reader)).await?;
+        if needs_sorting {
+            Box::pin(self.put_in_order(scan, rivals, &mut reader, renewal)).await?;
         }
         Ok(reader)
     }
 
     /// Reads all that `reader` has, and has it give that in the scan's order. Of wide rows it keeps only the keys.
-    async fn put_in_order(&self, scan: &Scan, rivals: &Rivals, reader: &mut Reader) -> Outcome<()> {
-        // A row that has changed during a wait keeps the place that it had.
-        let (renewal, mut rows, mut bytes) = (reader.renewal.take(), Vec::new(), 0);
+    async fn put_in_order(
+        &self,
+        scan: &Scan,
+        rivals: &Rivals,
+        reader: &mut Reader,
+        renewal: Option<Renewal>,
+    ) -> Outcome<()> {
+        let (mut rows, mut bytes) = (Vec::new(), 0);
         while reader.advance(self.transaction).await? {
             while let Some((key, stored)) = reader.take_ready_with_key() {
                 if !self.may_pass(scan, &stored).await? {
