@@ -125,3 +125,7 @@ What the strides of 64 ms save a wide cluster under light load has been counted 
 The test of sixty gateways failed twice on the first rule above, with 60,846 packets at the leader, journals' reports included. It now leaves those reports out, since it does not see the switches merge them, and its limit is 33,000 in place of 35,000.
 
 One of the storm's fixed seeds found [a node that dozed and never caught up](bugs/a-dozing-subscriber-never-reopens-its-stream.md).
+
+The planted bug for answers that wait survived two short searches, of 200 s and of 300 seeds, since few of the storm's clusters count as wide. It now also makes every cluster wide, and seed 67 catches it.
+
+`simulator 20347 -s on-sale` failed on eb19ae50, and nothing points to the beat. One replica was damaged at one key, and the other two both at a later one. The first copies everything from its damage on, and sticks at the later key, which it does not serve either.
