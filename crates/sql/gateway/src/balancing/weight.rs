@@ -42,6 +42,8 @@ const MAX_EXCESS: f64 = 0.5;
 /// Its clients may simply ask for more, or be further from the data, so load alone never takes more than this.
 const MAX_LOAD_PENALTY: f64 = 0.5;
 const MAX_WITHHELD: f64 = 0.25;
+/// Gateways whose delays are within this multiple of each other share what may be withheld.
+const CLEARLY_WORSE: f64 = 1.4;
 
 /// Whom a weight is for.
 #[derive(Clone, Copy)]
@@ -71,6 +73,12 @@ struct Figures {
     waits: [Option<Duration>; 2],
     /// The part of the full weight that it would withhold if no other gateway withheld any, from 0 to 1.
     penalties: [f64; 2],
+}
+
+impl Figures {
+    fn is_clearly_worse(&self, other: &Figures) -> bool {
+        self.delay.zip(other.delay).is_some_and(|(own, other)| own > other.mul_f64(CLEARLY_WORSE))
+    }
 }
 
 /// Why one of the weights is not full. Both parts are from 0 to 1.
@@ -217,10 +225,19 @@ impl Weight {
             penalty.follow_waits(excess, REVIEW_EVERY);
 
             let wanted = penalty.starvation.max(penalty.load);
-            let by_all = wanted + self.peers.values().map(|(it, _)| it.penalties[index]).sum::<f64>();
             let allowed = (MAX_WITHHELD * all.len() as f64).max(1.0);
+            // The allowance goes first to those that are clearly worse, since a few clients on the worst gateway set the p99.
+            let (mut by_worse, mut by_equals) = (0.0, wanted);
+            for (peer, _) in self.peers.values() {
+                match (peer.is_clearly_worse(&self.own), self.own.is_clearly_worse(peer)) {
+                    (true, _) => by_worse += peer.penalties[index],
+                    (_, false) => by_equals += peer.penalties[index],
+                    (_, true) => {}
+                }
+            }
             self.own.penalties[index] = wanted;
-            self.withheld[index] = wanted * allowed / by_all.max(allowed);
+            self.withheld[index] =
+                wanted * ((allowed - by_worse) / by_equals.max(f64::EPSILON)).clamp(0.0, 1.0);
         }
         match (was_starved, self.penalties[Clients::Readers as usize].starvation > 0.0, delays) {
             (false, true, Some((delay, median))) => {
@@ -364,6 +381,15 @@ mod tests {
             fleet.history[40..].iter().all(|weights| (45..=60).contains(&weights[0])),
             "{:?}",
             fleet.history
+        );
+    }
+
+    #[test]
+    fn the_worst_gateway_is_emptied_before_the_others_are_relieved() {
+        let delays = [20.0, 6.0, 6.0, 6.0, 1.0, 1.0, 1.0, 1.0, 1.0];
+        assert_eq!(
+            Fleet::of(9).run(6, |index, _| (delays[index], 5.0)),
+            [0, 58, 58, 58, 100, 100, 100, 100, 100]
         );
     }
 
