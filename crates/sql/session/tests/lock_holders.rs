@@ -201,7 +201,12 @@ fn lock_after_a_move(first: &str, meanwhile: &str, last: &str) -> String {
     assert_eq!(world.ask(&mut rival, "COMMIT"), "COMMIT");
     world.cluster.block_on(rival.wait(2000));
     world.cluster.rearrange(give_all_keys_to_checker(2));
-    assert!(!world.ask(&mut holder, last).contains("ERROR"), "{last}");
+    let answer = world.ask(&mut holder, last);
+    // The new checker may have been told of the rival's lock. Then it is not left to the commit to find what was missed.
+    if answer == "ERROR 40001" && meanwhile.contains("FOR UPDATE") && last.starts_with("SELECT") {
+        return answer;
+    }
+    assert!(!answer.contains("ERROR"), "{last}: {answer}");
     world.ask(&mut holder, "COMMIT")
 }
 

@@ -168,7 +168,9 @@ impl Journals {
                 open.choose_multiple(&mut context.random, JOURNALS_SURVEYED).into_iter().chain(local)
             {
                 let leader = self.journals.entry(id).or_default().leader;
-                let is_silent = self.selector.silence(id, now) >= config.ask_again_after;
+                // Between regions an answer takes two trips: to the leader, and from there to a follower.
+                let longest = config.ask_again_after.saturating_add(topology.distance.saturating_mul(2));
+                let is_silent = self.selector.silence(id, now) >= longest;
                 if is_silent {
                     self.shunned.insert(leader, now + SHUNNING_TIME);
                 }
