@@ -71,4 +71,7 @@ The last row is what [rights still cost](the-revoke-waits.md#what-is-left-to-pay
 
 The model of contention gave the same figures, to the digit, for every tentative epoch. Its fans prepared each statement anew, which takes the snapshot at once, so none had ever had a tentative one. With `--ordinary-role` they now prepare once.
 
+The unit test of the settled epoch failed at first, since it asked at the very instant of a cut, and no lag is measured as less than a microsecond.
+
 Fifteen hosts on a network of 7 ms could not be measured on eight shared cores. With the target's contention, 681fe0ad had a median of 6.8 s for writes. With a tenth of the reads it had 451 ms, and e0bd83f0 had 1,933. Every audit was clean.
+[On 32 cores](the-revoke-waits.md#counted-from-outside) the p99 was about 90 ms.

@@ -42,6 +42,9 @@ Latency over a round trip of 40 ms, with every role on a host of its own. The fi
 |---|--:|--:|--:|--:|--:|
 | e0bd83f0 | 2.0 | 1.1 | 6.8 | 3.3 | 3.2 |
 | c2490a6c | 2.1 | 1.2 | 4.3 | 3.4 | 3.2 |
+| e0bd83f0, on a crowded machine | 2.1 | 1.1 | 7.2 | 3.5 | 3.3 |
+| 069d2e43, there, three runs | 2.0 | 1.1 | 4.3 to 4.4 | 3.5 to 3.6 | 3.3 |
+| A later build, barely optimized, there | 2.0 | 1.1 | 4.4 | 3.7 | 3.3 |
 
 With the target's contention and a round trip of 7 ms, on 32 cores, an ordinary role's writes had p99s of 88, 93 and 89 ms at eb19ae50, and its reads 34, 36 and 35. Each run took 15 s.
 At e0bd83f0, on 26 cores of another machine, the writes had 162 and 171. Many other changes lie between the two.
