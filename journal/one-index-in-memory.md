@@ -2,7 +2,7 @@
 
 **Problem.** Storage took 277 µs of a commit's 1,536, against a floor of 62. Every row went into a cache and into RocksDB's memtable, and a snapshot for each epoch forbade batching.
 **Decision.** One multi-version tree is both cache and write buffer. It reaches RocksDB as sorted files, and the versions between two flushes go to a scratch file.
-**The number.** Storage takes 0.5 to 0.7 of the processor time that it did. The aim was 0.36, and is missed.
+**The number.** Storage takes 0.5 to 0.8 of the processor time that it did. The aim was 0.36, and is missed.
 
 All figures are from a machine with a load of 50 to 400, whose speed changed by half from minute to minute. So storage's time is given as a share of the unchanged gateway's in the same run. Each is a single run.
 
@@ -27,6 +27,8 @@ Compaction is left out. The second run of each upper pair has a flush of some tw
 A store that fits in its cache now gathers 16 files first, and not 4. A later run still had that one compaction after its load, and so did the old code beside it.
 
 What is left is flat. The overlapped misses are about a sixth, the kernel an eighth and the flush a tenth. Decoding and framing single reads is 3 µs, so storage has little to gain from a message of many lookups.
+
+A cut is not free yet. With 24 stores and 20 commits a second, a turn costs 160 µs, down from 215, part of which may be the new pacing's. Its profile is flat: a wake-up, and code that has gone cold.
 
 ## The choices
 
@@ -64,7 +66,7 @@ With random keys and 200 batches, compaction took 12.3 s. With levels that diffe
 
 A run needs 2 MiB to get its own file. That takes a whole cluster's load of some tens of MB a second, and nodes with few buckets each. **It has not been tried on a real cluster.**
 A narrow cluster gains far less: a million orders on three stores of 64 MB took 105 s of storage's time against 118, and 49 s of the clock against 81. So the aim of a third is not shown.
-A fifth of that compaction was the training of dictionaries, which now takes a quarter of the sample.
+A fifth of that compaction was the training of dictionaries, which now takes a quarter of the sample. With that, and on stores of 32 MB, it took **136 s against 228**, of which compaction was 80 against 171.
 
 Compaction now runs at a niceness of 10, and flushes at 5. **What that does for the p99 has not been measured,** since the machine was never quiet.
 
@@ -72,7 +74,9 @@ Compaction now runs at a niceness of 10, and flushes at 5. **What that does for 
 
 Handing a read to another thread costs two wake-ups, and most reads that miss RocksDB's cache are in the page cache. So the node's thread now makes them itself, until the kernel says that one has waited for the disk. Then it abstains for a multiple of that wait.
 
-We killed all stores, dropped their files from the page cache, and sent 1,024 connections at them. Storage's µs for each commit, and commits a second, in successive sales of 4 s:
+On those stores of 32 MB, with about ten times that in rows, a commit cost storage **1,184 to 1,344 µs, against 2,146 to 2,281**. The files were in the page cache. Peak memory was 144 to 153 MB, against 138 to 147.
+
+Then, with the default memory, we killed all stores, dropped their files from the page cache, and sent 1,024 connections at them. Storage's µs for each commit, and commits a second, in successive sales of 4 s:
 
 | | | | | |
 |---|---|---|---|---|
@@ -85,7 +89,8 @@ Neither design collapsed on this quick disk. The new one spends more at first, i
 ## Long rows
 
 Other threads now read a long row, put a huge one together, and make or read its entry of the row log. A reader's long rows are read one after another, so that its ration still bounds what it is sent.
-The node's thread still joins the parts of a large epoch, and copies an answer to its socket.
+In two runs each, beside the read of a row of 40 MB, another reader's worst wait fell from 206 and 476 ms to 25 and 210. Beside its insertion it fell only from 984 and 1,704 ms to **778 and 930**, although the three nodes' threads worked 0.5 s for 1.2.
+We have not found whose that wait is. The node's thread still joins the parts of a large epoch, and copies an answer to its socket.
 
 ## Failed runs
 
@@ -95,3 +100,7 @@ The node's thread still joins the parts of a large epoch, and copies an answer t
 - Both tests of `sizes` failed on main: sizes left out what was not flushed. They always had with RocksDB. Now an estimate is added.
 - `damage_anywhere_in_a_table_file_is_repaired` got no reply in two runs of four. Of the three that were traced, only the one that failed had a read on another thread, which the story's clock outran. That clock now stands still meanwhile.
 - `a_record_of_a_later_release…` saw a file rewritten, while small stores still rewrote their last level at once. `the_rows_that_a_deletion_finds…` failed while a slice was at most its size, and not at least. Both were mended in the code.
+- Storms 8004629 and 803 made no progress. A store that dozed and woke again and again never noticed a lost batch, which was the subscriber's fault. Storm 1974 ended in the same way under a mutant.
+
+The simulator caught 14 of the index's 15 mutants, 13 of them within 35 seeds and one at seed 1087. "A file is copied under a wipe that is yet to be flushed" gave no wrong answer in about 1,900 seeds, and has a unit test.
+Five older mutants, of copied files and saved snapshots, got only about a hundred seeds each, which they survived.
