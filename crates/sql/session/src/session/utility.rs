@@ -456,6 +456,10 @@ impl Session {
     async fn set_constraints(&mut self, set: &ast::ConstraintsSetStmt) -> Outcome<&'static str> {
         self.warn_outside_block("SET CONSTRAINTS");
         let transaction = self.preview_catalog().await?;
+        // A check's error may quote a row.
+        if self.context.has_unconfirmed_writes(&transaction) {
+            Box::pin(self.interruptible(self.context.confirm_lease(&transaction))).await?;
+        }
         let (catalog, mut modes) = (self.context.catalog(), Vec::new());
         for name in &set.constraints {
             let written = unpack!(name, RangeVar)?;
