@@ -18,3 +18,11 @@ A store also takes the present from the cut that its routers send with each batc
 ## Tests
 
 `it_is_not_ready_while_it_replays_old_epochs` in storage's stories. The seed passes, but now damages other rows, 25 ms later. So did 1,500 from 8,100,000.
+
+## Again, once rows stayed in memory
+
+On 069d2e43, seeds 110 and 20347 of `on-sale` ended in the same way. In 20347 two replicas in turn erased their files on a damaged peer's word, and we first took it that peers vouched from their caches. They do read their disks.
+But the ambush had marked a row as damaged that those peers had not flushed yet, so it went bad only as it was written, after they had read the rest. The ambush now waits for a flush on every replica.
+In 110 no read ever met the damage. Probably those rows were not on those disks either.
+
+A second reader noted that the ambush no longer meets damage beside a replica that is behind.

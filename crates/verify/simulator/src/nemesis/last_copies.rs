@@ -50,6 +50,8 @@ impl Run {
             return;
         }
         self.await_current_storage();
+        // A row can be damaged only on a disk that has it.
+        self.await_durable_storage();
         let topology = self.cluster.topology();
         let (keys, mut range) = self.dice.pick(topology.ranges.pieces());
         self.dice.shuffle(&mut range.replicas);
