@@ -62,6 +62,7 @@ A page tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITEC
 - [A second history is noticed](a-second-history.md): timelines, who shows which cut, and why the alarm is never false
 - [Large write sets](large-write-sets.md): 255 MiB through a system that is sized for a few hundred bytes
 - [Resting beside traffic](resting-beside-traffic.md): long work takes small steps and rests, for the sake of a sale's p99
+- [When the redesigns met](when-the-redesigns-met.md): the failed runs of the whole suite, and their causes
 - [Heavy neighbours](heavy-neighbours.md): sizing one client's work by what it costs the others
 
 ## Storage

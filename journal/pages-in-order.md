@@ -50,7 +50,7 @@ They then cost 0.02, and make 846 and 828 commits a second, beside 896 by key an
 
 ## The mutants of `gates`
 
-The six mutants of issue 45 were planted by hand behind a switch in one build (the first in an equivalent form), and
+The six new mutants were planted by hand behind a switch in one build (the first in an equivalent form), and
 not through the mutants' own runner. Without the switch, seeds 0 to 59 pass. With it:
 
 | Mutant | First seed that fails | What it breaks |
