@@ -49,7 +49,22 @@ A gateway's thread waited 0.2 ms for a core at each wake-up, and `BEGIN`, which 
 The two figures in one cell differ only in a limit on local writes that did not bind, so they show the noise: nearly the whole table is within it. The parts are steadier. At 2 ms, holding only requests takes an
 answer's wait from 1.0 ms to 0.5, a slice's or a batch's from 0.9 to 0.3, and a lock request from 9.1 to 8.3, for the same number of packets. A beat makes a lookup longer by a millisecond, and gives that back in snapshots and on the gateway's own machine.
 
-So the beat now begins at half of the budget, up to 2 ms or the wire's round trip, and only the whole budget stretches it to 4. A lone client and a fast network still wait for nothing.
+[The wide run](the-wide-run.md) took turns in the same way, at 19,000 a second, in its runs 3 and 4:
+
+| run | beat | commit p50 / p99 | packets at the median machine | busy cores |
+|--:|---|---|--:|--:|
+| 3 | about 1 ms, holding everything | 43 / 84 | 17,000 | 181 |
+| 3 | about 1 ms | 43 / 97 | 17,100 | 177 |
+| 3 | about 2 ms | 40 / 94 | 14,100 | 177 |
+| 3 | 4 ms | 42 / 83 | 10,600 | 164 |
+| 4 | 3 ms | 44 / 101 | 12,400 | 175 |
+| 4 | 4 ms | 44 / 99 | 11,200 | 169 |
+| 4 | 4 ms, gathering for an eighth | 46 / 103 | 11,900 | 168 |
+| 4 | 6 ms, gathering for a sixth | 45 / 92 | 11,400 | 162 |
+
+**Holding only requests gained nothing that a client could see,** on either cluster. What shows each time is that a longer beat costs no latency, and saves packets and up to 7% of the processors. We had planned 2 ms, from a bare echo.
+
+So the beat now begins at half of the budget, and goes up to 4 ms or one and a half of the wire's round trips. A lone client and a fast network still wait for nothing.
 A machine of readers can ask for a longer beat with a lower `--packets`.
 
 ## Raft through the switch: not kept
@@ -70,6 +85,7 @@ We first raced always. `a_frozen_router_costs_its_subscribers_little_and_gets_th
 The simulator hardly shows the fault, which is how we came to remove the races. With `contention --rate 30000 --checkers 4 --seconds 8 --reads 20000 --starved-routers 2` and seeds 2 to 4, a commit's p99 is 31.0 to 32.2 ms without races and 30.6 to 31.8 with them.
 Probably that is because its delay is steady, so that gateways move to a replica with the other router. A real starved machine is quick in most moments.
 `contention --bad-weather` is less kind. Its starvation wanders and stops processes, its whole network has slow spells, and requests wait for a beat. The same three seeds then have p99s of 50 to 54 ms, in place of 31 to 32.
+In the wide run the wait for the stream was never over 1.4 ms, but we saw no router there as starved as this one.
 
 ## What failed
 
