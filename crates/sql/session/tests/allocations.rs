@@ -53,17 +53,17 @@ const SHOP: &str = "
 const STATEMENTS: &[(&str, usize)] = &[
     ("SELECT balance FROM wallets WHERE id = $1", 6),
     ("SELECT place, buyer IS NULL FROM seats WHERE event = 1 AND place BETWEEN $1 AND $1 + 9", 9),
-    ("SELECT id, total FROM orders WHERE wallet = $1", 14),
-    ("SELECT total, balance FROM orders o JOIN wallets w ON w.id = wallet WHERE o.id = $1", 11),
+    ("SELECT id, total FROM orders WHERE wallet = $1", 16),
+    ("SELECT total, balance FROM orders o JOIN wallets w ON w.id = wallet WHERE o.id = $1", 12),
     ("BEGIN", 3),
     (
         "UPDATE seats SET buyer = 7 WHERE event = 1 AND place BETWEEN 2 * $1 AND 2 * $1 + 1 RETURNING place",
-        63,
+        65,
     ),
     ("SELECT total FROM orders WHERE id = $1", 10),
-    ("SELECT total FROM orders WHERE id = $1 + 100 FOR UPDATE", 26),
-    ("UPDATE wallets SET balance = balance - 1 WHERE id = $1", 22),
-    ("INSERT INTO orders VALUES ($1 + 1000, -1, 1)", 34),
+    ("SELECT total FROM orders WHERE id = $1 + 100 FOR UPDATE", 25),
+    ("UPDATE wallets SET balance = balance - 1 WHERE id = $1", 21),
+    ("INSERT INTO orders VALUES ($1 + 1000, -1, 1)", 35),
     ("COMMIT", 16),
 ];
 
