@@ -76,6 +76,31 @@ Over 15 s the p99 of writes was 88 / 93 / 89 ms with that beat, and 90 / 91 / 90
 Three small changes came with the naps, and were not timed by themselves: a turn's lookups choose their replica once, a checker finds a key's table by hashing, and it files its traces 64 at a time.
 The checker's 49 to 54 µs without naps are within the noise of the 48 to 56 before.
 
+## Everything together
+
+b5ae17f0 also has the whole of the shorter statements. Each binary came from its own `make build`, on a third such machine, and ran `benchmarks/onsale/cost.py BINARY --rate 3600` in turn: a million accounts, and 8 s for each sale.
+Every audit was clean. The host was busier during the first two runs of e0bd83f0, so the third round is the fairest.
+
+| | e0bd83f0 | b5ae17f0 | the medians' ratio | the third round's |
+|---|--:|--:|--:|--:|
+| seconds that the cores waited for the host | 70 / 33 / 3 | 13 / 4 / 1 | | |
+| **`peak`, commits a second** | 9,924 / 9,883 / 11,737 | 16,698 / 18,388 / 19,138 | 1.85 | 1.63 |
+| p99 of commits, ms | 62 / 63 / 53 | 36 / 32 / 34 | 0.55 | 0.63 |
+| µs for a commit | 2,034 / 2,025 / 1,855 | 1,222 / 1,142 / 1,102 | **0.56** | 0.59 |
+| … gateway | 1,303 / 1,306 / 1,179 | 868 / 809 / 777 | 0.62 | 0.66 |
+| … storage | 284 / 274 / 255 | 154 / 141 / 140 | 0.51 | 0.55 |
+| … the four small roles | 446 / 445 / 420 | 200 / 192 / 186 | 0.43 | 0.44 |
+| **At 3,600 a second,** µs | 4,731 / 4,697 / 4,759 | 2,224 / 2,090 / 2,071 | **0.44** | 0.44 |
+| median of commits, ms | 9.4 / 8.3 / 7.6 | 18.8 / 18.6 / 18.5 | 2.24 | 2.45 |
+| p99 of commits, ms | 21 / 26 / 26 | 30 / 30 / 30 | 1.18 | 1.18 |
+| median of reads, ms | 2.0 / 1.8 / 1.6 | 4.3 / 4.2 / 4.2 | 2.39 | 2.60 |
+| **`hot`, commits a second** | 12,588 / 13,722 / 15,296 | 17,038 / 18,896 / 19,854 | 1.38 | 1.30 |
+| **A lone checkout, ms** | 3.87 / 3.54 / 3.63 | 3.04 / 2.88 / 2.63 | 0.79 | 0.73 |
+| **`box-office`, checkouts a second** | 789 / 978 / 950 | 1,004 / 1,007 / 1,013 | 1.06 | 1.07 |
+| **`storefront`** | 1,363 / 1,508 / 1,489 | 1,777 / 1,785 / 1,889 | 1.20 | 1.27 |
+
+The goal of 0.40 at saturation is still missed. The gateway alone takes that much.
+
 ## Sixty gateways
 
 Each gateway asked all three replicas for snapshots and was sent every cut by both followers. With 60 gateways that works out at 68,000 packets a second for a follower, and [real machines' knee](two-questions-for-real-machines.md) is near 35,000.
@@ -128,4 +153,6 @@ One of the storm's fixed seeds found [a node that dozed and never caught up](bug
 
 The planted bug for answers that wait survived two short searches, of 200 s and of 300 seeds, since few of the storm's clusters count as wide. It now also makes every cluster wide, and seed 67 catches it.
 
-`simulator 20347 -s on-sale` failed on eb19ae50, and nothing points to the beat. One replica was damaged at one key, and the other two both at a later one. The first copies everything from its damage on, and sticks at the later key, which it does not serve either.
+`simulator 20347 -s on-sale` failed on eb19ae50, with three damaged replicas that never healed. The simulator had damaged rows that two of them had yet to flush, and since b5ae17f0 it waits for that.
+
+Keeping each pending lookup in a box of its own added an allocation to every lookup, which failed the test that counts a statement's allocations. The box spares moving 300 bytes in and out of a table, and its gain was not measured by itself.
