@@ -1,6 +1,6 @@
 //! Once anyone has been told that a transaction aborted, it never commits.
 
-use protocol::{Key, Node, Role, TableId};
+use protocol::{Key, Node, Role, TableId, row};
 use simulator::{Cluster, Disturbance, Effect};
 use std::time::Duration;
 use transaction::{Database, Error, Isolation, LockMode, Outcome, Transaction, Wait};
@@ -58,5 +58,41 @@ fn an_id_of_another_cluster_has_no_outcome() {
         let id = database.begin(Isolation::Snapshot).public_id().await.unwrap();
         assert!(matches!(database.outcome(id + DAY / 2).await, Err(Error::InTheFuture(_))));
         assert_eq!(database.outcome(id + 2 * DAY).await, Ok(None));
+    });
+}
+
+#[test]
+fn an_id_of_a_cluster_with_nearly_the_same_origin_has_no_outcome() {
+    let mut cluster = Cluster::start();
+    let (database, clock) = (cluster.add_gateway(), cluster.clock());
+    cluster.block_on(async {
+        let id = database.begin(Isolation::Snapshot).public_id().await.unwrap();
+        clock.sleep(Duration::from_secs(1)).await;
+        assert_eq!(database.outcome(id).await, Ok(Some(Outcome::Aborted)));
+        let (of_another_block, of_the_same_block) = (id + (100 << 22), id ^ 1 << 21);
+        assert_eq!(database.outcome(of_another_block).await, Ok(None));
+        assert_eq!(database.outcome(of_the_same_block).await, Ok(None));
+    });
+}
+
+/// A directory of that release has its outcomes, and a backup has none.
+#[test]
+fn an_id_of_release_0_3_is_aborted_only_if_its_block_has_a_commit() {
+    let mut cluster = Cluster::start();
+    let (database, clock) = (cluster.add_gateway(), cluster.clock());
+    let (own, foreign) = (100u64 << 22, 101u64 << 22);
+    cluster.block_on(async {
+        clock.sleep(Duration::from_secs(1)).await;
+        assert_eq!(database.outcome(own).await, Ok(None));
+        let old_release = database.begin(Isolation::Snapshot);
+        for (id, has_committed) in [(own.to_be_bytes(), 1), (foreign.to_be_bytes(), 0)] {
+            let key = Key::new(Key::bucket_for(&id), TableId::OUTCOMES, &id);
+            old_release.put(key, row::from_cells([row::Cell::integer(has_committed)])).unwrap();
+        }
+        old_release.commit().await.unwrap();
+        assert_eq!(database.outcome(own).await, Ok(Some(Outcome::Committed)));
+        assert_eq!(database.outcome(own + 1).await, Ok(Some(Outcome::Aborted)));
+        assert_eq!(database.outcome(foreign).await, Ok(None));
+        assert_eq!(database.outcome(foreign + 1).await, Ok(None));
     });
 }

@@ -2,10 +2,11 @@
 //!
 //! A transaction with an id writes "committed" under it. Whoever asks and finds nothing there writes
 //! "aborted". The two conflict like any two writes, so the answer is final either way.
-//! Anybody may ask about an id that has not been handed out yet. It is then "aborted" too, and is never used.
+//! Anybody may ask about an id that is reserved but has not been handed out. It is then "aborted" too, and is never used.
 //!
 //! A standby or a restored cluster has its source's rows but not its outcomes, so it must not take the source's ids for its
-//! own. Each cluster therefore numbers its blocks of ids from an *origin* of its own.
+//! own. Each cluster therefore records the blocks of ids that it reserves, and answers for no other id. It numbers them from
+//! a random *origin*, and uses a small random part of each block, so that two clusters do not reserve the same id.
 
 use crate::state::buffer::Write;
 use crate::{Database, Error, Isolation, LockMode, Reading, Result, Transaction, Wait};
@@ -16,8 +17,10 @@ use protocol::{Epoch, Key, KeyRange, Node, TableId, limits, timing};
 use std::ops::Range;
 use std::time::Duration;
 
-/// An id is its block's number, then this many bits of counter. That number is the origin plus the epoch of the reservation.
+/// An id is its block's number, then this many bits of counter. That number is the origin plus the snapshot of the reservation.
 const COUNTER_BITS: u32 = 22;
+/// How many of a block's ids are reserved.
+const IDS_PER_BLOCK: u64 = 1 << 16;
 /// They span 17 years of epochs, and leave room for 34 more. A lower block is of release 0.3, whose origin was 0.
 const ORIGINS: Range<u64> = 1 << 39..1 << 40;
 const BLOCK_LIFETIME: Duration = Duration::from_secs(600);
@@ -43,6 +46,19 @@ fn record(committed: bool) -> Bytes {
 
 fn block_of(id: u64) -> u64 {
     id >> COUNTER_BITS
+}
+
+/// Has a row if this cluster reserved the block. It sorts among the block's outcomes, and so is swept with them.
+fn key_of_block(block: u64) -> Key {
+    let mut key = key_of(block << COUNTER_BITS);
+    key.extend(b"block");
+    key
+}
+
+/// The keys in one bucket that belong to these blocks.
+fn keys_of_blocks(bucket: u8, blocks: Range<u64>) -> KeyRange {
+    let bound = |block: u64| Key::new(bucket, TableId::OUTCOMES, &(block << COUNTER_BITS).to_be_bytes());
+    KeyRange { start: bound(blocks.start), end: bound(blocks.end) }
 }
 
 impl Transaction {
@@ -79,6 +95,28 @@ impl Transaction {
             self.state().writes.set(key_of(id), Write::Put(record(true)));
         }
     }
+
+    /// Whether this cluster is known to have reserved `id`.
+    async fn is_reserved(&self, id: u64) -> Result<bool> {
+        let block = block_of(id);
+        if block >= ORIGINS.start {
+            return Ok(self.database.ids_of_block(block).contains(&id)
+                && self.get(&[key_of_block(block)], Reading::Untracked).await?[0].is_some());
+        }
+        // Release 0.3 recorded no blocks, and wrote "aborted" for any cluster's id. Only a commit shows that a block is ours.
+        let mut ranges = Vec::from_iter((0..=u8::MAX).map(|bucket| keys_of_blocks(bucket, block..block + 1)));
+        while !ranges.is_empty() {
+            let scans =
+                Vec::from_iter(ranges.drain(..).map(|range| Scan { limit: 16, ..Scan::whole(range) }));
+            for page in self.scan(&scans, Reading::Untracked).await? {
+                if page.rows.iter().any(|(_, row)| *row == record(true)) {
+                    return Ok(true);
+                }
+                ranges.extend(page.rest);
+            }
+        }
+        Ok(false)
+    }
 }
 
 impl Database {
@@ -88,18 +126,22 @@ impl Database {
         ORIGINS.start + u64::from(self.topology().cluster as u32) * spacing
     }
 
-    /// Epoch 0, at which no block is reserved, for an id from before the origin.
-    fn reserved_at(&self, id: u64) -> Epoch {
+    /// The ids that this cluster hands out if it reserves `block`.
+    fn ids_of_block(&self, block: u64) -> Range<u64> {
+        let chance = Key::bucket_for(&(self.topology().cluster ^ block).to_be_bytes());
+        let first = (block << COUNTER_BITS) + u64::from(chance) * IDS_PER_BLOCK % (1 << COUNTER_BITS);
+        first..first + IDS_PER_BLOCK
+    }
+
+    /// `None` for an id from before the origin.
+    fn reserved_at(&self, id: u64) -> Option<Epoch> {
         let origin = if block_of(id) < ORIGINS.start { 0 } else { self.origin_of_ids() };
-        Epoch(block_of(id).saturating_sub(origin))
+        block_of(id).checked_sub(origin).filter(|_| block_of(id) != 0).map(Epoch)
     }
 
     /// What became of a transaction, asked at any gateway. `None` if it was over a day ago, or in another cluster.
     pub async fn outcome(&self, id: u64) -> Result<Option<Outcome>> {
-        let reserved_at = self.reserved_at(id);
-        if reserved_at == Epoch(0) {
-            return Ok(None);
-        }
+        let Some(reserved_at) = self.reserved_at(id) else { return Ok(None) };
         let key = [key_of(id)];
         self.retry(async |transaction| {
             let snapshot = transaction.snapshot().await?;
@@ -110,8 +152,14 @@ impl Database {
             if reserved_at > snapshot {
                 return Err(Error::InTheFuture("the transaction id"));
             }
-            if let Some(found) = &transaction.get(&key, Columns::ALL).await?[0] {
-                return Ok(Some(if *found == record(true) { Outcome::Committed } else { Outcome::Aborted }));
+            transaction.read_ahead(key_of_block(block_of(id)));
+            let found = transaction.get(&key, Columns::ALL).await?.remove(0);
+            if found == Some(record(true)) {
+                return Ok(Some(Outcome::Committed));
+            } else if !transaction.is_reserved(id).await? {
+                return Ok(None);
+            } else if found.is_some() {
+                return Ok(Some(Outcome::Aborted));
             }
             // Without the lock grant, the commit would queue behind the transaction, which may be the one that is asking.
             match transaction.acquire_grant(&key, LockMode::Write, Wait::No).await {
@@ -131,13 +179,14 @@ impl Database {
                 block.next().filter(|&id| now.since(Epoch(block_of(id) - origin)) < BLOCK_LIFETIME)
             };
             if let Some(id) = self.public_ids(usable) {
-                if id % SWEEP_EVERY == SWEEP_EVERY - 1 {
+                // A block may lapse after its first id, so blocks differ in where they begin to count.
+                if (id + block_of(id)).is_multiple_of(SWEEP_EVERY) {
                     // A sweep that fails leaves its work to a later one.
                     let _ = self.sweep(key_of(id).bucket()).await;
                 }
                 return Ok(id);
             }
-            // Two writes of one key never commit in the same epoch, so the epoch names the block.
+            // Of two transactions that write one key from the same snapshot, only one commits. So the snapshot names the block.
             // Sessions that wait here behind one another all use the first one's block.
             let reservation = [Key::new(0, TableId::OUTCOMES, b"\xffblock")];
             self.retry(async |transaction| {
@@ -145,10 +194,12 @@ impl Database {
                     return Ok(());
                 }
                 transaction.hint(&reservation, LockMode::Write, Wait::Forever).await?;
+                let number = origin + transaction.snapshot().await?.0;
                 transaction.put(reservation[0].clone(), Bytes::new())?;
-                let epoch = transaction.commit().await?.expect("the transaction writes");
-                let number = origin + epoch.0;
-                self.public_ids(|block| *block = number << COUNTER_BITS..(number + 1) << COUNTER_BITS);
+                transaction.put(key_of_block(number), Bytes::new())?;
+                transaction.commit().await?;
+                let ids = self.ids_of_block(number);
+                self.public_ids(|block| *block = ids);
                 Ok(())
             })
             .await?;
@@ -158,9 +209,8 @@ impl Database {
     async fn sweep(&self, bucket: u8) -> Result<()> {
         let transaction = self.begin(Isolation::Snapshot);
         let first_kept = transaction.snapshot().await?.before(RETENTION).0;
-        let bound = |block: u64| Key::new(bucket, TableId::OUTCOMES, &(block << COUNTER_BITS).to_be_bytes());
         let scans = [0, self.origin_of_ids()].map(|origin| {
-            let range = KeyRange { start: bound(origin), end: bound(origin + first_kept) };
+            let range = keys_of_blocks(bucket, origin..origin + first_kept);
             Scan { limit: 4 * SWEEP_EVERY as u32, ..Scan::whole(range) }
         });
         for (key, _) in transaction.scan(&scans, Columns::NONE).await?.into_iter().flat_map(|page| page.rows)
