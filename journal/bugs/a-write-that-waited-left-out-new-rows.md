@@ -20,3 +20,5 @@ Outside READ COMMITTED the statement takes every row of the snapshot to which it
 ## Tests
 
 `a_write_that_moves_its_snapshot_takes_the_rows_that_are_new_there` in `crates/sql/session/tests/isolation.rs`. No earlier story had a rival that both held one row and added another at these levels.
+
+The simulator's scenario `gates` now has such a rival, and a mutant that leaves the new rows out. Planted by hand behind a switch, it fails seed 0 with "a lamp left out", and that seed passes without it.
