@@ -2,7 +2,6 @@
 
 No table's rows are shown by either. Seen on 681fe0ad. The configuration then passes to the first superuser.
 """
-# Expected to fail until its bug is fixed.
 from rig import Session, expect_all, server
 
 with server() as s:

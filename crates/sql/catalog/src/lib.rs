@@ -63,6 +63,8 @@ pub struct Catalog {
     names: BTreeMap<Oid, BTreeMap<String, Oid>>,
     /// The objects of other databases, with their weights.
     elsewhere: Rc<BTreeMap<Oid, usize>>,
+    /// The roles that those objects [name](Object::named_roles).
+    roles_named_elsewhere: Rc<BTreeSet<Oid>>,
     /// See [`Self::add_implied_owners`].
     unstored_owners: Rc<BTreeSet<Oid>>,
     /// The objects whose SQL is still stored as text alone, and was resolved when it was read. That
@@ -125,6 +127,7 @@ impl Clone for Catalog {
             names,
             elsewhere,
             unstored_owners,
+            roles_named_elsewhere: self.roles_named_elsewhere.clone(),
             converted: self.converted.clone(),
             stale_storage: self.stale_storage.clone(),
             oids,
@@ -142,6 +145,7 @@ impl Catalog {
             objects,
             names,
             elsewhere,
+            roles_named_elsewhere: Rc::default(),
             unstored_owners: Rc::default(),
             converted: Rc::new([]),
             oids,
@@ -156,6 +160,12 @@ impl Catalog {
     /// In this database or any other.
     pub fn exists(&self, oid: Oid) -> bool {
         self.objects.contains_key(&oid) || self.elsewhere.contains_key(&oid)
+    }
+
+    /// Whether an object of any database [names](Object::named_roles) this role.
+    pub fn names_role(&self, role: Oid) -> bool {
+        self.roles_named_elsewhere.contains(&role)
+            || self.objects().any(|it| it.named_roles().contains(&role))
     }
 
     pub fn database_oid(&self, name: &str) -> Result<Oid> {
@@ -396,6 +406,7 @@ impl Catalog {
         });
         own.into_iter().for_each(|object| catalog.put(object));
         catalog.elsewhere = Rc::new(others.iter().map(|it| (it.oid(), it.weight_bytes())).collect());
+        catalog.roles_named_elsewhere = Rc::new(others.iter().flat_map(Object::named_roles).collect());
         rights.into_iter().for_each(|(object, rights)| catalog.add_rights(object, rights));
         let dropped = || Error::new(code::INVALID_CATALOG_NAME, "this session's database has been dropped");
         // Another kind of object may have its oid by now.

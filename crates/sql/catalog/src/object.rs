@@ -429,6 +429,14 @@ impl Object {
         format!("{} {name}", self.kind())
     }
 
+    /// The roles that its own definition names, and that cannot be dropped before it.
+    pub fn named_roles(&self) -> Vec<Oid> {
+        match self {
+            Object::Schema(schema) => schema.search_configurations.iter().map(|it| it.owner).collect(),
+            _ => Vec::new(),
+        }
+    }
+
     /// Whether every database has it.
     pub fn is_shared(&self) -> bool {
         matches!(self, Object::Role(_) | Object::Database(_))

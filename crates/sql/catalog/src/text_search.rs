@@ -90,10 +90,10 @@ impl Catalog {
     }
 
     /// What a value of `kind` that is written as `text` refers to.
-    pub fn search_object_oid(&self, kind: Type, text: &str, path: &[String]) -> Result<Oid> {
+    pub fn search_object_named(&self, kind: Type, text: &str, path: &[String]) -> Result<SearchObject> {
         let parts = split_identifiers(text, '.');
         let name = Name::from_parts(&Vec::from_iter(parts.iter().map(String::as_str)))?;
-        Ok(self.find_search_object(kind, name, path)?.oid)
+        self.find_search_object(kind, name, path)
     }
 
     /// The inverse of that.

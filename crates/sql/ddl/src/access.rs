@@ -316,6 +316,7 @@ impl Editor<'_> {
         let mut defaults =
             catalog.roles().flat_map(|role| role.default_grants.keys().map(|it| (role.oid, it)));
         held.any(|&object| catalog.exists(object))
+            || catalog.names_role(oid)
             || defaults.any(|(creator, grant)| {
                 let place = if grant.schema == EVERYWHERE { grant.database } else { grant.schema };
                 [creator, grant.grantee].contains(&oid) && catalog.exists(place)

@@ -379,6 +379,10 @@ impl Editor<'_> {
             !self.views_using(table.oid, Some(place)).is_empty(),
             "altering the type of a column that a view uses",
         )])?;
+        refuse([(
+            table.triggers.iter().any(|it| it.names_column(place)),
+            "altering the type of a column that a trigger names",
+        )])?;
         let is_generated = |place: usize| table.columns[place].generated == Generated::Stored;
         let mut generated = alteration.old.generated.iter().filter(|(own, _)| is_generated(*own));
         refuse([

@@ -415,9 +415,7 @@ impl Editor<'_> {
         let what = format!("column {} of table {}", table.columns[place].name, table.name);
         self.drop_dependants(&what, self.views_using(table.oid, Some(place)), cascade, &[])?;
         let names_it = |sql: &Sql| sql.names_column(place);
-        let watches =
-            |it: &catalog::Trigger| it.columns.contains(&place) || it.condition.iter().any(names_it);
-        drop_dependent_triggers(table, &what, cascade, watches)?;
+        drop_dependent_triggers(table, &what, cascade, |it| it.names_column(place))?;
         while let Some(generated) =
             table.columns.iter().position(|column| column.default.iter().any(names_it))
         {

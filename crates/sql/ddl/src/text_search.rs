@@ -134,7 +134,8 @@ impl Editor<'_> {
     }
 
     fn search_oid(&self, kind: Type, name: Name) -> Result<Oid> {
-        Ok(self.catalog.find_search_object(kind, name, &self.context.search_path())?.oid)
+        let found = self.catalog.find_search_object(kind, name, &self.context.search_path())?;
+        self.require(Privileges::USAGE, found.schema).map(|()| found.oid)
     }
 
     /// Its schema, and a copy to edit. Only its owner may.

@@ -96,7 +96,9 @@ impl CatalogView<'_> {
         let (found, code, what) = match kind {
             Type::REGCLASS => return self.relation_named(text),
             Type::REGCONFIG | Type::REGDICTIONARY => {
-                return self.catalog.search_object_oid(kind, text, &self.path);
+                let found = self.catalog.search_object_named(kind, text, &self.path)?;
+                self.context.require(&self.catalog, self.context.role(), Privileges::USAGE, found.schema)?;
+                return Ok(found.oid);
             }
             Type::REGTYPE => return binder.type_oid(text),
             Type::REGNAMESPACE => (

@@ -474,12 +474,16 @@ impl<'a> Binder<'a> {
 
     /// Naming an object takes USAGE on its schema. Stored text was named by whoever wrote its draft.
     fn require_nameable(&self, object: Oid) -> Result<()> {
+        self.require_to_name(Privileges::NONE, object)
+    }
+
+    fn require_to_name(&self, wanted: Privileges, object: Oid) -> Result<()> {
         if self.is_noting() {
-            self.context.require(self.catalog, self.context.role(), Privileges::NONE, object)
+            self.context.require(self.catalog, self.context.role(), wanted, object)
         } else if self.is_in_stored_text() {
             Ok(())
         } else {
-            self.require(Privileges::NONE, object)
+            self.require(wanted, object)
         }
     }
 

@@ -230,6 +230,10 @@ impl Timing {
 }
 
 impl Trigger {
+    /// In `UPDATE OF` or in `WHEN`.
+    pub fn names_column(&self, place: usize) -> bool {
+        self.columns.contains(&place) || self.condition.iter().any(|sql| sql.names_column(place))
+    }
     /// Whether a statement of this kind fires it. `assigned` has the places of the columns that an update sets.
     pub fn fires_on(&self, event: Event, assigned: &[usize]) -> bool {
         let minds_columns = event == Event::Update && !self.columns.is_empty();

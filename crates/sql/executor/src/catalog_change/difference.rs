@@ -142,6 +142,8 @@ impl Difference {
     /// Notes what an object that is new or has changed is built on.
     fn note_reliance(&mut self, object: &Object, before: &Catalog, after: &Catalog) {
         let mut foundations = BTreeSet::from([object.identity().1]);
+        let roles = object.named_roles().into_iter().filter(|&role| role >= FIRST_OID);
+        self.mentioned.extend(roles.filter_map(|role| key_of_name(after, role)));
         match object {
             Object::Schema(schema) => foundations.extend([schema.database]),
             Object::Table(table) => {

@@ -60,7 +60,7 @@ impl Environment for ObjectNames<'_> {
             Type::REGTYPE => return binder.type_oid(text),
             Type::REGNAMESPACE => return binder.catalog.schema_oid(&name),
             Type::REGCONFIG | Type::REGDICTIONARY => {
-                return binder.catalog.search_object_oid(kind, text, &binder.search_path);
+                return Ok(binder.catalog.search_object_named(kind, text, &binder.search_path)?.oid);
             }
             Type::REGROLE => binder.catalog.role_named(&name).map(|role| role.oid),
             _ => binder.routine_oid(text)?,

@@ -207,6 +207,10 @@ impl Binder<'_> {
             (Type::UNKNOWN, _) if matches!(cast.to, Type::REGCONFIG | Type::REGDICTIONARY) => {
                 let oid = cast.apply(value.clone(), &super::object_name::ObjectNames(self.for_stored()))?;
                 self.named_objects.borrow_mut().push(oid.int() as catalog::Oid);
+                if let Ok(named) = self.catalog.search_object_named(cast.to, value.text(), &self.search_path)
+                {
+                    self.require_to_name(catalog::Privileges::USAGE, named.schema)?;
+                }
                 Ok(Some(oid))
             }
             (Type::UNKNOWN, _) if cast.to.element_or_self().is_object_name() && self.is_lenient() => {
